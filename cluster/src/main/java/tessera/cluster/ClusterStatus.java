@@ -1,0 +1,17 @@
+package tessera.cluster;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tessera.store.log.Epoch;
+
+/** The cluster as one node finds it by asking all the others. */
+public record ClusterStatus(
+    Epoch epoch,
+    @Nullable String primary,
+    boolean canFailOver,
+    List<String> waitingFor,
+    List<Entry> nodes) {
+  /** One node. {@code parent} is the node that it takes the log from. */
+  public record Entry(
+      String name, Role role, String http, boolean serving, @Nullable String parent) {}
+}

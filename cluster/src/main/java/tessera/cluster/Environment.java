@@ -1,0 +1,11 @@
+package tessera.cluster;
+
+import java.util.random.RandomGenerator;
+import tessera.cluster.env.Coordinator;
+import tessera.cluster.env.Network;
+import tessera.store.env.Disk;
+import tessera.store.env.Loop;
+
+/** All that a node knows of the world. A simulation supplies its own. */
+public record Environment(
+    Loop loop, Disk disk, Network network, Coordinator coordinator, RandomGenerator random) {}

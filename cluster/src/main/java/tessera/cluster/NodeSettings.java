@@ -1,0 +1,8 @@
+package tessera.cluster;
+
+import tessera.store.Tuning;
+
+/**
+ * A node's name, the addresses that it advertises as HOST:PORT, and its zone, which may be empty.
+ */
+public record NodeSettings(String name, String peer, String http, String zone, Tuning tuning) {}

@@ -1,0 +1,43 @@
+package tessera.cluster;
+
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import tessera.index.segment.CorruptDataException;
+import tessera.store.read.Snapshot;
+import tessera.store.write.WriteOutcome;
+
+/**
+ * What a node does for clients. Any thread may call it. A future fails with a {@link
+ * tessera.index.Refusal}, and may complete on the loop, so its dependents must move their work
+ * elsewhere.
+ */
+public interface Service {
+  /**
+   * Pins a snapshot, which the caller must close. Already complete unless the terms need a wait.
+   */
+  CompletableFuture<Snapshot> read(ReadTerms terms);
+
+  /** Commits a batch, here or through the primary. Always completes, within some seconds. */
+  CompletableFuture<WriteOutcome> write(byte[] ndjson, @Nullable String idempotencyKey);
+
+  boolean isServing();
+
+  CompletableFuture<NodeStatus> status();
+
+  CompletableFuture<ClusterStatus> cluster();
+
+  /**
+   * Asks the primary to pass its role to the named standby, or to either; gives the new primary's
+   * name.
+   */
+  CompletableFuture<String> handOver(@Nullable String successor);
+
+  /**
+   * Takes over without evidence, giving up writes that only absent nodes hold; gives the new
+   * primary's name.
+   */
+  CompletableFuture<String> forceRecovery();
+
+  /** A reader met a bad checksum. The node stops serving and copies the data again. */
+  void reportDamage(CorruptDataException damage);
+}

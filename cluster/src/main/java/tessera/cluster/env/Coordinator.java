@@ -1,0 +1,36 @@
+package tessera.cluster.env;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import tessera.cluster.group.ClusterRecord;
+import tessera.cluster.group.Member;
+
+/**
+ * The cluster's record and the registry of its nodes. Called on the loop, and never blocks it. Each
+ * callback runs there exactly once, within about a second.
+ */
+public interface Coordinator {
+  /** A record, and the version by which the coordinator knows it. */
+  record Versioned(ClusterRecord record, int version) {}
+
+  /**
+   * Reads the record as of some moment during the call. Empty if that failed, or before {@code
+   * init}.
+   */
+  void read(Consumer<Optional<Versioned>> done);
+
+  /**
+   * Replaces the record if it still is the expected one. {@code done} gets the new one if that
+   * surely happened. Empty says nothing: the change may have landed, or may land later.
+   */
+  void compareAndSet(Versioned expected, ClusterRecord next, Consumer<Optional<Versioned>> done);
+
+  /** Keeps this node in the registry while it runs, in place of any earlier entry with its name. */
+  void register(Member self);
+
+  /**
+   * The registered nodes, sorted by name; a dead one lingers for some seconds. Empty on failure.
+   */
+  void members(Consumer<Optional<List<Member>>> done);
+}

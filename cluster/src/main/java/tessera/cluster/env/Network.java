@@ -1,0 +1,30 @@
+package tessera.cluster.env;
+
+import tessera.cluster.group.Member;
+import tessera.store.log.Epoch;
+
+/**
+ * Messages between nodes. Each arrives at most once. One may be lost or be late by any time, though
+ * those on one {@linkplain Message#channel() channel} to one peer usually keep their order.
+ */
+public interface Network {
+  /**
+   * Sends without blocking, or drops the message if too much already waits for that peer and
+   * channel.
+   */
+  void send(String peerAddress, Envelope envelope);
+
+  /** A message with its sender, and the epoch that the sender had promised. */
+  record Envelope(long clusterId, Member from, Epoch epoch, Message message) {}
+
+  /** What the network tells a node, on its loop. */
+  interface Listener {
+    void received(Envelope envelope);
+
+    /**
+     * The peer's machine refused or closed a connection, so its process has probably ended. Only a
+     * hint.
+     */
+    void disconnected(String peerAddress);
+  }
+}

@@ -1,0 +1,7 @@
+package tessera.store;
+
+import java.util.List;
+import tessera.store.log.LogId;
+
+/** A store's whole committed state after one record, as the blobs that another node must copy. */
+public record Image(LogId at, List<Blob> blobs) {}

@@ -1,0 +1,16 @@
+package tessera.store;
+
+/**
+ * A store's figures.
+ *
+ * @param merges installed since this process started
+ * @param pinnedBytes segments and log that only older snapshots need
+ */
+public record StoreStats(
+    long snapshot,
+    long oldestSnapshot,
+    long listings,
+    int segments,
+    long merges,
+    long diskBytes,
+    long pinnedBytes) {}

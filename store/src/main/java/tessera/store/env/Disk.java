@@ -1,0 +1,55 @@
+package tessera.store.env;
+
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * One flat directory. Thread-safe. After a power cut a file's content is certain only up to its
+ * last {@link File#sync}, and a creation, rename or deletion only up to the last {@link
+ * #syncDirectory}. Failures are {@link UncheckedIOException}s; lack of room is a {@link
+ * DiskFullException}, after which part of the write may be there.
+ */
+public interface Disk {
+  /** The names of all files, sorted. */
+  List<String> list();
+
+  /** Creates an empty file, replacing any of that name. */
+  File create(String name);
+
+  Optional<File> open(String name);
+
+  /** Atomically replaces {@code to}. */
+  void rename(String from, String to);
+
+  /** Removes the name, if it is there. Open files and mappings stay readable. */
+  void delete(String name);
+
+  void syncDirectory();
+
+  long freeBytes();
+
+  /** An open file. */
+  interface File extends AutoCloseable {
+    long length();
+
+    /** Cuts the file, or extends it with a hole that reads as zeros and takes no room. */
+    void setLength(long length);
+
+    void write(long offset, MemorySegment bytes);
+
+    /** Fills {@code into}, which must not reach past the end. */
+    void read(long offset, MemorySegment into);
+
+    /**
+     * Maps the file's present length read-only, until the arena closes. Later writes show through.
+     */
+    MemorySegment map(Arena arena);
+
+    void sync();
+
+    @Override
+    void close();
+  }
+}

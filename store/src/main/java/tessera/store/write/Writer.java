@@ -1,0 +1,51 @@
+package tessera.store.write;
+
+import java.util.List;
+import java.util.function.Consumer;
+import tessera.store.Blob;
+import tessera.store.log.Position;
+
+/**
+ * The primary's side of a store, for one epoch: it turns batches and merges into records. It never
+ * decides what is committed; {@link Store#commit} tells it. Belongs to the loop.
+ */
+public interface Writer {
+  /** Starts to take batches and to merge. Until then it refuses with {@code unavailable}. */
+  void start();
+
+  /**
+   * Queues a batch for the next flush. {@code done} runs exactly once: when the batch is committed
+   * and readable here, or is refused. A batch that reached the log, or whose key is in the
+   * uncommitted tail, is never refused but with {@code outcome_unknown}. While merges or the
+   * uncommitted tail are too far behind it refuses with {@code overloaded}.
+   */
+  void submit(Batch batch, Consumer<WriteOutcome> done);
+
+  /** Whether no batch is queued, being flushed or uncommitted. */
+  boolean isDrained();
+
+  /** Merge outputs that are held here and wait to be copied ahead, oldest first. */
+  List<Blob> offers();
+
+  /**
+   * Logs the merge that made this offer, now or as soon as no flush is under way. It stops being
+   * offered.
+   */
+  void logMerge(Blob offer);
+
+  /** Logs a new group of standbys, in the cluster's own encoding. */
+  void logGroup(byte[] group);
+
+  /**
+   * Logs a new reclaim point, if that frees anything: {@code unused}, or later if the limits on age
+   * and pinned bytes demand it.
+   *
+   * @param unused no reader needs a state before this one
+   */
+  void reclaim(Position unused);
+
+  /**
+   * Ends the epoch: queued batches get {@code unavailable}, logged ones {@code outcome_unknown}.
+   */
+  void close();
+}

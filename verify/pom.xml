@@ -1,0 +1,41 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+
+  <parent>
+    <groupId>tessera</groupId>
+    <artifactId>tessera</artifactId>
+    <version>0.1.0-SNAPSHOT</version>
+  </parent>
+  <artifactId>tessera-verify</artifactId>
+  <description>The oracle, and the checker of recorded histories</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>tessera</groupId>
+      <artifactId>tessera-index</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>tessera</groupId>
+      <artifactId>tessera-client</artifactId>
+    </dependency>
+  </dependencies>
+
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-enforcer-plugin</artifactId>
+        <configuration>
+          <rules>
+            <bannedDependencies>
+              <includes>
+                <include>tessera:tessera-index</include>
+                <include>tessera:tessera-client</include>
+              </includes>
+            </bannedDependencies>
+          </rules>
+        </configuration>
+      </plugin>
+    </plugins>
+  </build>
+</project>
