@@ -34,4 +34,8 @@ public final class Deletes {
   public boolean contains(int position, int count) {
     throw new UnsupportedOperationException();
   }
+
+  int removeFrom(int[] batch, int batchCount, int count) {
+    throw new UnsupportedOperationException();
+  }
 }

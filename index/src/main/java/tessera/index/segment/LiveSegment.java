@@ -10,6 +10,11 @@ public record LiveSegment(Segment segment, Deletes deletes, int deleted) {
     return !deletes.contains(position, deleted);
   }
 
+  /** Keeps the live positions of a batch. */
+  public int keepLive(int[] batch, int count) {
+    return deletes.removeFrom(batch, count, deleted);
+  }
+
   /** The position of the live listing with this id, or -1. */
   public int find(byte[] id) {
     int position = segment.find(id);

@@ -1,7 +1,10 @@
 package tessera.index.segment;
 
 import java.lang.foreign.MemorySegment;
+import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
+import org.jspecify.annotations.Nullable;
+import tessera.index.schema.Field;
 import tessera.index.schema.Schema;
 
 /** An immutable set of listings in rank order, read in place. Thread-safe. */
@@ -32,6 +35,47 @@ public final class Segment {
 
   /** Replaces the builder's content with a listing's {@linkplain Listing#stored() stored form}. */
   public void stored(int position, BytesRefBuilder into) {
+    throw new UnsupportedOperationException();
+  }
+
+  /** Replaces the builder's content with a listing's id, as UTF-8. */
+  public void id(int position, BytesRefBuilder into) {
+    throw new UnsupportedOperationException();
+  }
+
+  /** The sortable value of the rank field, which never rises with the position. */
+  public long rank(int position) {
+    throw new UnsupportedOperationException();
+  }
+
+  /** Negative if the first listing comes before the second in rank order; 0 for equal keys. */
+  public static int compareRankOrder(Segment a, int positionA, Segment b, int positionB) {
+    throw new UnsupportedOperationException();
+  }
+
+  /**
+   * The first position that comes strictly after this key in rank order, or {@link #size()}. An
+   * empty id gives the first position whose rank is at most {@code rank}.
+   */
+  public int firstAfter(long rank, BytesRef id) {
+    throw new UnsupportedOperationException();
+  }
+
+  /** The term's postings, or null if no listing here has it. A miss is cheap. */
+  public @Nullable Postings postings(Term term) {
+    throw new UnsupportedOperationException();
+  }
+
+  /** The first of all positions in order of a numeric field, or null if a scan is as cheap. */
+  public @Nullable SortedPrefix best(Field field, boolean descending) {
+    throw new UnsupportedOperationException();
+  }
+
+  public NumericColumn numbers(Field field) {
+    throw new UnsupportedOperationException();
+  }
+
+  public KeywordColumn keywords(Field field) {
     throw new UnsupportedOperationException();
   }
 
