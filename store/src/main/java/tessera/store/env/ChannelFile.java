@@ -1,0 +1,109 @@
+package tessera.store.env;
+
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+
+/**
+ * An open file of a {@link FileDisk}. Heap memory passes through a small native buffer: left to
+ * itself, the JDK would keep one as large as the largest transfer for every thread.
+ */
+final class ChannelFile implements Disk.File {
+  private static final long STEP_BYTES = 256 << 10;
+
+  private final Path path;
+  private final RandomAccessFile file;
+  private final FileChannel channel;
+
+  ChannelFile(Path path, RandomAccessFile file) {
+    this.path = path;
+    this.file = file;
+    this.channel = file.getChannel();
+  }
+
+  @Override
+  public long length() {
+    return FileCalls.get(path, channel::size);
+  }
+
+  @Override
+  public void setLength(long length) {
+    FileCalls.runNeedingRoom(path, () -> file.setLength(length));
+  }
+
+  @Override
+  public void write(long offset, MemorySegment bytes) {
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment staging = stagingFor(bytes, arena);
+      for (long done = 0; done < bytes.byteSize(); done += STEP_BYTES) {
+        MemorySegment step = stepOf(bytes, done);
+        MemorySegment source =
+            step.isNative() ? step : staging.asSlice(0, step.byteSize()).copyFrom(step);
+        long at = offset + done;
+        FileCalls.runNeedingRoom(path, () -> writeFully(at, source.asByteBuffer()));
+      }
+    }
+  }
+
+  @Override
+  public void read(long offset, MemorySegment into) {
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment staging = stagingFor(into, arena);
+      for (long done = 0; done < into.byteSize(); done += STEP_BYTES) {
+        MemorySegment step = stepOf(into, done);
+        MemorySegment target = step.isNative() ? step : staging.asSlice(0, step.byteSize());
+        long at = offset + done;
+        FileCalls.run(path, () -> readFully(at, target.asByteBuffer()));
+        if (!step.isNative()) {
+          step.copyFrom(target);
+        }
+      }
+    }
+  }
+
+  private static MemorySegment stagingFor(MemorySegment bytes, Arena arena) {
+    return bytes.isNative()
+        ? MemorySegment.NULL
+        : arena.allocate(Math.min(STEP_BYTES, bytes.byteSize()));
+  }
+
+  private static MemorySegment stepOf(MemorySegment bytes, long offset) {
+    return bytes.asSlice(offset, Math.min(STEP_BYTES, bytes.byteSize() - offset));
+  }
+
+  private void writeFully(long offset, ByteBuffer buffer) throws IOException {
+    while (buffer.hasRemaining()) {
+      channel.write(buffer, offset + buffer.position());
+    }
+  }
+
+  private void readFully(long offset, ByteBuffer buffer) throws IOException {
+    while (buffer.hasRemaining()) {
+      if (channel.read(buffer, offset + buffer.position()) < 0) {
+        throw new EOFException("read past the end, at " + (offset + buffer.position()));
+      }
+    }
+  }
+
+  @Override
+  public MemorySegment map(Arena arena) {
+    return FileCalls.get(
+        path, () -> channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena));
+  }
+
+  @Override
+  public void sync() {
+    // Without the metadata flag the length is still synced; only the times are left out.
+    FileCalls.run(path, () -> channel.force(false));
+  }
+
+  @Override
+  public void close() {
+    FileCalls.run(path, file::close);
+  }
+}

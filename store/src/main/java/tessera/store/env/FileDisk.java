@@ -1,0 +1,166 @@
+package tessera.store.env;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.FileStore;
+import java.nio.file.FileSystemException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/** A directory of the real file system, which one process holds at a time. */
+public final class FileDisk implements Disk, AutoCloseable {
+  private static final String LOCK_FILE = "LOCK";
+
+  private final Path directory;
+  private final FileStore volume;
+  private final FileChannel lock;
+
+  /** Opening for writing creates a missing file, so it must not cross the removal of that name. */
+  private final List<Object> nameLocks = Stream.generate(Object::new).limit(64).toList();
+
+  private FileDisk(Path directory, FileStore volume, FileChannel lock) {
+    this.directory = directory;
+    this.volume = volume;
+    this.lock = lock;
+  }
+
+  /** Creates the directory if need be, and holds it until closed or until the process ends. */
+  public static FileDisk open(Path directory) {
+    try {
+      Path absolute = directory.toAbsolutePath();
+      createDurably(absolute);
+      return new FileDisk(absolute, Files.getFileStore(absolute), lock(absolute));
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot use the directory " + directory, e);
+    }
+  }
+
+  private static void createDurably(Path directory) throws IOException {
+    Path parent = directory.getParent();
+    if (parent != null && !Files.isDirectory(directory)) {
+      createDurably(parent);
+      Files.createDirectories(directory);
+      sync(parent);
+    }
+  }
+
+  private static FileChannel lock(Path directory) throws IOException {
+    FileChannel channel = FileChannel.open(directory.resolve(LOCK_FILE), CREATE, WRITE);
+    try {
+      if (channel.tryLock() == null) {
+        throw new FileSystemException(null, null, "another process is using it");
+      }
+      return channel;
+    } catch (IOException | OverlappingFileLockException e) {
+      channel.close();
+      throw e instanceof IOException failure ? failure : new IOException("it is already open", e);
+    }
+  }
+
+  private static void sync(Path directory) {
+    FileCalls.run(
+        directory,
+        () -> {
+          try (FileChannel channel = FileChannel.open(directory, READ)) {
+            channel.force(true);
+          }
+        });
+  }
+
+  @Override
+  public List<String> list() {
+    return FileCalls.get(
+        directory,
+        () -> {
+          try (Stream<Path> entries = Files.list(directory)) {
+            return entries
+                .filter(Files::isRegularFile)
+                .map(entry -> entry.getFileName().toString())
+                .filter(name -> !name.equals(LOCK_FILE))
+                .sorted()
+                .toList();
+          }
+        });
+  }
+
+  @Override
+  public File create(String name) {
+    Path path = resolve(name);
+    synchronized (lockFor(name)) {
+      // Truncating instead would pull the pages from under whoever has the old file mapped.
+      delete(name);
+      FileCalls.runNeedingRoom(path, () -> Files.createFile(path));
+      return openExisting(path);
+    }
+  }
+
+  @Override
+  public Optional<File> open(String name) {
+    Path path = resolve(name);
+    synchronized (lockFor(name)) {
+      return Files.notExists(path) ? Optional.empty() : Optional.of(openExisting(path));
+    }
+  }
+
+  private static File openExisting(Path path) {
+    return FileCalls.get(
+        path, () -> new ChannelFile(path, new RandomAccessFile(path.toFile(), "rw")));
+  }
+
+  @Override
+  public void rename(String from, String to) {
+    Path target = resolve(to);
+    synchronized (lockFor(from)) {
+      FileCalls.runNeedingRoom(
+          target, () -> Files.move(resolve(from), target, StandardCopyOption.ATOMIC_MOVE));
+    }
+  }
+
+  @Override
+  public void delete(String name) {
+    Path path = resolve(name);
+    synchronized (lockFor(name)) {
+      FileCalls.run(path, () -> Files.deleteIfExists(path));
+    }
+  }
+
+  @Override
+  public void syncDirectory() {
+    sync(directory);
+  }
+
+  @Override
+  public long freeBytes() {
+    return FileCalls.get(directory, volume::getUsableSpace);
+  }
+
+  /** Lets another process have the directory. */
+  @Override
+  public void close() {
+    FileCalls.run(directory, lock::close);
+  }
+
+  /** Names arrive from peers too, so none may lead out of the directory. */
+  private Path resolve(String name) {
+    Path path = directory.resolve(name);
+    if (!directory.equals(path.getParent()) || name.equals("..") || name.equals(LOCK_FILE)) {
+      throw new IllegalArgumentException("not a file name: " + name);
+    }
+    return path;
+  }
+
+  private Object lockFor(String name) {
+    return nameLocks.get(Math.floorMod(name.hashCode(), nameLocks.size()));
+  }
+}

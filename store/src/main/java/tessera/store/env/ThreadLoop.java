@@ -1,0 +1,163 @@
+package tessera.store.env;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.time.Duration;
+import java.util.EnumMap;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A {@link Loop} of real threads and clocks. Its queues take all that they are given: whoever
+ * submits work from outside bounds what it has outstanding.
+ */
+public final class ThreadLoop implements Loop, AutoCloseable {
+  /** The exit status after a task has thrown. */
+  public static final int CRASHED = 70;
+
+  private static final Logger LOG = LoggerFactory.getLogger(ThreadLoop.class);
+  private static final Duration CLOSE_PATIENCE = Duration.ofSeconds(2);
+
+  private final long startNanos = System.nanoTime();
+  private final ElapsedClock elapsed =
+      new ElapsedClock(this::nanos, () -> MILLISECONDS.toNanos(System.currentTimeMillis()));
+  private final ScheduledThreadPoolExecutor loop;
+  private final Map<Lane, ThreadPoolExecutor> lanes = new EnumMap<>(Lane.class);
+  private final Consumer<Throwable> fatal;
+
+  /** A loop whose first uncaught error is logged and halts the process. */
+  public ThreadLoop(String name) {
+    this(name, ThreadLoop::halt);
+  }
+
+  /** A loop that gives uncaught errors to {@code fatal}, for nodes that share a process. */
+  public ThreadLoop(String name, Consumer<Throwable> fatal) {
+    this.fatal = fatal;
+    loop = new ScheduledThreadPoolExecutor(1, threads(name + "-loop"), (_, _) -> {});
+    loop.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
+    for (Lane lane : Lane.values()) {
+      lanes.put(lane, pool(name + "-" + lane.name().toLowerCase(Locale.ROOT), workers(lane)));
+    }
+  }
+
+  /** The most threads of a lane. They start when needed and end when idle. */
+  private static int workers(Lane lane) {
+    int cores = Runtime.getRuntime().availableProcessors();
+    return switch (lane) {
+      case SYNC, COPY, UPKEEP -> 4;
+      case PARSE, FLUSH -> Math.max(2, cores);
+      case MERGE -> 16;
+    };
+  }
+
+  private static ThreadPoolExecutor pool(String name, int workers) {
+    var pool =
+        new ThreadPoolExecutor(
+            workers,
+            workers,
+            30,
+            SECONDS,
+            new LinkedBlockingQueue<>(),
+            threads(name),
+            (_, _) -> {});
+    pool.allowCoreThreadTimeOut(true);
+    return pool;
+  }
+
+  private static ThreadFactory threads(String name) {
+    return Thread.ofPlatform().name(name + "-", 1).daemon().factory();
+  }
+
+  /** Skips shutdown hooks: state that a failed task left behind must not reach disk or peers. */
+  private static void halt(Throwable error) {
+    try {
+      LOG.error("Stopping after an unexpected error", error);
+    } finally {
+      Runtime.getRuntime().halt(CRASHED);
+    }
+  }
+
+  @Override
+  public long nanos() {
+    return System.nanoTime() - startNanos;
+  }
+
+  @Override
+  public long elapsedNanos() {
+    return elapsed.nanos();
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    loop.execute(guarded(task));
+  }
+
+  @Override
+  public void schedule(Duration delay, Runnable task) {
+    var _ = loop.schedule(guarded(task), NANOSECONDS.convert(delay), NANOSECONDS);
+  }
+
+  @Override
+  public <T> void offload(
+      Lane lane, Callable<T> job, Consumer<T> done, Consumer<Exception> failed) {
+    Runnable work =
+        () -> {
+          try {
+            T result = job.call();
+            execute(() -> done.accept(result));
+          } catch (Exception e) {
+            execute(() -> failed.accept(e));
+          }
+        };
+    Objects.requireNonNull(lanes.get(lane)).execute(guarded(work));
+  }
+
+  private Runnable guarded(Runnable task) {
+    return () -> {
+      try {
+        if (!loop.isShutdown()) {
+          task.run();
+        }
+      } catch (Throwable error) {
+        fatal.accept(error);
+      }
+    };
+  }
+
+  /**
+   * Drops all that has not begun and waits a little for the rest, which it does not interrupt: that
+   * would close the files in use. Returns whether every thread has stopped. Not from the loop.
+   */
+  public boolean stop() {
+    loop.shutdown();
+    lanes.values().forEach(ExecutorService::shutdown);
+    long deadline = nanos() + CLOSE_PATIENCE.toNanos();
+    try {
+      boolean stopped = loop.awaitTermination(deadline - nanos(), NANOSECONDS);
+      for (ExecutorService lane : lanes.values()) {
+        stopped &= lane.awaitTermination(deadline - nanos(), NANOSECONDS);
+      }
+      return stopped;
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      return false;
+    }
+  }
+
+  @Override
+  public void close() {
+    stop();
+  }
+}
