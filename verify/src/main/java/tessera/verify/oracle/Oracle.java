@@ -1,0 +1,147 @@
+package tessera.verify.oracle;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import tessera.index.schema.Schema;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * Answers any read at any seq. Requests are the JSON bodies that a client sends; the members that
+ * choose a snapshot ({@code token}, {@code at}, {@code after} and the like) are ignored.
+ */
+public final class Oracle {
+  /** A batch that has been parsed and analysed, which is most of the cost of applying it. */
+  public static final class Prepared {
+    private final List<Line> lines;
+
+    private Prepared(List<Line> lines) {
+      this.lines = lines;
+    }
+  }
+
+  private record Line(String verb, List<String> names, Item members) {}
+
+  private final Schema schema;
+  private final Vocabulary vocabulary = new Vocabulary();
+  private final Map<String, Versions> byId = new HashMap<>();
+  private final List<Versions> byNumber = new ArrayList<>();
+  private long seq;
+
+  public Oracle(Schema schema) {
+    this.schema = schema;
+  }
+
+  /** The seq of the last batch applied; 0 before the first. */
+  public long seq() {
+    return seq;
+  }
+
+  /** Any thread may call this at any time. */
+  public Prepared prepare(byte[] ndjson) {
+    Stream<String> lines = new String(ndjson, UTF_8).lines().filter(line -> !line.isBlank());
+    return new Prepared(lines.map(this::line).toList());
+  }
+
+  /** Applies a valid batch as the next seq, and returns its {@code missing}. */
+  public List<String> apply(byte[] ndjson) {
+    return apply(prepare(ndjson), seq + 1);
+  }
+
+  /** Applies a valid batch as a later seq, and returns its {@code missing}. */
+  public List<String> apply(Prepared batch, long batchSeq) {
+    if (batchSeq <= seq) {
+      throw new IllegalArgumentException("seq " + batchSeq + " is not after " + seq);
+    }
+    seq = batchSeq;
+    List<String> missing = new ArrayList<>();
+    for (Line line : batch.lines) {
+      Item members = line.members();
+      Item current = find(seq, members.id());
+      if (line.verb().equals("put")) {
+        addVersion(members, members);
+      } else if (current == null) {
+        missing.add(members.id());
+      } else if (line.verb().equals("patch")) {
+        addVersion(members, current.patched(line.names(), members));
+      } else {
+        addVersion(members, null);
+      }
+    }
+    return missing;
+  }
+
+  public Optional<ObjectNode> get(long snapshot, String id) {
+    return Optional.ofNullable(find(snapshot, id)).map(Item::toJson);
+  }
+
+  /** The first page. */
+  public Page search(long snapshot, JsonNode request) {
+    return search(snapshot, request, null);
+  }
+
+  /** The page after a place, which may come from an older snapshot, as with {@code newest}. */
+  public Page search(long snapshot, JsonNode request, @Nullable Place after) {
+    Selection selection = new Selection(request, schema, vocabulary);
+    return new Search(request, schema, selection).answer(matches(snapshot, selection), after);
+  }
+
+  /** Every match in rank order. It ignores {@code part}: slices are checked by their union. */
+  public Stream<ObjectNode> export(long snapshot, JsonNode request) {
+    Selection selection = new Selection(request, schema, vocabulary);
+    List<Item> matches = matches(snapshot, selection);
+    matches.sort(Item.RANK_ORDER);
+    return matches.stream().map(new Search(request, schema, selection)::project);
+  }
+
+  private Line line(String text) {
+    Map.Entry<String, JsonNode> operation = Json.parse(text).properties().iterator().next();
+    JsonNode object = operation.getValue();
+    return new Line(
+        operation.getKey(),
+        List.copyOf(object.propertyNames()),
+        Item.of(object, schema, vocabulary));
+  }
+
+  private void addVersion(Item written, @Nullable Item result) {
+    Versions versions = byId.get(written.id());
+    if (versions == null) {
+      versions = new Versions(byNumber.size());
+      byId.put(written.id(), versions);
+      byNumber.add(versions);
+    }
+    versions.add(seq, result);
+    int number = versions.listingNumber;
+    written.cells().forEach(cell -> cell.terms().forEach(term -> term.addHolder(number)));
+  }
+
+  private @Nullable Item find(long snapshot, String id) {
+    Versions versions = byId.get(id);
+    return versions == null ? null : versions.at(snapshot);
+  }
+
+  private List<Item> matches(long snapshot, Selection selection) {
+    BitSet candidates = new BitSet();
+    selection
+        .rarestTerms()
+        .ifPresentOrElse(
+            terms -> terms.forEach(term -> term.markHolders(candidates)),
+            () -> candidates.set(0, byNumber.size()));
+    List<Item> matches = new ArrayList<>();
+    for (int i = candidates.nextSetBit(0); i >= 0; i = candidates.nextSetBit(i + 1)) {
+      Item item = byNumber.get(i).at(snapshot);
+      if (item != null && selection.matches(item)) {
+        matches.add(item);
+      }
+    }
+    return matches;
+  }
+}

@@ -1,0 +1,31 @@
+package tessera.verify.oracle;
+
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * The right answer to a search.
+ *
+ * @param answer {@code hits}, {@code total} and, if asked for, {@code facets}
+ * @param next present just when the page is full
+ */
+public record Page(ObjectNode answer, @Nullable Place next) {
+  /** Says how the body of an actual answer differs from this one, if it does. */
+  public Optional<String> differenceFrom(JsonNode actual) {
+    for (String member : List.of("hits", "total", "facets")) {
+      JsonNode expected = answer.path(member);
+      JsonNode found = actual.path(member);
+      boolean bothEmpty = member.equals("facets") && expected.isEmpty() && found.isEmpty();
+      if (!bothEmpty && !Json.same(expected, found)) {
+        return Optional.of(member + " should be " + expected + " but is " + found);
+      }
+    }
+    if (actual.has("next") != (next != null)) {
+      return Optional.of(next != null ? "a full page has no next" : "a short page has a next");
+    }
+    return Optional.empty();
+  }
+}

@@ -1,0 +1,10 @@
+package tessera.verify.oracle;
+
+/** Where a page ended: the oracle's counterpart of a {@code next} cursor. */
+public final class Place {
+  final Item lastHit;
+
+  Place(Item lastHit) {
+    this.lastHit = lastHit;
+  }
+}

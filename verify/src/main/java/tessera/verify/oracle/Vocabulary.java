@@ -1,0 +1,74 @@
+package tessera.verify.oracle;
+
+import java.math.BigDecimal;
+import java.time.OffsetDateTime;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import tessera.index.schema.Field;
+import tessera.index.schema.FieldType;
+import tessera.index.text.Analysis;
+import tools.jackson.databind.JsonNode;
+
+/** Reads JSON values as terms and numbers. Thread-safe. */
+final class Vocabulary {
+  private record Keyword(Field field, JsonNode value) {}
+
+  private final Map<String, Term> words = new ConcurrentHashMap<>();
+  private final Map<Keyword, Term> keywords = new ConcurrentHashMap<>();
+
+  // Millions of listings share a few thousand categories and brands, so they share the cells too.
+  private final Map<Keyword, Cell> keywordCells = new ConcurrentHashMap<>();
+
+  Cell cell(Field field, JsonNode given) {
+    if (field.type().isNumeric()) {
+      return new Cell(given, List.of(), number(field, given));
+    }
+    if (field.type() == FieldType.KEYWORD) {
+      return keywordCells.computeIfAbsent(new Keyword(field, given), _ -> textCell(field, given));
+    }
+    return textCell(field, given);
+  }
+
+  List<Term> queryWords(String query) {
+    return Analysis.queryWords(query).stream().map(word -> word(word.utf8ToString())).toList();
+  }
+
+  Term keyword(Field field, JsonNode value) {
+    return keywords.computeIfAbsent(new Keyword(field, value), _ -> new Term());
+  }
+
+  /** A value or a bound of a numeric field, with no rounding beyond what its type implies. */
+  static BigDecimal number(Field field, JsonNode value) {
+    return switch (field.type()) {
+      case DECIMAL, INTEGER -> value.decimalValue();
+      case NUMBER -> new BigDecimal(Double.parseDouble(value.toString()));
+      case TIME -> {
+        OffsetDateTime time = OffsetDateTime.parse(value.stringValue());
+        yield BigDecimal.valueOf(time.toEpochSecond())
+            .add(BigDecimal.valueOf(time.getNano(), 9).stripTrailingZeros());
+      }
+      case ID, TEXT, KEYWORD -> throw new IllegalArgumentException(field + " is not numeric");
+    };
+  }
+
+  private Cell textCell(Field field, JsonNode given) {
+    Set<Term> terms = new LinkedHashSet<>();
+    for (JsonNode value : Json.values(given)) {
+      if (field.searched()) {
+        Analysis.indexWords(value.stringValue(), word -> terms.add(word(word.utf8ToString())));
+      }
+      if (field.type() == FieldType.KEYWORD) {
+        terms.add(keyword(field, value));
+      }
+    }
+    return new Cell(given, List.copyOf(terms), null);
+  }
+
+  private Term word(String word) {
+    Term known = words.get(word);
+    return known != null ? known : words.computeIfAbsent(word, _ -> new Term());
+  }
+}

@@ -1,0 +1,108 @@
+package tessera.verify.random;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static tessera.verify.random.Values.NODES;
+
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.Stream;
+import tessera.verify.oracle.Json;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Batches of puts, patches and deletes, with absent fields, nulls, lists, ties and big numbers. */
+public final class RandomBatches {
+  private static final List<String> FIELDS =
+      Stream.of(
+              List.of("title", "description", "note"), Values.KEYWORD_FIELDS, Values.NUMERIC_FIELDS)
+          .flatMap(List::stream)
+          .toList();
+
+  private static final List<String> NOTES =
+      List.of(
+          "123456789012345678901234567890",
+          "0.1234567890123456789012345",
+          "true",
+          "\"line\\nbreak \\u0000 </b>\"",
+          "{\"a\":[1,null,{}],\"id\":null}");
+
+  private static final List<String> INVALID_LINES =
+      List.of(
+          "{\"put\":{\"title\":\"no id\"}}",
+          "{\"put\":{\"id\":\"\"}}",
+          "{\"put\":{\"id\":\"" + "x".repeat(257) + "\"}}",
+          "{\"put\":{\"id\":\"a0\",\"price\":1.234}}",
+          "{\"put\":{\"id\":\"a0\",\"created\":\"yesterday\"}}",
+          "{\"patch\":{\"id\":\"a0\",\"stock\":1.5}}",
+          "{\"patch\":{\"id\":\"a0\",\"title\":{}}}",
+          "{\"upsert\":{\"id\":\"a0\"}}",
+          "{\"put\":{\"id\":\"a0\"");
+
+  private final SplittableRandom random;
+  private final Values values;
+
+  /** Draws on {@code idCount} ids, of which about three quarters come to exist at any time. */
+  public RandomBatches(long seed, int idCount) {
+    random = new SplittableRandom(seed);
+    values = new Values(random, idCount);
+  }
+
+  /** The NDJSON body of a valid batch of 1 to {@code maxLines} lines. */
+  public byte[] batch(int maxLines) {
+    return lines(1 + random.nextInt(maxLines)).getBytes(UTF_8);
+  }
+
+  /** A batch that must be refused whole, although all its lines but one are valid. */
+  public byte[] invalidBatch() {
+    return (lines(random.nextInt(3)) + values.pick(INVALID_LINES) + "\n" + lines(random.nextInt(3)))
+        .getBytes(UTF_8);
+  }
+
+  /** One line of a batch. */
+  public ObjectNode operation() {
+    ObjectNode operation = Json.object();
+    int kind = random.nextInt(20);
+    ObjectNode listing = operation.putObject(kind < 10 ? "put" : kind < 17 ? "patch" : "delete");
+    listing.set("id", values.idValue());
+    if (kind < 10) {
+      boolean sparse = values.oneIn(10);
+      FIELDS.stream().filter(_ -> values.oneIn(6) == sparse).forEach(field -> set(listing, field));
+    } else if (kind < 17) {
+      for (int i = random.nextInt(4); i > 0; i--) {
+        set(listing, values.pick(values.oneIn(2) ? FIELDS : Values.NUMERIC_FIELDS));
+      }
+    }
+    return operation;
+  }
+
+  private String lines(int count) {
+    StringBuilder lines = new StringBuilder();
+    for (int i = 0; i < count; i++) {
+      lines.append(operation()).append('\n');
+    }
+    return lines.toString();
+  }
+
+  private void set(ObjectNode listing, String field) {
+    listing.set(field, values.oneIn(10) ? NODES.nullNode() : value(field));
+  }
+
+  private JsonNode value(String field) {
+    if (Values.NUMERIC_FIELDS.contains(field)) {
+      return values.number(field);
+    }
+    if (Values.KEYWORD_FIELDS.contains(field)) {
+      return values.oneIn(field.equals("tags") ? 1 : 5)
+          ? values.list(values::keyword)
+          : values.keyword();
+    }
+    if (field.equals("note")) {
+      return Json.parse(values.pick(NOTES));
+    }
+    return values.oneIn(5) ? values.list(this::text) : text();
+  }
+
+  private JsonNode text() {
+    return NODES.stringNode(values.words(random.nextInt(6)));
+  }
+}

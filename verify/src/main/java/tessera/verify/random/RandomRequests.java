@@ -1,0 +1,118 @@
+package tessera.verify.random;
+
+import static tessera.verify.random.Values.NODES;
+
+import java.math.BigDecimal;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.Supplier;
+import tessera.verify.oracle.Json;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Valid reads of the listings that {@link RandomBatches} writes. None chooses a snapshot. */
+public final class RandomRequests {
+  private static final List<String> PROJECTED =
+      List.of("id", "title", "brand", "tags", "price", "popularity", "note", "unheard_of");
+  private static final List<String> ODD_QUERIES = List.of("?!", "nowhere", "red red", "red, oak!");
+
+  private final SplittableRandom random;
+  private final Values values;
+
+  /** Give the {@code idCount} that the batches were drawn with. */
+  public RandomRequests(long seed, int idCount) {
+    random = new SplittableRandom(seed);
+    values = new Values(random, idCount);
+  }
+
+  /** An id to get, which may not exist. */
+  public String id() {
+    return values.id();
+  }
+
+  /** The body of an export. */
+  public ObjectNode export() {
+    ObjectNode request = Json.object();
+    if (!values.oneIn(3)) {
+      int wordCount = 1 + random.nextInt(1 + random.nextInt(3));
+      request.put("q", values.oneIn(15) ? values.pick(ODD_QUERIES) : values.words(wordCount));
+    }
+    if (values.oneIn(2)) {
+      addEntries(request.putObject("filter"));
+    }
+    if (values.oneIn(4)) {
+      addEntries(request.putObject("exclude"));
+    }
+    if (values.oneIn(2)) {
+      addSome(PROJECTED, request.putArray("fields"));
+    }
+    return request;
+  }
+
+  /** The body of a search for a first page. */
+  public ObjectNode search() {
+    ObjectNode request = export();
+    if (values.oneIn(2)) {
+      String direction = values.oneIn(2) ? ":asc" : ":desc";
+      request.put(
+          "sort", values.oneIn(8) ? "best_match" : values.pick(Values.NUMERIC_FIELDS) + direction);
+    }
+    if (!values.oneIn(4)) {
+      request.put("limit", values.pick(List.of(1, 2, 3, 7, 50, 1000)));
+    }
+    if (values.oneIn(8)) {
+      request.put("count_up_to", "all");
+    } else if (values.oneIn(2)) {
+      request.put("count_up_to", 1 + random.nextInt(1 + random.nextInt(60)));
+    }
+    if (values.oneIn(3)) {
+      addSome(Values.KEYWORD_FIELDS, request.putArray("facets"));
+      if (values.oneIn(2)) {
+        request.put("facet_limit", 1 + random.nextInt(15));
+      }
+    }
+    return request;
+  }
+
+  private void addSome(List<String> names, ArrayNode list) {
+    names.stream().filter(_ -> values.oneIn(3)).forEach(list::add);
+  }
+
+  private void addEntries(ObjectNode entries) {
+    for (int i = values.oneIn(12) ? 0 : values.oneIn(3) ? 2 : 1; i > 0; i--) {
+      if (values.oneIn(10)) {
+        entries.set("id", oneOrMany(values::idValue));
+      } else if (values.oneIn(2)) {
+        entries.set(values.pick(Values.KEYWORD_FIELDS), oneOrMany(values::keyword));
+      } else {
+        String field = values.pick(Values.NUMERIC_FIELDS);
+        entries.set(field, values.oneIn(4) ? oneOrMany(() -> values.number(field)) : range(field));
+      }
+    }
+  }
+
+  private JsonNode oneOrMany(Supplier<JsonNode> value) {
+    return values.oneIn(2) ? value.get() : values.list(value);
+  }
+
+  private ObjectNode range(String field) {
+    ObjectNode range = Json.object();
+    int sides = random.nextInt(3);
+    if (sides != 0) {
+      range.set(values.oneIn(2) ? "gt" : "gte", bound(field));
+    }
+    if (sides != 1) {
+      range.set(values.oneIn(2) ? "lt" : "lte", bound(field));
+    }
+    return range;
+  }
+
+  /** Sometimes falls between two values that the field can hold. */
+  private JsonNode bound(String field) {
+    JsonNode value = values.number(field);
+    return value.isNumber() && values.oneIn(6)
+        ? NODES.numberNode(value.decimalValue().add(new BigDecimal("0.005")))
+        : value;
+  }
+}
