@@ -1,0 +1,102 @@
+package tessera.sim.world;
+
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/** One file: what programs see, what the medium holds, and the changes between the two. */
+final class Inode {
+  private sealed interface Change {
+    record Write(int offset, byte[] bytes) implements Change {}
+
+    record Resize(int length) implements Change {}
+
+    default void applyTo(Content content) {
+      switch (this) {
+        case Write(int offset, byte[] bytes) -> content.write(offset, bytes);
+        case Resize(int length) -> content.setLength(length);
+      }
+    }
+  }
+
+  private final Content visible;
+  private final Content durable;
+  private final List<Change> unsynced = new ArrayList<>();
+
+  /** Each is a copy in its own arena, so it dies with the arena as a real mapping does. */
+  private final List<MemorySegment> mappings = new ArrayList<>();
+
+  Inode(Content durable) {
+    this.durable = durable;
+    this.visible = durable.copy();
+  }
+
+  Content content() {
+    return visible;
+  }
+
+  void write(int offset, byte[] bytes) {
+    change(new Change.Write(offset, bytes), offset, offset + bytes.length);
+  }
+
+  void setLength(int length) {
+    change(new Change.Resize(length), length, visible.length());
+  }
+
+  MemorySegment map(Arena arena) {
+    MemorySegment mapping = arena.allocate(visible.length(), 64);
+    visible.read(0, mapping);
+    mappings.add(mapping);
+    return mapping.asReadOnly();
+  }
+
+  boolean isMapped() {
+    mappings.removeIf(mapping -> !mapping.scope().isAlive());
+    return !mappings.isEmpty();
+  }
+
+  void forgetMappings() {
+    mappings.clear();
+  }
+
+  void sync() {
+    unsynced.forEach(change -> change.applyTo(durable));
+    unsynced.clear();
+  }
+
+  /** What the medium would hold if the power failed now. */
+  Content afterPowerCut(Tear tear, Dice dice) {
+    List<Change> pieces = new ArrayList<>();
+    for (Change change : unsynced) {
+      switch (change) {
+        case Change.Write write -> split(write, dice, pieces);
+        case Change.Resize resize -> pieces.add(resize);
+      }
+    }
+    Content left = durable.copy();
+    tear.ofContent(pieces, dice).forEach(piece -> piece.applyTo(left));
+    return left;
+  }
+
+  private static void split(Change.Write write, Dice dice, List<Change> pieces) {
+    int length = write.bytes().length;
+    for (int from = 0, to; from < length; from = to) {
+      to = Math.min(length, from + dice.between(1, length));
+      pieces.add(
+          new Change.Write(write.offset() + from, Arrays.copyOfRange(write.bytes(), from, to)));
+    }
+  }
+
+  private void change(Change change, int from, int to) {
+    change.applyTo(visible);
+    unsynced.add(change);
+    for (MemorySegment mapping : mappings) {
+      long end = Math.min(to, mapping.byteSize());
+      if (from < end && mapping.scope().isAlive()) {
+        visible.read(from, mapping.asSlice(from, end - from));
+      }
+    }
+  }
+}

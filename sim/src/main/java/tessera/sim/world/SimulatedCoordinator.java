@@ -1,0 +1,246 @@
+package tessera.sim.world;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import tessera.cluster.env.Coordinator;
+import tessera.cluster.env.Coordinator.Versioned;
+import tessera.cluster.group.ClusterRecord;
+import tessera.cluster.group.Member;
+import tessera.cluster.group.Roster;
+
+/**
+ * The cluster's record and registry. Every fault is a {@link Rule} that gives chosen calls a {@link
+ * Fate}; a call that has no answer after a second fails, whatever becomes of it.
+ */
+public final class SimulatedCoordinator {
+  private static final long LATENCY_NANOS = 1_000_000;
+  private static final Duration TIMEOUT = Duration.ofSeconds(1);
+  private static final Duration SESSION = Duration.ofSeconds(15);
+  private static final Duration HEARTBEAT = Duration.ofSeconds(1);
+
+  /** What a node asks for. */
+  public enum Kind {
+    READ,
+    COMPARE_AND_SET,
+    MEMBERS,
+    /** Keeps the node in the registry. */
+    HEARTBEAT
+  }
+
+  /** One call. Only a compare-and-set has a {@code proposed} roster. */
+  public record Call(String node, Kind kind, @Nullable Roster proposed) {}
+
+  /** What becomes of a call. */
+  public enum Fate {
+    /** It fails at once and has no effect. */
+    REFUSED,
+    /** It times out and has no effect. */
+    LOST,
+    /** It takes effect, and its answer is lost. */
+    UNANSWERED,
+    /** It takes effect only when the rule is lifted, even if its process has ended by then. */
+    HELD,
+    /** It takes effect at once, and is answered only when the rule is lifted. */
+    ANSWER_HELD
+  }
+
+  private record Registration(Member member, long expiresNanos) {}
+
+  private final World world;
+  private final Dice dice;
+  private final List<Versioned> history = new ArrayList<>();
+  private final Map<String, Registration> registry = new TreeMap<>();
+  private final List<Rule> rules = new ArrayList<>();
+  private Consumer<Roster> observer = _ -> {};
+
+  public SimulatedCoordinator(World world, ClusterRecord initial) {
+    this.world = world;
+    this.dice = world.dice().fork();
+    history.add(new Versioned(initial, 0));
+  }
+
+  /** The coordinator as one process sees it. */
+  public Coordinator connect(String node, SimulatedLoop loop) {
+    return new Connection(node, loop);
+  }
+
+  public Versioned current() {
+    return history.getLast();
+  }
+
+  public Roster roster() {
+    return current().record().roster();
+  }
+
+  /** Shows the observer every roster as it is recorded. */
+  public void observe(Consumer<Roster> next) {
+    observer = observer.andThen(next);
+  }
+
+  /** Returns to an earlier record, as an ensemble restored from a backup would. */
+  public void rollBackTo(Versioned earlier) {
+    world.note(() -> "the coordinator rolls back to " + describe(earlier.record().roster()));
+    history.add(earlier);
+  }
+
+  public Rule impose(Fate fate, Predicate<Call> chosen) {
+    return new Rule(fate, chosen);
+  }
+
+  public void liftAll() {
+    List.copyOf(rules).forEach(Rule::lift);
+  }
+
+  private Optional<Versioned> replace(Versioned expected, ClusterRecord next) {
+    if (!current().equals(expected)) {
+      return Optional.empty();
+    }
+    history.add(new Versioned(next, expected.version() + 1));
+    world.note(() -> "the coordinator records " + describe(next.roster()));
+    observer.accept(next.roster());
+    return Optional.of(current());
+  }
+
+  private static String describe(Roster roster) {
+    return "epoch %s, claimed by %s, group %s"
+        .formatted(
+            roster.epoch(),
+            roster.owner() == null ? "nobody" : roster.owner().name(),
+            roster.members().stream().map(Member::name).toList());
+  }
+
+  private List<Member> registered() {
+    return registry.values().stream()
+        .filter(entry -> entry.expiresNanos() > world.nanos())
+        .map(Registration::member)
+        .toList();
+  }
+
+  private void travel(Runnable arrival) {
+    world.afterNanos(dice.latencyNanos(LATENCY_NANOS), arrival);
+  }
+
+  private <T> void serve(Call call, Supplier<Optional<T>> effect, Consumer<Optional<T>> answer) {
+    Consumer<Optional<T>> reply = result -> travel(() -> answer.accept(result));
+    Rule rule = rules.stream().filter(each -> each.chosen.test(call)).findFirst().orElse(null);
+    if (rule == null) {
+      reply.accept(effect.get());
+      return;
+    }
+    rule.caught++;
+    switch (rule.fate) {
+      case REFUSED -> reply.accept(Optional.empty());
+      case LOST -> {}
+      case UNANSWERED -> {
+        var _ = effect.get();
+      }
+      case HELD -> rule.held.add(() -> reply.accept(effect.get()));
+      case ANSWER_HELD -> {
+        Optional<T> result = effect.get();
+        rule.held.add(() -> reply.accept(result));
+      }
+    }
+  }
+
+  /** A fault of the coordinator. A call meets only the oldest rule that chooses it. */
+  public final class Rule {
+    private final Fate fate;
+    private final Predicate<Call> chosen;
+    private final List<Runnable> held = new ArrayList<>();
+    private int caught;
+
+    private Rule(Fate fate, Predicate<Call> chosen) {
+      this.fate = fate;
+      this.chosen = chosen;
+      rules.add(this);
+    }
+
+    /** How many calls have met this rule. */
+    public int caught() {
+      return caught;
+    }
+
+    /** Ends the rule, and lets what it held go on. */
+    public void lift() {
+      rules.remove(this);
+      held.forEach(Runnable::run);
+      held.clear();
+    }
+  }
+
+  private final class Connection implements Coordinator {
+    private final String node;
+    private final SimulatedLoop loop;
+    private @Nullable Member self;
+
+    Connection(String node, SimulatedLoop loop) {
+      this.node = node;
+      this.loop = loop;
+      keepSession();
+    }
+
+    @Override
+    public void read(Consumer<Optional<Versioned>> done) {
+      call(new Call(node, Kind.READ, null), () -> Optional.of(current()), done);
+    }
+
+    @Override
+    public void compareAndSet(
+        Versioned expected, ClusterRecord next, Consumer<Optional<Versioned>> done) {
+      Call call = new Call(node, Kind.COMPARE_AND_SET, next.roster());
+      call(call, () -> replace(expected, next), done);
+    }
+
+    @Override
+    public void register(Member member) {
+      self = member;
+      heartbeat();
+    }
+
+    @Override
+    public void members(Consumer<Optional<List<Member>>> done) {
+      call(new Call(node, Kind.MEMBERS, null), () -> Optional.of(registered()), done);
+    }
+
+    private void keepSession() {
+      if (loop.isRunning()) {
+        heartbeat();
+      }
+      if (!loop.hasEnded()) {
+        world.after(HEARTBEAT, this::keepSession);
+      }
+    }
+
+    private void heartbeat() {
+      travel(() -> serve(new Call(node, Kind.HEARTBEAT, null), this::renew, _ -> {}));
+    }
+
+    private Optional<Member> renew() {
+      if (self != null && !loop.hasEnded()) {
+        registry.put(node, new Registration(self, world.nanos() + SESSION.toNanos()));
+      }
+      return Optional.empty();
+    }
+
+    private <T> void call(Call call, Supplier<Optional<T>> effect, Consumer<Optional<T>> done) {
+      boolean[] answered = {false};
+      Consumer<Optional<T>> once =
+          result -> {
+            if (!answered[0]) {
+              answered[0] = true;
+              loop.execute(() -> done.accept(result));
+            }
+          };
+      travel(() -> serve(call, effect, once));
+      world.after(TIMEOUT, () -> once.accept(Optional.empty()));
+    }
+  }
+}

@@ -1,0 +1,251 @@
+package tessera.sim.world;
+
+import java.lang.foreign.Arena;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.function.Consumer;
+import tessera.store.env.Loop;
+
+/**
+ * One process: its loop, workers, clocks and native memory. A job runs whole at some moment after
+ * it was handed over, and its callback at a later one, so jobs finish in any order and the loop
+ * goes on in between.
+ */
+public final class SimulatedLoop implements Loop {
+  private static final long TASK_NANOS = 10_000;
+
+  private final World world;
+  private final Dice dice;
+  private final String name;
+  private final Queue<Runnable> ready = new ArrayDeque<>();
+  private final List<Runnable> waiting = new ArrayList<>();
+  private final Set<Lane> stalled = EnumSet.noneOf(Lane.class);
+  private final List<Arena> arenas = new ArrayList<>();
+  private Runnable afterEachTask = () -> {};
+  private Runnable onPowerCut = this::end;
+  private long jobNanos = 500_000;
+  private int jobs;
+  private boolean stepping;
+  private boolean paused;
+  private boolean ended;
+
+  /** Each clock is true time plus an offset of its own, since nodes share no origin. */
+  private long monotonicOffsetNanos;
+
+  private long elapsedOffsetNanos;
+
+  public SimulatedLoop(World world, String name) {
+    this.world = world;
+    this.dice = world.dice().fork();
+    this.name = name;
+    monotonicOffsetNanos = dice.nextLong(-(1L << 50), 1L << 50);
+    elapsedOffsetNanos = dice.nextLong(-(1L << 50), 1L << 50);
+    world.atClose(this::freeMemory);
+  }
+
+  @Override
+  public long nanos() {
+    return world.nanos() + monotonicOffsetNanos;
+  }
+
+  @Override
+  public long elapsedNanos() {
+    return world.nanos() + elapsedOffsetNanos;
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    if (!ended) {
+      ready.add(task);
+      planStep();
+    }
+  }
+
+  @Override
+  public void schedule(Duration delay, Runnable task) {
+    fireAt(nanos() + delay.toNanos(), task);
+  }
+
+  @Override
+  public <T> void offload(
+      Lane lane, Callable<T> job, Consumer<T> done, Consumer<Exception> failed) {
+    jobs++;
+    long usualNanos = lane == Lane.MERGE || lane == Lane.UPKEEP ? 20 * jobNanos : jobNanos;
+    Runnable work =
+        () -> {
+          Runnable callback = outcome(job, done, failed);
+          world.afterNanos(dice.latencyNanos(usualNanos), () -> execute(() -> finish(callback)));
+        };
+    world.afterNanos(dice.latencyNanos(usualNanos), () -> work(lane, work));
+  }
+
+  /** Confined, since closing a shared arena would stop every other world's thread too. */
+  public Arena newArena() {
+    arenas.removeIf(arena -> !arena.scope().isAlive());
+    arenas.add(Arena.ofConfined());
+    return arenas.getLast();
+  }
+
+  /** Runs code as this process, at once, as one of its other threads would. */
+  public void runNow(Runnable code) {
+    String before = world.actAs(name);
+    try {
+      code.run();
+    } catch (PowerCut _) {
+      onPowerCut.run();
+    } catch (RuntimeException e) {
+      throw new Violation(e, name + " ended by itself: " + e);
+    } finally {
+      world.actAs(before);
+    }
+    if (!ended) {
+      afterEachTask.run();
+    }
+  }
+
+  public void afterEachTask(Runnable observer) {
+    afterEachTask = observer;
+  }
+
+  /** Says what to do when a disk operation meets a power cut. It must {@link #end} this process. */
+  public void onPowerCut(Runnable handler) {
+    onPowerCut = handler;
+  }
+
+  /** Sets the usual time of a job. Merges and upkeep take twenty times as long. */
+  public void setJobTime(Duration usual) {
+    jobNanos = usual.toNanos();
+  }
+
+  /** Keeps one lane's jobs from starting, as a hung disk would. */
+  public void stall(Lane lane) {
+    stalled.add(lane);
+  }
+
+  public void unstall(Lane lane) {
+    stalled.remove(lane);
+    wake();
+  }
+
+  /** Stops every thread, while the clocks go on. */
+  public void pause() {
+    paused = true;
+  }
+
+  public void resume() {
+    paused = false;
+    wake();
+  }
+
+  /** Resumes a machine that slept for so long: its monotonic clock has missed that time. */
+  public void resumeAfterSleep(Duration slept) {
+    monotonicOffsetNanos -= slept.toNanos();
+    resume();
+  }
+
+  /** Sets the wall clock forward. Setting it back would show in neither of the loop's clocks. */
+  public void jumpWallClock(Duration forward) {
+    elapsedOffsetNanos += forward.toNanos();
+  }
+
+  /** Nothing of this process runs any more. */
+  public void end() {
+    ended = true;
+    ready.clear();
+    waiting.clear();
+  }
+
+  public boolean isRunning() {
+    return !ended && !paused;
+  }
+
+  public boolean hasEnded() {
+    return ended;
+  }
+
+  /** Whether no job is under way. Timers may be. */
+  public boolean isIdle() {
+    return jobs == 0 && ready.isEmpty();
+  }
+
+  public long openArenas() {
+    return arenas.stream().filter(arena -> arena.scope().isAlive()).count();
+  }
+
+  /** Does what the operating system does for a process that has ended. */
+  public void freeMemory() {
+    arenas.stream().filter(arena -> arena.scope().isAlive()).forEach(Arena::close);
+    arenas.clear();
+  }
+
+  private void planStep() {
+    if (!stepping && isRunning() && !ready.isEmpty()) {
+      stepping = true;
+      world.afterNanos(dice.latencyNanos(TASK_NANOS), this::step);
+    }
+  }
+
+  private void step() {
+    if (isRunning()) {
+      runNow(ready.remove());
+    }
+    stepping = false;
+    planStep();
+  }
+
+  private void fireAt(long dueNanos, Runnable task) {
+    world.afterNanos(dueNanos - nanos(), () -> fire(dueNanos, task));
+  }
+
+  private void fire(long dueNanos, Runnable task) {
+    if (ended) {
+      return;
+    }
+    if (paused) {
+      waiting.add(() -> fire(dueNanos, task));
+    } else if (nanos() < dueNanos) {
+      fireAt(dueNanos, task);
+    } else {
+      execute(task);
+    }
+  }
+
+  private void work(Lane lane, Runnable work) {
+    if (ended) {
+      return;
+    }
+    if (paused || stalled.contains(lane)) {
+      waiting.add(() -> work(lane, work));
+    } else {
+      runNow(work);
+    }
+  }
+
+  private static <T> Runnable outcome(
+      Callable<T> job, Consumer<T> done, Consumer<Exception> failed) {
+    try {
+      T result = job.call();
+      return () -> done.accept(result);
+    } catch (Exception e) {
+      return () -> failed.accept(e);
+    }
+  }
+
+  private void finish(Runnable callback) {
+    jobs--;
+    callback.run();
+  }
+
+  /** Overdue timers, jobs and the messages that piled up all race. */
+  private void wake() {
+    waiting.forEach(retry -> world.afterNanos(dice.latencyNanos(TASK_NANOS), retry));
+    waiting.clear();
+    planStep();
+  }
+}

@@ -1,0 +1,191 @@
+package tessera.sim.world;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import tessera.cluster.env.Message;
+import tessera.cluster.env.Network;
+import tessera.cluster.env.Network.Envelope;
+import tessera.store.env.Loop;
+
+/**
+ * Messages between addresses. Every fault is a {@link Rule} on chosen packets, which lasts until it
+ * is lifted. A late packet goes to whichever process has the address when it arrives.
+ */
+public final class SimulatedNetwork {
+  /** What a rule holds beyond this is dropped, as a sender's full queue would drop it. */
+  private static final int MAX_HELD = 2_000;
+
+  /** A message on its way. */
+  public record Packet(String from, String to, Envelope envelope) {
+    public Message message() {
+      return envelope.message();
+    }
+  }
+
+  private record Link(String from, String to, Message.Channel channel) {}
+
+  private record Endpoint(Loop loop, Network.Listener listener) {}
+
+  private final World world;
+  private final Dice dice;
+  private final Map<String, Endpoint> endpoints = new TreeMap<>();
+  private final List<String> refusing = new ArrayList<>();
+  private final Map<Link, Long> lastArrivalNanos = new HashMap<>();
+  private final List<Rule> rules = new ArrayList<>();
+  private Consumer<Packet> observer = _ -> {};
+  private long latencyNanos = 200_000;
+
+  public SimulatedNetwork(World world) {
+    this.world = world;
+    this.dice = world.dice().fork();
+  }
+
+  /** The network as the process at this address sees it. */
+  public Network from(String address) {
+    return (to, envelope) -> send(new Packet(address, to, envelope));
+  }
+
+  public void listen(String address, Loop loop, Network.Listener listener) {
+    refusing.remove(address);
+    endpoints.put(address, new Endpoint(loop, listener));
+  }
+
+  /** The process has ended and its machine says so: connections close, and new ones are refused. */
+  public void refuse(String address) {
+    endpoints.remove(address);
+    refusing.add(address);
+    endpoints.keySet().forEach(peer -> hintDisconnected(peer, address));
+  }
+
+  /** The machine is off, and nothing tells its peers. */
+  public void unplug(String address) {
+    endpoints.remove(address);
+    refusing.remove(address);
+  }
+
+  /** Tells a node, truly or not, that a peer has closed its connection. */
+  public void hintDisconnected(String node, String peer) {
+    Endpoint endpoint = endpoints.get(node);
+    if (endpoint != null) {
+      world.afterNanos(
+          dice.latencyNanos(latencyNanos),
+          () -> endpoint.loop().execute(() -> endpoint.listener().disconnected(peer)));
+    }
+  }
+
+  public void setLatency(Duration usual) {
+    latencyNanos = usual.toNanos();
+  }
+
+  /** Shows the observer every packet as it is sent. */
+  public void observe(Consumer<Packet> next) {
+    observer = observer.andThen(next);
+  }
+
+  public Rule drop(Predicate<Packet> chosen) {
+    return new Rule(chosen, (_, _) -> {});
+  }
+
+  /** Keeps the packets, to deliver them in order when the rule is lifted. */
+  public Rule hold(Predicate<Packet> chosen) {
+    return new Rule(chosen, Rule::keep);
+  }
+
+  /** Delays each packet by up to this much, so that others on its channel overtake it. */
+  public Rule reorder(Predicate<Packet> chosen, Duration most) {
+    return new Rule(
+        chosen,
+        (_, packet) -> world.afterNanos(dice.nextLong(most.toNanos()), () -> arrive(packet)));
+  }
+
+  /** Delays the packets, and all that follow them on their channel. */
+  public Rule slow(Predicate<Packet> chosen, Duration delay) {
+    return new Rule(chosen, (_, packet) -> transmit(packet, delay.toNanos()));
+  }
+
+  public void liftAll() {
+    List.copyOf(rules).forEach(Rule::lift);
+  }
+
+  private void send(Packet packet) {
+    observer.accept(packet);
+    route(packet);
+  }
+
+  private void route(Packet packet) {
+    for (Rule rule : rules) {
+      if (rule.chosen.test(packet)) {
+        rule.caught++;
+        rule.treatment.apply(rule, packet);
+        return;
+      }
+    }
+    transmit(packet, 0);
+  }
+
+  private void transmit(Packet packet, long extraNanos) {
+    long dueNanos =
+        lastArrivalNanos.merge(
+            new Link(packet.from(), packet.to(), packet.message().channel()),
+            world.nanos() + dice.latencyNanos(latencyNanos) + extraNanos,
+            Math::max);
+    world.afterNanos(dueNanos - world.nanos(), () -> arrive(packet));
+  }
+
+  private void arrive(Packet packet) {
+    Endpoint endpoint = endpoints.get(packet.to());
+    if (endpoint != null) {
+      endpoint.loop().execute(() -> endpoint.listener().received(packet.envelope()));
+    } else if (refusing.contains(packet.to())) {
+      hintDisconnected(packet.from(), packet.to());
+    }
+  }
+
+  private interface Treatment {
+    void apply(Rule rule, Packet packet);
+  }
+
+  /** A fault of the network. A packet meets only the oldest rule that chooses it. */
+  public final class Rule {
+    private final Predicate<Packet> chosen;
+    private final Treatment treatment;
+    private final List<Packet> held = new ArrayList<>();
+    private int caught;
+
+    private Rule(Predicate<Packet> chosen, Treatment treatment) {
+      this.chosen = chosen;
+      this.treatment = treatment;
+      rules.add(this);
+    }
+
+    /** How many packets have met this rule. */
+    public int caught() {
+      return caught;
+    }
+
+    /** Ends the rule, and sends on what it held. */
+    public void lift() {
+      rules.remove(this);
+      held.forEach(SimulatedNetwork.this::route);
+      held.clear();
+    }
+
+    /** Ends the rule, and loses what it held. */
+    public void discard() {
+      held.clear();
+      lift();
+    }
+
+    private void keep(Packet packet) {
+      if (held.size() < MAX_HELD) {
+        held.add(packet);
+      }
+    }
+  }
+}
