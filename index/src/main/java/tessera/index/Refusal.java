@@ -57,4 +57,9 @@ public final class Refusal extends RuntimeException {
   public String detail() {
     return detail;
   }
+
+  /** This refusal, with the place in the request that caused it put before its detail. */
+  public Refusal at(String place) {
+    return new Refusal(code, place + ": " + detail);
+  }
 }

@@ -1,31 +1,61 @@
 package tessera.index.listing;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static tessera.index.Refusal.Code.TOO_LARGE;
+
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalLong;
+import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.BytesRefBuilder;
+import org.jspecify.annotations.Nullable;
+import tessera.index.Json;
 import tessera.index.schema.Field;
+import tessera.index.schema.FieldType;
 import tessera.index.schema.Schema;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
+import tools.jackson.core.ObjectReadContext;
 
 /**
  * A valid listing: its stored form, which gives back every value as written, and its typed values.
+ * Those are decoded at each call, so a patch pays only for the fields that are then read. Callers
+ * must not change the arrays that they pass in or get back.
  */
 public final class Listing {
+  private final byte[] stored;
+  private final Schema schema;
+  private final byte[] id;
+
+  Listing(byte[] stored, Schema schema, byte[] id) {
+    this.stored = stored;
+    this.schema = schema;
+    this.id = id;
+  }
+
   /** Reads back what {@link #stored()} gave. */
   public static Listing fromStored(byte[] stored, Schema schema) {
-    throw new UnsupportedOperationException();
+    BytesRef id = find(stored, Member.ID);
+    if (id == null) {
+      throw new IllegalArgumentException("not a stored listing: it has no id");
+    }
+    return new Listing(stored, schema, decode(id).getFirst().getBytes(UTF_8));
   }
 
   /** The id as UTF-8. */
   public byte[] id() {
-    throw new UnsupportedOperationException();
+    return id;
   }
 
   public byte[] stored() {
-    throw new UnsupportedOperationException();
+    return stored;
   }
 
   /** The values of a text or keyword field; empty if absent. */
   public List<String> strings(Field field) {
-    throw new UnsupportedOperationException();
+    BytesRef json = find(stored, field.ordinal());
+    return json == null ? List.of() : decode(json);
   }
 
   /**
@@ -33,7 +63,15 @@ public final class Listing {
    * one.
    */
   public OptionalLong number(Field field) {
-    throw new UnsupportedOperationException();
+    BytesRef json = find(stored, field.ordinal());
+    if (json == null) {
+      return field.ordinal() == schema.rank().ordinal() ? OptionalLong.of(0) : OptionalLong.empty();
+    }
+    return OptionalLong.of(
+        field.sortable(
+            field.type() == FieldType.TIME
+                ? decode(json).getFirst()
+                : new String(json.bytes, json.offset, json.length, UTF_8)));
   }
 
   /**
@@ -42,6 +80,85 @@ public final class Listing {
    * @throws tessera.index.Refusal if the result is too large
    */
   public Listing patched(Operation.Patch patch) {
-    throw new UnsupportedOperationException();
+    List<Member> old = Members.decode(stored);
+    List<Member> merged = new ArrayList<>(old.size() + 1);
+    int next = 0;
+    for (Member change : Members.decode(patch.changes())) {
+      for (; next < old.size() && old.get(next).compareTo(change) <= 0; next++) {
+        if (old.get(next).compareTo(change) < 0) {
+          merged.add(old.get(next));
+        }
+      }
+      if (change.value().length > 0) {
+        merged.add(change);
+      }
+    }
+    merged.addAll(old.subList(next, old.size()));
+    Listing result = new Listing(Member.encode(merged), schema, id);
+    if (result.isTooLarge()) {
+      throw TOO_LARGE
+          .because("the patched listing would pass " + Operations.MAX_LISTING_BYTES + " bytes")
+          .at("line " + patch.line());
+    }
+    return result;
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof Listing listing && Arrays.equals(stored, listing.stored);
+  }
+
+  @Override
+  public int hashCode() {
+    return Arrays.hashCode(stored);
+  }
+
+  /** The listing as JSON. */
+  @Override
+  public String toString() {
+    return json().get().utf8ToString();
+  }
+
+  private boolean isTooLarge() {
+    // JSON adds only names and punctuation, so it cannot be four times a stored form of this size.
+    return stored.length > Operations.MAX_LISTING_BYTES / 4
+        && json().length() > Operations.MAX_LISTING_BYTES;
+  }
+
+  private BytesRefBuilder json() {
+    BytesRefBuilder json = new BytesRefBuilder();
+    Projection.all(schema).write(new BytesRef(stored), json);
+    return json;
+  }
+
+  private static @Nullable BytesRef find(byte[] stored, int ordinal) {
+    Members members = new Members(stored, 0, stored.length);
+    while (members.next() && members.tag <= ordinal) {
+      if (members.tag == ordinal) {
+        return members.value();
+      }
+    }
+    return null;
+  }
+
+  /** Decodes a JSON string, or a list of them. */
+  private static List<String> decode(BytesRef json) {
+    if (json.bytes[json.offset] == '"') {
+      String content = new String(json.bytes, json.offset + 1, json.length - 2, UTF_8);
+      if (content.indexOf('\\') < 0) {
+        return List.of(content);
+      }
+    }
+    List<String> strings = new ArrayList<>();
+    try (JsonParser parser =
+        Json.FACTORY.createParser(
+            ObjectReadContext.empty(), json.bytes, json.offset, json.length)) {
+      for (JsonToken token = parser.nextToken(); token != null; token = parser.nextToken()) {
+        if (token == JsonToken.VALUE_STRING) {
+          strings.add(parser.getString());
+        }
+      }
+    }
+    return strings;
   }
 }

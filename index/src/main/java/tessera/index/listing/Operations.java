@@ -1,22 +1,65 @@
 package tessera.index.listing;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static tessera.index.Refusal.Code.INVALID_REQUEST;
+import static tessera.index.Refusal.Code.TOO_LARGE;
+
+import java.io.ByteArrayOutputStream;
+import java.nio.ByteBuffer;
+import java.nio.CharBuffer;
+import java.nio.charset.CharsetDecoder;
+import java.nio.charset.CoderResult;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.StringHelper;
+import tessera.index.Json;
+import tessera.index.Refusal;
 import tessera.index.schema.Schema;
+import tools.jackson.databind.JsonNode;
 
 /** Reads and validates the NDJSON body of a write. */
 public final class Operations {
   public static final int MAX_LINES = 10_000;
   public static final int MAX_BATCH_BYTES = 32 << 20;
   public static final int MAX_LISTING_BYTES = 1 << 20;
+  public static final int MAX_ID_BYTES = 256;
+  public static final int MAX_KEYWORD_BYTES = 4096;
+
+  private static final BytesRef BYTE_ORDER_MARK = new BytesRef("\uFEFF");
 
   private Operations() {}
 
-  /**
-   * Returns at least one operation, or throws a {@link tessera.index.Refusal} naming line and
-   * field.
-   */
+  /** Returns at least one operation, or throws a {@link Refusal} naming line and field. */
   public static List<Operation> parse(byte[] ndjson, Schema schema) {
-    throw new UnsupportedOperationException();
+    if (ndjson.length > MAX_BATCH_BYTES) {
+      throw TOO_LARGE.because("a batch may hold up to " + MAX_BATCH_BYTES + " bytes");
+    }
+    int malformedAt = firstMalformed(ndjson);
+    List<Operation> operations = new ArrayList<>();
+    for (int line = 1, from = textStart(ndjson); from < ndjson.length; line++) {
+      int start = skipBlanks(ndjson, from);
+      int end = lineEnd(ndjson, start);
+      try {
+        if (malformedAt < end) {
+          throw INVALID_REQUEST.because("byte " + (malformedAt - from + 1) + " is not valid UTF-8");
+        }
+        if (start < end) {
+          if (operations.size() == MAX_LINES) {
+            throw TOO_LARGE.because("a batch may hold up to " + MAX_LINES + " operations");
+          }
+          operations.add(LineReader.read(line, new BytesRef(ndjson, start, end - start), schema));
+        }
+      } catch (Refusal refusal) {
+        throw refusal.at("line " + line);
+      }
+      from = end + 1;
+    }
+    if (operations.isEmpty()) {
+      throw INVALID_REQUEST.because("a batch needs at least one operation");
+    }
+    return operations;
   }
 
   /**
@@ -26,6 +69,68 @@ public final class Operations {
    * @param body a JSON object, whose {@code id}, if it has one, must agree; ignored for a delete
    */
   public static byte[] batchOfOne(String verb, String id, byte[] body) {
-    throw new UnsupportedOperationException();
+    ByteArrayOutputStream line = new ByteArrayOutputStream();
+    line.writeBytes(("{\"" + verb + "\":").getBytes(UTF_8));
+    line.writeBytes(withId(id, verb.equals("delete") ? "{}".getBytes(UTF_8) : body));
+    line.writeBytes("}\n".getBytes(UTF_8));
+    return line.toByteArray();
+  }
+
+  /** The body on one line, with the id in it. Its values keep their bytes. */
+  private static byte[] withId(String id, byte[] body) {
+    if (body.length > MAX_LISTING_BYTES) {
+      throw LineReader.listingTooLarge();
+    }
+    byte[] json = Arrays.copyOfRange(body, textStart(body), body.length);
+    JsonNode listing = Json.read(json);
+    if (!listing.isObject()) {
+      throw INVALID_REQUEST.because("the body must be a JSON object");
+    }
+    LineReader.joinLines(json);
+    JsonNode given = listing.get("id");
+    if (given != null) {
+      if (!(given.isString() || given.isIntegralNumber()) || !given.asString().equals(id)) {
+        throw INVALID_REQUEST.because("field \"id\": must agree with the id in the path");
+      }
+      return json;
+    }
+    String opening = "{\"id\":\"" + Member.escape(id) + (listing.isEmpty() ? "\"" : "\",");
+    int members = skipBlanks(json, 0) + 1;
+    ByteArrayOutputStream result = new ByteArrayOutputStream();
+    result.writeBytes(opening.getBytes(UTF_8));
+    result.write(json, members, json.length - members);
+    return result.toByteArray();
+  }
+
+  /** Where the bytes stop being UTF-8, or their length. Jackson lets overlong forms through. */
+  private static int firstMalformed(byte[] bytes) {
+    CharsetDecoder decoder = UTF_8.newDecoder();
+    ByteBuffer in = ByteBuffer.wrap(bytes);
+    CharBuffer discarded = CharBuffer.allocate(Math.min(bytes.length, 4096));
+    CoderResult result;
+    do {
+      result = decoder.decode(in, discarded.clear(), true);
+    } while (result.isOverflow());
+    return in.position();
+  }
+
+  private static int textStart(byte[] bytes) {
+    return StringHelper.startsWith(bytes, BYTE_ORDER_MARK) ? BYTE_ORDER_MARK.length : 0;
+  }
+
+  private static int skipBlanks(byte[] bytes, int from) {
+    int at = from;
+    while (at < bytes.length && (bytes[at] == ' ' || bytes[at] == '\t' || bytes[at] == '\r')) {
+      at++;
+    }
+    return at;
+  }
+
+  private static int lineEnd(byte[] bytes, int from) {
+    int at = from;
+    while (at < bytes.length && bytes[at] != '\n') {
+      at++;
+    }
+    return at;
   }
 }

@@ -1,6 +1,13 @@
 package tessera.index.schema;
 
+import static tessera.index.Refusal.Code.INVALID_REQUEST;
+
+import java.math.BigDecimal;
+import java.math.RoundingMode;
 import java.util.OptionalLong;
+import org.apache.lucene.util.NumericUtils;
+import tessera.index.Json;
+import tessera.index.Refusal;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -13,24 +20,122 @@ import tools.jackson.databind.JsonNode;
  */
 public record Field(
     int ordinal, String name, FieldType type, boolean searched, boolean headline, int places) {
+  private static final int LONG_DIGITS = 19;
+  private static final BigDecimal BEYOND_LONG = BigDecimal.TEN.pow(LONG_DIGITS);
+  private static final BigDecimal FRACTION = new BigDecimal("0.1");
+  private static final BigDecimal MIN = BigDecimal.valueOf(Long.MIN_VALUE);
+  private static final BigDecimal MAX = BigDecimal.valueOf(Long.MAX_VALUE);
+
   /**
    * Reads a JSON value of this numeric field as a long that sorts as the value does.
    *
-   * @throws tessera.index.Refusal if a listing may not hold that value here
+   * @throws Refusal if a listing may not hold that value here
    */
   public long sortable(JsonNode value) {
-    throw new UnsupportedOperationException();
+    return sortable(literal(value));
+  }
+
+  /** As {@link #sortable(JsonNode)}, given a JSON number's text, or a time without its quotes. */
+  public long sortable(String literal) {
+    return switch (type) {
+      case DECIMAL, INTEGER -> exactUnits(literal);
+      case TIME -> Times.epochMicros(literal).orElseThrow(this::wrongType);
+      case NUMBER -> {
+        double value = Double.parseDouble(literal);
+        if (Double.isInfinite(value)) {
+          throw refusal(Json.excerpt(literal) + " is out of range");
+        }
+        yield sortable(value);
+      }
+      case ID, TEXT, KEYWORD -> throw new IllegalStateException(name + " is not numeric");
+    };
+  }
+
+  private static long sortable(double value) {
+    return value == 0 ? 0 : NumericUtils.doubleToSortableLong(value); // -0.0 is 0
   }
 
   /** The least sortable value that is above the bound, or equal if inclusive; empty if none is. */
   public OptionalLong lowerBound(JsonNode bound, boolean inclusive) {
-    throw new UnsupportedOperationException();
+    BigDecimal place = placeOf(bound);
+    BigDecimal least =
+        inclusive
+            ? place.setScale(0, RoundingMode.CEILING)
+            : place.setScale(0, RoundingMode.FLOOR).add(BigDecimal.ONE);
+    return least.compareTo(MAX) > 0
+        ? OptionalLong.empty()
+        : OptionalLong.of(least.max(MIN).longValueExact());
   }
 
   /**
    * The greatest sortable value that is below the bound, or equal if inclusive; empty if none is.
    */
   public OptionalLong upperBound(JsonNode bound, boolean inclusive) {
-    throw new UnsupportedOperationException();
+    BigDecimal place = placeOf(bound);
+    BigDecimal greatest =
+        inclusive
+            ? place.setScale(0, RoundingMode.FLOOR)
+            : place.setScale(0, RoundingMode.CEILING).subtract(BigDecimal.ONE);
+    return greatest.compareTo(MIN) < 0
+        ? OptionalLong.empty()
+        : OptionalLong.of(greatest.min(MAX).longValueExact());
+  }
+
+  /** The refusal of a value that is not of this field's type. */
+  public Refusal wrongType() {
+    return refusal("must be " + type.expectation());
+  }
+
+  /** Where a bound falls among the sortable values: it may be between two, or beyond them all. */
+  private BigDecimal placeOf(JsonNode bound) {
+    String literal = literal(bound);
+    return switch (type) {
+      case DECIMAL, INTEGER -> units(literal);
+      case NUMBER -> BigDecimal.valueOf(sortable(Double.parseDouble(literal)));
+      case TIME, ID, TEXT, KEYWORD -> BigDecimal.valueOf(sortable(literal));
+    };
+  }
+
+  private String literal(JsonNode value) {
+    if (type == FieldType.TIME ? !value.isString() : !value.isNumber()) {
+      throw wrongType();
+    }
+    return value.asString();
+  }
+
+  private long exactUnits(String literal) {
+    BigDecimal units = units(literal);
+    if (units.compareTo(MIN) < 0 || units.compareTo(MAX) > 0) {
+      throw refusal(Json.excerpt(literal) + " is out of range");
+    }
+    try {
+      return units.longValueExact();
+    } catch (ArithmeticException e) {
+      throw type == FieldType.INTEGER
+          ? wrongType()
+          : refusal(Json.excerpt(literal) + " has more than " + places + " decimal places");
+    }
+  }
+
+  /**
+   * A number counted in this field's last decimal place. One that is vast or minute is replaced by
+   * a modest one that lies among the longs as it does: rounding 1e999999999 would take hours.
+   */
+  private BigDecimal units(String literal) {
+    BigDecimal value;
+    try {
+      value = new BigDecimal(literal);
+    } catch (NumberFormatException e) {
+      throw refusal(Json.excerpt(literal) + " is out of range");
+    }
+    long wholeDigits = (long) value.precision() - value.scale() + places;
+    if (wholeDigits > 0 && wholeDigits <= LONG_DIGITS) {
+      return value.movePointRight(places);
+    }
+    return (wholeDigits > 0 ? BEYOND_LONG : FRACTION).multiply(BigDecimal.valueOf(value.signum()));
+  }
+
+  private Refusal refusal(String cause) {
+    return INVALID_REQUEST.because(cause).at("field " + Json.excerpt(name));
   }
 }

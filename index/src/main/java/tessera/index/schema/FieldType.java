@@ -1,5 +1,7 @@
 package tessera.index.schema;
 
+import java.util.Locale;
+
 /** How a field's values are read, indexed and compared. */
 public enum FieldType {
   /** The key. */
@@ -19,6 +21,22 @@ public enum FieldType {
     return switch (this) {
       case ID, TEXT, KEYWORD -> false;
       case DECIMAL, INTEGER, TIME, NUMBER -> true;
+    };
+  }
+
+  /** The name used in a schema file. */
+  public String jsonName() {
+    return name().toLowerCase(Locale.ROOT);
+  }
+
+  /** What a value must be, as a refusal says it. */
+  String expectation() {
+    return switch (this) {
+      case ID -> "a string or an integer";
+      case TEXT, KEYWORD -> "a string or a list of strings";
+      case DECIMAL, NUMBER -> "a number";
+      case INTEGER -> "an integer";
+      case TIME -> "an RFC 3339 time, such as \"2026-01-31T09:30:00Z\"";
     };
   }
 }

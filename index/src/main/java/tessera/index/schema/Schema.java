@@ -1,40 +1,97 @@
 package tessera.index.schema;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.StringHelper;
+import org.jspecify.annotations.Nullable;
+import tessera.index.Json;
 
 /** The indexed fields of a cluster's listings. Immutable; equal schemas have equal JSON. */
 public final class Schema {
+  public static final int MAX_FIELDS = 250;
+
+  private static final Schema LISTINGS =
+      parse(
+          """
+          {"fields": {
+             "title": {"type": "text", "headline": true},
+             "brand": {"type": "keyword", "headline": true},
+             "description": {"type": "text"},
+             "category": {"type": "keyword"},
+             "seller": {"type": "keyword"},
+             "condition": {"type": "keyword"},
+             "tags": {"type": "keyword"},
+             "price": {"type": "decimal", "places": 2},
+             "stock": {"type": "integer"},
+             "created": {"type": "time"},
+             "popularity": {"type": "number"}},
+           "rank": "popularity"}
+          """);
+
+  private final List<Field> fields;
+  private final Map<String, Field> byName = new HashMap<>();
+  private final Field rank;
+  private final String json;
+  private final long fingerprint;
+
+  Schema(List<Field> fields, Field rank) {
+    this.fields = List.copyOf(fields);
+    this.rank = rank;
+    fields.forEach(field -> byName.put(field.name(), field));
+    json = SchemaFile.write(fields, rank);
+    fingerprint = StringHelper.murmurhash3_x64_128(new BytesRef(json))[0];
+  }
+
   /** The default schema, for marketplace listings. */
   public static Schema listings() {
-    throw new UnsupportedOperationException();
+    return LISTINGS;
   }
 
   /** Reads a schema file, or throws a {@link tessera.index.Refusal} that names the fault. */
   public static Schema parse(String json) {
-    throw new UnsupportedOperationException();
+    return SchemaFile.read(Json.read(json.getBytes(UTF_8)));
   }
 
   public String toJson() {
-    throw new UnsupportedOperationException();
+    return json;
   }
 
   /** A hash of the schema, by which a segment names the schema that it was built for. */
   public long fingerprint() {
-    throw new UnsupportedOperationException();
+    return fingerprint;
   }
 
   /** All fields, by ordinal. The first is {@code id}. */
   public List<Field> fields() {
-    throw new UnsupportedOperationException();
+    return fields;
   }
 
   public Optional<Field> field(String name) {
-    throw new UnsupportedOperationException();
+    return Optional.ofNullable(byName.get(name));
   }
 
   /** The numeric field that orders listings, highest first. Absent counts as zero. */
   public Field rank() {
-    throw new UnsupportedOperationException();
+    return rank;
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof Schema schema && json.equals(schema.json);
+  }
+
+  @Override
+  public int hashCode() {
+    return Long.hashCode(fingerprint);
+  }
+
+  @Override
+  public String toString() {
+    return json;
   }
 }

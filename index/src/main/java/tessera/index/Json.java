@@ -1,0 +1,75 @@
+package tessera.index;
+
+import static tessera.index.Refusal.Code.INVALID_REQUEST;
+import static tessera.index.Refusal.Code.TOO_LARGE;
+
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.StreamReadConstraints;
+import tools.jackson.core.StreamReadFeature;
+import tools.jackson.core.TokenStreamFactory;
+import tools.jackson.core.exc.StreamConstraintsException;
+import tools.jackson.core.json.JsonFactory;
+import tools.jackson.core.util.JsonRecyclerPools;
+import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** How all JSON is read: UTF-8 only, decimals exact, no repeated member and nothing left over. */
+public final class Json {
+  public static final int MAX_DEPTH = 100;
+  public static final int MAX_NUMBER_DIGITS = 1000;
+  public static final int MAX_NAME_BYTES = 50_000;
+
+  public static final JsonFactory FACTORY =
+      JsonFactory.builder()
+          .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+          .disable(TokenStreamFactory.Feature.CHARSET_DETECTION)
+          .recyclerPool(JsonRecyclerPools.threadLocalPool())
+          .streamReadConstraints(
+              StreamReadConstraints.builder()
+                  .maxNestingDepth(MAX_DEPTH)
+                  .maxNumberLength(MAX_NUMBER_DIGITS)
+                  .maxNameLength(MAX_NAME_BYTES)
+                  .build())
+          .build();
+
+  public static final JsonMapper MAPPER =
+      JsonMapper.builder(FACTORY)
+          .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
+          .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
+          .build();
+
+  private static final int MAX_EXCERPT_CHARS = 64;
+
+  private Json() {}
+
+  /** Reads one value from a client, or throws a {@link Refusal}. No input gives a missing node. */
+  public static JsonNode read(byte[] json) {
+    try {
+      return MAPPER.readTree(json);
+    } catch (JacksonException e) {
+      throw refusal(e);
+    } catch (NumberFormatException e) {
+      throw INVALID_REQUEST.because("a number's exponent is out of range");
+    }
+  }
+
+  /** What to tell a client whose JSON could not be read. */
+  public static Refusal refusal(JacksonException e) {
+    // Jackson's messages end by naming its own settings, which a client cannot change.
+    String cause =
+        e.getOriginalMessage()
+            .replaceAll(
+                ", from `[^`]*`|: enable `.*| \\((start marker|for \\w+ starting) at .*", "");
+    return e instanceof StreamConstraintsException
+        ? TOO_LARGE.because(cause)
+        : INVALID_REQUEST.because("not valid JSON: " + cause);
+  }
+
+  /** A client's text in quotes, cut short enough for a message. */
+  public static String excerpt(String text) {
+    return text.codePointCount(0, text.length()) <= MAX_EXCERPT_CHARS
+        ? '"' + text + '"'
+        : '"' + text.substring(0, text.offsetByCodePoints(0, MAX_EXCERPT_CHARS)) + "...\"";
+  }
+}

@@ -1,0 +1,228 @@
+package tessera.index.listing;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static tessera.index.Refusal.Code.INVALID_REQUEST;
+import static tessera.index.Refusal.Code.TOO_LARGE;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.UnicodeUtil;
+import org.jspecify.annotations.Nullable;
+import tessera.index.Json;
+import tessera.index.Refusal;
+import tessera.index.schema.Field;
+import tessera.index.schema.FieldType;
+import tessera.index.schema.Schema;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
+import tools.jackson.core.ObjectReadContext;
+
+/** Checks one line of a batch in one pass, noting where each value's bytes lie. Used once. */
+final class LineReader {
+  private static final List<String> VERBS = List.of("put", "patch", "delete");
+  private static final String SHAPE =
+      "must be an object with one member: \"put\", \"patch\" or \"delete\"";
+
+  private final BytesRef text;
+  private final JsonParser parser;
+  private final Schema schema;
+  private final List<Member> members = new ArrayList<>();
+  private @Nullable String id;
+
+  private LineReader(BytesRef text, JsonParser parser, Schema schema) {
+    this.text = text;
+    this.parser = parser;
+    this.schema = schema;
+  }
+
+  static Operation read(int line, BytesRef text, Schema schema) {
+    try (JsonParser parser =
+        Json.FACTORY.createParser(
+            ObjectReadContext.empty(), text.bytes, text.offset, text.length)) {
+      return new LineReader(text, parser, schema).operation(line);
+    } catch (JacksonException e) {
+      throw Json.refusal(e);
+    }
+  }
+
+  static Refusal listingTooLarge() {
+    return TOO_LARGE.because("a listing may hold up to " + Operations.MAX_LISTING_BYTES + " bytes");
+  }
+
+  /** Turns the line breaks of valid JSON, where they can only lie between tokens, into spaces. */
+  static void joinLines(byte[] json) {
+    for (int i = 0; i < json.length; i++) {
+      if (json[i] == '\n' || json[i] == '\r') {
+        json[i] = ' ';
+      }
+    }
+  }
+
+  private Operation operation(int line) {
+    String verb = parser.nextToken() == JsonToken.START_OBJECT ? parser.nextName() : null;
+    if (verb == null) {
+      throw INVALID_REQUEST.because(SHAPE);
+    }
+    if (!VERBS.contains(verb)) {
+      throw INVALID_REQUEST.because(
+          "unknown operation " + Json.excerpt(verb) + "; a line " + SHAPE);
+    }
+    readListing(verb);
+    String extra = parser.nextName();
+    if (extra != null) {
+      throw INVALID_REQUEST.because("unknown member " + Json.excerpt(extra) + "; a line " + SHAPE);
+    }
+    if (parser.nextToken() != null) {
+      throw INVALID_REQUEST.because("holds more than one JSON value");
+    }
+    if (id == null) {
+      throw INVALID_REQUEST.because("is required").at(field("id"));
+    }
+    byte[] key = id.getBytes(UTF_8);
+    if (key.length == 0 || key.length > Operations.MAX_ID_BYTES) {
+      throw INVALID_REQUEST
+          .because("must be 1 to " + Operations.MAX_ID_BYTES + " bytes long")
+          .at(field("id"));
+    }
+    Collections.sort(members);
+    return switch (verb) {
+      case "put" -> {
+        members.removeIf(member -> member.value().length == 0);
+        members.addFirst(new Member(Member.ID, Member.NONE, new BytesRef(Member.quote(id))));
+        yield new Operation.Put(line, new Listing(Member.encode(members), schema, key));
+      }
+      case "patch" -> new Operation.Patch(line, key, Member.encode(members));
+      default -> new Operation.Delete(line, key);
+    };
+  }
+
+  private void readListing(String verb) {
+    if (parser.nextToken() != JsonToken.START_OBJECT) {
+      throw INVALID_REQUEST.because('"' + verb + "\" must be an object with an \"id\"");
+    }
+    int start = tokenStart();
+    for (String name = parser.nextName(); name != null; name = parser.nextName()) {
+      if (verb.equals("delete") && !name.equals("id")) {
+        throw INVALID_REQUEST.because("a delete takes only an \"id\"").at(field(name));
+      }
+      try {
+        readMember(name);
+      } catch (JacksonException e) {
+        throw Json.refusal(e).at(field(name));
+      }
+      requireSize(start);
+    }
+    requireSize(start);
+  }
+
+  private void readMember(String name) {
+    JsonToken first = parser.nextToken();
+    Optional<Field> known = schema.field(name);
+    if (known.isPresent() && known.get().type() == FieldType.ID) {
+      readId(known.get());
+      return;
+    }
+    int start = tokenStart();
+    if (known.isEmpty()) {
+      requireWholeCharacters(name, name);
+      checkUnindexed(name, start);
+    } else if (first != JsonToken.VALUE_NULL) {
+      check(known.get(), start);
+    }
+    BytesRef value =
+        first == JsonToken.VALUE_NULL
+            ? Member.NONE
+            : new BytesRef(text.bytes, text.offset + start, tokenEnd() - start);
+    if (first.isStructStart()) {
+      value = BytesRef.deepCopyOf(value);
+      joinLines(value.bytes);
+    }
+    members.add(Member.of(name, value, schema));
+  }
+
+  private void readId(Field field) {
+    if (parser.hasToken(JsonToken.VALUE_STRING) || parser.hasToken(JsonToken.VALUE_NUMBER_INT)) {
+      id = parser.getString();
+      requireWholeCharacters(id, field.name());
+    } else if (!parser.hasToken(JsonToken.VALUE_NULL)) {
+      throw field.wrongType();
+    }
+  }
+
+  private void check(Field field, int start) {
+    if (field.type().isNumeric()) {
+      JsonToken token = parser.currentToken();
+      if (field.type() == FieldType.TIME ? token != JsonToken.VALUE_STRING : !token.isNumeric()) {
+        throw field.wrongType();
+      }
+      field.sortable(parser.getString());
+    } else if (parser.hasToken(JsonToken.START_ARRAY)) {
+      while (parser.nextToken() != JsonToken.END_ARRAY) {
+        checkString(field);
+        requireSize(start);
+      }
+    } else {
+      checkString(field);
+    }
+  }
+
+  private void checkString(Field field) {
+    if (!parser.hasToken(JsonToken.VALUE_STRING)) {
+      throw field.wrongType();
+    }
+    String value = parser.getString();
+    requireWholeCharacters(value, field.name());
+    if (field.type() == FieldType.KEYWORD
+        && UnicodeUtil.calcUTF16toUTF8Length(value, 0, value.length())
+            > Operations.MAX_KEYWORD_BYTES) {
+      throw TOO_LARGE
+          .because("a keyword may hold up to " + Operations.MAX_KEYWORD_BYTES + " bytes")
+          .at(field(field.name()));
+    }
+  }
+
+  /** Walks to the end of a value of any shape. */
+  private void checkUnindexed(String name, int start) {
+    int depth = 0;
+    for (JsonToken token = parser.currentToken(); ; token = parser.nextToken()) {
+      if (token == JsonToken.VALUE_STRING || token == JsonToken.PROPERTY_NAME) {
+        requireWholeCharacters(parser.getString(), name);
+      }
+      depth += token.isStructStart() ? 1 : token.isStructEnd() ? -1 : 0;
+      if (depth == 0) {
+        return;
+      }
+      requireSize(start);
+    }
+  }
+
+  /** Half a surrogate pair has no UTF-8 form, and strict clients would reject a page holding it. */
+  private static void requireWholeCharacters(String value, String name) {
+    if (!UnicodeUtil.validUTF16String(value)) {
+      throw INVALID_REQUEST.because("holds half of a surrogate pair").at(field(name));
+    }
+  }
+
+  private void requireSize(int start) {
+    if (text.length > Operations.MAX_LISTING_BYTES
+        && tokenEnd() - start > Operations.MAX_LISTING_BYTES) {
+      throw listingTooLarge();
+    }
+  }
+
+  private int tokenStart() {
+    return (int) parser.currentTokenLocation().getByteOffset();
+  }
+
+  private int tokenEnd() {
+    return (int) parser.currentLocation().getByteOffset();
+  }
+
+  private static String field(String name) {
+    return "field " + Json.excerpt(name);
+  }
+}

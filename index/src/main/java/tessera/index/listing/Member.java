@@ -1,0 +1,85 @@
+package tessera.index.listing;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import org.apache.lucene.store.ByteArrayDataOutput;
+import org.apache.lucene.util.BytesRef;
+import tessera.index.schema.Schema;
+import tools.jackson.core.io.JsonStringEncoder;
+
+/**
+ * One top-level member of a listing, and the writer of the stored form:
+ *
+ * <pre>
+ * listing = member*        in {@link #compareTo} order, so the id is first
+ * member  = tag name? value
+ * tag     = byte           the field's ordinal, or 255 for a field outside the schema
+ * name    = vint bytes     only after 255: the name, escaped for JSON, without quotes
+ * value   = vint bytes     JSON as it was sent, on one line; in a patch, empty to remove the field
+ * </pre>
+ *
+ * The segment that holds a listing supplies the version, the checksum and the schema.
+ */
+record Member(int tag, BytesRef name, BytesRef value) implements Comparable<Member> {
+  static final int ID = 0;
+  static final int NAMED = 255;
+  static final BytesRef NONE = new BytesRef();
+
+  static Member of(String name, BytesRef value, Schema schema) {
+    return schema
+        .field(name)
+        .map(field -> new Member(field.ordinal(), NONE, value))
+        .orElseGet(() -> new Member(NAMED, new BytesRef(escape(name)), value));
+  }
+
+  static String escape(String text) {
+    StringBuilder escaped = new StringBuilder();
+    JsonStringEncoder.getInstance().quoteAsString(text, escaped);
+    return escaped.toString();
+  }
+
+  static byte[] quote(String text) {
+    return ('"' + escape(text) + '"').getBytes(UTF_8);
+  }
+
+  /** The schema's fields by ordinal, then the others by name. A patch is then one merge. */
+  @Override
+  public int compareTo(Member other) {
+    return tag != other.tag ? Integer.compare(tag, other.tag) : name.compareTo(other.name);
+  }
+
+  /** The stored form of members that are in order. */
+  static byte[] encode(List<Member> members) {
+    int sizeBytes = 0;
+    for (Member member : members) {
+      sizeBytes += 1 + (member.tag == NAMED ? sizeOf(member.name) : 0) + sizeOf(member.value);
+    }
+    byte[] stored = new byte[sizeBytes];
+    ByteArrayDataOutput out = new ByteArrayDataOutput(stored);
+    for (Member member : members) {
+      out.writeByte((byte) member.tag);
+      if (member.tag == NAMED) {
+        write(member.name, out);
+      }
+      write(member.value, out);
+    }
+    return stored;
+  }
+
+  private static int sizeOf(BytesRef bytes) {
+    int lengthBits = Integer.SIZE - Integer.numberOfLeadingZeros(bytes.length | 1);
+    return Math.ceilDiv(lengthBits, 7) + bytes.length;
+  }
+
+  private static void write(BytesRef bytes, ByteArrayDataOutput out) {
+    try {
+      out.writeVInt(bytes.length);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    out.writeBytes(bytes.bytes, bytes.offset, bytes.length);
+  }
+}

@@ -1,0 +1,70 @@
+package tessera.index.listing;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.lucene.util.BytesRef;
+
+/** A cursor over the stored form that {@link Member} describes. It copies nothing. */
+final class Members {
+  private final byte[] bytes;
+  private final int end;
+  private int position;
+
+  int tag;
+  int nameOffset;
+  int nameLength;
+  int valueOffset;
+  int valueLength;
+
+  Members(byte[] bytes, int offset, int length) {
+    this.bytes = bytes;
+    this.position = offset;
+    this.end = offset + length;
+  }
+
+  static List<Member> decode(byte[] stored) {
+    List<Member> members = new ArrayList<>();
+    Members cursor = new Members(stored, 0, stored.length);
+    while (cursor.next()) {
+      members.add(new Member(cursor.tag, cursor.name(), cursor.value()));
+    }
+    return members;
+  }
+
+  boolean next() {
+    if (position >= end) {
+      return false;
+    }
+    tag = bytes[position++] & 0xFF;
+    nameLength = tag == Member.NAMED ? readLength() : 0;
+    nameOffset = position;
+    position += nameLength;
+    valueLength = readLength();
+    valueOffset = position;
+    position += valueLength;
+    return true;
+  }
+
+  BytesRef name() {
+    return tag == Member.NAMED ? new BytesRef(bytes, nameOffset, nameLength) : Member.NONE;
+  }
+
+  BytesRef value() {
+    return new BytesRef(bytes, valueOffset, valueLength);
+  }
+
+  private int readLength() {
+    int length = 0;
+    for (int shift = 0; shift < Integer.SIZE; shift += 7) {
+      byte next = bytes[position++];
+      length |= (next & 0x7F) << shift;
+      if (next >= 0) {
+        break;
+      }
+    }
+    if (length < 0 || length > end - position) {
+      throw new IllegalStateException("a stored listing's member runs past its end");
+    }
+    return length;
+  }
+}

@@ -1,0 +1,137 @@
+package tessera.index.schema;
+
+import static tessera.index.Refusal.Code.INVALID_REQUEST;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Pattern;
+import tessera.index.Json;
+import tessera.index.Refusal;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * A schema as JSON. Fields take their ordinals in the order written, after {@code id}.
+ *
+ * <pre>
+ * {"fields": {NAME: {"type": TYPE, "searched": BOOL, "headline": BOOL, "places": INT}, ...},
+ *  "rank": NAME}
+ * </pre>
+ */
+final class SchemaFile {
+  private static final Field ID = new Field(0, "id", FieldType.ID, false, false, 0);
+  private static final Pattern NAME = Pattern.compile("[\\p{L}_][\\p{L}\\p{M}\\p{N}_-]{0,63}");
+  private static final int MAX_PLACES = 18;
+
+  private SchemaFile() {}
+
+  /** Writes every default out, so that the text is the same for all files that mean the same. */
+  static String write(List<Field> fields, Field rank) {
+    ObjectNode file = Json.MAPPER.createObjectNode();
+    ObjectNode definitions = file.putObject("fields");
+    for (Field field : fields) {
+      ObjectNode definition = definitions.putObject(field.name());
+      definition.put("type", field.type().jsonName());
+      switch (field.type()) {
+        case TEXT, KEYWORD ->
+            definition.put("searched", field.searched()).put("headline", field.headline());
+        case DECIMAL -> definition.put("places", field.places());
+        case ID, INTEGER, TIME, NUMBER -> {}
+      }
+    }
+    return file.put("rank", rank.name()).toString();
+  }
+
+  static Schema read(JsonNode file) {
+    requireMembers(file, "a schema", List.of("fields", "rank"));
+    JsonNode definitions = file.path("fields");
+    require(definitions.isObject(), "\"fields\" must be an object that maps names to definitions");
+    List<Field> fields = new ArrayList<>(List.of(ID));
+    for (Map.Entry<String, JsonNode> entry : definitions.properties()) {
+      try {
+        Field field = field(fields.size(), entry.getKey(), entry.getValue());
+        if (field.type() != FieldType.ID) {
+          fields.add(field);
+        }
+      } catch (Refusal refusal) {
+        throw refusal.at("field " + Json.excerpt(entry.getKey()));
+      }
+    }
+    require(
+        fields.size() <= Schema.MAX_FIELDS,
+        "a schema may have up to " + Schema.MAX_FIELDS + " fields");
+    String rank = file.path("rank").stringValue("");
+    return fields.stream()
+        .filter(field -> field.name().equals(rank) && field.type().isNumeric())
+        .findFirst()
+        .map(field -> new Schema(fields, field))
+        .orElseThrow(
+            () ->
+                INVALID_REQUEST.because(
+                    "\"rank\" must name a decimal, integer, time or number field"));
+  }
+
+  private static Field field(int ordinal, String name, JsonNode definition) {
+    require(
+        NAME.matcher(name).matches(),
+        "a name is up to 64 letters, digits, _ and -, and starts with a letter or _");
+    FieldType type = type(definition);
+    require(
+        name.equals(ID.name()) == (type == FieldType.ID),
+        "the field \"id\", and no other, has the type \"id\"");
+    requireMembers(
+        definition,
+        "a field of type " + type.jsonName(),
+        switch (type) {
+          case TEXT, KEYWORD -> List.of("type", "searched", "headline");
+          case DECIMAL -> List.of("type", "places");
+          case ID, INTEGER, TIME, NUMBER -> List.of("type");
+        });
+    boolean headline = flag(definition, "headline", false);
+    boolean searched = flag(definition, "searched", headline || type == FieldType.TEXT);
+    require(searched || !headline, "a headline field must be searched");
+    require(
+        searched || type != FieldType.TEXT,
+        "a text field must be searched; to store it only, leave it out of the schema");
+    int places = type == FieldType.DECIMAL ? places(definition.path("places")) : 0;
+    return new Field(ordinal, name, type, searched, headline, places);
+  }
+
+  private static FieldType type(JsonNode definition) {
+    List<FieldType> types = List.of(FieldType.values());
+    List<String> names = types.stream().map(FieldType::jsonName).toList();
+    int index = names.indexOf(definition.path("type").stringValue(""));
+    require(index >= 0, "needs an object whose \"type\" is one of " + String.join(", ", names));
+    return types.get(index);
+  }
+
+  private static boolean flag(JsonNode definition, String name, boolean absent) {
+    JsonNode flag = definition.path(name);
+    require(flag.isMissingNode() || flag.isBoolean(), '"' + name + "\" must be true or false");
+    return flag.booleanValue(absent);
+  }
+
+  private static int places(JsonNode places) {
+    require(
+        places.isInt() && places.intValue() >= 0 && places.intValue() <= MAX_PLACES,
+        "a decimal needs \"places\", from 0 to " + MAX_PLACES);
+    return places.intValue();
+  }
+
+  private static void requireMembers(JsonNode object, String what, List<String> known) {
+    require(object.isObject(), what + " must be a JSON object");
+    for (String name : object.propertyNames()) {
+      require(
+          known.contains(name),
+          "unknown member %s; %s takes %s"
+              .formatted(Json.excerpt(name), what, String.join(", ", known)));
+    }
+  }
+
+  private static void require(boolean holds, String otherwise) {
+    if (!holds) {
+      throw INVALID_REQUEST.because(otherwise);
+    }
+  }
+}
