@@ -27,6 +27,20 @@
       <groupId>io.prometheus</groupId>
       <artifactId>prometheus-metrics-exposition-textformats</artifactId>
     </dependency>
+    <dependency>
+      <groupId>org.slf4j</groupId>
+      <artifactId>slf4j-api</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>tessera</groupId>
+      <artifactId>tessera-client</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>org.slf4j</groupId>
+      <artifactId>slf4j-simple</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 
   <build>
@@ -40,6 +54,7 @@
                 <include>tessera:tessera-index</include>
                 <include>tessera:tessera-store</include>
                 <include>tessera:tessera-cluster</include>
+                <include>tessera:tessera-client:*:*:test</include>
               </includes>
             </bannedDependencies>
           </rules>

@@ -3,22 +3,42 @@ package tessera.server;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import tessera.cluster.Service;
+import tessera.server.http.HttpLimits;
+import tessera.server.http.Listener;
+import tessera.server.read.Exports;
+import tessera.server.read.ReadLimits;
+import tessera.server.read.Searches;
 
 /** One node's HTTP interface. */
 public final class HttpServer implements AutoCloseable {
+  private final Searches searches;
+  private final Exports exports;
+  private final Listener listener;
+
+  HttpServer(InetSocketAddress address, Service service, HttpLimits http, ReadLimits reads)
+      throws IOException {
+    this.searches = new Searches(service, reads);
+    this.exports = new Exports(service, reads);
+    this.listener = new Listener(address, new Routes(service, searches, exports), http);
+  }
+
   /** Listens at once. Port 0 takes any free port. */
   public static HttpServer start(InetSocketAddress address, Service service) throws IOException {
-    throw new UnsupportedOperationException();
+    return new HttpServer(address, service, HttpLimits.DEFAULT, ReadLimits.DEFAULT);
   }
 
   /** Where it listens. */
   public InetSocketAddress address() {
-    throw new UnsupportedOperationException();
+    return listener.address();
   }
 
   /** Closes every connection, and returns once every snapshot that it pinned is released. */
   @Override
   public void close() {
-    throw new UnsupportedOperationException();
+    // In this order: reads stop on finding their clients gone, and need the loops to end on.
+    listener.disconnect();
+    searches.close();
+    exports.close();
+    listener.close();
   }
 }

@@ -1,0 +1,119 @@
+package tessera.server;
+
+import static tessera.index.Refusal.Code.INVALID_REQUEST;
+import static tessera.index.Refusal.Code.LAGGING;
+
+import java.util.Locale;
+import tessera.cluster.ClusterStatus;
+import tessera.cluster.NodeStatus;
+import tessera.cluster.Role;
+import tessera.cluster.Service;
+import tessera.server.http.Arguments;
+import tessera.server.http.Exchange;
+import tessera.server.http.Json;
+import tessera.server.http.Response;
+import tessera.store.StoreStats;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Answers operators, load balancers and monitors. */
+final class Administration {
+  private final Service service;
+  private final Metrics metrics;
+
+  Administration(Service service, Metrics metrics) {
+    this.service = service;
+    this.metrics = metrics;
+  }
+
+  void live(Exchange exchange) {
+    exchange.respond(Response.json(Json.object().put("live", true)));
+  }
+
+  void ready(Exchange exchange) {
+    if (!service.isServing()) {
+      throw LAGGING.because("this node is not serving reads");
+    }
+    exchange.respond(Response.json(Json.object().put("ready", true)));
+  }
+
+  void metrics(Exchange exchange) {
+    exchange.respondWhen(service.status(), metrics::scrape);
+  }
+
+  void status(Exchange exchange) {
+    Arguments.of(exchange).refuseRest();
+    exchange.respondWhen(service.status(), Administration::describeNode);
+  }
+
+  void cluster(Exchange exchange) {
+    Arguments.of(exchange).refuseRest();
+    exchange.respondWhen(service.cluster(), Administration::describeCluster);
+  }
+
+  void handOver(Exchange exchange) {
+    Arguments arguments = Arguments.of(exchange);
+    String successor = arguments.takeText("successor");
+    arguments.refuseRest();
+    exchange.respondWhen(service.handOver(successor), Administration::namePrimary);
+  }
+
+  void recover(Exchange exchange) {
+    Arguments arguments = Arguments.of(exchange);
+    boolean accepted = arguments.takeFlag("accept_data_loss");
+    arguments.refuseRest();
+    if (!accepted) {
+      throw INVALID_REQUEST.because(
+          "accept_data_loss: must be true, since writes that only absent nodes hold are given up");
+    }
+    exchange.respondWhen(service.forceRecovery(), Administration::namePrimary);
+  }
+
+  static String nameOf(Role role) {
+    return role.name().toLowerCase(Locale.ROOT);
+  }
+
+  private static Response namePrimary(String name) {
+    return Response.json(Json.object().put("primary", name));
+  }
+
+  private static Response describeNode(NodeStatus node) {
+    StoreStats store = node.store();
+    ObjectNode json =
+        Json.object()
+            .put("name", node.name())
+            .put("role", nameOf(node.role()))
+            .put("epoch", node.epoch().value())
+            .put("serving", node.serving())
+            .put("snapshot", store.snapshot())
+            .put("oldest_snapshot", store.oldestSnapshot())
+            .putNull("lag_ms")
+            .put("listings", store.listings())
+            .put("segments", store.segments())
+            .put("merges", store.merges())
+            .put("disk_bytes", store.diskBytes())
+            .put("pinned_bytes", store.pinnedBytes());
+    node.lagMillis().ifPresent(lag -> json.put("lag_ms", lag));
+    return Response.json(json);
+  }
+
+  private static Response describeCluster(ClusterStatus cluster) {
+    ObjectNode json =
+        Json.object()
+            .put("epoch", cluster.epoch().value())
+            .put("primary", cluster.primary())
+            .put("can_fail_over", cluster.canFailOver());
+    cluster.waitingFor().forEach(json.putArray("waiting_for")::add);
+    ArrayNode nodes = json.putArray("nodes");
+    for (ClusterStatus.Entry node : cluster.nodes()) {
+      nodes
+          .addObject()
+          .put("name", node.name())
+          .put("role", nameOf(node.role()))
+          .put("http", node.http())
+          .put("serving", node.serving())
+          .put("parent", node.parent());
+    }
+    return Response.json(json);
+  }
+}

@@ -1,0 +1,98 @@
+package tessera.server;
+
+import io.prometheus.metrics.core.metrics.Counter;
+import io.prometheus.metrics.core.metrics.Histogram;
+import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
+import io.prometheus.metrics.model.snapshots.CounterSnapshot;
+import io.prometheus.metrics.model.snapshots.CounterSnapshot.CounterDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.Labels;
+import io.prometheus.metrics.model.snapshots.MetricSnapshot;
+import io.prometheus.metrics.model.snapshots.MetricSnapshots;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import tessera.cluster.NodeStatus;
+import tessera.cluster.Role;
+import tessera.server.http.Response;
+import tessera.store.StoreStats;
+
+/** What a node tells Prometheus. Thread-safe. */
+final class Metrics {
+  private final Counter requests =
+      Counter.builder()
+          .name("tessera_requests_total")
+          .help("Requests answered, by route and by ok or the problem's code")
+          .labelNames("route", "code")
+          .withoutExemplars()
+          .build();
+
+  private final Histogram latency =
+      Histogram.builder()
+          .name("tessera_request_seconds")
+          .help("Time from a request's headers to its answer, or to an export's end")
+          .labelNames("route")
+          .classicOnly()
+          .classicUpperBounds(
+              .0001, .00025, .0005, .001, .0025, .005, .01, .02, .05, .1, .25, .5, 1, 2.5, 10, 60)
+          .withoutExemplars()
+          .build();
+
+  void record(String route, String code, long elapsedNanos) {
+    requests.labelValues(route, code).inc();
+    latency.labelValues(route).observe(elapsedNanos / 1e9);
+  }
+
+  Response scrape(NodeStatus node) {
+    StoreStats store = node.store();
+    double lagSeconds =
+        node.lagMillis().isPresent()
+            ? node.lagMillis().getAsLong() / 1e3
+            : Double.POSITIVE_INFINITY;
+    MetricSnapshots all =
+        MetricSnapshots.of(
+            requests.collect(),
+            latency.collect(),
+            role(node.role()),
+            gauge("epoch", "The newest epoch that the node knows", node.epoch().value()),
+            gauge("serving", "1 while the node serves reads", node.serving() ? 1 : 0),
+            gauge("lag_seconds", "The most that the node may be behind", lagSeconds),
+            gauge("snapshot", "The newest snapshot", store.snapshot()),
+            gauge("oldest_snapshot", "The oldest snapshot kept", store.oldestSnapshot()),
+            gauge("listings", "Listings in the newest snapshot", store.listings()),
+            gauge("segments", "Segments in the newest snapshot", store.segments()),
+            gauge("disk_bytes", "Segments and log on disk", store.diskBytes()),
+            gauge("pinned_bytes", "What only older snapshots need", store.pinnedBytes()),
+            counter("merges", "Merges installed since the process started", store.merges()));
+    var text = new ByteArrayOutputStream();
+    try {
+      PrometheusTextFormatWriter.create().write(text, all);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return Response.of(PrometheusTextFormatWriter.CONTENT_TYPE, text.toByteArray(), text.size());
+  }
+
+  private static MetricSnapshot role(Role held) {
+    var gauge = GaugeSnapshot.builder().name("tessera_role").help("1 for the node's role");
+    for (Role role : Role.values()) {
+      gauge.dataPoint(
+          GaugeDataPointSnapshot.builder()
+              .labels(Labels.of("role", Administration.nameOf(role)))
+              .value(role == held ? 1 : 0)
+              .build());
+    }
+    return gauge.build();
+  }
+
+  private static MetricSnapshot gauge(String name, String help, Number value) {
+    var point = GaugeDataPointSnapshot.builder().value(value.doubleValue()).build();
+    return GaugeSnapshot.builder().name("tessera_" + name).help(help).dataPoint(point).build();
+  }
+
+  private static MetricSnapshot counter(String name, String help, long value) {
+    var point = CounterDataPointSnapshot.builder().value((double) value).build();
+    return CounterSnapshot.builder().name("tessera_" + name).help(help).dataPoint(point).build();
+  }
+}

@@ -1,0 +1,67 @@
+package tessera.server;
+
+import static tessera.index.Refusal.Code.INVALID_REQUEST;
+import static tessera.index.Refusal.Code.TOO_LARGE;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tessera.cluster.Service;
+import tessera.index.listing.Operations;
+import tessera.server.http.Arguments;
+import tessera.server.http.Exchange;
+import tessera.server.http.Json;
+import tessera.server.http.Problem;
+import tessera.server.http.Response;
+import tessera.store.write.WriteOutcome;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Passes batches to the service. One whose client leaves goes on to commit or not, unheard. */
+final class Writes {
+  private static final int MAX_KEY_BYTES = 256;
+
+  private final Service service;
+
+  Writes(Service service) {
+    this.service = service;
+  }
+
+  void batch(Exchange exchange) {
+    submit(exchange, exchange.body());
+  }
+
+  /** A batch of one {@code put}, {@code patch} or {@code delete}. */
+  void single(Exchange exchange, String verb, String id) {
+    submit(exchange, Operations.batchOfOne(verb, id, exchange.body()));
+  }
+
+  private void submit(Exchange exchange, byte[] ndjson) {
+    Arguments.ofQuery(exchange).refuseRest();
+    exchange.respondWhen(service.write(ndjson, idempotencyKey(exchange)), Writes::answer);
+  }
+
+  private static @Nullable String idempotencyKey(Exchange exchange) {
+    List<String> keys = exchange.headers("Idempotency-Key");
+    if (keys.isEmpty()) {
+      return null;
+    }
+    String key = keys.getFirst();
+    if (keys.size() > 1 || key.isEmpty()) {
+      throw INVALID_REQUEST.because("Idempotency-Key: must be given once, and not be empty");
+    }
+    if (key.length() > MAX_KEY_BYTES) {
+      throw TOO_LARGE.because("Idempotency-Key: may have at most " + MAX_KEY_BYTES + " bytes");
+    }
+    return key;
+  }
+
+  private static Response answer(WriteOutcome outcome) {
+    return switch (outcome) {
+      case WriteOutcome.Saved(var token, var missing) -> {
+        ObjectNode json = Json.object().put("seq", token.seq()).put("token", token.encode());
+        missing.forEach(json.putArray("missing")::add);
+        yield Response.json(json);
+      }
+      case WriteOutcome.Refused(var code, var detail) -> Problem.of(code, detail).toResponse();
+    };
+  }
+}

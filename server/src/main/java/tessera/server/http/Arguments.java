@@ -1,0 +1,145 @@
+package tessera.server.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static tessera.index.Refusal.Code.INVALID_REQUEST;
+
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
+import tessera.index.Refusal;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * The members of a JSON body and the query's parameters, as one object. Each is taken once, and
+ * what nobody takes is refused. A null member and an empty parameter count as absent.
+ */
+public final class Arguments {
+  private final ObjectNode members;
+
+  private Arguments(ObjectNode members) {
+    this.members = members;
+  }
+
+  /** Reads the body as JSON whatever its content type: curl calls every body a form by default. */
+  public static Arguments of(Exchange exchange) {
+    JsonNode body = exchange.body().length == 0 ? null : Json.parse("the body", exchange.body());
+    if (body == null || body.isMissingNode()) {
+      return merge(Json.object(), exchange.target());
+    }
+    if (body instanceof ObjectNode members) {
+      return merge(members, exchange.target());
+    }
+    throw INVALID_REQUEST.because("the body must be a JSON object");
+  }
+
+  /** The parameters alone, for a request whose body is something else. */
+  public static Arguments ofQuery(Exchange exchange) {
+    return merge(Json.object(), exchange.target());
+  }
+
+  private static Arguments merge(ObjectNode members, Target target) {
+    for (Map.Entry<String, String> parameter : target.parameters().entrySet()) {
+      String name = parameter.getKey();
+      if (members.has(name)) {
+        throw INVALID_REQUEST.because(name + ": given both in the URL and in the body");
+      }
+      putParameter(members, name, parameter.getValue());
+    }
+    return new Arguments(members);
+  }
+
+  /** A parameter has no type of its own, so its name gives it one. */
+  private static void putParameter(ObjectNode members, String name, String text) {
+    switch (name) {
+      case "fields", "facets" -> {
+        if (!text.isEmpty()) {
+          ArrayNode names = members.putArray(name);
+          List.of(text.split(",", -1)).forEach(item -> names.add(item.strip()));
+        }
+      }
+      case "at", "wait_ms", "limit", "facet_limit", "count_up_to", "filter", "exclude", "part" -> {
+        if (text.equals("all")) {
+          members.put(name, text);
+        } else if (!text.isBlank()) {
+          members.set(name, Json.parse(name, text.getBytes(UTF_8)));
+        }
+      }
+      case "fresh", "newest", "accept_data_loss" -> {
+        if (text.equals("true") || text.equals("false")) {
+          members.put(name, text.equals("true"));
+        } else {
+          members.put(name, text);
+        }
+      }
+      case "token", "after", "sort" -> {
+        if (!text.isEmpty()) {
+          members.put(name, text);
+        }
+      }
+      default -> members.put(name, text);
+    }
+  }
+
+  public @Nullable String takeText(String name) {
+    JsonNode value = take(name);
+    if (value != null && !value.isString()) {
+      throw mustBe(name, "a string");
+    }
+    return value == null ? null : value.stringValue();
+  }
+
+  public @Nullable List<String> takeTexts(String name) {
+    JsonNode value = take(name);
+    if (value != null && !(value.isArray() && value.valueStream().allMatch(JsonNode::isString))) {
+      throw mustBe(name, "a list of strings");
+    }
+    return value == null ? null : value.valueStream().map(JsonNode::stringValue).toList();
+  }
+
+  /** False if absent. */
+  public boolean takeFlag(String name) {
+    JsonNode value = take(name);
+    if (value != null && !value.isBoolean()) {
+      throw mustBe(name, "true or false");
+    }
+    return value != null && value.booleanValue();
+  }
+
+  public OptionalLong takeNumber(String name, long max) {
+    JsonNode value = take(name);
+    if (value == null) {
+      return OptionalLong.empty();
+    }
+    if (!value.isIntegralNumber()
+        || !value.canConvertToLong()
+        || value.longValue() < 0
+        || value.longValue() > max) {
+      throw mustBe(name, "a whole number from 0 to " + max);
+    }
+    return OptionalLong.of(value.longValue());
+  }
+
+  /** All that has not been taken, for a parser that itself refuses what it does not know. */
+  public ObjectNode rest() {
+    return members;
+  }
+
+  public void refuseRest() {
+    if (!members.isEmpty()) {
+      String name = members.propertyNames().iterator().next();
+      throw INVALID_REQUEST.because(name + ": unknown member or parameter");
+    }
+  }
+
+  private @Nullable JsonNode take(String name) {
+    JsonNode value = members.remove(name);
+    return value == null || value.isNull() ? null : value;
+  }
+
+  private static Refusal mustBe(String name, String expected) {
+    return INVALID_REQUEST.because(name + ": must be " + expected);
+  }
+}

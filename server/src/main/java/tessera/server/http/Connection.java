@@ -1,0 +1,324 @@
+package tessera.server.http;
+
+import static io.netty.handler.codec.http.HttpHeaderNames.CONNECTION;
+import static io.netty.handler.codec.http.HttpHeaderNames.CONTENT_ENCODING;
+import static io.netty.handler.codec.http.HttpHeaderNames.CONTENT_LENGTH;
+import static io.netty.handler.codec.http.HttpHeaderNames.CONTENT_TYPE;
+import static io.netty.handler.codec.http.HttpVersion.HTTP_1_1;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static tessera.index.Refusal.Code.INVALID_REQUEST;
+import static tessera.index.Refusal.Code.TOO_LARGE;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.handler.codec.TooLongFrameException;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.DefaultHttpResponse;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponse;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.util.ReferenceCountUtil;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.Future;
+import java.util.concurrent.Semaphore;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tessera.index.Refusal;
+
+/** One client's connection: its requests, taken one at a time, and their answers. */
+final class Connection extends ChannelInboundHandlerAdapter {
+  private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
+
+  /** How long a refused client may be silent before its connection is closed. */
+  private static final Duration LINGER = Duration.ofSeconds(1);
+
+  /** Left to itself the kernel takes megabytes, and a stream runs far ahead of its reader. */
+  private static final int STREAM_SOCKET_BYTES = 128 << 10;
+
+  private sealed interface State {}
+
+  /** Between requests. */
+  private record Waiting() implements State {}
+
+  private record Receiving(Exchange exchange) implements State {}
+
+  /** From a request's last byte to its answer's. */
+  private record Answering() implements State {}
+
+  private record Streaming(Runnable onChange) implements State {}
+
+  /**
+   * A request was refused before its end. Closing on unread input would reset the connection, and
+   * the client might never see why.
+   */
+  private record Discarding() implements State {}
+
+  private final Channel channel;
+  private final Application application;
+  private final HttpLimits limits;
+  private final Semaphore bodyBudgetBytes;
+  private final Deadline deadline = new Deadline();
+
+  /** What a client sent ahead. Reading stops while it holds anything, so it is one read at most. */
+  private final Queue<HttpObject> backlog = new ArrayDeque<>();
+
+  private State state = new Waiting();
+  private @Nullable Future<?> watch;
+  private volatile boolean closed;
+
+  Connection(
+      Channel channel, Application application, HttpLimits limits, Semaphore bodyBudgetBytes) {
+    this.channel = channel;
+    this.application = application;
+    this.limits = limits;
+    this.bodyBudgetBytes = bodyBudgetBytes;
+  }
+
+  EventLoop loop() {
+    return channel.eventLoop();
+  }
+
+  boolean isClosed() {
+    return closed;
+  }
+
+  ByteBuf copy(byte[] bytes, int length) {
+    return channel.alloc().ioBuffer(length).writeBytes(bytes, 0, length);
+  }
+
+  @Override
+  public void channelActive(ChannelHandlerContext context) {
+    deadline.start(limits.idle());
+    long period = Math.min(LINGER.toNanos(), limits.stall().toNanos() / 4);
+    watch = loop().scheduleWithFixedDelay(this::closeIfLate, period, period, NANOSECONDS);
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object message) {
+    backlog.add((HttpObject) message);
+    advance();
+  }
+
+  @Override
+  public void channelWritabilityChanged(ChannelHandlerContext context) {
+    if (state instanceof Streaming(Runnable onChange)) {
+      if (channel.isWritable()) {
+        deadline.stop();
+        // Not directly: this event can be raised from inside the stream's own send.
+        loop().execute(onChange);
+      } else {
+        deadline.start(limits.streamStall());
+      }
+    }
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    closed = true;
+    if (watch != null) {
+      watch.cancel(false);
+    }
+    backlog.forEach(ReferenceCountUtil::release);
+    backlog.clear();
+    switch (state) {
+      case Receiving(Exchange exchange) -> exchange.releaseBody();
+      case Streaming(Runnable onChange) -> onChange.run();
+      case Waiting _, Answering _, Discarding _ -> {}
+    }
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable failure) {
+    if (!(failure instanceof IOException)) {
+      LOG.error("Closing the connection from {}", channel.remoteAddress(), failure);
+    }
+    var _ = channel.close();
+  }
+
+  private void closeIfLate() {
+    if (deadline.hasPassed()) {
+      var _ = channel.close();
+    }
+  }
+
+  /** Takes what has arrived, as far as the first request that cannot be answered at once. */
+  private void advance() {
+    while (!backlog.isEmpty() && !(state instanceof Answering || state instanceof Streaming)) {
+      HttpObject message = backlog.remove();
+      try {
+        take(message);
+      } finally {
+        ReferenceCountUtil.release(message);
+      }
+    }
+    // Reading goes on during an answer if it can, since that is how a client's leaving shows.
+    if (channel.config().isAutoRead() != backlog.isEmpty()) {
+      channel.config().setAutoRead(backlog.isEmpty());
+    }
+  }
+
+  private void take(HttpObject message) {
+    if (state instanceof Waiting && message instanceof HttpRequest head) {
+      begin(head);
+    }
+    if (message instanceof HttpContent piece) {
+      deadline.credit(piece.content().readableBytes());
+      if (state instanceof Receiving(Exchange exchange)) {
+        receive(exchange, piece);
+      }
+    }
+  }
+
+  private void begin(HttpRequest head) {
+    Target target = Target.of(head.uri());
+    Endpoint endpoint = application.endpointFor(head.method().name(), target.path());
+    var body = new Body(endpoint.maxBodyBytes(), bodyBudgetBytes);
+    var exchange = new Exchange(this, head, target, endpoint, body);
+    state = new Receiving(exchange);
+    deadline.start(limits.stall());
+    try {
+      requireWellFormed(head);
+      if (!head.headers().get(CONTENT_ENCODING, "identity").equalsIgnoreCase("identity")) {
+        throw INVALID_REQUEST.because("Content-Encoding: send the body uncompressed");
+      }
+      body.reserve(HttpUtil.getContentLength(head, 0L));
+    } catch (Refusal refusal) {
+      refuseEarly(exchange, refusal);
+      return;
+    }
+    if (HttpUtil.is100ContinueExpected(head)) {
+      var _ =
+          channel.writeAndFlush(new DefaultFullHttpResponse(HTTP_1_1, HttpResponseStatus.CONTINUE));
+    }
+  }
+
+  private void receive(Exchange exchange, HttpContent piece) {
+    try {
+      requireWellFormed(piece);
+      exchange.receive(piece.content());
+    } catch (Refusal refusal) {
+      refuseEarly(exchange, refusal);
+      return;
+    }
+    if (piece instanceof LastHttpContent) {
+      state = new Answering();
+      deadline.stop();
+      try {
+        exchange.handle();
+      } catch (RuntimeException failure) {
+        exchange.respond(Problem.of(failure).toResponse());
+      }
+    }
+  }
+
+  private static void requireWellFormed(HttpObject message) {
+    Throwable cause = message.decoderResult().cause();
+    if (cause instanceof TooLongFrameException) {
+      throw TOO_LARGE.because(String.valueOf(cause.getMessage()));
+    }
+    if (cause != null) {
+      throw INVALID_REQUEST.because("malformed HTTP: " + cause.getMessage());
+    }
+  }
+
+  private void refuseEarly(Exchange exchange, Refusal refusal) {
+    state = new Discarding();
+    deadline.start(LINGER);
+    exchange.respond(Problem.of(refusal).toResponse());
+  }
+
+  void respond(Exchange exchange, Response response, ByteBuf content) {
+    exchange.end(application, response.code());
+    var message =
+        new DefaultFullHttpResponse(
+            HTTP_1_1, HttpResponseStatus.valueOf(response.status()), content);
+    message.headers().set(CONTENT_TYPE, response.contentType());
+    message.headers().setInt(CONTENT_LENGTH, response.length());
+    response.headers().forEach(message.headers()::set);
+    if (state instanceof Discarding) {
+      var _ = channel.writeAndFlush(withKeepAlive(message, exchange, false));
+      return;
+    }
+    boolean keepAlive = HttpUtil.isKeepAlive(exchange.head());
+    deadline.start(limits.stall(), response.length());
+    goOnAfter(channel.writeAndFlush(withKeepAlive(message, exchange, keepAlive)), keepAlive);
+  }
+
+  ResponseStream stream(Exchange exchange, String contentType, Runnable onChange) {
+    exchange.releaseBody();
+    state = new Streaming(onChange);
+    channel.config().setOption(ChannelOption.SO_SNDBUF, STREAM_SOCKET_BYTES);
+    var message = new DefaultHttpResponse(HTTP_1_1, HttpResponseStatus.OK);
+    message.headers().set(CONTENT_TYPE, contentType);
+    HttpUtil.setTransferEncodingChunked(message, takesChunks(exchange));
+    var _ = channel.write(withKeepAlive(message, exchange, outlivesStream(exchange)));
+    return new ResponseStream(this, channel, exchange);
+  }
+
+  void finishStream(Exchange exchange) {
+    exchange.end(application, Response.OK);
+    state = new Answering();
+    deadline.start(limits.streamStall());
+    goOnAfter(channel.writeAndFlush(LastHttpContent.EMPTY_LAST_CONTENT), outlivesStream(exchange));
+  }
+
+  void cutStream(Exchange exchange, Problem cause) {
+    exchange.end(application, cause.code());
+    state = new Answering();
+    deadline.start(limits.stall());
+    goOnAfter(channel.writeAndFlush(Unpooled.EMPTY_BUFFER), false);
+  }
+
+  /** Waiting for the socket to take the answer bounds what a client that never reads can queue. */
+  private void goOnAfter(ChannelFuture sent, boolean keepAlive) {
+    ChannelFutureListener goOn =
+        _ -> {
+          if (keepAlive && sent.isSuccess()) {
+            state = new Waiting();
+            deadline.start(limits.idle());
+            if (!backlog.isEmpty()) {
+              // Not directly: the handler that answered is still on the stack, with its buffers.
+              loop().execute(this::advance);
+            }
+          } else {
+            var _ = channel.close();
+          }
+        };
+    var _ = sent.addListener(goOn);
+  }
+
+  /** HTTP/1.0 has no chunks: there a stream ends with its connection. */
+  private static boolean takesChunks(Exchange exchange) {
+    return exchange.head().protocolVersion().equals(HTTP_1_1);
+  }
+
+  private static boolean outlivesStream(Exchange exchange) {
+    return takesChunks(exchange) && HttpUtil.isKeepAlive(exchange.head());
+  }
+
+  private static HttpResponse withKeepAlive(
+      HttpResponse message, Exchange exchange, boolean keepAlive) {
+    if (!keepAlive) {
+      message.headers().set(CONNECTION, HttpHeaderValues.CLOSE);
+    } else if (!exchange.head().protocolVersion().isKeepAliveDefault()) {
+      message.headers().set(CONNECTION, HttpHeaderValues.KEEP_ALIVE);
+    }
+    return message;
+  }
+}

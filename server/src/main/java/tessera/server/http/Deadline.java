@@ -1,0 +1,39 @@
+package tessera.server.http;
+
+import java.time.Duration;
+
+/** When a connection's client will have been too slow. */
+final class Deadline {
+  /** The slowest transfer that is waited for: about 50 kB a second. */
+  private static final long NANOS_PER_BYTE = 20_000;
+
+  private boolean running;
+  private long patienceNanos;
+  private long dueNanos;
+
+  void start(Duration patience) {
+    start(patience, 0);
+  }
+
+  /** Starts, with further time for this many bytes. */
+  void start(Duration patience, int bytes) {
+    running = true;
+    patienceNanos = patience.toNanos();
+    dueNanos = System.nanoTime() + patienceNanos + bytes * NANOS_PER_BYTE;
+  }
+
+  /** Bytes that arrive earn time, but never more than the patience: a trickle runs out too. */
+  void credit(int bytes) {
+    long now = System.nanoTime();
+    dueNanos = now + Math.min(patienceNanos, dueNanos - now + bytes * NANOS_PER_BYTE);
+  }
+
+  /** The server is the one being waited for. */
+  void stop() {
+    running = false;
+  }
+
+  boolean hasPassed() {
+    return running && System.nanoTime() - dueNanos > 0;
+  }
+}

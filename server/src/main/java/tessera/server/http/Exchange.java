@@ -1,0 +1,119 @@
+package tessera.server.http;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpRequest;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+
+/** One request, and the means to answer it once. */
+public final class Exchange {
+  private final Connection connection;
+  private final HttpRequest head;
+  private final Target target;
+  private final Endpoint endpoint;
+  private final Body body;
+  private final long startNanos = System.nanoTime();
+
+  Exchange(Connection connection, HttpRequest head, Target target, Endpoint endpoint, Body body) {
+    this.connection = connection;
+    this.head = head;
+    this.target = target;
+    this.endpoint = endpoint;
+    this.body = body;
+  }
+
+  public Target target() {
+    return target;
+  }
+
+  public List<String> headers(String name) {
+    return head.headers().getAll(name);
+  }
+
+  /** Valid on the event loop, until the exchange is answered. */
+  public byte[] body() {
+    return body.bytes();
+  }
+
+  /** Whether the client has gone. Cheap, and safe on any thread. */
+  public boolean isAbandoned() {
+    return connection.isClosed();
+  }
+
+  /** Answers, from any thread. */
+  public void respond(Response response) {
+    int length = head.method().equals(HttpMethod.HEAD) ? 0 : response.length();
+    ByteBuf content = connection.copy(response.bytes(), length);
+    if (connection.loop().inEventLoop()) {
+      connection.respond(this, response, content);
+    } else if (!onLoop(() -> connection.respond(this, response, content))) {
+      content.release();
+    }
+  }
+
+  /** Answers with the future's value or failure, which is put into words on the event loop. */
+  public <T> void respondWhen(CompletableFuture<T> future, Function<T, Response> answer) {
+    var _ =
+        future
+            .thenApplyAsync(answer, connection.loop())
+            .whenComplete(
+                (response, failure) -> {
+                  // A stopped loop has no client left to tell.
+                  if (!connection.loop().isShuttingDown()) {
+                    respond(failure == null ? response : Problem.of(failure).toResponse());
+                  }
+                });
+  }
+
+  /**
+   * Starts a streamed answer with status 200. Call it on the event loop.
+   *
+   * @param onChange run on the event loop when the client has made room, or gone
+   */
+  public ResponseStream stream(String contentType, Runnable onChange) {
+    return connection.stream(this, contentType, onChange);
+  }
+
+  /** Queues a task for this exchange's event loop; false if the server has stopped. */
+  public boolean onLoop(Runnable task) {
+    try {
+      connection.loop().execute(task);
+      return true;
+    } catch (RejectedExecutionException e) {
+      return false;
+    }
+  }
+
+  /** Runs a task on the event loop at intervals, until it is cancelled. */
+  public Future<?> repeat(Duration interval, Runnable task) {
+    long nanos = interval.toNanos();
+    return connection.loop().scheduleWithFixedDelay(task, nanos, nanos, TimeUnit.NANOSECONDS);
+  }
+
+  HttpRequest head() {
+    return head;
+  }
+
+  void receive(ByteBuf piece) {
+    body.append(piece);
+  }
+
+  void handle() {
+    endpoint.handler().accept(this);
+  }
+
+  void releaseBody() {
+    body.release();
+  }
+
+  void end(Application application, String code) {
+    releaseBody();
+    application.answered(endpoint.route(), code, System.nanoTime() - startNanos);
+  }
+}

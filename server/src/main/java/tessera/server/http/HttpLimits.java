@@ -1,0 +1,25 @@
+package tessera.server.http;
+
+import java.time.Duration;
+import tessera.index.listing.Operations;
+
+/**
+ * What clients may hold of a server, and for how long.
+ *
+ * @param bodyBytes the memory of all large request bodies that are not yet answered
+ * @param idle how long a connection may take to bring its next request's headers
+ * @param stall how long a body or an answer may stand still
+ * @param streamStall how long a streamed answer may stand still
+ */
+public record HttpLimits(
+    int connections, int bodyBytes, Duration idle, Duration stall, Duration streamStall) {
+  public static final HttpLimits DEFAULT =
+      new HttpLimits(
+          10_000,
+          Math.clamp(Runtime.getRuntime().maxMemory() / 8, Operations.MAX_BATCH_BYTES, 1 << 30),
+          // Longer than most clients keep an idle connection, so that they are the ones to close
+          // it.
+          Duration.ofSeconds(120),
+          Duration.ofSeconds(30),
+          Duration.ofMinutes(5));
+}

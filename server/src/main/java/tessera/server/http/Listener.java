@@ -1,0 +1,115 @@
+package tessera.server.http;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.group.ChannelGroup;
+import io.netty.channel.group.DefaultChannelGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpRequestDecoder;
+import io.netty.handler.codec.http.HttpResponseEncoder;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.concurrent.Semaphore;
+
+/** A listening socket, its connections, and one event loop for each core. */
+public final class Listener implements AutoCloseable {
+  private static final int MAX_LINE_BYTES = 16 << 10;
+  private static final int MAX_HEADER_BYTES = 32 << 10;
+
+  private final Application application;
+  private final HttpLimits limits;
+  private final Semaphore connectionSlots;
+  private final Semaphore bodyBudgetBytes;
+  private final EventLoopGroup loops;
+  private final ChannelGroup channels;
+  private final InetSocketAddress address;
+
+  /** Listens at once. */
+  public Listener(InetSocketAddress wanted, Application application, HttpLimits limits)
+      throws IOException {
+    this.application = application;
+    this.limits = limits;
+    this.connectionSlots = new Semaphore(limits.connections());
+    this.bodyBudgetBytes = new Semaphore(limits.bodyBytes());
+    this.loops =
+        new MultiThreadIoEventLoopGroup(
+            Runtime.getRuntime().availableProcessors(),
+            new DefaultThreadFactory("http"),
+            NioIoHandler.newFactory());
+    this.channels = new DefaultChannelGroup(loops.next(), /* stayClosed= */ true);
+    ChannelFuture bound = bootstrap().bind(wanted).awaitUninterruptibly();
+    if (!bound.isSuccess()) {
+      stopLoops();
+      String where = wanted.getHostString() + ":" + wanted.getPort();
+      throw new IOException(
+          "cannot listen on " + where + ": " + bound.cause().getMessage(), bound.cause());
+    }
+    channels.add(bound.channel());
+    this.address = (InetSocketAddress) bound.channel().localAddress();
+  }
+
+  public InetSocketAddress address() {
+    return address;
+  }
+
+  /** Closes the socket and every connection. The loops go on, so that work in hand can end. */
+  public void disconnect() {
+    if (!loops.isShuttingDown()) {
+      var _ = channels.close().awaitUninterruptibly();
+    }
+  }
+
+  @Override
+  public void close() {
+    disconnect();
+    stopLoops();
+  }
+
+  private void stopLoops() {
+    var _ = loops.shutdownGracefully(0, 5, SECONDS).awaitUninterruptibly();
+  }
+
+  private ServerBootstrap bootstrap() {
+    return new ServerBootstrap()
+        .group(loops)
+        .channel(NioServerSocketChannel.class)
+        .option(ChannelOption.SO_REUSEADDR, true)
+        .childHandler(
+            new ChannelInitializer<>() {
+              @Override
+              protected void initChannel(Channel channel) {
+                accept(channel);
+              }
+            });
+  }
+
+  private void accept(Channel channel) {
+    if (!connectionSlots.tryAcquire()) {
+      var _ = channel.close();
+      return;
+    }
+    var _ = channel.closeFuture().addListener(_ -> connectionSlots.release());
+    var decoding =
+        new HttpDecoderConfig()
+            .setMaxInitialLineLength(MAX_LINE_BYTES)
+            .setMaxHeaderSize(MAX_HEADER_BYTES)
+            .setMaxChunkSize(64 << 10);
+    channel
+        .pipeline()
+        .addLast(
+            new HttpRequestDecoder(decoding),
+            new HttpResponseEncoder(),
+            new Connection(channel, application, limits, bodyBudgetBytes));
+    channels.add(channel);
+  }
+}

@@ -1,0 +1,61 @@
+package tessera.server.http;
+
+import java.util.Map;
+import java.util.concurrent.CompletionException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tessera.index.Refusal;
+import tools.jackson.databind.node.ObjectNode;
+
+/** An error, as a client is told of it. */
+public record Problem(int status, String code, String detail, boolean retryable) {
+  private static final Logger LOG = LoggerFactory.getLogger(Problem.class);
+
+  public static Problem of(Refusal.Code code, String detail) {
+    return new Problem(statusOf(code), code.wireName(), detail, code.retryable());
+  }
+
+  /** A refusal is passed on. Anything else is a bug, which is logged. */
+  public static Problem of(Throwable failure) {
+    if (failure instanceof CompletionException && failure.getCause() != null) {
+      return of(failure.getCause());
+    }
+    if (failure instanceof Refusal refusal) {
+      return of(refusal.code(), refusal.detail());
+    }
+    LOG.error("A request failed", failure);
+    return new Problem(500, "internal_error", "the node's log has the cause", false);
+  }
+
+  public ObjectNode toJson() {
+    return Json.object()
+        .put("status", status)
+        .put("code", code)
+        .put("detail", detail)
+        .put("retryable", retryable);
+  }
+
+  public Response toResponse() {
+    return toResponse(Json.object());
+  }
+
+  /** The response, with more members after the usual ones. */
+  public Response toResponse(ObjectNode more) {
+    byte[] body = Json.bytes(toJson().setAll(more));
+    Map<String, String> headers = retryable ? Map.of("Retry-After", "1") : Map.of();
+    return new Response(status, code, "application/problem+json", headers, body, body.length);
+  }
+
+  private static int statusOf(Refusal.Code code) {
+    return switch (code) {
+      case INVALID_REQUEST -> 400;
+      case NOT_FOUND -> 404;
+      case SNAPSHOT_EXPIRED, WRITE_LOST -> 410;
+      case TOO_LARGE -> 413;
+      case KEY_REUSED -> 422;
+      case OVERLOADED -> 429;
+      case TOO_STALE, LAGGING, UNAVAILABLE -> 503;
+      case OUTCOME_UNKNOWN -> 504;
+    };
+  }
+}

@@ -1,0 +1,49 @@
+package tessera.server.read;
+
+import org.apache.lucene.util.BytesRefBuilder;
+import tessera.server.http.Response;
+import tessera.store.Token;
+
+/** JSON in the making, in a buffer that is reused. The index writes listings straight into it. */
+final class Answer {
+  /** A buffer that one large answer grew past this is not kept for the next. */
+  private static final int KEPT_BYTES = 1 << 20;
+
+  private BytesRefBuilder json = new BytesRefBuilder();
+
+  BytesRefBuilder json() {
+    return json;
+  }
+
+  int length() {
+    return json.length();
+  }
+
+  /** Appends ASCII, unescaped: the server's own punctuation, numbers, tokens and cursors. */
+  Answer append(String ascii) {
+    int start = json.length();
+    json.grow(start + ascii.length());
+    for (int i = 0; i < ascii.length(); i++) {
+      json.setByteAt(start + i, (byte) ascii.charAt(i));
+    }
+    json.setLength(start + ascii.length());
+    return this;
+  }
+
+  /** Opens an object with the members that name its snapshot. */
+  Answer open(Token snapshot) {
+    return append("{\"snapshot\":" + snapshot.seq() + ",\"token\":\"" + snapshot.encode() + "\"");
+  }
+
+  /** Valid until this is cleared. */
+  Response toResponse() {
+    return Response.json(json.bytes(), json.length());
+  }
+
+  void clear() {
+    if (json.bytes().length > KEPT_BYTES) {
+      json = new BytesRefBuilder();
+    }
+    json.clear();
+  }
+}

@@ -1,0 +1,108 @@
+package tessera.server.read;
+
+import java.time.Duration;
+import java.util.concurrent.Future;
+import tessera.server.http.Json;
+import tessera.server.http.Problem;
+import tessera.server.http.ResponseStream;
+
+/**
+ * Sends one export at its client's pace. The event loop asks the pool for a slice whenever the
+ * connection has room, so a blocked export holds no thread. The pin is released only between
+ * slices, when no thread is reading through it.
+ */
+final class ExportStream {
+  /** How often a blocked export looks whether its snapshot was revoked. */
+  private static final Duration WATCH_INTERVAL = Duration.ofMillis(50);
+
+  private enum State {
+    BETWEEN_SLICES,
+    ON_THE_POOL,
+    ENDED
+  }
+
+  private final Read read;
+  private final ExportLines lines;
+  private final Pool pool;
+  private final Runnable onEnd;
+  private final ResponseStream stream;
+  private final Future<?> watch;
+  private State state = State.BETWEEN_SLICES;
+
+  /** Takes over the read, on the event loop. */
+  ExportStream(Read read, ExportLines lines, Pool pool, Runnable onEnd) {
+    this.read = read;
+    this.lines = lines;
+    this.pool = pool;
+    this.onEnd = onEnd;
+    this.stream = read.exchange().stream("application/x-ndjson", this::proceed);
+    this.watch = read.exchange().repeat(WATCH_INTERVAL, this::proceed);
+  }
+
+  void start() {
+    deliver(lines.opening());
+  }
+
+  private void proceed() {
+    if (state != State.BETWEEN_SLICES) {
+      return;
+    }
+    try {
+      read.check();
+      if (stream.hasRoom()) {
+        pool.execute(this::produce);
+        state = State.ON_THE_POOL;
+      }
+    } catch (RuntimeException failure) {
+      cut(failure);
+    }
+  }
+
+  /** The only method that runs on the pool. */
+  private void produce() {
+    Runnable next;
+    try {
+      Answer slice = lines.nextSlice();
+      next = () -> deliver(slice);
+    } catch (Throwable failure) {
+      next = () -> cut(failure);
+    }
+    if (!read.exchange().onLoop(next)) {
+      read.release();
+    }
+  }
+
+  private void deliver(Answer slice) {
+    state = State.BETWEEN_SLICES;
+    try {
+      read.check();
+      stream.send(slice.json().bytes(), slice.length());
+    } catch (Throwable failure) {
+      cut(failure);
+      return;
+    }
+    if (lines.isDone()) {
+      end();
+      stream.finish();
+    } else {
+      proceed();
+    }
+  }
+
+  private void cut(Throwable failure) {
+    Problem problem = read.fail(failure);
+    end();
+    var line = new Answer();
+    byte[] error = Json.bytes(problem.toJson());
+    line.append("{\"error\":").json().append(error, 0, error.length);
+    stream.send(line.append("}\n").json().bytes(), line.length());
+    stream.cut(problem);
+  }
+
+  private void end() {
+    state = State.ENDED;
+    watch.cancel(false);
+    read.release();
+    onEnd.run();
+  }
+}

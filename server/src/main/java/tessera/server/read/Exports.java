@@ -1,0 +1,52 @@
+package tessera.server.read;
+
+import static tessera.index.Refusal.Code.OVERLOADED;
+
+import java.util.concurrent.Semaphore;
+import org.jspecify.annotations.Nullable;
+import tessera.cluster.ReadTerms;
+import tessera.cluster.Service;
+import tessera.index.search.Export;
+import tessera.index.search.ExportRequest;
+import tessera.index.search.Place;
+import tessera.server.http.Arguments;
+import tessera.server.http.Exchange;
+import tools.jackson.databind.JsonNode;
+
+/** Admits exports, up to a number at once. */
+public final class Exports implements AutoCloseable {
+  private final Service service;
+  private final int maxExports;
+  private final Semaphore slots;
+  private final Pool pool;
+
+  public Exports(Service service, ReadLimits limits) {
+    this.service = service;
+    this.maxExports = limits.exports();
+    this.slots = new Semaphore(maxExports);
+    // An export queues one slice at a time, so one that was admitted is never shed.
+    this.pool = new Pool("exports", limits.threads(), maxExports);
+  }
+
+  public void export(Exchange exchange) {
+    Arguments arguments = Arguments.of(exchange);
+    Cursor cursor = Terms.takeCursor(arguments);
+    ReadTerms terms = Terms.take(arguments, cursor, /* newest= */ false);
+    Read.start(service, exchange, terms, read -> admit(read, arguments.rest(), cursor));
+  }
+
+  private void admit(Read read, JsonNode members, @Nullable Cursor cursor) {
+    ExportRequest request = ExportRequest.parse(members, read.index().schema());
+    Place after = cursor == null ? null : request.place(cursor.place());
+    var lines = new ExportLines(new Export(read.index(), request, after), read.token());
+    if (!slots.tryAcquire()) {
+      throw OVERLOADED.because("this node is running its limit of " + maxExports + " exports");
+    }
+    new ExportStream(read, lines, pool, slots::release).start();
+  }
+
+  @Override
+  public void close() {
+    pool.close();
+  }
+}

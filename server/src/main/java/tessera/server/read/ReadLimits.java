@@ -1,0 +1,30 @@
+package tessera.server.read;
+
+import java.time.Duration;
+
+/**
+ * How much of a node reads may take.
+ *
+ * @param loopSlice how long a search may hold its event loop before it starts again on a pool
+ * @param deadline how long a search may take in all, queueing included
+ * @param threads of each pool
+ * @param queuedSearches that may wait for each pool
+ * @param exports that may run at once
+ * @param answerBytes the most that one page may hold
+ */
+public record ReadLimits(
+    Duration loopSlice,
+    Duration deadline,
+    int threads,
+    int queuedSearches,
+    int exports,
+    int answerBytes) {
+  public static final ReadLimits DEFAULT =
+      new ReadLimits(
+          Duration.ofMillis(2),
+          Duration.ofSeconds(10),
+          Math.max(2, Runtime.getRuntime().availableProcessors() / 4),
+          256,
+          64,
+          64 << 20);
+}

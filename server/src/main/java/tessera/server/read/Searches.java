@@ -1,0 +1,109 @@
+package tessera.server.read;
+
+import static tessera.index.Refusal.Code.OVERLOADED;
+import static tessera.index.Refusal.Code.TOO_LARGE;
+
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import tessera.cluster.ReadTerms;
+import tessera.cluster.Service;
+import tessera.index.search.Place;
+import tessera.index.search.SearchRequest;
+import tessera.server.http.Arguments;
+import tessera.server.http.Exchange;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * Answers searches. One that looks cheap is tried on the event loop, and starts again on a pool if
+ * it outlasts its slice. Those that are heavy from the start have a pool of their own: most
+ * searches that overrun were only descheduled, and must not wait behind a count of the catalogue.
+ */
+public final class Searches implements AutoCloseable {
+  private record Page(SearchRequest request, @Nullable Place after) {}
+
+  /** Unwinds a search whose time is up. */
+  private static final class OutOfTime extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    OutOfTime() {
+      super(null, null, false, false);
+    }
+  }
+
+  private final Service service;
+  private final ReadLimits limits;
+  private final Pool overrun;
+  private final Pool heavy;
+
+  public Searches(Service service, ReadLimits limits) {
+    this.service = service;
+    this.limits = limits;
+    this.overrun = new Pool("long searches", limits.threads(), limits.queuedSearches());
+    this.heavy = new Pool("heavy searches", limits.threads(), limits.queuedSearches());
+  }
+
+  public void search(Exchange exchange) {
+    Arguments arguments = Arguments.of(exchange);
+    Cursor cursor = Terms.takeCursor(arguments);
+    ReadTerms terms = Terms.take(arguments, cursor, arguments.takeFlag("newest"));
+    Read.start(service, exchange, terms, read -> place(read, arguments.rest(), cursor));
+  }
+
+  private void place(Read read, JsonNode members, @Nullable Cursor cursor) {
+    SearchRequest request = SearchRequest.parse(members, read.index().schema());
+    var page = new Page(request, cursor == null ? null : request.place(cursor.place()));
+    long startNanos = System.nanoTime();
+    if (request.isHeavy()) {
+      heavy.execute(() -> read.run(_ -> answerOrShed(read, page, startNanos)));
+    } else if (!answerBy(read, page, startNanos + limits.loopSlice().toNanos())) {
+      overrun.execute(() -> read.run(_ -> answerOrShed(read, page, startNanos)));
+    }
+  }
+
+  private void answerOrShed(Read read, Page page, long startNanos) {
+    if (!answerBy(read, page, startNanos + limits.deadline().toNanos())) {
+      throw OVERLOADED.because("the search took over " + limits.deadline().toMillis() + " ms");
+    }
+  }
+
+  /** Answers the read, or returns false if the time came first. */
+  private boolean answerBy(Read read, Page page, long dueNanos) {
+    try (Workspace workspace = Workspace.ofThisThread()) {
+      Answer answer = workspace.answer().open(read.token()).append(",");
+      Runnable checkpoint =
+          () -> {
+            read.check();
+            requireFits(answer);
+            if (System.nanoTime() - dueNanos > 0) {
+              throw new OutOfTime();
+            }
+          };
+      Optional<Place> next =
+          workspace
+              .searcher()
+              .search(read.index(), page.request(), page.after(), checkpoint, answer.json());
+      requireFits(answer);
+      if (next.isPresent()) {
+        String cursor = new Cursor(read.token(), next.get().encode()).encode();
+        answer.append(",\"next\":\"").append(cursor).append("\"");
+      }
+      read.answer(answer.append("}").toResponse());
+      return true;
+    } catch (OutOfTime e) {
+      return false;
+    }
+  }
+
+  private void requireFits(Answer answer) {
+    if (answer.length() > limits.answerBytes()) {
+      throw TOO_LARGE.because(
+          "the page is over " + limits.answerBytes() + " bytes: lower limit, or name fewer fields");
+    }
+  }
+
+  @Override
+  public void close() {
+    overrun.close();
+    heavy.close();
+  }
+}

@@ -1,0 +1,13 @@
+/**
+ * Which snapshot answers a get, a search or an export, and on which thread?
+ *
+ * <p>Every pin is held by a {@link tessera.server.read.Read}, which releases it on every path, and
+ * sends nothing that it has not checked, after computing it, to be from an unrevoked snapshot.
+ *
+ * <p>Gets and shoppers' searches run on the event loop, since they cost about as much as a hand-off
+ * would. Anything longer runs on a bounded pool. A read belongs to one thread at a time.
+ */
+@NullMarked
+package tessera.server.read;
+
+import org.jspecify.annotations.NullMarked;
