@@ -1,11 +1,17 @@
 package tessera.index.search;
 
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import org.apache.lucene.util.BytesRefBuilder;
 import org.jspecify.annotations.Nullable;
 import tessera.index.segment.IndexView;
 
-/** Every match of a request, in rank order. Any thread may use it, one at a time. */
+/**
+ * Every match of a request, in rank order. It holds one batch for each segment, however many
+ * listings match. Any thread may use it, one at a time.
+ */
 public final class Export {
   /** What one {@link #advance()} came to. */
   public enum Step {
@@ -16,20 +22,45 @@ public final class Export {
     DONE
   }
 
-  public Export(IndexView view, ExportRequest request, @Nullable Place after) {}
+  private final ExportRequest request;
+  private final @Nullable Place after;
+  private final RankMerge merge;
+  private final BytesRefBuilder stored = new BytesRefBuilder();
+  private @Nullable Hit last;
 
-  /** Moves to the next match, or as far towards it as a bounded amount of work goes. */
-  public Step advance() {
-    throw new UnsupportedOperationException();
+  public Export(IndexView view, ExportRequest request, @Nullable Place after) {
+    this.request = request;
+    this.after = after;
+    Batch batch = new Batch();
+    List<RankMerge.Lane> lanes = new ArrayList<>();
+    for (Plan plan : Planner.plans(view, request.query, batch, () -> {})) {
+      lanes.add(new RankMerge.Lane(plan, plan::read, after));
+    }
+    merge = new RankMerge(lanes, batch);
   }
 
-  /** Appends the listing that {@link #advance()} just reached, as a JSON object on one line. */
+  /** Moves to the next match, or as far towards it as one batch of candidates goes. */
+  public Step advance() {
+    if (merge.isDone()) {
+      return Step.DONE;
+    }
+    Hit hit = merge.step(false);
+    if (hit == null) {
+      return Step.WORKING;
+    }
+    last = hit;
+    return Step.LISTING;
+  }
+
+  /** Appends the listing that {@link #advance()} last reached, as a JSON object on one line. */
   public void write(BytesRefBuilder json) {
-    throw new UnsupportedOperationException();
+    Hit hit = Objects.requireNonNull(last, "no listing has been reached");
+    hit.segment().stored(hit.position(), stored);
+    request.fields.write(stored.get(), json);
   }
 
   /** The place after the last listing reached; before the first, the one that it started from. */
   public Optional<Place> place() {
-    throw new UnsupportedOperationException();
+    return Optional.ofNullable(last == null ? after : Place.after(last, request.fingerprint));
   }
 }

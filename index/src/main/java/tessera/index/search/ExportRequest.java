@@ -1,27 +1,43 @@
 package tessera.index.search;
 
+import java.util.List;
+import tessera.index.Json;
+import tessera.index.Refusal;
+import tessera.index.listing.Projection;
 import tessera.index.schema.Schema;
 import tools.jackson.databind.JsonNode;
 
 /** A valid export. Immutable. */
 public final class ExportRequest {
+  private static final List<String> MEMBERS = List.of("q", "filter", "exclude", "fields", "part");
+
+  final Query query;
+  final Projection fields;
+  final long fingerprint;
+
+  private ExportRequest(Body body, Schema schema) {
+    query = new Query(body, schema, body.read("part", Part::parse).orElse(Part.WHOLE));
+    fields = body.fields(schema);
+    fingerprint = query.fingerprint(new Order.ByRank());
+  }
+
   /**
    * Reads the members {@code q}, {@code filter}, {@code exclude}, {@code fields} and {@code part}.
    * The caller removes those that choose the snapshot, and {@code after}.
    *
-   * @param body an object, parsed with exact decimals ({@code USE_BIG_DECIMAL_FOR_FLOATS})
-   * @throws tessera.index.Refusal naming the member and the cause
+   * @param body as {@link Json#read} gives it, with decimals exact
+   * @throws Refusal naming the member and the cause
    */
   public static ExportRequest parse(JsonNode body, Schema schema) {
-    throw new UnsupportedOperationException();
+    return new ExportRequest(new Body(body, MEMBERS), schema);
   }
 
   /**
    * Reads back what {@link Place#encode()} gave.
    *
-   * @throws tessera.index.Refusal if the bytes are no place, or one of another query or part
+   * @throws Refusal if the bytes are no place, or one of another query or part
    */
   public Place place(byte[] encoded) {
-    throw new UnsupportedOperationException();
+    return Place.decode(encoded, fingerprint);
   }
 }

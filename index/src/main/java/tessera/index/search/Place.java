@@ -1,9 +1,82 @@
 package tessera.index.search;
 
-/** Where a page or an export stopped. It means the same in any snapshot and any segments. */
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.BytesRefBuilder;
+import tessera.index.segment.Segment;
+
+/**
+ * Where a page or an export stopped. It means the same in any snapshot and any segments, since it
+ * holds values and no position. Encoded, big-endian:
+ *
+ * <pre>
+ * byte  version
+ * long  fingerprint of the query and its order
+ * long  the last hit's sort key
+ * byte  1 if it was of the lower tier, else 0
+ * long  its rank
+ * rest  its id
+ * </pre>
+ */
 public final class Place {
+  private static final byte VERSION = 1;
+  private static final int HEADER_BYTES = 2 + 3 * Long.BYTES;
+
+  private final long fingerprint;
+  private final long key;
+  private final boolean lowerTier;
+  private final long rank;
+  private final BytesRef id;
+
+  private Place(long fingerprint, long key, boolean lowerTier, long rank, BytesRef id) {
+    this.fingerprint = fingerprint;
+    this.key = key;
+    this.lowerTier = lowerTier;
+    this.rank = rank;
+    this.id = id;
+  }
+
+  static Place after(Hit hit, long fingerprint) {
+    BytesRefBuilder id = new BytesRefBuilder();
+    hit.segment().id(hit.position(), id);
+    long rank = hit.segment().rank(hit.position());
+    return new Place(fingerprint, hit.key(), hit.lowerTier(), rank, id.get());
+  }
+
   /** At most 300 bytes, for the request's {@code place} method. The caller adds a checksum. */
   public byte[] encode() {
-    throw new UnsupportedOperationException();
+    return ByteBuffer.allocate(HEADER_BYTES + id.length)
+        .put(VERSION)
+        .putLong(fingerprint)
+        .putLong(key)
+        .put((byte) (lowerTier ? 1 : 0))
+        .putLong(rank)
+        .put(id.bytes, id.offset, id.length)
+        .array();
+  }
+
+  static Place decode(byte[] encoded, long fingerprint) {
+    ByteBuffer in = ByteBuffer.wrap(encoded);
+    Body.require(encoded.length > HEADER_BYTES && in.get() == VERSION, "after: is not a cursor");
+    Body.require(
+        in.getLong() == fingerprint,
+        "after: is the cursor of another request; q, filter, exclude, sort and part must not change");
+    BytesRef id = new BytesRef(Arrays.copyOfRange(encoded, HEADER_BYTES, encoded.length));
+    return new Place(fingerprint, in.getLong(), in.get() != 0, in.getLong(), id);
+  }
+
+  boolean lowerTier() {
+    return lowerTier;
+  }
+
+  /** The first position of a segment that comes after this place in rank order. */
+  int firstAfter(Segment segment) {
+    return segment.firstAfter(rank, id);
+  }
+
+  /** A mark that sorts before just those hits of the segment that come after this place. */
+  Hit markIn(Segment segment) {
+    return new Hit(key, lowerTier, segment, firstAfter(segment) - 1);
   }
 }

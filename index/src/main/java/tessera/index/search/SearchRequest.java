@@ -1,33 +1,109 @@
 package tessera.index.search;
 
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import tessera.index.Json;
+import tessera.index.Refusal;
+import tessera.index.listing.Projection;
+import tessera.index.schema.Field;
+import tessera.index.schema.FieldType;
 import tessera.index.schema.Schema;
 import tools.jackson.databind.JsonNode;
 
 /** A valid search. Immutable. */
 public final class SearchRequest {
+  private static final List<String> MEMBERS =
+      List.of(
+          "q",
+          "filter",
+          "exclude",
+          "sort",
+          "limit",
+          "fields",
+          "facets",
+          "facet_limit",
+          "count_up_to");
+  private static final int MAX_LIMIT = 1_000;
+  private static final int MAX_FACET_LIMIT = 1_000;
+
+  // What a shopper's page stays within.
+  private static final int LIGHT_LIMIT = 200;
+  private static final int LIGHT_COUNT = 10_000;
+  private static final int LIGHT_VALUES = 200;
+
+  final Query query;
+  final Order order;
+  final int limit;
+  final Projection fields;
+
+  /** Present if the answer is to have a {@code facets} member. */
+  final Optional<List<Field>> facets;
+
+  final int facetLimit;
+  final long countUpTo;
+
+  private SearchRequest(Body body, Schema schema) {
+    query = new Query(body, schema, Part.WHOLE);
+    order = body.read("sort", sort -> Order.parse(sort, schema)).orElseGet(Order.BestMatch::new);
+    limit = body.read("limit", value -> Body.integer(value, 0, MAX_LIMIT)).orElse(20);
+    fields = body.fields(schema);
+    facets = body.read("facets", names -> facets(names, schema));
+    facetLimit =
+        body.read("facet_limit", value -> Body.integer(value, 0, MAX_FACET_LIMIT)).orElse(10);
+    countUpTo = body.read("count_up_to", SearchRequest::countUpTo).orElse(1_000L);
+  }
+
   /**
    * Reads the members {@code q}, {@code filter}, {@code exclude}, {@code sort}, {@code limit},
    * {@code fields}, {@code facets}, {@code facet_limit} and {@code count_up_to}. The caller removes
    * those that choose the snapshot, and {@code after}.
    *
-   * @param body an object, parsed with exact decimals ({@code USE_BIG_DECIMAL_FOR_FLOATS})
-   * @throws tessera.index.Refusal naming the member and the cause
+   * @param body as {@link Json#read} gives it, with decimals exact
+   * @throws Refusal naming the member and the cause
    */
   public static SearchRequest parse(JsonNode body, Schema schema) {
-    throw new UnsupportedOperationException();
+    return new SearchRequest(new Body(body, MEMBERS), schema);
   }
 
   /** Whether this asks for far more than a shopper's page, and so should not queue among those. */
   public boolean isHeavy() {
-    throw new UnsupportedOperationException();
+    return limit > LIGHT_LIMIT || countUpTo > LIGHT_COUNT || query.valueCount() > LIGHT_VALUES;
   }
 
   /**
    * Reads back what {@link Place#encode()} gave.
    *
-   * @throws tessera.index.Refusal if the bytes are no place, or one of another query or sort
+   * @throws Refusal if the bytes are no place, or one of another query or sort
    */
   public Place place(byte[] encoded) {
-    throw new UnsupportedOperationException();
+    return Place.decode(encoded, fingerprint());
+  }
+
+  long fingerprint() {
+    return query.fingerprint(order);
+  }
+
+  private static List<Field> facets(JsonNode names, Schema schema) {
+    Set<Field> fields = new LinkedHashSet<>();
+    for (String name : Body.names(names)) {
+      Field field = Body.field(name, schema);
+      if (field.type() != FieldType.KEYWORD) {
+        throw Body.badField(name, "is not a keyword field");
+      }
+      fields.add(field);
+    }
+    return List.copyOf(fields);
+  }
+
+  private static long countUpTo(JsonNode value) {
+    if (value.isString() && value.stringValue().equals("all")) {
+      return Long.MAX_VALUE;
+    }
+    Body.require(
+        value.isIntegralNumber() && value.canConvertToLong() && value.longValue() >= 0,
+        "must be \"all\" or an integer from 0 to " + Long.MAX_VALUE);
+    return value.longValue();
   }
 }

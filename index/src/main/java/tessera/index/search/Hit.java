@@ -1,0 +1,26 @@
+package tessera.index.search;
+
+import tessera.index.segment.Segment;
+
+/**
+ * A position, with what puts it in a request's order: its key, then its tier, then rank order.
+ *
+ * @param key the sort field's value, inverted if the sort descends; the greatest key if the listing
+ *     has no value; 0 if no field is sorted by
+ * @param lowerTier whether it lacks the sort field, or, in best match, has a word only outside its
+ *     headline
+ */
+record Hit(long key, boolean lowerTier, Segment segment, int position) implements Comparable<Hit> {
+  @Override
+  public int compareTo(Hit other) {
+    if (key != other.key) {
+      return Long.compare(key, other.key);
+    }
+    if (lowerTier != other.lowerTier) {
+      return Boolean.compare(lowerTier, other.lowerTier);
+    }
+    return segment == other.segment
+        ? Integer.compare(position, other.position)
+        : Segment.compareRankOrder(segment, position, other.segment, other.position);
+  }
+}

@@ -1,0 +1,76 @@
+package tessera.index.search;
+
+import org.apache.lucene.util.ArrayUtil;
+import tessera.index.segment.Segment;
+
+/**
+ * One segment's matches. It remembers the first ones that it finds, so the count, the page and the
+ * facets can each make a plain pass of their own and the lists are still intersected only once.
+ */
+final class Matches {
+  /** Enough for any shopper's count. Later matches are found again by each pass that needs them. */
+  private static final int MAX_REMEMBERED = 16_384;
+
+  private static final int[] NONE = {};
+
+  final Plan plan;
+  private final Runnable checkpoint;
+
+  /** Every match before the frontier, ascending. */
+  private int[] remembered = NONE;
+
+  private int rememberedCount;
+  private int frontier;
+
+  Matches(Plan plan, Runnable checkpoint) {
+    this.plan = plan;
+    this.checkpoint = checkpoint;
+    frontier = plan.start();
+  }
+
+  Segment segment() {
+    return plan.segment();
+  }
+
+  /** Whether all the matches are remembered, so that reading them costs next to nothing. */
+  boolean isComplete() {
+    return frontier == plan.end();
+  }
+
+  boolean isKnownEmpty() {
+    return isComplete() && rememberedCount == 0;
+  }
+
+  /** As {@link Plan#read}, for a range within the plan's. */
+  int read(int from, int to, int want, Batch batch) {
+    checkpoint.run();
+    if (from < frontier) {
+      return batch.copy(remembered, rememberedCount, from, Math.min(to, frontier), want);
+    }
+    int next = plan.read(from, to, want, batch);
+    if (from == frontier && rememberedCount + batch.count <= MAX_REMEMBERED) {
+      remembered = ArrayUtil.grow(remembered, rememberedCount + batch.count);
+      System.arraycopy(batch.positions, 0, remembered, rememberedCount, batch.count);
+      rememberedCount += batch.count;
+      frontier = next;
+    }
+    return next;
+  }
+
+  /** The number of matches, or any number past the budget if there are more than that. */
+  long count(long budget, Batch batch) {
+    if (plan.matchesAllLive()) {
+      return plan.live().liveCount();
+    }
+    long count = 0;
+    int want = (int) Math.min(budget, Batch.CAPACITY / 2) + Batch.FIRST_WANT;
+    for (int next = plan.start(); next < plan.end() && count <= budget; ) {
+      next = read(next, plan.end(), want, batch);
+      count += batch.count;
+      // Ask for as many candidates as should bring the missing matches, at the rate just seen.
+      long missing = Math.min(budget - count, Batch.CAPACITY);
+      want = Math.clamp(missing * want / (batch.count + 1), Batch.FIRST_WANT, Batch.CAPACITY);
+    }
+    return count;
+  }
+}

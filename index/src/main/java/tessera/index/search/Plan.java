@@ -1,0 +1,79 @@
+package tessera.index.search;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tessera.index.segment.LiveSegment;
+import tessera.index.segment.Postings;
+import tessera.index.segment.Segment;
+import tessera.index.segment.SortedPrefix;
+
+/**
+ * How one segment's matches are found: the lead lists candidates, and each sieve thins them.
+ *
+ * @param start no match lies before this position
+ * @param end no match lies at or after this one
+ * @param words the lists of the query's words
+ * @param rarest the smallest list that every match is in, if there is one
+ */
+record Plan(
+    LiveSegment live,
+    int start,
+    int end,
+    Clause lead,
+    List<Sieve> sieves,
+    List<Postings> words,
+    @Nullable Postings rarest) {
+
+  Segment segment() {
+    return live.segment();
+  }
+
+  /** As {@link Clause#read}, leaving only matches in the batch. */
+  int read(int from, int to, int want, Batch batch) {
+    int next = lead.read(from, to, want, batch);
+    batch.count = sift(batch.positions, batch.count);
+    return next;
+  }
+
+  boolean matchesAllLive() {
+    return lead instanceof Clause.Everything && sieves.isEmpty();
+  }
+
+  /** False if no match has every word in its headline. */
+  boolean mayHaveHeadline() {
+    for (Postings word : words) {
+      if (!word.hasHeadline()) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  int keepHeadline(int[] positions, int count) {
+    int kept = count;
+    for (int i = 0; i < words.size() && kept > 0; i++) {
+      kept = words.get(i).keepHeadline(positions, kept);
+    }
+    return kept;
+  }
+
+  /** The first, in this order, of a superset of the matches; null if a scan would be as cheap. */
+  @Nullable SortedPrefix best(Order.ByValue order) {
+    SortedPrefix best =
+        rarest == null
+            ? segment().best(order.field(), order.descending())
+            : rarest.best(order.field(), order.descending());
+    return best != null && best.size() < lead.size() ? best : null;
+  }
+
+  /** Keeps the matches among some positions of {@link #best}. */
+  int keepMatches(int[] positions, int count) {
+    // A lead that is one list is the rarest, which is where these positions came from.
+    return sift(positions, lead instanceof Clause.Listed ? count : lead.keep(positions, count));
+  }
+
+  private int sift(int[] positions, int count) {
+    int kept = Sieve.keepAll(sieves, positions, count);
+    return kept == 0 || live.deleted() == 0 ? kept : live.keepLive(positions, kept);
+  }
+}

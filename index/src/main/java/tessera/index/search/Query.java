@@ -1,0 +1,92 @@
+package tessera.index.search;
+
+import static tessera.index.Refusal.Code.TOO_LARGE;
+
+import java.util.List;
+import org.apache.lucene.util.BytesRef;
+import tessera.index.schema.Schema;
+import tessera.index.segment.Term;
+import tessera.index.text.Analysis;
+import tools.jackson.databind.JsonNode;
+
+/** Which listings match: all that a search and an export have in common. Immutable. */
+final class Query {
+  private static final int MAX_TEXT_CHARS = 10_000;
+
+  private final List<BytesRef> words;
+  private final List<Term> terms;
+  private final boolean wordless;
+  private final List<Condition> filter;
+  private final List<Condition> exclude;
+  private final Part part;
+
+  Query(Body body, Schema schema, Part part) {
+    String text = body.read("q", Query::text).orElse("");
+    words = text.isBlank() ? List.of() : Analysis.queryWords(text);
+    terms = words.stream().map(Term::word).toList();
+    wordless = words.isEmpty() && !text.isBlank();
+    filter = body.read("filter", entries -> Conditions.parse(entries, schema)).orElse(List.of());
+    exclude = body.read("exclude", entries -> Conditions.parse(entries, schema)).orElse(List.of());
+    this.part = part;
+  }
+
+  private static String text(JsonNode value) {
+    // Not Body.string: a search box may cut a surrogate pair in half, and analysis skips that.
+    Body.require(value.isString(), "must be a string");
+    String text = value.stringValue();
+    if (text.codePointCount(0, text.length()) > MAX_TEXT_CHARS) {
+      throw TOO_LARGE.because("may hold up to " + MAX_TEXT_CHARS + " characters");
+    }
+    return text;
+  }
+
+  List<Term> words() {
+    return terms;
+  }
+
+  /** Whether something was typed that holds no word. That is no request for the whole catalogue. */
+  boolean isWordless() {
+    return wordless;
+  }
+
+  List<Condition> filter() {
+    return filter;
+  }
+
+  List<Condition> exclude() {
+    return exclude;
+  }
+
+  Part part() {
+    return part;
+  }
+
+  /** How many words and values each segment is asked about. */
+  int valueCount() {
+    int count = words.size();
+    for (List<Condition> conditions : List.of(filter, exclude)) {
+      for (Condition condition : conditions) {
+        count += condition.valueCount();
+      }
+    }
+    return count;
+  }
+
+  /** Identifies the sequence of this query's matches in this order. */
+  long fingerprint(Order order) {
+    Fingerprint fingerprint = new Fingerprint();
+    fingerprint.add(words);
+    fingerprint.add(wordless ? 1 : 0);
+    for (List<Condition> conditions : List.of(filter, exclude)) {
+      fingerprint.add(conditions.size());
+      for (Condition condition : conditions) {
+        fingerprint.add(condition.field().ordinal());
+        condition.addTo(fingerprint);
+      }
+    }
+    fingerprint.add(part.index());
+    fingerprint.add(part.count());
+    fingerprint.add(order.code());
+    return fingerprint.value();
+  }
+}

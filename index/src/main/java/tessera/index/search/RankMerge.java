@@ -1,0 +1,120 @@
+package tessera.index.search;
+
+import java.util.List;
+import org.apache.lucene.util.ArrayUtil;
+import org.apache.lucene.util.PriorityQueue;
+import org.jspecify.annotations.Nullable;
+import tessera.index.segment.Segment;
+
+/**
+ * The matches of several segments as one sequence in rank order.
+ *
+ * <p>A segment waits in the queue under its next match or, if it has none in hand, under the first
+ * position that it has not examined. It is read only when it comes to the front, so no segment is
+ * searched much beyond the rank of the last match taken.
+ */
+final class RankMerge {
+  /** One segment's sequence; see {@link Clause#read}. */
+  @FunctionalInterface
+  interface Source {
+    int read(int from, int to, int want, Batch batch);
+  }
+
+  /** One segment's place in the merge. */
+  static final class Lane {
+    private final Segment segment;
+    private final Source source;
+    private final int end;
+    private int[] inHand = {};
+    private int inHandCount;
+    private int taken;
+    private int unexamined;
+    private int want = Batch.FIRST_WANT;
+    private long headRank;
+
+    /** Covers the part of the plan's range that comes after a place, if one is given. */
+    Lane(Plan plan, Source source, @Nullable Place after) {
+      segment = plan.segment();
+      this.source = source;
+      unexamined = Math.max(plan.start(), after == null ? 0 : after.firstAfter(segment));
+      end = plan.end();
+    }
+
+    /** Every match before this position has been taken, and no other. */
+    int head() {
+      return hasMatch() ? inHand[taken] : unexamined;
+    }
+
+    private boolean hasMatch() {
+      return taken < inHandCount;
+    }
+
+    private boolean isDone() {
+      return head() >= end;
+    }
+
+    private void refill(Batch batch) {
+      unexamined = source.read(unexamined, end, want, batch);
+      want = Batch.nextWant(want);
+      inHand = ArrayUtil.growNoCopy(inHand, batch.count);
+      System.arraycopy(batch.positions, 0, inHand, 0, batch.count);
+      inHandCount = batch.count;
+      taken = 0;
+    }
+  }
+
+  private final PriorityQueue<Lane> queue;
+  private final Batch batch;
+
+  RankMerge(List<Lane> lanes, Batch batch) {
+    this.batch = batch;
+    queue =
+        new PriorityQueue<>(lanes.size()) {
+          @Override
+          protected boolean lessThan(Lane a, Lane b) {
+            return a.headRank == b.headRank
+                ? Segment.compareRankOrder(a.segment, a.head(), b.segment, b.head()) < 0
+                : a.headRank > b.headRank;
+          }
+        };
+    for (Lane lane : lanes) {
+      if (!lane.isDone()) {
+        lane.headRank = lane.segment.rank(lane.head());
+        queue.add(lane);
+      }
+    }
+  }
+
+  boolean isDone() {
+    return queue.size() == 0;
+  }
+
+  /**
+   * Takes the next match, or reads one batch and returns null. The merge must not be done.
+   *
+   * @param lowerTier what to record in the hit
+   */
+  @Nullable Hit step(boolean lowerTier) {
+    Lane lane = queue.top();
+    Hit hit = null;
+    if (lane.hasMatch()) {
+      hit = new Hit(0, lowerTier, lane.segment, lane.inHand[lane.taken++]);
+    } else {
+      lane.refill(batch);
+    }
+    if (lane.isDone()) {
+      queue.pop();
+    } else if (queue.size() > 1) {
+      lane.headRank = lane.segment.rank(lane.head());
+      queue.updateTop();
+    }
+    return hit;
+  }
+
+  /** Passes over this many matches, or all if there are fewer. */
+  void skip(long count) {
+    for (long skipped = 0; skipped < count && !isDone(); ) {
+      skipped += step(false) == null ? 0 : 1;
+    }
+  }
+}

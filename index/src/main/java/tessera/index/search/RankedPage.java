@@ -1,0 +1,71 @@
+package tessera.index.search;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** A page of {@code best_match}, or of plain rank order: the start of one merge for each tier. */
+final class RankedPage {
+  private final List<Matches> segments;
+  private final int limit;
+  private final Batch batch;
+  private final List<Hit> hits = new ArrayList<>();
+
+  RankedPage(List<Matches> segments, int limit, Batch batch) {
+    this.segments = segments;
+    this.limit = limit;
+    this.batch = batch;
+  }
+
+  List<Hit> inOneTier(@Nullable Place after) {
+    fill(false, after, matches -> matches::read);
+    return hits;
+  }
+
+  List<Hit> headlineFirst(@Nullable Place after) {
+    boolean resumesLower = after != null && after.lowerTier();
+    if (!resumesLower) {
+      fill(false, after, RankedPage::headline);
+    }
+    if (hits.size() < limit) {
+      fill(true, resumesLower ? after : null, RankedPage::others);
+    }
+    return hits;
+  }
+
+  private void fill(
+      boolean lowerTier, @Nullable Place after, Function<Matches, RankMerge.Source> tier) {
+    List<RankMerge.Lane> lanes = new ArrayList<>(segments.size());
+    for (Matches matches : segments) {
+      lanes.add(new RankMerge.Lane(matches.plan, tier.apply(matches), after));
+    }
+    RankMerge merge = new RankMerge(lanes, batch);
+    while (hits.size() < limit && !merge.isDone()) {
+      Hit hit = merge.step(lowerTier);
+      if (hit != null) {
+        hits.add(hit);
+      }
+    }
+  }
+
+  private static RankMerge.Source headline(Matches matches) {
+    return (from, to, want, batch) -> {
+      if (!matches.plan.mayHaveHeadline()) {
+        batch.count = 0;
+        return to;
+      }
+      int next = matches.read(from, to, want, batch);
+      batch.count = matches.plan.keepHeadline(batch.positions, batch.count);
+      return next;
+    };
+  }
+
+  private static RankMerge.Source others(Matches matches) {
+    return (from, to, want, batch) -> {
+      int next = matches.read(from, to, want, batch);
+      batch.count = batch.keepRejected(matches.plan::keepHeadline, batch.positions, batch.count);
+      return next;
+    };
+  }
+}
