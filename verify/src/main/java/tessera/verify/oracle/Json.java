@@ -2,6 +2,7 @@ package tessera.verify.oracle;
 
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -43,11 +44,46 @@ public final class Json {
     return a.equals(BY_VALUE, b);
   }
 
+  /** A 64-bit hash that is equal for values that are the {@linkplain #same same}. */
+  public static long hash(JsonNode value) {
+    if (value.isObject()) {
+      long sum = 1;
+      for (Map.Entry<String, JsonNode> member : value.properties()) {
+        sum += mix(hash(member.getKey(), 2), hash(member.getValue()));
+      }
+      return sum;
+    }
+    if (value.isArray()) {
+      long chained = 3;
+      for (JsonNode element : value) {
+        chained = mix(chained, hash(element));
+      }
+      return chained;
+    }
+    if (value.isNumber()) {
+      return hash(value.decimalValue().stripTrailingZeros().toString(), 4);
+    }
+    return hash(value.asString(), value.isString() ? 5 : 6);
+  }
+
   /** The elements of a list, nothing for an absent member, or else the one value. */
   public static List<JsonNode> values(JsonNode value) {
     if (value.isMissingNode()) {
       return List.of();
     }
     return value.isArray() ? value.valueStream().toList() : List.of(value);
+  }
+
+  private static long hash(String text, long kind) {
+    long chained = kind;
+    for (int i = 0; i < text.length(); i++) {
+      chained = mix(chained, text.charAt(i));
+    }
+    return chained;
+  }
+
+  private static long mix(long a, long b) {
+    long mixed = (a * 0x9E3779B97F4A7C15L + b) * 0xBF58476D1CE4E5B9L;
+    return mixed ^ (mixed >>> 31);
   }
 }

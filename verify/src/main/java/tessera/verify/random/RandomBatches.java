@@ -5,6 +5,7 @@ import static tessera.verify.random.Values.NODES;
 
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import tessera.verify.oracle.Json;
 import tools.jackson.databind.JsonNode;
@@ -38,12 +39,16 @@ public final class RandomBatches {
           "{\"upsert\":{\"id\":\"a0\"}}",
           "{\"put\":{\"id\":\"a0\"");
 
-  private final SplittableRandom random;
+  private final RandomGenerator random;
   private final Values values;
 
   /** Draws on {@code idCount} ids, of which about three quarters come to exist at any time. */
   public RandomBatches(long seed, int idCount) {
-    random = new SplittableRandom(seed);
+    this(new SplittableRandom(seed), idCount);
+  }
+
+  public RandomBatches(RandomGenerator random, int idCount) {
+    this.random = random;
     values = new Values(random, idCount);
   }
 

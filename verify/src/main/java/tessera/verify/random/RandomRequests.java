@@ -6,6 +6,7 @@ import java.math.BigDecimal;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
 import tessera.verify.oracle.Json;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
@@ -17,12 +18,16 @@ public final class RandomRequests {
       List.of("id", "title", "brand", "tags", "price", "popularity", "note", "unheard_of");
   private static final List<String> ODD_QUERIES = List.of("?!", "nowhere", "red red", "red, oak!");
 
-  private final SplittableRandom random;
+  private final RandomGenerator random;
   private final Values values;
 
   /** Give the {@code idCount} that the batches were drawn with. */
   public RandomRequests(long seed, int idCount) {
-    random = new SplittableRandom(seed);
+    this(new SplittableRandom(seed), idCount);
+  }
+
+  public RandomRequests(RandomGenerator random, int idCount) {
+    this.random = random;
     values = new Values(random, idCount);
   }
 

@@ -1,0 +1,136 @@
+package tessera.verify.check;
+
+import java.util.Iterator;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import tessera.verify.check.Commits.Commit;
+import tessera.verify.history.ExportTrace;
+import tessera.verify.history.Read;
+import tessera.verify.oracle.Json;
+import tessera.verify.oracle.Oracle;
+import tessera.verify.oracle.Page;
+import tessera.verify.oracle.Place;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.MissingNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Compares what answers say with what the oracle says. Reads may be compared in parallel. */
+final class Contents {
+  private final Oracle oracle;
+  private final Handles handles;
+  private final Findings findings;
+  private final LongAdder gets = new LongAdder();
+  private final LongAdder searches = new LongAdder();
+  private final LongAdder exports = new LongAdder();
+  private final LongAdder exportedListings = new LongAdder();
+  private final AtomicBoolean endStateCompared = new AtomicBoolean();
+
+  Contents(Oracle oracle, Handles handles, Findings findings) {
+    this.oracle = oracle;
+    this.handles = handles;
+    this.findings = findings;
+  }
+
+  void apply(Commit commit, Oracle.Prepared batch) {
+    List<String> missing = oracle.apply(batch, commit.seq());
+    JsonNode claimed = commit.firstAck().answer().json().path("missing");
+    if (!claimed.isArray()
+        || !claimed.valueStream().map(id -> id.stringValue(null)).toList().equals(missing)) {
+      findings.add(Promise.MISSING, commit.firstAck(), claimed + " should be " + missing);
+    }
+  }
+
+  /** Skips a read past a gap in the seqs, which has been reported as such. */
+  void compare(Read read) {
+    if (!read.answer().isServed() || read.answer().body() == null || !isKnown(read)) {
+      return;
+    }
+    switch (read) {
+      case Read.Get get -> compareGet(get);
+      case Read.Search search -> {
+        searches.increment();
+        page(search).differenceFrom(search.answer().json()).ifPresent(how -> wrong(search, how));
+      }
+      case Read.Export export -> compareExport(export);
+    }
+  }
+
+  Verdict.Coverage coverage(long reads) {
+    return new Verdict.Coverage(
+        oracle.seq(),
+        reads,
+        gets.sum(),
+        searches.sum(),
+        exports.sum(),
+        exportedListings.sum(),
+        endStateCompared.get());
+  }
+
+  private boolean isKnown(Read read) {
+    return read.answer().seq() >= 0 && read.answer().seq() <= oracle.seq();
+  }
+
+  private void compareGet(Read.Get get) {
+    gets.increment();
+    Optional<ObjectNode> expected = oracle.get(get.answer().seq(), get.id());
+    JsonNode found = get.answer().json().path("listing");
+    if (expected.isPresent() != get.answer().isOk()
+        || !Json.same(expected.isPresent() ? expected.get() : MissingNode.getInstance(), found)) {
+      wrong(get, "got " + get.answer() + ", not " + expected);
+    }
+  }
+
+  private Page page(Read search) {
+    JsonNode request = Json.parse(search.request());
+    return oracle.search(search.answer().seq(), request, after(search, request));
+  }
+
+  private @Nullable Place after(Read search, JsonNode request) {
+    return request.has("after") ? page(handles.origin(search, request).read()).next() : null;
+  }
+
+  private void compareExport(Read.Export export) {
+    ExportTrace trace = export.trace();
+    exports.increment();
+    exportedListings.add(trace.listingCount());
+    long snapshot = export.answer().seq();
+    JsonNode request = Json.parse(export.request());
+    long start = listingsBefore(export);
+    Iterator<ObjectNode> expected = oracle.export(snapshot, request).skip(start).iterator();
+    for (int i = 0; i < trace.listingCount(); i++) {
+      ObjectNode listing = expected.hasNext() ? expected.next() : null;
+      if (listing == null || Json.hash(listing) != trace.listingHash(i)) {
+        inexact(export, "listing " + (start + i) + " should be " + listing);
+        return;
+      }
+    }
+    if (trace.isDone() && expected.hasNext()) {
+      inexact(export, "it was done without " + expected.next());
+    } else if (trace.isDone()
+        && snapshot == oracle.seq()
+        && Stream.of("q", "filter", "exclude", "fields").noneMatch(request::has)) {
+      endStateCompared.set(true);
+    }
+  }
+
+  private long listingsBefore(Read export) {
+    JsonNode request = Json.parse(export.request());
+    if (!request.has("after")) {
+      return 0;
+    }
+    Handles.Origin origin = handles.origin(export, request);
+    return listingsBefore(origin.read()) + origin.listingsBefore();
+  }
+
+  private void wrong(Read read, String how) {
+    findings.add(Promise.ONE_PREFIX, read, "at snapshot " + read.answer().seq() + ", " + how);
+  }
+
+  private void inexact(Read export, String how) {
+    findings.add(Promise.EXACT_EXPORT, export, "at snapshot " + export.answer().seq() + ", " + how);
+  }
+}

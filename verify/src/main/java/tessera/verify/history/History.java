@@ -1,0 +1,59 @@
+package tessera.verify.history;
+
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+
+/**
+ * Every write that a cluster was ever sent, any of its reads, and what was done to it.
+ *
+ * <p>Before a check, repeat each batch whose outcome is unknown until it is acknowledged, and then
+ * make a {@code fresh} export of everything: that is what shows that nothing was lost.
+ */
+public final class History {
+  /** A moment after a node's process ended and before its next one started. */
+  public record Restart(String node, long nanos) {}
+
+  /** A time in which some process or link was dead, paused, slow or cut. */
+  public record Fault(long fromNanos, long toNanos) {}
+
+  private final Queue<Write> writes = new ConcurrentLinkedQueue<>();
+  private final Queue<Read> reads = new ConcurrentLinkedQueue<>();
+  private final Queue<Restart> restarts = new ConcurrentLinkedQueue<>();
+  private final Queue<Fault> faults = new ConcurrentLinkedQueue<>();
+
+  public void add(Write write) {
+    writes.add(write);
+  }
+
+  /** A token or cursor that the read carries must come from an answer that is recorded too. */
+  public void add(Read read) {
+    reads.add(read);
+  }
+
+  /** Excuses the node's snapshots for going back across this moment. */
+  public void add(Restart restart) {
+    restarts.add(restart);
+  }
+
+  /** Excuses the primary for not hearing that a snapshot was in use. It excuses nothing else. */
+  public void add(Fault fault) {
+    faults.add(fault);
+  }
+
+  public List<Write> writes() {
+    return List.copyOf(writes);
+  }
+
+  public List<Read> reads() {
+    return List.copyOf(reads);
+  }
+
+  public List<Restart> restarts() {
+    return List.copyOf(restarts);
+  }
+
+  public List<Fault> faults() {
+    return List.copyOf(faults);
+  }
+}
