@@ -1,37 +1,326 @@
 package tessera.cluster;
 
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tessera.cluster.env.Coordination;
+import tessera.cluster.env.Coordinator.Versioned;
+import tessera.cluster.env.Message;
+import tessera.cluster.env.Message.Ack;
+import tessera.cluster.env.Message.Append;
+import tessera.cluster.env.Message.Ask;
+import tessera.cluster.env.Message.AskChunk;
+import tessera.cluster.env.Message.AskImage;
+import tessera.cluster.env.Message.AskLatest;
+import tessera.cluster.env.Message.AskListing;
+import tessera.cluster.env.Message.Bounced;
+import tessera.cluster.env.Message.Chunk;
+import tessera.cluster.env.Message.Confirm;
+import tessera.cluster.env.Message.Confirmed;
+import tessera.cluster.env.Message.Decline;
+import tessera.cluster.env.Message.Fence;
+import tessera.cluster.env.Message.Fenced;
+import tessera.cluster.env.Message.Follow;
+import tessera.cluster.env.Message.Forward;
+import tessera.cluster.env.Message.Forwarded;
+import tessera.cluster.env.Message.HandOver;
+import tessera.cluster.env.Message.Imaged;
+import tessera.cluster.env.Message.Invite;
+import tessera.cluster.env.Message.Latest;
+import tessera.cluster.env.Message.Leave;
+import tessera.cluster.env.Message.LogEnd;
+import tessera.cluster.env.Message.Opinion;
+import tessera.cluster.env.Message.Outdated;
+import tessera.cluster.env.Message.Probe;
+import tessera.cluster.env.Message.Pulse;
+import tessera.cluster.env.Message.Succeed;
 import tessera.cluster.env.Network;
+import tessera.cluster.env.Network.Envelope;
+import tessera.cluster.env.Polls;
+import tessera.cluster.env.Self;
+import tessera.cluster.fresh.Freshness;
+import tessera.cluster.fresh.LatestQueries;
+import tessera.cluster.group.Member;
+import tessera.cluster.post.Host;
+import tessera.cluster.post.Parts;
+import tessera.cluster.post.Post;
+import tessera.cluster.primary.Claimant;
+import tessera.cluster.primary.Primary;
+import tessera.cluster.replica.Replica;
+import tessera.cluster.ship.Children;
+import tessera.cluster.ship.Fetcher;
+import tessera.cluster.ship.FileService;
+import tessera.index.segment.CorruptDataException;
+import tessera.store.Image;
 import tessera.store.Store;
+import tessera.store.env.DiskFullException;
+import tessera.store.env.Loop;
+import tessera.store.log.LogId;
 
-/** One member of a cluster. */
+/**
+ * One member of a cluster: it routes messages and time to its parts, and holds one {@link Post}.
+ */
 public final class Node implements Network.Listener, AutoCloseable {
-  /** Recovers the store and joins the cluster. Call it on the loop. */
+  private static final Logger LOG = LoggerFactory.getLogger(Node.class);
+  private static final Duration TICK = Duration.ofMillis(25);
+
+  private final Loop loop;
+  private final Store store;
+  private final Self self;
+  private final Parts parts;
+  private final FileService files;
+  private final Reads reads;
+  private final Intake intake;
+  private final Writes writes;
+  private final Service service;
+  private Post post;
+  private boolean closed;
+
+  private Node(NodeSettings settings, Environment environment) {
+    loop = environment.loop();
+    store =
+        Store.open(
+            environment.disk(), loop, environment.random(), settings.tuning(), this::onDamage);
+    self = new Self(settings, environment, store, this::onNewEpoch);
+    Freshness freshness = new Freshness(self);
+    LatestQueries latest = new LatestQueries(self, id -> post().askLatest(id));
+    parts =
+        new Parts(
+            new Transitions(),
+            self,
+            new Coordination(self, environment.coordinator()),
+            new Polls(self, this::opinion),
+            freshness,
+            latest,
+            new Children(self, freshness, this::post, this::onDamage),
+            new Fetcher(self, this::post));
+    files = new FileService(self);
+    reads = new Reads(self, freshness, latest);
+    intake =
+        new Intake(
+            self, () -> post() instanceof Primary primary ? primary.writer() : Optional.empty());
+    writes = new Writes(self, freshness, intake);
+    service =
+        new NodeService(parts, reads, writes, new Operator(parts, this::post), this::onDamage);
+    post = new Replica(parts);
+  }
+
+  /** Recovers the store and joins the cluster, always as a replica. Call it on the loop. */
   public static Node start(NodeSettings settings, Environment environment) {
-    throw new UnsupportedOperationException();
+    Node node = new Node(settings, environment);
+    LOG.info(
+        "Node {} starts with its log at {}, committed to {}",
+        settings.name(),
+        node.store.last(),
+        node.store.committed());
+    node.loop.execute(node::tick);
+    return node;
   }
 
   public Service service() {
-    throw new UnsupportedOperationException();
+    return service;
   }
 
   /** For checkers, on the loop. */
   public Store store() {
-    throw new UnsupportedOperationException();
+    return store;
+  }
+
+  /** This run of the node, for checkers, on the loop. */
+  public Member member() {
+    return self.member();
   }
 
   @Override
-  public void received(Network.Envelope envelope) {
-    throw new UnsupportedOperationException();
+  public void received(Envelope envelope) {
+    if (closed || store.clusterId() == 0 || envelope.clusterId() != store.clusterId()) {
+      return;
+    }
+    Member from = envelope.from();
+    self.heardFrom(from);
+    self.promise(envelope.epoch());
+    switch (envelope.message()) {
+      case Probe probe -> parts.children().onProbe(from, probe);
+      case Ask ask -> parts.polls().onAsk(from, ask);
+      case Opinion opinion -> parts.polls().onOpinion(from, opinion);
+      case AskLatest ask ->
+          parts.latest().find(token -> self.send(from, new Latest(ask.id(), token)));
+      case Forward write -> intake.take(write, reply -> self.send(from, reply));
+      case Forwarded _, Bounced _ -> writes.onReply(envelope.message());
+      case AskChunk ask -> files.onAskChunk(from, ask);
+      case AskListing ask -> files.onAskListing(from, ask);
+      case AskImage ask -> files.onAskImage(from, ask);
+      case Chunk chunk -> parts.fetcher().onChunk(from, chunk);
+      case Outdated _ -> {}
+      case Follow _,
+          Leave _,
+          Append _,
+          Ack _,
+          Decline _,
+          Pulse _,
+          Confirm _,
+          Confirmed _,
+          Latest _,
+          Message.Listing _,
+          Imaged _,
+          Fence _,
+          Fenced _,
+          Invite _,
+          HandOver _,
+          Succeed _ -> {
+        if (envelope.epoch().equals(self.epoch())) {
+          receivedInEpoch(from, envelope.message());
+        } else {
+          self.send(from, new Outdated());
+        }
+      }
+    }
+  }
+
+  /** These messages mean something only between two nodes of one epoch. */
+  private void receivedInEpoch(Member from, Message message) {
+    switch (message) {
+      case Follow follow -> parts.children().onFollow(from, follow);
+      case Leave leave -> parts.children().onLeave(from, leave);
+      case Ack ack -> {
+        parts.children().onAck(from, ack);
+        post.onMessage(from, ack);
+      }
+      case Fence fence -> {
+        self.learn(fence.claim());
+        self.send(from, new Fenced(Claimant.fencedLog(store)));
+      }
+      default -> post.onMessage(from, message);
+    }
   }
 
   @Override
   public void disconnected(String peerAddress) {
-    throw new UnsupportedOperationException();
+    self.lostTouch(peerAddress);
   }
 
   /** Releases files and memory without writing or sending anything. */
   @Override
   public void close() {
-    throw new UnsupportedOperationException();
+    closed = true;
+    parts.freshness().forget();
+    store.close();
+  }
+
+  private Post post() {
+    return post;
+  }
+
+  private void tick() {
+    if (closed) {
+      return;
+    }
+    loop.schedule(TICK, this::tick);
+    parts.coordination().tick(!parts.freshness().isServing());
+    if (store.clusterId() != 0) {
+      parts.freshness().update();
+      parts.children().tick();
+      parts.latest().tick();
+      post.tick();
+    }
+    writes.tick();
+  }
+
+  private Opinion opinion(long id) {
+    long silentNanos = post.isMakingHeadway() ? 0 : parts.freshness().silentNanos();
+    return new Opinion(
+        id,
+        self.roster(),
+        new LogEnd(store.last(), store.retainedAfter()),
+        silentNanos,
+        parts.coordination().isInTouch(),
+        post.role(),
+        parts.freshness().isServing(),
+        post.parent().map(Member::name).orElse(null));
+  }
+
+  private void onNewEpoch() {
+    parts.children().dropAll();
+    parts.freshness().epochBegan();
+    post.onNewEpoch();
+  }
+
+  /** Any thread. */
+  private void onDamage(CorruptDataException damage) {
+    loop.execute(
+        () -> {
+          if (!closed && !store.last().equals(LogId.START)) {
+            parts.host().startOver(Objects.toString(damage.getMessage()));
+          }
+        });
+  }
+
+  private final class Transitions implements Host {
+    @Override
+    public void claim(Versioned record, boolean forced) {
+      post.close();
+      post = new Claimant(parts, record, forced);
+    }
+
+    @Override
+    public void lead(Versioned claim, List<Member> recruits) {
+      try {
+        Primary primary = new Primary(parts, claim, recruits);
+        post.close();
+        post = primary;
+        primary.tick();
+      } catch (DiskFullException full) {
+        stepDown("there is no room to open the epoch");
+      }
+    }
+
+    @Override
+    public void stepDown(String reason) {
+      LOG.info("Stepping down: {}", reason);
+      follow();
+    }
+
+    @Override
+    public void committed() {
+      parts.children().feedAll();
+      parts.freshness().update();
+      reads.wake();
+    }
+
+    @Override
+    public void install(Image image) {
+      store.install(image);
+      LOG.info("Installed a copy at record {}", image.at());
+      renew();
+      committed();
+    }
+
+    @Override
+    public void startOver(String reason) {
+      LOG.error("Giving up this node's log, to copy it again: {}", reason);
+      reads.rememberFloor();
+      parts.freshness().forget();
+      follow();
+      store.reset();
+      renew();
+    }
+
+    private void follow() {
+      post.close();
+      parts.children().dropAll();
+      post = new Replica(parts);
+    }
+
+    /**
+     * The node no longer has what it once acknowledged, so it must not pass for the one that did.
+     */
+    private void renew() {
+      self.renew();
+      parts.children().dropAll();
+      parts.coordination().register();
+    }
   }
 }

@@ -3,6 +3,7 @@ package tessera.cluster;
 import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.stream.Stream;
 import tessera.store.Token;
 
 /**
@@ -16,4 +17,10 @@ import tessera.store.Token;
 public record ReadTerms(List<Token> tokens, OptionalLong at, boolean fresh, Duration patience) {
   public static final ReadTerms NEWEST =
       new ReadTerms(List.of(), OptionalLong.empty(), false, Duration.ZERO);
+
+  /** The same terms, once a token is known that names every write before the read. */
+  ReadTerms freshAsOf(Token latest) {
+    return new ReadTerms(
+        Stream.concat(tokens.stream(), Stream.of(latest)).toList(), at, false, patience);
+  }
 }

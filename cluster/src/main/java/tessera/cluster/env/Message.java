@@ -1,9 +1,21 @@
 package tessera.cluster.env;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
+import tessera.cluster.Role;
+import tessera.cluster.group.Member;
+import tessera.cluster.group.Roster;
+import tessera.store.Blob;
+import tessera.store.Image;
+import tessera.store.Token;
+import tessera.store.log.LogId;
+import tessera.store.log.Position;
 import tessera.store.write.WriteOutcome;
 
-/** All that nodes say to each other. */
+/**
+ * All that nodes say to each other. An {@code id} or {@code session} is chosen by the node that
+ * asks, never reused, and echoed in the reply.
+ */
 public sealed interface Message {
   /** Each has its own connection, so that small urgent messages never wait behind large ones. */
   enum Channel {
@@ -14,20 +26,157 @@ public sealed interface Message {
   }
 
   default Channel channel() {
-    return Channel.CONTROL;
+    return switch (this) {
+      case Append _ -> Channel.LOG;
+      case Forward _ -> Channel.WRITES;
+      case Chunk _ -> Channel.BULK;
+      default -> Channel.CONTROL;
+    };
   }
 
-  /** Asks a node what it knows, and changes nothing. */
-  record Ask(long round) implements Message {}
+  // Heartbeats.
 
-  /** A client's batch, on its way to the primary. */
-  record Forward(long id, byte[] body, @Nullable String key) implements Message {
-    @Override
-    public Channel channel() {
-      return Channel.WRITES;
+  /** A child's heartbeat to its parent; or, without a report, a look at a possible parent. */
+  record Probe(long id, @Nullable Report report) implements Message {}
+
+  /**
+   * The state of a child and of all below it.
+   *
+   * @param oldestUsed the oldest position that any of them has needed since the last report
+   * @param held the offers that the child holds
+   * @param settled the offers for which nobody in its subtree need be waited for
+   */
+  record Report(@Nullable Position oldestUsed, List<Blob> held, List<Blob> settled) {
+    public static final Report EMPTY = new Report(null, List.of(), List.of());
+  }
+
+  /**
+   * The reply to a probe.
+   *
+   * @param lagNanos how far the sender's own snapshot is behind
+   * @param path the names from the primary down to the sender
+   * @param session the subscription that the sender has for the prober, or 0
+   * @param room whether it would take the prober as a child
+   * @param offers merge outputs to copy ahead
+   */
+  record Pulse(
+      long id,
+      @Nullable Vouch vouch,
+      long lagNanos,
+      List<String> path,
+      Roster roster,
+      long session,
+      boolean room,
+      List<Blob> offers)
+      implements Message {}
+
+  /** The token names every write that was acknowledged more than this long ago. */
+  record Vouch(Token token, long ageNanos) {}
+
+  /** The primary asks a standby whether it is still in the primary's epoch. */
+  record Confirm(long id) implements Message {}
+
+  record Confirmed(long id) implements Message {}
+
+  /** Asks a parent for a token that names every write acknowledged before now. */
+  record AskLatest(long id) implements Message {}
+
+  record Latest(long id, Token token) implements Message {}
+
+  /** Tells a sender that its epoch is over. The envelope says the rest. */
+  record Outdated() implements Message {}
+
+  // The log.
+
+  /** Subscribes to the records after one. Only a claimant asks for the uncommitted {@code tail}. */
+  record Follow(long session, LogId after, boolean tail) implements Message {}
+
+  /** Ends a subscription from the parent's side. */
+  record Decline(long session, Reason reason) implements Message {
+    public enum Reason {
+      /** The parent no longer has the next record. */
+      RECLAIMED,
+      /** The child's committed record is not in the parent's log. */
+      DIVERGED
     }
   }
 
+  /** Ends a subscription from the child's side. */
+  record Leave(long session) implements Message {}
+
+  /** The next records, if any, and the commit point. A {@code standby} must sync them. */
+  record Append(
+      long session, Position after, List<byte[]> records, Position committed, boolean standby)
+      implements Message {}
+
+  /**
+   * The child's log equals its parent's up to {@code matched}, and is synced up to {@code durable}.
+   */
+  record Ack(long session, Position matched, Position durable) implements Message {}
+
+  // Files.
+
+  record AskChunk(Blob blob, long offset) implements Message {}
+
+  /** Has no bytes if the sender does not hold the blob. */
+  record Chunk(Blob blob, long offset, byte[] bytes) implements Message {}
+
+  record AskListing(long id) implements Message {}
+
+  /** A node's large files. */
+  record Listing(long id, List<Blob> blobs) implements Message {}
+
+  record AskImage(long id) implements Message {}
+
+  record Imaged(long id, Image image) implements Message {}
+
+  // Takeover.
+
+  /** Asks a node what it knows, and changes nothing. */
+  record Ask(long id) implements Message {}
+
+  /**
+   * What a node knows.
+   *
+   * @param silentNanos for how long it has seen no sign of a working primary
+   * @param coordinated whether it reaches the coordinator, and so could take over
+   */
+  record Opinion(
+      long id,
+      Roster roster,
+      LogEnd log,
+      long silentNanos,
+      boolean coordinated,
+      Role role,
+      boolean serving,
+      @Nullable String parent)
+      implements Message {}
+
+  /** A log's last record, and the position after which its records can be read. */
+  record LogEnd(LogId last, Position retainedAfter) {}
+
+  /** A claimant asks a node to ignore older epochs, and to say where its log ends. */
+  record Fence(Roster claim) implements Message {}
+
+  record Fenced(LogEnd log) implements Message {}
+
+  /** The primary wants the receiver as its direct child, to have it as a standby. */
+  record Invite(Roster roster) implements Message {}
+
+  /** Asks the primary to hand over to this standby. */
+  record HandOver(Member successor) implements Message {}
+
+  /** The primary has stopped writing, and asks the receiver to take over. */
+  record Succeed() implements Message {}
+
+  // Writes.
+
+  /** A client's batch, on its way to the primary. */
+  record Forward(long id, byte[] body, @Nullable String key) implements Message {}
+
   /** The primary's answer to a {@link Forward}. */
   record Forwarded(long id, WriteOutcome outcome) implements Message {}
+
+  /** The receiver of a {@link Forward} takes no writes just now, and did nothing with it. */
+  record Bounced(long id) implements Message {}
 }

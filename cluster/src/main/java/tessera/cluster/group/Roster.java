@@ -1,6 +1,7 @@
 package tessera.cluster.group;
 
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import tessera.store.log.Epoch;
 
@@ -21,15 +22,40 @@ public record Roster(
     return new Roster(epoch.next(), revision + 1, claimant, group, forcedIn);
   }
 
-  public Roster with(Group next, boolean forced) {
-    return new Roster(epoch, revision + 1, owner, next, forced ? epoch : forcedIn);
+  /** The same roster, saying that its epoch began without evidence. */
+  public Roster forced() {
+    return new Roster(epoch, revision, owner, group, epoch);
+  }
+
+  public Roster with(Group next) {
+    return new Roster(epoch, revision + 1, owner, next, forcedIn);
+  }
+
+  /** The same group under an epoch whose claim was lost. */
+  public Roster raisedTo(Epoch later) {
+    return new Roster(later, revision, null, group, forcedIn);
   }
 
   public boolean isAfter(Roster other) {
     return epoch.equals(other.epoch) ? revision > other.revision : epoch.isAfter(other.epoch);
   }
 
+  /** The owner, if its takeover is complete. */
+  public Optional<Member> primary() {
+    return group != null && group.primary().equals(owner)
+        ? Optional.of(group.primary())
+        : Optional.empty();
+  }
+
+  public List<Member> standbys() {
+    return group == null ? List.of() : group.standbys();
+  }
+
   public List<Member> members() {
     return group == null ? List.of() : group.members();
+  }
+
+  public boolean lists(String name) {
+    return members().stream().anyMatch(member -> member.name().equals(name));
   }
 }

@@ -1,0 +1,85 @@
+package tessera.cluster;
+
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tessera.cluster.env.Message;
+import tessera.cluster.env.Message.Bounced;
+import tessera.cluster.env.Message.Forward;
+import tessera.cluster.env.Message.Forwarded;
+import tessera.cluster.env.Self;
+import tessera.index.Refusal;
+import tessera.index.Refusal.Code;
+import tessera.index.schema.Schema;
+import tessera.store.env.Loop;
+import tessera.store.read.Snapshot;
+import tessera.store.write.Batch;
+import tessera.store.write.WriteOutcome;
+import tessera.store.write.Writer;
+
+/**
+ * The primary's door for batches, its own clients' and forwarded ones: admits, parses and submits
+ * them.
+ */
+final class Intake {
+  private static final Logger LOG = LoggerFactory.getLogger(Intake.class);
+
+  private final Self self;
+  private final Supplier<Optional<Writer>> writer;
+  private final WriteBudget budget = new WriteBudget();
+
+  Intake(Self self, Supplier<Optional<Writer>> writer) {
+    this.self = self;
+    this.writer = writer;
+  }
+
+  /** Replies exactly once, with {@link Forwarded} or {@link Bounced}. */
+  void take(Forward write, Consumer<Message> reply) {
+    if (writer.get().isEmpty()) {
+      reply.accept(new Bounced(write.id()));
+      return;
+    }
+    if (!budget.tryTake(write.body())) {
+      reply.accept(new Forwarded(write.id(), WriteBudget.SPENT));
+      return;
+    }
+    Consumer<Message> finish =
+        message -> {
+          budget.giveBack(write.body());
+          reply.accept(message);
+        };
+    Schema schema = schema();
+    self.loop()
+        .offload(
+            Loop.Lane.PARSE,
+            () -> Batch.parse(write.body(), write.key(), schema),
+            batch -> submit(write.id(), batch, finish),
+            failure -> finish.accept(new Forwarded(write.id(), refusalFor(failure))));
+  }
+
+  private void submit(long id, Batch batch, Consumer<Message> finish) {
+    writer
+        .get()
+        .ifPresentOrElse(
+            open -> open.submit(batch, outcome -> finish.accept(new Forwarded(id, outcome))),
+            () -> finish.accept(new Bounced(id)));
+  }
+
+  private Schema schema() {
+    try (Snapshot newest = self.store().snapshots().newest()) {
+      return newest.index().schema();
+    }
+  }
+
+  /** Nothing is logged yet, so even a bug in parsing costs only this batch. */
+  private static WriteOutcome refusalFor(Exception failure) {
+    if (failure instanceof Refusal refusal) {
+      return new WriteOutcome.Refused(refusal.code(), refusal.detail());
+    }
+    LOG.error("A batch could not be read", failure);
+    return new WriteOutcome.Refused(
+        Code.INVALID_REQUEST, "the batch could not be read: " + failure);
+  }
+}

@@ -1,0 +1,64 @@
+package tessera.cluster;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import tessera.cluster.post.Parts;
+import tessera.index.segment.CorruptDataException;
+import tessera.store.read.Snapshot;
+import tessera.store.write.WriteOutcome;
+
+/** Carries clients' calls from their threads to the parts of a node. */
+record NodeService(
+    Parts parts,
+    Reads reads,
+    Writes writes,
+    Operator operator,
+    Consumer<CorruptDataException> onDamage)
+    implements Service {
+  @Override
+  public CompletableFuture<Snapshot> read(ReadTerms terms) {
+    return reads.read(terms);
+  }
+
+  @Override
+  public CompletableFuture<WriteOutcome> write(byte[] ndjson, @Nullable String idempotencyKey) {
+    return writes.write(ndjson, idempotencyKey);
+  }
+
+  @Override
+  public boolean isServing() {
+    return parts.freshness().isServing();
+  }
+
+  @Override
+  public CompletableFuture<NodeStatus> status() {
+    return onLoop(result -> result.complete(operator.status()));
+  }
+
+  @Override
+  public CompletableFuture<ClusterStatus> cluster() {
+    return onLoop(operator::cluster);
+  }
+
+  @Override
+  public CompletableFuture<String> handOver(@Nullable String successor) {
+    return onLoop(result -> operator.handOver(successor, result));
+  }
+
+  @Override
+  public CompletableFuture<String> forceRecovery() {
+    return onLoop(operator::forceRecovery);
+  }
+
+  @Override
+  public void reportDamage(CorruptDataException damage) {
+    onDamage.accept(damage);
+  }
+
+  private <T> CompletableFuture<T> onLoop(Consumer<CompletableFuture<T>> task) {
+    CompletableFuture<T> result = new CompletableFuture<>();
+    parts.self().loop().execute(() -> task.accept(result));
+    return result;
+  }
+}

@@ -1,0 +1,198 @@
+package tessera.cluster;
+
+import java.time.Duration;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import tessera.cluster.env.Message.HandOver;
+import tessera.cluster.env.Message.LogEnd;
+import tessera.cluster.env.Message.Opinion;
+import tessera.cluster.env.Self;
+import tessera.cluster.group.Evidence;
+import tessera.cluster.group.Member;
+import tessera.cluster.group.Roster;
+import tessera.cluster.post.Parts;
+import tessera.cluster.post.Post;
+import tessera.index.Refusal.Code;
+import tessera.store.log.Epoch;
+
+/**
+ * What an operator asks of a node: how things stand, a handover, or a recovery by force. On the
+ * loop.
+ */
+final class Operator {
+  private static final Duration POLL = Duration.ofMillis(400);
+  private static final Duration PATIENCE = Duration.ofSeconds(15);
+  private static final Duration RECHECK = Duration.ofMillis(25);
+
+  /** A primary that has vouched for anyone within this time is at work. */
+  private static final Duration AT_WORK = Duration.ofSeconds(1);
+
+  private final Parts parts;
+  private final Self self;
+  private final Supplier<Post> post;
+
+  Operator(Parts parts, Supplier<Post> post) {
+    this.parts = parts;
+    this.self = parts.self();
+    this.post = post;
+  }
+
+  NodeStatus status() {
+    long lagNanos = parts.freshness().lagNanos();
+    OptionalLong lagMillis =
+        lagNanos == Long.MAX_VALUE ? OptionalLong.empty() : OptionalLong.of(lagNanos / 1_000_000);
+    return new NodeStatus(
+        self.name(),
+        post.get().role(),
+        self.epoch(),
+        parts.freshness().isServing(),
+        lagMillis,
+        self.store().stats());
+  }
+
+  void cluster(CompletableFuture<ClusterStatus> result) {
+    pollAll(opinions -> result.complete(summarize(opinions)));
+  }
+
+  void handOver(@Nullable String name, CompletableFuture<String> result) {
+    Optional<Member> primary = self.primary();
+    List<Member> standbys = self.roster().standbys();
+    Optional<Member> successor =
+        standbys.stream()
+            .filter(standby -> name == null || standby.name().equals(name))
+            .findFirst();
+    if (primary.isEmpty()) {
+      result.completeExceptionally(Code.UNAVAILABLE.because("there is no primary to hand over"));
+    } else if (primary.get().name().equals(name)) {
+      result.complete(name);
+    } else if (successor.isEmpty()) {
+      result.completeExceptionally(
+          Code.INVALID_REQUEST.because(
+              "successor: "
+                  + name
+                  + " is not one of the standbys "
+                  + standbys.stream().map(Member::name).toList()));
+    } else {
+      HandOver request = new HandOver(successor.get());
+      if (primary.get().equals(self.member())) {
+        post.get().onMessage(self.member(), request);
+      } else {
+        self.send(primary.get(), request);
+      }
+      awaitPrimaryAfter(self.epoch(), self.now(), result);
+    }
+  }
+
+  void forceRecovery(CompletableFuture<String> result) {
+    pollAll(
+        opinions -> {
+          Optional<String> objection = objectionToForce(opinions);
+          if (objection.isPresent()) {
+            result.completeExceptionally(Code.INVALID_REQUEST.because(objection.get()));
+            return;
+          }
+          Roster polled = self.roster();
+          parts
+              .coordination()
+              .read(
+                  read -> {
+                    if (read.isEmpty() || !read.get().record().roster().equals(polled)) {
+                      result.completeExceptionally(
+                          Code.UNAVAILABLE.because(
+                              "the coordinators did not answer, or a takeover has begun"));
+                      return;
+                    }
+                    parts.host().claim(read.get(), true);
+                    awaitPrimaryAfter(polled.epoch(), self.now(), result);
+                  });
+        });
+  }
+
+  private Optional<String> objectionToForce(Map<Member, Opinion> opinions) {
+    if (opinions.size() < 2) {
+      return Optional.of("recovery needs a second node, to be the standby");
+    }
+    if (hasPrimary(opinions) || new Evidence(self.roster(), opinions.keySet()).suffices()) {
+      return Optional.of("the cluster is not waiting for any node, so nothing need be given up");
+    }
+    Map.Entry<Member, Opinion> best =
+        Collections.max(
+            opinions.entrySet(), Comparator.comparing(entry -> entry.getValue().log().last()));
+    LogEnd log = best.getValue().log();
+    if (log.last().compareTo(self.store().last()) > 0
+        && log.retainedAfter().isAfter(self.store().committed().position())) {
+      return Optional.of(
+          "this node is too far behind; send the request to "
+              + best.getKey().name()
+              + " at "
+              + best.getKey().http());
+    }
+    return Optional.empty();
+  }
+
+  private void awaitPrimaryAfter(Epoch epoch, long since, CompletableFuture<String> result) {
+    Optional<Member> primary = self.primary();
+    if (primary.isPresent() && self.epoch().isAfter(epoch)) {
+      result.complete(primary.get().name());
+    } else if (self.passed(PATIENCE, since)) {
+      result.completeExceptionally(Code.UNAVAILABLE.because("no new primary has taken over yet"));
+    } else {
+      self.loop().schedule(RECHECK, () -> awaitPrimaryAfter(epoch, since, result));
+    }
+  }
+
+  private void pollAll(Consumer<Map<Member, Opinion>> done) {
+    parts.polls().ask(self.others().toList(), POLL, done);
+  }
+
+  private boolean hasPrimary(Map<Member, Opinion> opinions) {
+    return self.primary().isPresent()
+        && opinions.values().stream()
+            .anyMatch(opinion -> opinion.silentNanos() < AT_WORK.toNanos());
+  }
+
+  private ClusterStatus summarize(Map<Member, Opinion> opinions) {
+    Map<String, ClusterStatus.Entry> nodes = new TreeMap<>();
+    self.others()
+        .forEach(
+            node ->
+                nodes.put(
+                    node.name(),
+                    new ClusterStatus.Entry(node.name(), Role.REPLICA, node.http(), false, null)));
+    opinions.forEach(
+        (node, opinion) ->
+            nodes.put(
+                node.name(),
+                new ClusterStatus.Entry(
+                    node.name(),
+                    opinion.role(),
+                    node.http(),
+                    opinion.serving(),
+                    opinion.parent())));
+    Optional<Member> primary = self.primary().filter(_ -> hasPrimary(opinions));
+    List<Member> survivors =
+        opinions.keySet().stream().filter(node -> !primary.equals(Optional.of(node))).toList();
+    Evidence evidence = new Evidence(self.roster(), survivors);
+    boolean canFailOver =
+        primary.isPresent()
+            && evidence.suffices()
+            && survivors.size() >= 2
+            && parts.coordination().isInTouch();
+    List<String> waitingFor = primary.isPresent() ? List.of() : evidence.waitingFor();
+    return new ClusterStatus(
+        self.epoch(),
+        primary.map(Member::name).orElse(null),
+        canFailOver,
+        waitingFor,
+        List.copyOf(nodes.values()));
+  }
+}

@@ -1,0 +1,153 @@
+package tessera.cluster;
+
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import tessera.cluster.env.Self;
+import tessera.cluster.fresh.Freshness;
+import tessera.cluster.fresh.LatestQueries;
+import tessera.index.Refusal;
+import tessera.index.Refusal.Code;
+import tessera.store.Token;
+import tessera.store.read.Snapshot;
+import tessera.store.read.Snapshots;
+
+/** Gives a read its snapshot, after any wait that its terms ask for, or refuses it. */
+final class Reads {
+  private static final int MOST_WAITING = 50_000;
+
+  private final Self self;
+  private final Freshness freshness;
+  private final LatestQueries latest;
+  private final Set<Waiter> waiters = new LinkedHashSet<>();
+
+  /** The newest snapshot before the store last started over. Reads never go back behind it. */
+  private volatile long floorSeq;
+
+  Reads(Self self, Freshness freshness, LatestQueries latest) {
+    this.self = self;
+    this.freshness = freshness;
+    this.latest = latest;
+  }
+
+  /** Any thread. */
+  CompletableFuture<Snapshot> read(ReadTerms terms) {
+    try {
+      requireServing();
+      if (!terms.fresh() && hasReached(terms)) {
+        return CompletableFuture.completedFuture(pin(terms));
+      }
+    } catch (Refusal refusal) {
+      return CompletableFuture.failedFuture(refusal);
+    }
+    Waiter waiter = new Waiter(terms);
+    self.loop().execute(waiter::enter);
+    return waiter.result;
+  }
+
+  /** Call it after each commit. */
+  void wake() {
+    List.copyOf(waiters).forEach(Waiter::attempt);
+  }
+
+  /** Call it before the store gives up its snapshots. */
+  void rememberFloor() {
+    if (self.store().config().isPresent()) {
+      floorSeq = Math.max(floorSeq, self.store().snapshots().newestSeq());
+    }
+  }
+
+  private void requireServing() {
+    if (!freshness.isServing()) {
+      throw lagging();
+    }
+  }
+
+  private Refusal lagging() {
+    return Code.LAGGING.because(
+        "node " + self.name() + " cannot show that it is within the lag limit");
+  }
+
+  private boolean hasReached(ReadTerms terms) {
+    Snapshots snapshots = self.store().snapshots();
+    for (Token token : terms.tokens()) {
+      if (!snapshots.reached(token)) {
+        return false;
+      }
+    }
+    return terms.at().isEmpty() || terms.at().getAsLong() <= snapshots.newestSeq();
+  }
+
+  private Snapshot pin(ReadTerms terms) {
+    Snapshots snapshots = self.store().snapshots();
+    if (terms.at().isPresent()) {
+      return snapshots.at(terms.at().getAsLong());
+    }
+    Snapshot newest = snapshots.newest();
+    if (newest.token().seq() < floorSeq) {
+      newest.close();
+      throw lagging();
+    }
+    return newest;
+  }
+
+  private final class Waiter {
+    private final CompletableFuture<Snapshot> result = new CompletableFuture<>();
+    private ReadTerms terms;
+
+    Waiter(ReadTerms terms) {
+      this.terms = terms;
+    }
+
+    void enter() {
+      if (waiters.size() >= MOST_WAITING) {
+        refuse(Code.OVERLOADED.because("too many reads are waiting for writes"));
+        return;
+      }
+      waiters.add(this);
+      self.loop().schedule(terms.patience(), this::timeOut);
+      if (terms.fresh()) {
+        latest.find(
+            token -> {
+              terms = terms.freshAsOf(token);
+              attempt();
+            });
+      } else {
+        attempt();
+      }
+    }
+
+    void attempt() {
+      try {
+        if (!terms.fresh() && waiters.contains(this) && hasReached(terms)) {
+          requireServing();
+          Snapshot snapshot = pin(terms);
+          waiters.remove(this);
+          if (!result.complete(snapshot)) {
+            snapshot.close();
+          }
+        }
+      } catch (Refusal refusal) {
+        refuse(refusal);
+      }
+    }
+
+    private void timeOut() {
+      if (waiters.contains(this)) {
+        refuse(
+            Code.TOO_STALE.because(
+                "node "
+                    + self.name()
+                    + " did not reach the writes asked for within "
+                    + terms.patience().toMillis()
+                    + " ms"));
+      }
+    }
+
+    private void refuse(Refusal refusal) {
+      waiters.remove(this);
+      result.completeExceptionally(refusal);
+    }
+  }
+}

@@ -1,0 +1,31 @@
+package tessera.cluster;
+
+import java.util.concurrent.atomic.AtomicLong;
+import tessera.index.Refusal.Code;
+import tessera.index.listing.Operations;
+import tessera.store.write.WriteOutcome;
+
+/** Bounds the memory of batches that are under way. Thread-safe. */
+final class WriteBudget {
+  static final WriteOutcome SPENT =
+      new WriteOutcome.Refused(Code.OVERLOADED, "too many writes are under way");
+
+  private static final long LIMIT_BYTES = 2L * Operations.MAX_BATCH_BYTES;
+
+  /** What even the smallest batch costs to keep track of. */
+  private static final long OVERHEAD_BYTES = 1024;
+
+  private final AtomicLong takenBytes = new AtomicLong();
+
+  boolean tryTake(byte[] body) {
+    if (takenBytes.addAndGet(body.length + OVERHEAD_BYTES) > LIMIT_BYTES) {
+      giveBack(body);
+      return false;
+    }
+    return true;
+  }
+
+  void giveBack(byte[] body) {
+    takenBytes.addAndGet(-(body.length + OVERHEAD_BYTES));
+  }
+}

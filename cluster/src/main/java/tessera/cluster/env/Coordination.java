@@ -1,0 +1,138 @@
+package tessera.cluster.env;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tessera.cluster.env.Coordinator.Versioned;
+import tessera.cluster.group.Member;
+import tessera.cluster.group.Roster;
+
+/**
+ * A node's dealings with the coordinator: joining, keeping the registry current, and reading a
+ * record that is never older than what the node already knows.
+ */
+public final class Coordination {
+  private static final Logger LOG = LoggerFactory.getLogger(Coordination.class);
+  private static final Duration POLL = Duration.ofSeconds(2);
+  private static final Duration EAGER_POLL = Duration.ofMillis(250);
+  private static final Duration OUT_OF_TOUCH = Duration.ofSeconds(5);
+
+  private final Self self;
+  private final Coordinator coordinator;
+  private final Pace complaints;
+  private boolean joined;
+  private boolean polling;
+  private long polledAt = -POLL.toNanos();
+  private long reachedAt;
+
+  public Coordination(Self self, Coordinator coordinator) {
+    this.self = self;
+    this.coordinator = coordinator;
+    this.complaints = new Pace(self, Duration.ofSeconds(10));
+  }
+
+  /** Polls, more often while the node is {@code adrift} and needs to find the others. */
+  public void tick(boolean adrift) {
+    if (polling || !self.passed(adrift ? EAGER_POLL : POLL, polledAt)) {
+      return;
+    }
+    polling = true;
+    polledAt = self.now();
+    if (joined) {
+      coordinator.members(this::registryRead);
+    } else {
+      coordinator.read(this::join);
+    }
+  }
+
+  public boolean isInTouch() {
+    return joined && !self.passed(OUT_OF_TOUCH, reachedAt);
+  }
+
+  /** Registers the node's present incarnation. */
+  public void register() {
+    if (joined) {
+      coordinator.register(self.member());
+    }
+  }
+
+  /**
+   * Reads the record and learns its roster. One that is older than what this node knew beforehand
+   * was rolled back: it is repaired, and the read gives nothing.
+   */
+  public void read(Consumer<Optional<Versioned>> done) {
+    Roster known =
+        self.epoch().isAfter(self.roster().epoch())
+            ? self.roster().raisedTo(self.epoch())
+            : self.roster();
+    coordinator.read(
+        read -> {
+          Optional<Versioned> ours = read.filter(this::isOurs);
+          if (ours.isPresent() && known.isAfter(ours.get().record().roster())) {
+            LOG.warn(
+                "The coordinator's record went back to {}; restoring {}",
+                ours.get().record().roster(),
+                known);
+            compareAndSet(ours.get(), known, _ -> done.accept(Optional.empty()));
+          } else {
+            learnAndPass(ours, done);
+          }
+        });
+  }
+
+  /** See {@link Coordinator#compareAndSet}: an empty result leaves the outcome open. */
+  public void compareAndSet(Versioned expected, Roster next, Consumer<Optional<Versioned>> done) {
+    coordinator.compareAndSet(
+        expected, expected.record().with(next), result -> learnAndPass(result, done));
+  }
+
+  private void learnAndPass(Optional<Versioned> result, Consumer<Optional<Versioned>> done) {
+    result.ifPresent(this::learn);
+    done.accept(result);
+  }
+
+  private void learn(Versioned read) {
+    reachedAt = self.now();
+    self.learn(read.record().roster());
+  }
+
+  private void join(Optional<Versioned> read) {
+    polling = false;
+    if (read.isEmpty()) {
+      if (complaints.isDue()) {
+        LOG.info("Waiting for the coordinators to answer, or for `tessera init`");
+      }
+      return;
+    }
+    if (self.store().clusterId() == 0) {
+      self.store().join(read.get().record().clusterId());
+    }
+    if (isOurs(read.get())) {
+      joined = true;
+      learn(read.get());
+      register();
+    }
+  }
+
+  private boolean isOurs(Versioned read) {
+    boolean ours = read.record().clusterId() == self.store().clusterId();
+    if (!ours && complaints.isDue()) {
+      LOG.error(
+          "The data directory belongs to cluster {}, but the coordinators serve cluster {}",
+          self.store().clusterId(),
+          read.record().clusterId());
+    }
+    return ours;
+  }
+
+  private void registryRead(Optional<List<Member>> members) {
+    polling = false;
+    if (members.isPresent()) {
+      reachedAt = self.now();
+      self.setRegistry(members.get());
+    }
+  }
+}

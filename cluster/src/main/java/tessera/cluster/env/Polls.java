@@ -1,0 +1,67 @@
+package tessera.cluster.env;
+
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import tessera.cluster.env.Message.Ask;
+import tessera.cluster.env.Message.Opinion;
+import tessera.cluster.group.Member;
+
+/** Asks nodes for their opinions, and gathers what comes back in time. */
+public final class Polls {
+  private record Poll(
+      List<Member> asked, Map<Member, Opinion> opinions, Consumer<Map<Member, Opinion>> done) {}
+
+  private final Self self;
+  private final Function<Long, Opinion> own;
+  private final Map<Long, Poll> open = new HashMap<>();
+
+  public Polls(Self self, Function<Long, Opinion> own) {
+    this.self = self;
+    this.own = own;
+  }
+
+  /**
+   * Ends once every node has answered or is known to be down. The result has this node's opinion
+   * too.
+   */
+  public void ask(List<Member> nodes, Duration patience, Consumer<Map<Member, Opinion>> done) {
+    long id = self.nextId();
+    open.put(id, new Poll(nodes, new LinkedHashMap<>(), done));
+    nodes.forEach(node -> self.send(node, new Ask(id)));
+    self.loop().schedule(patience, () -> finish(id));
+  }
+
+  public void onAsk(Member from, Ask ask) {
+    self.send(from, own.apply(ask.id()));
+  }
+
+  public void onOpinion(Member from, Opinion opinion) {
+    self.learn(opinion.roster());
+    Poll poll = open.get(opinion.id());
+    if (poll == null) {
+      return;
+    }
+    poll.opinions().put(from, opinion);
+    Set<String> answered =
+        poll.opinions().keySet().stream().map(Member::name).collect(Collectors.toSet());
+    if (poll.asked().stream()
+        .allMatch(node -> answered.contains(node.name()) || self.isUnreachable(node))) {
+      finish(opinion.id());
+    }
+  }
+
+  private void finish(long id) {
+    Poll poll = open.remove(id);
+    if (poll != null) {
+      poll.opinions().put(self.member(), own.apply(id));
+      poll.done().accept(poll.opinions());
+    }
+  }
+}

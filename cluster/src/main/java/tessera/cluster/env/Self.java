@@ -1,0 +1,175 @@
+package tessera.cluster.env;
+
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+import tessera.cluster.Environment;
+import tessera.cluster.NodeSettings;
+import tessera.cluster.env.Network.Envelope;
+import tessera.cluster.group.Member;
+import tessera.cluster.group.Roster;
+import tessera.cluster.group.RosterCodec;
+import tessera.store.Store;
+import tessera.store.env.Loop;
+import tessera.store.log.Epoch;
+
+/** This node as its own parts see it: who it is, what it knows of the others, and its voice. */
+public final class Self {
+  /** A longer gap between two readings of the clock means that this process stood still. */
+  private static final long STALL_NANOS = Duration.ofMillis(250).toNanos();
+
+  private final NodeSettings settings;
+  private final Environment environment;
+  private final Store store;
+  private final Runnable onNewEpoch;
+  private final Set<String> unreachable = new HashSet<>();
+  private Member member;
+  private Roster roster;
+  private List<Member> registry = List.of();
+  private long lastId;
+  private long readAtNanos;
+  private long now;
+
+  public Self(NodeSettings settings, Environment environment, Store store, Runnable onNewEpoch) {
+    this.settings = settings;
+    this.environment = environment;
+    this.store = store;
+    this.onNewEpoch = onNewEpoch;
+    this.roster = store.group().map(RosterCodec::decode).orElse(Roster.INITIAL);
+    // From a random start, so that a reply meant for an earlier run matches nothing in this one.
+    this.lastId = environment.random().nextLong(1L << 62);
+    this.readAtNanos = environment.loop().nanos();
+    this.member = incarnate();
+  }
+
+  public Member member() {
+    return member;
+  }
+
+  public String name() {
+    return settings.name();
+  }
+
+  /** Becomes a new incarnation, because the store has given up records. */
+  public void renew() {
+    member = incarnate();
+  }
+
+  private Member incarnate() {
+    return new Member(
+        settings.name(),
+        environment.random().nextLong(),
+        store.diskId(),
+        settings.peer(),
+        settings.http(),
+        settings.zone());
+  }
+
+  public Store store() {
+    return store;
+  }
+
+  public Loop loop() {
+    return environment.loop();
+  }
+
+  public long nextId() {
+    return ++lastId;
+  }
+
+  /** A random time of up to this long, to keep nodes from acting in step. */
+  public Duration jitter(Duration most) {
+    return Duration.ofNanos(environment.random().nextLong(most.toNanos()));
+  }
+
+  /**
+   * The clock for timeouts and leases, in nanoseconds from 0. It skips time that this process spent
+   * standing still, which is no fault of the others. Lag is never measured with it.
+   */
+  public long now() {
+    long nanos = loop().nanos();
+    now += Math.min(nanos - readAtNanos, STALL_NANOS);
+    readAtNanos = nanos;
+    return now;
+  }
+
+  /** Whether this long has gone by since a reading of {@link #now}. */
+  public boolean passed(Duration duration, long since) {
+    return now() - since >= duration.toNanos();
+  }
+
+  public Epoch epoch() {
+    return store.promised();
+  }
+
+  /** Stores an epoch if it is newer, and ends all that belonged to older ones. */
+  public void promise(Epoch epoch) {
+    if (epoch.isAfter(store.promised())) {
+      store.promise(epoch);
+      onNewEpoch.run();
+    }
+  }
+
+  /** The newest roster that this node has heard of. */
+  public Roster roster() {
+    return roster;
+  }
+
+  public void learn(Roster heard) {
+    if (heard.isAfter(roster)) {
+      roster = heard;
+      promise(heard.epoch());
+    }
+  }
+
+  /** The primary of this node's epoch, if it is known to have taken over. */
+  public Optional<Member> primary() {
+    return roster.epoch().equals(epoch()) ? roster.primary() : Optional.empty();
+  }
+
+  /** The registered nodes, by name, as last read. */
+  public List<Member> registry() {
+    return registry;
+  }
+
+  void setRegistry(List<Member> members) {
+    registry = members;
+  }
+
+  /** The run that now goes by a listed member's name, which may be at another address. */
+  public Member locate(Member listed) {
+    return registry.stream()
+        .filter(run -> run.name().equals(listed.name()))
+        .findAny()
+        .orElse(listed);
+  }
+
+  /** The group's members and then the other registered nodes, without this one. */
+  public Stream<Member> others() {
+    return Stream.concat(roster.members().stream().map(this::locate), registry.stream())
+        .filter(other -> !other.name().equals(name()))
+        .distinct();
+  }
+
+  public void send(Member to, Message message) {
+    environment
+        .network()
+        .send(to.peer(), new Envelope(store.clusterId(), member, epoch(), message));
+  }
+
+  /** Whether a connection to the node broke, and nothing has come from it since. */
+  public boolean isUnreachable(Member other) {
+    return unreachable.contains(other.peer());
+  }
+
+  public void lostTouch(String peerAddress) {
+    unreachable.add(peerAddress);
+  }
+
+  public void heardFrom(Member other) {
+    unreachable.remove(other.peer());
+  }
+}

@@ -1,0 +1,8 @@
+/**
+ * What the protocol knows of the world: the network and its messages, the coordinator, and the
+ * node's own identity and clock. Everything here is called on the node's loop.
+ */
+@NullMarked
+package tessera.cluster.env;
+
+import org.jspecify.annotations.NullMarked;

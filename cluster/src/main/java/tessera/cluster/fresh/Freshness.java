@@ -1,0 +1,128 @@
+package tessera.cluster.fresh;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Optional;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tessera.cluster.env.Message.Vouch;
+import tessera.cluster.env.Self;
+import tessera.index.Refusal;
+import tessera.store.Config;
+import tessera.store.Token;
+
+/**
+ * As of when this node's snapshot holds every acknowledged write, and so whether it may serve.
+ *
+ * <p>A vouch says that a token names all writes acknowledged before some time. The node is fresh as
+ * of that time once it has reached the token.
+ */
+public final class Freshness {
+  private static final Logger LOG = LoggerFactory.getLogger(Freshness.class);
+  private static final int MOST_PENDING = 1024;
+
+  /** A time on the loop's elapsed clock, and the token that covers all before it. */
+  private record Mark(Token token, long asOfNanos) {}
+
+  private final Self self;
+  private final Deque<Mark> pending = new ArrayDeque<>();
+  private @Nullable Mark heard;
+  private OptionalLong signOfLifeAt = OptionalLong.empty();
+
+  private volatile @Nullable Mark reached;
+  private volatile long maxLagNanos;
+  private volatile boolean fenced = true;
+
+  public Freshness(Self self) {
+    this.self = self;
+  }
+
+  /** Any thread. A read must ask before it takes its snapshot. */
+  public boolean isServing() {
+    return !fenced && lagNanos() <= maxLagNanos;
+  }
+
+  /** Any thread. {@link Long#MAX_VALUE} until the node has been fresh. */
+  public long lagNanos() {
+    Mark mark = reached;
+    return mark == null ? Long.MAX_VALUE : self.loop().elapsedNanos() - mark.asOfNanos();
+  }
+
+  /** Takes a vouch whose age is counted up to now. */
+  public void vouched(Vouch vouch) {
+    Mark mark = new Mark(vouch.token(), self.loop().elapsedNanos() - vouch.ageNanos());
+    if (heard != null && mark.asOfNanos() - heard.asOfNanos() <= 0) {
+      return;
+    }
+    heard = mark;
+    signOfLife(self.now() - vouch.ageNanos());
+    if (pending.size() == MOST_PENDING) {
+      pending.removeFirst();
+    }
+    pending.addLast(mark);
+    update();
+  }
+
+  /** The newest vouch, to pass on, whether or not this node has reached it. */
+  public @Nullable Vouch vouch() {
+    return heard == null
+        ? null
+        : new Vouch(heard.token(), self.loop().elapsedNanos() - heard.asOfNanos());
+  }
+
+  /** For how long no primary has vouched and no new epoch has begun. */
+  public long silentNanos() {
+    return signOfLifeAt.isPresent() ? self.now() - signOfLifeAt.getAsLong() : Long.MAX_VALUE;
+  }
+
+  /** Gives the claimant of a new epoch time to finish. */
+  public void epochBegan() {
+    signOfLife(self.now());
+  }
+
+  private void signOfLife(long at) {
+    signOfLifeAt = OptionalLong.of(Math.max(at, signOfLifeAt.orElse(at)));
+  }
+
+  /** Stops serving until the node is vouched for anew. */
+  public void forget() {
+    fenced = true;
+    reached = null;
+    pending.clear();
+  }
+
+  /** Call it after each commit and as time passes. */
+  public void update() {
+    Optional<Config> config = self.store().config();
+    if (config.isEmpty()) {
+      return;
+    }
+    maxLagNanos = config.get().limits().maxLag().toNanos();
+    takeReached();
+    long lagNanos = lagNanos();
+    if (!fenced && lagNanos > maxLagNanos) {
+      fenced = true;
+      LOG.warn("Refusing reads: {} ms behind, which is past the lag limit", lagNanos / 1_000_000);
+    } else if (fenced && lagNanos <= maxLagNanos / 2) {
+      // Only well inside the limit, so that a node near it does not flap.
+      fenced = false;
+      LOG.info("Serving reads at snapshot {}", self.store().snapshots().newestSeq());
+    }
+  }
+
+  private void takeReached() {
+    while (!pending.isEmpty()) {
+      try {
+        if (!self.store().snapshots().reached(pending.getFirst().token())) {
+          return;
+        }
+        reached = pending.getFirst();
+      } catch (Refusal lost) {
+        LOG.debug("Ignoring a vouch from a history that was given up", lost);
+      }
+      pending.removeFirst();
+    }
+  }
+}

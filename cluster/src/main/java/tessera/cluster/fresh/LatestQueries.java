@@ -1,0 +1,69 @@
+package tessera.cluster.fresh;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import tessera.cluster.env.Self;
+import tessera.store.Token;
+
+/**
+ * Finds a token that names every write acknowledged so far, for {@code fresh} reads here and below.
+ *
+ * <p>Only a question sent after a caller arrived can answer it. Callers who arrive while one
+ * question is out share the next, so the primary's work does not grow with theirs.
+ */
+public final class LatestQueries {
+  private static final Duration REPEAT = Duration.ofMillis(75);
+  private static final int MOST_WAITING = 100_000;
+
+  private final Self self;
+  private final LongConsumer ask;
+  private List<Consumer<Token>> asked = List.of();
+  private List<Consumer<Token>> next = new ArrayList<>();
+  private long id;
+  private long askedAt;
+
+  public LatestQueries(Self self, LongConsumer ask) {
+    this.self = self;
+    this.ask = ask;
+  }
+
+  /** May never call back, so the caller needs a deadline of its own. */
+  public void find(Consumer<Token> done) {
+    if (next.size() < MOST_WAITING) {
+      next.add(done);
+    }
+    askNext();
+  }
+
+  public void answered(long answerId, Token token) {
+    if (answerId == id) {
+      List<Consumer<Token>> served = asked;
+      asked = List.of();
+      served.forEach(done -> done.accept(token));
+      askNext();
+    }
+  }
+
+  public void tick() {
+    if (!asked.isEmpty() && self.passed(REPEAT, askedAt)) {
+      send();
+    }
+  }
+
+  private void askNext() {
+    if (asked.isEmpty() && !next.isEmpty()) {
+      asked = next;
+      next = new ArrayList<>();
+      id = self.nextId();
+      send();
+    }
+  }
+
+  private void send() {
+    askedAt = self.now();
+    ask.accept(id);
+  }
+}

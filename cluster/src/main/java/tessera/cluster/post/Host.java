@@ -1,0 +1,27 @@
+package tessera.cluster.post;
+
+import java.util.List;
+import tessera.cluster.env.Coordinator.Versioned;
+import tessera.cluster.group.Member;
+import tessera.store.Image;
+
+/** What a post may ask of its node. A change of post closes the one that asked for it. */
+public interface Host {
+  /** Becomes a claimant of the epoch after this record's. */
+  void claim(Versioned record, boolean forced);
+
+  /** Becomes the primary of a claimed epoch, with these nodes as its first choice of standbys. */
+  void lead(Versioned claim, List<Member> recruits);
+
+  /** Becomes a replica. */
+  void stepDown(String reason);
+
+  /** The store's commit point has moved. */
+  void committed();
+
+  /** Replaces the store's log with an image, as a new incarnation. */
+  void install(Image image);
+
+  /** Gives up the store's log, and starts again as a new incarnation and a replica. */
+  void startOver(String reason);
+}

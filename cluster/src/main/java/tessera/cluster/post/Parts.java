@@ -1,0 +1,20 @@
+package tessera.cluster.post;
+
+import tessera.cluster.env.Coordination;
+import tessera.cluster.env.Polls;
+import tessera.cluster.env.Self;
+import tessera.cluster.fresh.Freshness;
+import tessera.cluster.fresh.LatestQueries;
+import tessera.cluster.ship.Children;
+import tessera.cluster.ship.Fetcher;
+
+/** The parts of a node that outlive any one post. */
+public record Parts(
+    Host host,
+    Self self,
+    Coordination coordination,
+    Polls polls,
+    Freshness freshness,
+    LatestQueries latest,
+    Children children,
+    Fetcher fetcher) {}

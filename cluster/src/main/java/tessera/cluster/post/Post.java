@@ -1,0 +1,49 @@
+package tessera.cluster.post;
+
+import java.util.Optional;
+import tessera.cluster.Role;
+import tessera.cluster.env.Message;
+import tessera.cluster.group.Member;
+import tessera.cluster.ship.Fetcher;
+import tessera.cluster.ship.Source;
+import tessera.store.Blob;
+
+/**
+ * What a node is doing about the log: following it, claiming it or writing it. A post hears only
+ * messages of the node's own epoch, and ignores those that are not its business.
+ */
+public interface Post extends Source, Fetcher.Listener {
+  Role role();
+
+  void tick();
+
+  void onMessage(Member from, Message message);
+
+  /** The node has promised a newer epoch. */
+  void onNewEpoch();
+
+  /** Sends a question whose answer goes to {@link LatestQueries#answered}. */
+  default void askLatest(long id) {}
+
+  /** The node that this one takes the log from. */
+  default Optional<Member> parent() {
+    return Optional.empty();
+  }
+
+  /** Whether there is reason to give this node more time though no primary vouches. */
+  default boolean isMakingHeadway() {
+    return false;
+  }
+
+  @Override
+  default void fetched() {}
+
+  @Override
+  default void missing(Blob blob) {}
+
+  @Override
+  default void spoiled(Blob blob) {}
+
+  /** The node has left the post, which must do nothing more. */
+  void close();
+}

@@ -1,0 +1,14 @@
+/**
+ * What the three posts have in common. A node holds exactly one, and moves only like this:
+ *
+ * <pre>
+ * replica  -> claimant   the primary is silent, or asks it to succeed, or an operator forces it
+ * claimant -> primary    it has evidence, and has adopted the best log
+ * claimant -> replica    its claim failed, stalled or was superseded
+ * primary  -> replica    it learned of a newer epoch, or found its own data damaged
+ * </pre>
+ */
+@NullMarked
+package tessera.cluster.post;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,297 @@
+package tessera.cluster.primary;
+
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tessera.cluster.Role;
+import tessera.cluster.env.Coordinator.Versioned;
+import tessera.cluster.env.Message;
+import tessera.cluster.env.Message.Append;
+import tessera.cluster.env.Message.Decline;
+import tessera.cluster.env.Message.Fence;
+import tessera.cluster.env.Message.Fenced;
+import tessera.cluster.env.Message.LogEnd;
+import tessera.cluster.env.Message.Probe;
+import tessera.cluster.env.Message.Report;
+import tessera.cluster.env.Pace;
+import tessera.cluster.env.Self;
+import tessera.cluster.group.Evidence;
+import tessera.cluster.group.Member;
+import tessera.cluster.group.Roster;
+import tessera.cluster.post.Parts;
+import tessera.cluster.post.Post;
+import tessera.cluster.ship.Subscription;
+import tessera.store.Store;
+import tessera.store.log.LogId;
+
+/**
+ * One attempt to take over: claim the next epoch, fence the group, wait for evidence, check that
+ * the claim still stands, and adopt the best log. Any setback ends the attempt, and someone starts
+ * anew.
+ */
+public final class Claimant implements Post {
+  private static final Logger LOG = LoggerFactory.getLogger(Claimant.class);
+  private static final Duration STALLED = Duration.ofSeconds(4);
+
+  /** How long nodes outside the group get to answer, when the group's word is not enough. */
+  private static final Duration ASK_ALL = Duration.ofMillis(500);
+
+  private static final int MOST_RECRUITS = 4;
+
+  private sealed interface Stage {}
+
+  /** Waits for the coordinator. */
+  private record Asking() implements Stage {}
+
+  private record Fencing() implements Stage {}
+
+  private record Adopting(Versioned record, Member holder, LogId end, Subscription subscription)
+      implements Stage {}
+
+  private record Over() implements Stage {}
+
+  private final Parts parts;
+  private final Self self;
+  private final Roster claim;
+  private final boolean forced;
+  private final Map<Member, LogEnd> answers = new LinkedHashMap<>();
+  private final Pace repeat;
+  private Stage stage = new Asking();
+  private long movedAt;
+
+  /** Claims the epoch after this record's. A {@code forced} claim goes on without evidence. */
+  public Claimant(Parts parts, Versioned record, boolean forced) {
+    this.parts = parts;
+    this.self = parts.self();
+    this.forced = forced;
+    this.repeat = new Pace(self, Duration.ofMillis(100));
+    Roster next = record.record().roster().claimedBy(self.member());
+    this.claim = forced ? next.forced() : next;
+    this.movedAt = self.now();
+    LOG.info("Claiming epoch {}{}", claim.epoch(), forced ? " by force" : "");
+    parts
+        .coordination()
+        .compareAndSet(
+            record,
+            claim,
+            result -> {
+              if (result.isPresent()) {
+                fence();
+              } else {
+                ifClaimStands(_ -> fence());
+              }
+            });
+  }
+
+  @Override
+  public Role role() {
+    return Role.REPLICA;
+  }
+
+  @Override
+  public List<String> path() {
+    return List.of(self.name());
+  }
+
+  @Override
+  public boolean isMakingHeadway() {
+    return true;
+  }
+
+  @Override
+  public void tick() {
+    if (self.passed(STALLED, movedAt)) {
+      giveUp("it stalled");
+      return;
+    }
+    switch (stage) {
+      case Fencing _ -> gatherEvidence();
+      case Adopting adopting -> adopt(adopting);
+      case Asking _, Over _ -> {}
+    }
+  }
+
+  @Override
+  public void onMessage(Member from, Message message) {
+    if (stage instanceof Fencing && message instanceof Fenced fenced) {
+      answers.put(from, fenced.log());
+      gatherEvidence();
+    } else if (stage instanceof Adopting adopting && adopting.holder().equals(from)) {
+      if (message instanceof Append append) {
+        adopting.subscription().onAppend(append);
+        if (!append.records().isEmpty() || adopting.subscription().awaited().isPresent()) {
+          movedAt = self.now();
+        }
+        adopt(adopting);
+      } else if (message instanceof Decline decline
+          && decline.session() == adopting.subscription().session()) {
+        giveUp(from.name() + " cannot continue this node's log");
+      }
+    }
+  }
+
+  @Override
+  public void onNewEpoch() {
+    if (self.epoch().isAfter(claim.epoch())) {
+      giveUp("it was superseded");
+    }
+  }
+
+  @Override
+  public void missing(Blob blob) {
+    giveUp("the holder of the best log no longer has " + blob.name());
+  }
+
+  @Override
+  public void spoiled(Blob blob) {
+    giveUp(blob.name() + " could not be copied");
+  }
+
+  @Override
+  public void close() {
+    if (stage instanceof Adopting adopting) {
+      adopting.subscription().close();
+    }
+    parts.fetcher().wantNothing();
+    stage = new Over();
+  }
+
+  /** Goes on only if the record still is this claim, which names this incarnation. */
+  private void ifClaimStands(Consumer<Versioned> next) {
+    if (stage instanceof Over) {
+      return;
+    }
+    parts
+        .coordination()
+        .read(
+            read -> {
+              if (stage instanceof Over) {
+                return;
+              }
+              if (read.isEmpty()) {
+                self.loop().schedule(Duration.ofMillis(50), () -> ifClaimStands(next));
+              } else if (read.get().record().roster().equals(claim)) {
+                next.accept(read.get());
+              } else {
+                giveUp("the coordinator's record holds another");
+              }
+            });
+  }
+
+  private void fence() {
+    if (stage instanceof Over) {
+      return;
+    }
+    if (self.epoch().isAfter(claim.epoch())) {
+      giveUp("it was superseded");
+      return;
+    }
+    answers.put(self.member(), fencedLog(self.store()));
+    moveTo(new Fencing());
+    gatherEvidence();
+  }
+
+  /** What a fenced node reports of its log: only what would survive a power cut. */
+  public static LogEnd fencedLog(Store store) {
+    store.syncNow();
+    return new LogEnd(store.last(), store.retainedAfter());
+  }
+
+  private void gatherEvidence() {
+    Evidence evidence = new Evidence(claim, answers.keySet());
+    boolean askAll = evidence.restsOnRestarted() && (forced || evidence.suffices());
+    List<Member> unheard =
+        self.others()
+            .filter(node -> askAll || claim.lists(node.name()))
+            .filter(
+                node ->
+                    answers.keySet().stream()
+                        .noneMatch(answered -> answered.name().equals(node.name())))
+            .toList();
+    if (repeat.isDue()) {
+      unheard.forEach(node -> self.send(node, new Fence(claim)));
+    }
+    boolean heardEnough =
+        !askAll || unheard.stream().allMatch(self::isUnreachable) || self.passed(ASK_ALL, movedAt);
+    if ((evidence.suffices() || forced) && heardEnough) {
+      moveTo(new Asking());
+      ifClaimStands(this::chooseLog);
+    }
+  }
+
+  private void chooseLog(Versioned record) {
+    Member holder = byBestLog().getFirst();
+    LogId end = Objects.requireNonNull(answers.get(holder)).last();
+    if (end.compareTo(self.store().last()) <= 0) {
+      lead(record);
+    } else {
+      LOG.info("Adopting the log of {}, which ends at {}", holder.name(), end);
+      moveTo(
+          new Adopting(
+              record, holder, end, new Subscription(self, holder, true, parts.host()::committed)));
+    }
+  }
+
+  private void adopt(Adopting adopting) {
+    Subscription subscription = adopting.subscription();
+    subscription.retry();
+    LogId end = adopting.end();
+    if (!end.position().isAfter(subscription.matched())) {
+      if (self.store().epochAt(end.position()).equals(end.epoch())) {
+        lead(adopting.record());
+      } else {
+        giveUp("the log of " + adopting.holder().name() + " has changed");
+      }
+    } else if (subscription.isOpen()) {
+      parts.fetcher().want(adopting.holder(), subscription.awaited().stream().toList());
+      if (repeat.isDue()) {
+        self.send(adopting.holder(), new Probe(self.nextId(), Report.EMPTY));
+      }
+    } else {
+      stage =
+          new Adopting(
+              adopting.record(),
+              adopting.holder(),
+              end,
+              new Subscription(self, adopting.holder(), true, parts.host()::committed));
+    }
+  }
+
+  private List<Member> byBestLog() {
+    return answers.entrySet().stream()
+        .sorted(Map.Entry.comparingByValue(Comparator.comparing(LogEnd::last).reversed()))
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
+  private void lead(Versioned record) {
+    Stream<Member> fittestFirst =
+        Stream.concat(
+            byBestLog().stream(), self.others().filter(node -> !self.isUnreachable(node)));
+    parts
+        .host()
+        .lead(
+            record,
+            fittestFirst
+                .filter(node -> !node.equals(self.member()))
+                .distinct()
+                .limit(MOST_RECRUITS)
+                .toList());
+  }
+
+  private void moveTo(Stage next) {
+    stage = next;
+    movedAt = self.now();
+  }
+
+  private void giveUp(String reason) {
+    parts.host().stepDown("giving up the claim to epoch " + claim.epoch() + ": " + reason);
+  }
+}

@@ -1,0 +1,281 @@
+package tessera.cluster.primary;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tessera.cluster.Role;
+import tessera.cluster.env.Coordinator.Versioned;
+import tessera.cluster.env.Message;
+import tessera.cluster.env.Message.Ack;
+import tessera.cluster.env.Message.Confirm;
+import tessera.cluster.env.Message.Confirmed;
+import tessera.cluster.env.Message.HandOver;
+import tessera.cluster.env.Message.Invite;
+import tessera.cluster.env.Message.Succeed;
+import tessera.cluster.env.Message.Vouch;
+import tessera.cluster.env.Pace;
+import tessera.cluster.env.Self;
+import tessera.cluster.fresh.SentTimes;
+import tessera.cluster.group.Member;
+import tessera.cluster.group.Roster;
+import tessera.cluster.group.RosterCodec;
+import tessera.cluster.post.Parts;
+import tessera.cluster.post.Post;
+import tessera.cluster.ship.Child;
+import tessera.store.Blob;
+import tessera.store.Store;
+import tessera.store.log.Position;
+import tessera.store.read.Snapshot;
+import tessera.store.write.Writer;
+
+/**
+ * Writes the log of one epoch. Until the coordinator's record lists its group, it only brings
+ * standbys level: it commits nothing, takes no writes and does not vouch for freshness.
+ */
+public final class Primary implements Post {
+  private static final Logger LOG = LoggerFactory.getLogger(Primary.class);
+
+  /** With no word from a standby for this long, writes are refused rather than left in doubt. */
+  private static final Duration UNCONFIRMED = Duration.ofSeconds(1);
+
+  private static final Duration HANDOVER = Duration.ofSeconds(2);
+
+  private record Handover(Member successor, long since, Pace repeat) {}
+
+  private final Parts parts;
+  private final Self self;
+  private final Store store;
+  private final Writer writer;
+  private final Standbys standbys;
+  private final StandbyChoice choice;
+  private final MergeGate merges;
+  private final PinLeases pins;
+  private final SentTimes confirmations;
+  private final Pace confirming;
+  private final Pace inviting;
+  private final Pace reclaiming;
+  private long confirmedAt;
+  private @Nullable Handover handover;
+  private boolean closed;
+
+  /** Opens the claimed epoch. Throws {@link DiskFullException} if there is no room to. */
+  public Primary(Parts parts, Versioned claim, List<Member> recruits) {
+    this.parts = parts;
+    this.self = parts.self();
+    this.store = self.store();
+    Roster roster = claim.record().roster();
+    this.choice = new StandbyChoice(self, parts.children(), recruits);
+    this.pins = new PinLeases(self);
+    this.confirmations = new SentTimes(self.loop());
+    this.confirming = new Pace(self, Duration.ofMillis(50));
+    this.inviting = new Pace(self, Duration.ofMillis(200));
+    this.reclaiming = new Pace(self, Duration.ofMillis(250));
+    this.writer =
+        store.lead(
+            claim.record().config(), roster.forcedIn().equals(roster.epoch()), this::onAppend);
+    this.standbys = new Standbys(parts, roster, store.last().position(), new Regrouping());
+    this.merges = new MergeGate(self, parts.children(), standbys);
+    store.sync(this::commit);
+  }
+
+  @Override
+  public Role role() {
+    return isListed() ? Role.PRIMARY : Role.REPLICA;
+  }
+
+  @Override
+  public boolean leads() {
+    return true;
+  }
+
+  @Override
+  public List<String> path() {
+    return List.of(self.name());
+  }
+
+  @Override
+  public List<Blob> offers() {
+    return writer.offers();
+  }
+
+  @Override
+  public boolean isStandby(Member child) {
+    return standbys.mustSync(child);
+  }
+
+  /** With a child and a coordinator it can list a new group, and a takeover would gain nothing. */
+  @Override
+  public boolean isMakingHeadway() {
+    return parts.coordination().isInTouch()
+        && parts.children().all().stream().anyMatch(child -> child.isHeardWithin(UNCONFIRMED));
+  }
+
+  /** The writer, if a batch given to it now can be expected to commit. */
+  public Optional<Writer> writer() {
+    return isListed() && handover == null && !self.passed(UNCONFIRMED, confirmedAt)
+        ? Optional.of(writer)
+        : Optional.empty();
+  }
+
+  @Override
+  public void tick() {
+    regroup();
+    if (!isListed()) {
+      return;
+    }
+    if (confirming.isDue()) {
+      askLatest(self.nextId());
+    }
+    commit();
+    merges.passing(writer.offers()).forEach(writer::logMerge);
+    if (reclaiming.isDue()) {
+      pins.report(store.snapshots().takeOldestUsed());
+      parts.children().takeOldestReported().ifPresent(pins::report);
+      writer.reclaim(pins.oldestHeld(store.config().orElseThrow().limits().pinLease()));
+    }
+    if (handover != null) {
+      advance(handover);
+    }
+  }
+
+  @Override
+  public void onMessage(Member from, Message message) {
+    switch (message) {
+      case Ack _ when isListed() -> commit();
+      case Ack _ -> regroup();
+      case Confirmed confirmed when standbys.counts(from) -> vouch(confirmed.id());
+      case HandOver request when handover == null && standbys.counts(request.successor()) -> {
+        LOG.info("Handing over to {}", request.successor().name());
+        handover =
+            new Handover(request.successor(), self.now(), new Pace(self, Duration.ofMillis(500)));
+      }
+      default -> {}
+    }
+  }
+
+  @Override
+  public void onNewEpoch() {
+    parts.host().stepDown("epoch " + self.epoch() + " has been claimed");
+  }
+
+  @Override
+  public void askLatest(long id) {
+    confirmations.stamp(id);
+    standbys.listed().forEach(standby -> self.send(standby, new Confirm(id)));
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+    standbys.close();
+    writer.close();
+  }
+
+  private boolean isListed() {
+    return !standbys.listed().isEmpty();
+  }
+
+  private void onAppend() {
+    if (!closed) {
+      parts.children().feedAll();
+      store.sync(this::commit);
+    }
+  }
+
+  /**
+   * Commits what is durable here and on a counted standby, once that includes a record of this
+   * epoch.
+   */
+  private void commit() {
+    if (closed) {
+      return;
+    }
+    Position acknowledged = Position.START;
+    for (Child child : parts.children().all()) {
+      if (standbys.counts(child.member())) {
+        acknowledged = acknowledged.max(child.durable());
+      }
+    }
+    Position safe = acknowledged.min(store.durable());
+    if (safe.isAfter(store.committed().position()) && store.epochAt(safe).equals(self.epoch())) {
+      commit(safe);
+    }
+  }
+
+  private void commit(Position position) {
+    store.commit(position);
+    parts.host().committed();
+  }
+
+  /**
+   * A counted standby was still in this epoch after the question was sent, so nobody had taken over
+   * by then.
+   */
+  private void vouch(long id) {
+    OptionalLong ageNanos = confirmations.ageNanos(id);
+    if (ageNanos.isPresent()) {
+      confirmedAt = self.now();
+      try (Snapshot newest = store.snapshots().newest()) {
+        parts.freshness().vouched(new Vouch(newest.token(), ageNanos.getAsLong()));
+        parts.latest().answered(id, newest.token());
+      }
+    }
+  }
+
+  private void regroup() {
+    List<Member> before = standbys.proposed();
+    List<Member> chosen =
+        choice.choose(
+            Stream.concat(standbys.listed().stream(), before.stream()).distinct().toList());
+    standbys.propose(chosen);
+    if (!standbys.proposed().equals(before)) {
+      parts.children().feedAll();
+    }
+    if (inviting.isDue()) {
+      Stream.concat(standbys.proposed().stream(), choice.recruits(chosen).stream())
+          .distinct()
+          .forEach(node -> self.send(node, new Invite(self.roster())));
+    }
+    standbys.advance();
+  }
+
+  private void advance(Handover underWay) {
+    if (self.passed(HANDOVER, underWay.since())) {
+      LOG.warn("{} did not take over; taking writes again", underWay.successor().name());
+      handover = null;
+    } else if (writer.isDrained() && underWay.repeat().isDue()) {
+      self.send(underWay.successor(), new Succeed());
+    }
+  }
+
+  private final class Regrouping implements Standbys.Listener {
+    private boolean started;
+
+    @Override
+    public void listed(Roster roster) {
+      LOG.info(
+          "Primary of epoch {}, with standbys {}",
+          roster.epoch(),
+          roster.standbys().stream().map(Member::name).toList());
+      if (!started) {
+        started = true;
+        commit(standbys.opening());
+        writer.start();
+        confirmedAt = self.now();
+      }
+      writer.logGroup(RosterCodec.encode(roster));
+      inviting.postpone(Duration.ZERO);
+      askLatest(self.nextId());
+    }
+
+    @Override
+    public void deposed() {
+      parts.host().stepDown("the coordinator's record names another primary");
+    }
+  }
+}

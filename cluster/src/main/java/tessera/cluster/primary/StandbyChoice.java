@@ -1,0 +1,102 @@
+package tessera.cluster.primary;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import tessera.cluster.env.Self;
+import tessera.cluster.group.Member;
+import tessera.cluster.ship.Child;
+import tessera.cluster.ship.Children;
+
+/**
+ * Which of the primary's children should be its standbys, and which other node is worth inviting.
+ */
+final class StandbyChoice {
+  private static final int WANTED = 2;
+
+  /** A standby is kept until it has been silent or behind for this long. */
+  private static final Duration LAPSED = Duration.ofSeconds(2);
+
+  /** A new one must have been level with the primary this recently. */
+  private static final Duration LEVEL = Duration.ofMillis(500);
+
+  private static final Duration RECRUITMENT = Duration.ofSeconds(2);
+
+  private final Self self;
+  private final Children children;
+  private final Map<Member, Long> keptUpAt = new HashMap<>();
+  private List<Member> recruits;
+  private long recruitedAt;
+  private int turn;
+
+  StandbyChoice(Self self, Children children, List<Member> recruits) {
+    this.self = self;
+    this.children = children;
+    this.recruits = recruits;
+    this.recruitedAt = self.now();
+  }
+
+  /** Up to two healthy children, in as many zones as can be had, changing as few as possible. */
+  List<Member> choose(List<Member> present) {
+    List<Member> level =
+        children.all().stream()
+            .filter(child -> child.hasCaughtUp() && child.keepsUpWithin(LEVEL))
+            .map(Child::member)
+            .toList();
+    keptUpAt.keySet().retainAll(present);
+    for (Member standby : present) {
+      if (level.contains(standby) || !keptUpAt.containsKey(standby)) {
+        keptUpAt.put(standby, self.now());
+      }
+    }
+    List<Member> pool =
+        new ArrayList<>(
+            Stream.concat(present.stream().filter(this::isWorthKeeping), level.stream())
+                .distinct()
+                .toList());
+    List<Member> chosen = new ArrayList<>();
+    while (chosen.size() < WANTED && !pool.isEmpty()) {
+      Member next =
+          pool.stream().filter(node -> addsZone(node, chosen)).findFirst().orElse(pool.getFirst());
+      chosen.add(next);
+      pool.removeIf(node -> node.name().equals(next.name()));
+    }
+    return chosen;
+  }
+
+  /** Nodes to call in from the tree while the chosen ones fall short. Each gets a turn. */
+  List<Member> recruits(List<Member> chosen) {
+    if (self.passed(RECRUITMENT, recruitedAt)) {
+      recruitedAt = self.now();
+      boolean spread =
+          chosen.size() == WANTED
+              && addsZone(chosen.getFirst(), List.of())
+              && addsZone(chosen.getLast(), List.of(chosen.getFirst()));
+      List<Member> useful =
+          spread
+              ? List.of()
+              : self.registry().stream().filter(node -> wouldHelp(node, chosen)).toList();
+      recruits =
+          useful.isEmpty() ? List.of() : List.of(useful.get(Math.floorMod(turn++, useful.size())));
+    }
+    return recruits;
+  }
+
+  private boolean isWorthKeeping(Member standby) {
+    return !self.isUnreachable(standby) && !self.passed(LAPSED, keptUpAt.getOrDefault(standby, 0L));
+  }
+
+  private boolean wouldHelp(Member node, List<Member> chosen) {
+    return !node.name().equals(self.name())
+        && !chosen.contains(node)
+        && (chosen.size() < WANTED || addsZone(node, chosen));
+  }
+
+  private boolean addsZone(Member node, List<Member> chosen) {
+    return Stream.concat(Stream.of(self.member()), chosen.stream())
+        .noneMatch(member -> member.zone().equals(node.zone()));
+  }
+}

@@ -1,0 +1,144 @@
+package tessera.cluster.primary;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import tessera.cluster.env.Coordinator.Versioned;
+import tessera.cluster.env.Self;
+import tessera.cluster.group.Group;
+import tessera.cluster.group.Member;
+import tessera.cluster.group.Roster;
+import tessera.cluster.post.Parts;
+import tessera.store.log.Position;
+
+/**
+ * Whose acknowledgements count, and the only safe way to change that.
+ *
+ * <p>From the moment a new group is proposed until the coordinator's record is known to hold it,
+ * only standbys of both groups count. The record is changed only once a standby of the new group
+ * holds everything committed. A primary's first group is the same change, from nobody.
+ */
+final class Standbys {
+  private static final Duration AUDIT = Duration.ofSeconds(5);
+  private static final Duration RETRY = Duration.ofMillis(50);
+
+  /** What comes of a change. */
+  interface Listener {
+    void listed(Roster roster);
+
+    void deposed();
+  }
+
+  private final Parts parts;
+  private final Self self;
+  private final Listener listener;
+
+  /** The last of the records that opened the epoch. */
+  private final Position opening;
+
+  private Roster roster;
+  private List<Member> listed = List.of();
+  private List<Member> proposed = List.of();
+
+  /** A change that may have reached the coordinator. It can no longer be withdrawn. */
+  private @Nullable Roster sent;
+
+  private boolean calling;
+  private long calledAt;
+  private boolean closed;
+
+  Standbys(Parts parts, Roster claim, Position opening, Listener listener) {
+    this.parts = parts;
+    this.self = parts.self();
+    this.roster = claim;
+    this.opening = opening;
+    this.listener = listener;
+    this.calledAt = self.now() - RETRY.toNanos();
+  }
+
+  /**
+   * The standbys that the record is known to list for this primary; none until it has taken over.
+   */
+  List<Member> listed() {
+    return listed;
+  }
+
+  Position opening() {
+    return opening;
+  }
+
+  List<Member> proposed() {
+    return proposed;
+  }
+
+  boolean counts(Member node) {
+    return listed.contains(node) && proposed.contains(node);
+  }
+
+  boolean mustSync(Member node) {
+    return listed.contains(node) || proposed.contains(node);
+  }
+
+  /** Aims for these standbys, unless a change is under way. There can never be none. */
+  void propose(List<Member> standbys) {
+    if (sent == null) {
+      proposed =
+          standbys.isEmpty() || Set.copyOf(standbys).equals(Set.copyOf(listed)) ? listed : standbys;
+    }
+  }
+
+  /** Every attempt starts with a read, so a coordinator that is down leaves no change in doubt. */
+  void advance() {
+    if (!calling && self.passed(sent != null || isReady() ? RETRY : AUDIT, calledAt)) {
+      calling = true;
+      parts.coordination().read(this::onRead);
+    }
+  }
+
+  void close() {
+    closed = true;
+  }
+
+  private boolean isReady() {
+    Position needed = opening.max(self.store().committed().position());
+    return !proposed.equals(listed)
+        && !opening.isAfter(self.store().durable())
+        && proposed.stream()
+            .flatMap(node -> parts.children().find(node).stream())
+            .anyMatch(child -> !needed.isAfter(child.durable()));
+  }
+
+  private void onRead(Optional<Versioned> read) {
+    if (closed || read.isEmpty() || !read.get().record().roster().equals(roster)) {
+      onOutcome(read);
+      return;
+    }
+    if (sent == null && isReady()) {
+      sent = roster.with(new Group(self.member(), proposed));
+    }
+    if (sent == null) {
+      onOutcome(Optional.empty());
+    } else {
+      parts.coordination().compareAndSet(read.get(), sent, this::onOutcome);
+    }
+  }
+
+  private void onOutcome(Optional<Versioned> outcome) {
+    calling = false;
+    calledAt = self.now();
+    if (closed || outcome.isEmpty()) {
+      return;
+    }
+    Roster found = outcome.get().record().roster();
+    if (found.equals(sent)) {
+      roster = found;
+      listed = proposed;
+      sent = null;
+      listener.listed(roster);
+    } else {
+      listener.deposed();
+    }
+  }
+}

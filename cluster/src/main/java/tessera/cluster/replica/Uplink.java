@@ -1,0 +1,217 @@
+package tessera.cluster.replica;
+
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tessera.cluster.env.Message;
+import tessera.cluster.env.Message.Append;
+import tessera.cluster.env.Message.Decline;
+import tessera.cluster.env.Message.Imaged;
+import tessera.cluster.env.Message.Pulse;
+import tessera.cluster.env.Pace;
+import tessera.cluster.env.Self;
+import tessera.cluster.group.Member;
+import tessera.cluster.post.Parts;
+import tessera.cluster.ship.Copy;
+import tessera.cluster.ship.Subscription;
+import tessera.store.Blob;
+import tessera.store.Image;
+import tessera.store.env.DiskFullException;
+import tessera.store.log.LogId;
+import tessera.store.log.Position;
+
+/**
+ * A replica's tie to one parent: it follows the parent's log, or copies its state when it cannot.
+ */
+final class Uplink {
+  private static final Logger LOG = LoggerFactory.getLogger(Uplink.class);
+
+  /** How long a subscription may be unknown to the parent before it counts as lost. */
+  private static final Duration SETTLING = Duration.ofMillis(200);
+
+  private static final Duration STREAM_SILENT = Duration.ofSeconds(2);
+  private static final Duration STREAM_DEAD = Duration.ofSeconds(10);
+
+  private final Parts parts;
+  private final Self self;
+  private final Member parent;
+  private final Pace resubscribing;
+  private final Pace complaints;
+  private Subscription subscription;
+  private @Nullable Copy copy;
+  private List<Blob> offers = List.of();
+  private List<String> path = List.of();
+  private long wellAt;
+  private boolean diverged;
+
+  Uplink(Parts parts, Member parent) {
+    this.parts = parts;
+    this.self = parts.self();
+    this.parent = parent;
+    this.resubscribing = new Pace(self, Duration.ofMillis(50));
+    this.complaints = new Pace(self, Duration.ofSeconds(10));
+    this.wellAt = self.now();
+    this.subscription = new Subscription(self, parent, false, parts.host()::committed);
+  }
+
+  Member parent() {
+    return parent;
+  }
+
+  List<String> path() {
+    return path;
+  }
+
+  List<Blob> offers() {
+    return offers;
+  }
+
+  boolean isCopying() {
+    return copy != null;
+  }
+
+  /** Whether this node has committed a record that the parent's history lacks. */
+  boolean hasDiverged() {
+    return diverged;
+  }
+
+  boolean isWell() {
+    return !ParentSearch.isStale(self.now() - wellAt) && !self.isUnreachable(parent);
+  }
+
+  /** Whether the parent answers probes but its stream has stopped. */
+  boolean isStuck() {
+    return copy == null
+        && subscription.isOpen()
+        && self.passed(STREAM_SILENT, subscription.heardAt());
+  }
+
+  /** The oldest position that this node needs others to keep. */
+  Optional<Position> takePin() {
+    Position used = self.store().snapshots().takeOldestUsed();
+    if (copy != null) {
+      return copy.pin();
+    }
+    return subscription.isAccepted()
+        ? Optional.of(used.min(self.store().committed().position()))
+        : Optional.empty();
+  }
+
+  void onPulse(Pulse pulse, long vouchAgeNanos) {
+    path = pulse.path();
+    offers = pulse.offers();
+    if (!ParentSearch.isStale(pulse.lagNanos())) {
+      wellAt = Math.max(wellAt, self.now() - vouchAgeNanos);
+    }
+    if (pulse.session() != subscription.session()
+        && self.passed(SETTLING, subscription.openedAt())) {
+      subscription.close();
+    }
+  }
+
+  void onMessage(Message message) {
+    switch (message) {
+      case Append append -> {
+        subscription.onAppend(append);
+        diverged &= !subscription.isAccepted();
+      }
+      case Decline decline when decline.session() == subscription.session() && copy == null ->
+          declined(decline.reason());
+      case Message.Listing listing when copy != null -> copy.onListing(listing);
+      case Imaged imaged when copy != null -> copy.onImaged(imaged);
+      default -> {}
+    }
+  }
+
+  void onMissing() {
+    if (copy != null) {
+      copy.onMissing();
+    }
+  }
+
+  /** Acknowledgements belong to one epoch, so the stream starts again. */
+  void onNewEpoch() {
+    subscription.close();
+    offers = List.of();
+  }
+
+  /** Takes whatever step is possible now. */
+  void advance() {
+    if (copy != null) {
+      advance(copy);
+      return;
+    }
+    if (self.passed(STREAM_DEAD, subscription.heardAt())) {
+      subscription.close();
+    }
+    if (!subscription.isOpen() && resubscribing.isDue()) {
+      subscription = new Subscription(self, parent, false, parts.host()::committed);
+    }
+    subscription.retry();
+    Stream<Blob> smallestFirst =
+        offers.stream().sorted(Comparator.comparingLong(Blob::lengthBytes));
+    parts
+        .fetcher()
+        .want(parent, Stream.concat(subscription.awaited().stream(), smallestFirst).toList());
+  }
+
+  void close() {
+    subscription.close();
+    parts.fetcher().wantNothing();
+  }
+
+  private void advance(Copy underWay) {
+    Optional<Image> image = underWay.advance();
+    parts.fetcher().want(parent, underWay.wanted());
+    if (image.isEmpty()) {
+      return;
+    }
+    try {
+      if (image.get().at().position().isAfter(self.store().committed().position())) {
+        parts.host().install(image.get());
+      }
+      copy = null;
+    } catch (DiskFullException full) {
+      if (complaints.isDue()) {
+        LOG.warn("No room to finish the copy from {}", parent.name());
+      }
+    }
+  }
+
+  private void declined(Decline.Reason reason) {
+    subscription.close();
+    switch (reason) {
+      case RECLAIMED -> {
+        LOG.info(
+            "Copying from {}, which no longer has the records after {}",
+            parent.name(),
+            self.store().committed());
+        diverged = false;
+        copy = new Copy(self, parent);
+      }
+      case DIVERGED -> diverge();
+    }
+  }
+
+  private void diverge() {
+    LogId committed = self.store().committed();
+    if (self.roster().forcedIn().isAfter(committed.epoch())) {
+      parts.host().startOver("a forced recovery gave up record " + committed);
+      return;
+    }
+    diverged = true;
+    parts.freshness().forget();
+    resubscribing.postpone(Duration.ofSeconds(1));
+    if (complaints.isDue()) {
+      LOG.error(
+          "Refusing reads: record {} is committed here, but {} has another history",
+          committed,
+          parent.name());
+    }
+  }
+}

@@ -1,0 +1,173 @@
+package tessera.cluster.replica;
+
+import java.time.Duration;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tessera.cluster.env.Message.Opinion;
+import tessera.cluster.env.Pace;
+import tessera.cluster.env.Self;
+import tessera.cluster.group.Evidence;
+import tessera.cluster.group.Member;
+import tessera.cluster.group.Roster;
+import tessera.cluster.post.Parts;
+import tessera.store.log.Epoch;
+import tessera.store.log.LogId;
+import tessera.store.log.Position;
+
+/**
+ * Watches for a silent primary, and decides whether this node is the one to take over. It claims
+ * only if the others agree and evidence can be had, so a node that is merely cut off disturbs
+ * nobody. None of this is needed for safety: any node may claim at any time.
+ */
+final class Vigil {
+  private static final Logger LOG = LoggerFactory.getLogger(Vigil.class);
+  private static final Duration SILENCE = Duration.ofMillis(1500);
+
+  /** Enough silence when the primary's machine has also closed our connection. */
+  private static final Duration SILENCE_AFTER_HANG_UP = Duration.ofMillis(300);
+
+  /** Nodes outside the group let its members go first. */
+  private static final Duration OUTSIDER_DELAY = Duration.ofSeconds(1);
+
+  /** How long a node with a better log is given to take over. */
+  private static final Duration DEFERENCE = Duration.ofSeconds(4);
+
+  private static final Duration POLL = Duration.ofMillis(150);
+  private static final Duration LONGEST_POLL = Duration.ofSeconds(2);
+  private static final int MOST_ASKED = 5;
+
+  private final Parts parts;
+  private final Self self;
+  private final Pace polling;
+  private final Pace complaints;
+  private final Duration deference;
+  private Duration patience = POLL;
+  private OptionalLong deferringSince = OptionalLong.empty();
+  private boolean busy;
+  private boolean closed;
+
+  Vigil(Parts parts) {
+    this.parts = parts;
+    this.self = parts.self();
+    this.polling = new Pace(self, Duration.ofMillis(100));
+    this.complaints = new Pace(self, Duration.ofSeconds(10));
+    this.deference = DEFERENCE.plus(self.jitter(DEFERENCE));
+  }
+
+  void tick() {
+    if (!isSilent()) {
+      deferringSince = OptionalLong.empty();
+      patience = POLL;
+    } else if (!busy && parts.coordination().isInTouch() && polling.isDue()) {
+      busy = true;
+      Roster roster = self.roster();
+      parts.polls().ask(whomToAsk(), patience, opinions -> polled(roster, opinions));
+    }
+  }
+
+  /** The primary has asked this node to take over. */
+  void succeed() {
+    Epoch asked = self.epoch();
+    claimIf(roster -> roster.epoch().equals(asked));
+  }
+
+  void close() {
+    closed = true;
+  }
+
+  private Duration silence() {
+    boolean hungUp = self.primary().filter(self::isUnreachable).isPresent();
+    return hungUp ? SILENCE_AFTER_HANG_UP : SILENCE;
+  }
+
+  private boolean isSilent() {
+    Duration limit = self.roster().lists(self.name()) ? silence() : silence().plus(OUTSIDER_DELAY);
+    return parts.freshness().silentNanos() >= limit.toNanos();
+  }
+
+  /** The group, and a few others that are not known to be down. */
+  private List<Member> whomToAsk() {
+    Stream<Member> owner =
+        Stream.ofNullable(self.roster().owner()).filter(node -> !node.name().equals(self.name()));
+    Stream<Member> nearest =
+        self.others()
+            .sorted(
+                Comparator.comparing(
+                    node -> !self.roster().lists(node.name()) && self.isUnreachable(node)))
+            .limit(MOST_ASKED);
+    return Stream.concat(nearest, owner.map(self::locate)).distinct().toList();
+  }
+
+  private void polled(Roster roster, Map<Member, Opinion> opinions) {
+    busy = false;
+    if (closed || !roster.equals(self.roster()) || !isSilent()) {
+      return;
+    }
+    long agreedNanos = silence().toNanos() * 2 / 3;
+    if (opinions.values().stream().anyMatch(opinion -> opinion.silentNanos() < agreedNanos)) {
+      deferringSince = OptionalLong.empty();
+      return;
+    }
+    Evidence evidence = new Evidence(roster, opinions.keySet());
+    if (!evidence.suffices() || opinions.size() < 2) {
+      // The links may be slow rather than the nodes away.
+      patience = Collections.min(List.of(patience.plus(POLL), LONGEST_POLL));
+      if (complaints.isDue()) {
+        LOG.warn(
+            "No primary; waiting for {}",
+            evidence.suffices() ? "a second node" : evidence.waitingFor());
+      }
+    } else if (isMyTurn(opinions)) {
+      claimIf(read -> read.equals(roster) && isSilent());
+    }
+  }
+
+  private boolean isMyTurn(Map<Member, Opinion> opinions) {
+    Comparator<Map.Entry<Member, Opinion>> fitness =
+        Comparator.<Map.Entry<Member, Opinion>, LogId>comparing(
+                entry -> entry.getValue().log().last())
+            .thenComparing(entry -> self.roster().lists(entry.getKey().name()))
+            .thenComparing(entry -> entry.getKey().name(), Comparator.reverseOrder());
+    Optional<Member> fittest =
+        opinions.entrySet().stream()
+            .filter(entry -> entry.getValue().coordinated())
+            .max(fitness)
+            .map(Map.Entry::getKey);
+    Position bestRetainsAfter =
+        Collections.max(opinions.entrySet(), fitness).getValue().log().retainedAfter();
+    if (bestRetainsAfter.isAfter(self.store().committed().position()) && !hasBestLog(opinions)) {
+      return false;
+    }
+    if (deferringSince.isEmpty()) {
+      deferringSince = OptionalLong.of(self.now());
+    }
+    return fittest.equals(Optional.of(self.member()))
+        || self.passed(deference, deferringSince.getAsLong());
+  }
+
+  private boolean hasBestLog(Map<Member, Opinion> opinions) {
+    return opinions.values().stream()
+        .allMatch(opinion -> opinion.log().last().compareTo(self.store().last()) <= 0);
+  }
+
+  private void claimIf(Predicate<Roster> stillRight) {
+    busy = true;
+    parts
+        .coordination()
+        .read(
+            read -> {
+              busy = false;
+              if (!closed && read.isPresent() && stillRight.test(read.get().record().roster())) {
+                parts.host().claim(read.get(), false);
+              }
+            });
+  }
+}

@@ -1,0 +1,165 @@
+package tessera.cluster.ship;
+
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Optional;
+import tessera.cluster.env.Message.Ack;
+import tessera.cluster.env.Message.Append;
+import tessera.cluster.env.Message.Decline;
+import tessera.cluster.env.Message.Follow;
+import tessera.cluster.env.Message.Report;
+import tessera.cluster.env.Self;
+import tessera.cluster.group.Member;
+import tessera.store.Store;
+import tessera.store.log.LogId;
+import tessera.store.log.Position;
+
+/** A parent's end of one stream of records, and what it knows of the child at the other. */
+public final class Child {
+  /**
+   * The most that a child may have unacknowledged, so that a slow one costs its parent nothing
+   * more.
+   */
+  private static final long WINDOW_BYTES = 8 << 20;
+
+  private static final long MESSAGE_BYTES = 1 << 20;
+
+  private record InFlight(Position upTo, long bytes) {}
+
+  private final Self self;
+  private final Member member;
+  private final Follow follow;
+  private final Deque<InFlight> inFlight = new ArrayDeque<>();
+  private long inFlightBytes;
+  private Position sent;
+  private Position toldCommitted = Position.START;
+  private boolean toldStandby;
+  private boolean verified;
+
+  private Position durable = Position.START;
+  private Report report = Report.EMPTY;
+  private long heardAt;
+
+  /** The commit point as of when the child last caught up, which it must pass to do so again. */
+  private Position goal;
+
+  private long caughtUpAt;
+  private boolean hasCaughtUp;
+
+  Child(Self self, Member member, Follow follow) {
+    this.self = self;
+    this.member = member;
+    this.follow = follow;
+    this.sent = follow.after().position();
+    this.heardAt = self.now();
+    this.caughtUpAt = heardAt;
+    this.goal = self.store().committed().position();
+  }
+
+  public Member member() {
+    return member;
+  }
+
+  /** Up to where the child has synced this node's log, as it said in this epoch. */
+  public Position durable() {
+    return durable;
+  }
+
+  public Report report() {
+    return report;
+  }
+
+  public boolean isHeardWithin(Duration time) {
+    return !self.passed(time, heardAt);
+  }
+
+  /** Whether it has, within this time, subscribed or held all that was committed shortly before. */
+  public boolean keepsUpWithin(Duration time) {
+    return !self.passed(time, caughtUpAt);
+  }
+
+  public boolean hasCaughtUp() {
+    return hasCaughtUp;
+  }
+
+  long session() {
+    return follow.session();
+  }
+
+  void onReport(Report latest) {
+    report = latest;
+    heardAt = self.now();
+  }
+
+  void onAck(Ack ack) {
+    heardAt = self.now();
+    durable = durable.max(ack.durable());
+    while (!inFlight.isEmpty() && !inFlight.getFirst().upTo().isAfter(ack.matched())) {
+      inFlightBytes -= inFlight.removeFirst().bytes();
+    }
+    if (!goal.isAfter(ack.matched())) {
+      goal = self.store().committed().position();
+      caughtUpAt = heardAt;
+      hasCaughtUp = true;
+    }
+  }
+
+  /**
+   * Sends what the window allows, or gives the reason why the stream cannot go on.
+   *
+   * @param leading whether this node's log is the primary's, and so has every committed record
+   * @param standby whether the child gets uncommitted records, and must sync them
+   * @param heartbeat whether to send even with no news, so that the child finds any gap
+   */
+  Optional<Decline.Reason> feed(boolean leading, boolean standby, boolean heartbeat) {
+    Store store = self.store();
+    if (!verified) {
+      LogId trusted = leading || follow.tail() ? store.last() : store.committed();
+      if (sent.isAfter(trusted.position())) {
+        // A relay may simply be behind its child, but not in a later epoch.
+        boolean diverged = leading || trusted.epoch().isAfter(follow.after().epoch());
+        return diverged ? Optional.of(Decline.Reason.DIVERGED) : Optional.empty();
+      }
+      if (sent.isAfter(Position.START) && !store.epochAt(sent).equals(follow.after().epoch())) {
+        return Optional.of(Decline.Reason.DIVERGED);
+      }
+    }
+    if (store.retainedAfter().isAfter(sent)) {
+      return Optional.of(Decline.Reason.RECLAIMED);
+    }
+    Position committed = store.committed().position();
+    Position limit = standby || follow.tail() ? store.last().position() : committed;
+    boolean news =
+        heartbeat
+            || !verified
+            || standby != toldStandby
+            || committed.min(sent).isAfter(toldCommitted);
+    verified = true;
+    while (news || (limit.isAfter(sent) && inFlightBytes < WINDOW_BYTES)) {
+      sendNext(limit, standby);
+      news = false;
+    }
+    return Optional.empty();
+  }
+
+  private void sendNext(Position limit, boolean standby) {
+    Position after = sent;
+    List<byte[]> records = new ArrayList<>();
+    long bytes = 0;
+    while (limit.isAfter(sent) && bytes < MESSAGE_BYTES && inFlightBytes < WINDOW_BYTES) {
+      records.add(self.store().read(sent.next()).bytes());
+      sent = sent.next();
+      bytes += records.getLast().length;
+    }
+    if (bytes > 0) {
+      inFlight.addLast(new InFlight(sent, bytes));
+      inFlightBytes += bytes;
+    }
+    toldCommitted = self.store().committed().position();
+    toldStandby = standby;
+    self.send(member, new Append(follow.session(), after, records, toldCommitted, standby));
+  }
+}

@@ -1,0 +1,161 @@
+package tessera.cluster.ship;
+
+import java.time.Duration;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import tessera.cluster.env.Message.Ack;
+import tessera.cluster.env.Message.Decline;
+import tessera.cluster.env.Message.Follow;
+import tessera.cluster.env.Message.Leave;
+import tessera.cluster.env.Message.Probe;
+import tessera.cluster.env.Message.Pulse;
+import tessera.cluster.env.Message.Report;
+import tessera.cluster.env.Self;
+import tessera.cluster.fresh.Freshness;
+import tessera.cluster.group.Member;
+import tessera.index.segment.CorruptDataException;
+import tessera.store.Blob;
+import tessera.store.log.Position;
+
+/** The nodes that take the log from this one: records and freshness go down, reports come up. */
+public final class Children {
+  /** Twice the tree's degree, which leaves room for the orphans of a dead sibling. */
+  private static final int MOST = 8;
+
+  private static final Duration SILENT = Duration.ofSeconds(1);
+  private static final Duration GONE = Duration.ofSeconds(3);
+
+  private final Self self;
+  private final Freshness freshness;
+  private final Supplier<Source> source;
+  private final Consumer<CorruptDataException> onDamage;
+  private final Map<Member, Child> children = new LinkedHashMap<>();
+  private @Nullable Position oldestReported;
+
+  public Children(
+      Self self,
+      Freshness freshness,
+      Supplier<Source> source,
+      Consumer<CorruptDataException> onDamage) {
+    this.self = self;
+    this.freshness = freshness;
+    this.source = source;
+    this.onDamage = onDamage;
+  }
+
+  public Collection<Child> all() {
+    return Collections.unmodifiableCollection(children.values());
+  }
+
+  public Optional<Child> find(Member member) {
+    return Optional.ofNullable(children.get(member));
+  }
+
+  /** Whether no child need be waited for before this merge output is logged. */
+  public boolean haveSettled(Blob offer) {
+    return children.values().stream()
+        .allMatch(
+            child -> !child.isHeardWithin(SILENT) || child.report().settled().contains(offer));
+  }
+
+  /** The oldest position reported since the last call. Each report is passed on just once. */
+  public Optional<Position> takeOldestReported() {
+    Optional<Position> oldest = Optional.ofNullable(oldestReported);
+    oldestReported = null;
+    return oldest;
+  }
+
+  public void onFollow(Member from, Follow follow) {
+    Child earlier = children.get(from);
+    if (earlier == null || earlier.session() < follow.session()) {
+      Child child = new Child(self, from, follow);
+      children.put(from, child);
+      feed(child, false);
+    }
+  }
+
+  public void onLeave(Member from, Leave leave) {
+    subscribed(from, leave.session()).ifPresent(_ -> children.remove(from));
+  }
+
+  public void onAck(Member from, Ack ack) {
+    subscribed(from, ack.session())
+        .ifPresent(
+            child -> {
+              child.onAck(ack);
+              feed(child, false);
+            });
+  }
+
+  public void onProbe(Member from, Probe probe) {
+    Child child = children.get(from);
+    Report report = probe.report();
+    if (report != null) {
+      Position used = report.oldestUsed();
+      if (used != null) {
+        oldestReported = oldestReported == null ? used : oldestReported.min(used);
+      }
+      if (child != null) {
+        child.onReport(report);
+        feed(child, true);
+      }
+    }
+    Source above = source.get();
+    long session = child == null ? 0 : child.session();
+    boolean room = child != null || children.size() < MOST;
+    self.send(
+        from,
+        new Pulse(
+            probe.id(),
+            freshness.vouch(),
+            freshness.lagNanos(),
+            above.path(),
+            self.roster(),
+            session,
+            room,
+            above.offers()));
+  }
+
+  /** Call it when the log or its commit point has moved. */
+  public void feedAll() {
+    List.copyOf(children.values()).forEach(child -> feed(child, false));
+  }
+
+  public void tick() {
+    children
+        .values()
+        .removeIf(child -> !child.isHeardWithin(GONE) || self.isUnreachable(child.member()));
+  }
+
+  /** Ends every stream. The children find out from their next probe, and subscribe again. */
+  public void dropAll() {
+    children.clear();
+  }
+
+  private Optional<Child> subscribed(Member from, long session) {
+    return find(from).filter(child -> child.session() == session);
+  }
+
+  private void feed(Child child, boolean heartbeat) {
+    Source above = source.get();
+    try {
+      child
+          .feed(above.leads(), above.isStandby(child.member()), heartbeat)
+          .ifPresent(
+              reason -> {
+                children.remove(child.member());
+                self.send(child.member(), new Decline(child.session(), reason));
+              });
+    } catch (CorruptDataException damage) {
+      children.remove(child.member());
+      onDamage.accept(damage);
+    }
+  }
+}

@@ -1,0 +1,108 @@
+package tessera.cluster.ship;
+
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import tessera.cluster.env.Message;
+import tessera.cluster.env.Message.AskImage;
+import tessera.cluster.env.Message.AskListing;
+import tessera.cluster.env.Message.Imaged;
+import tessera.cluster.env.Pace;
+import tessera.cluster.env.Self;
+import tessera.cluster.group.Member;
+import tessera.store.Blob;
+import tessera.store.Image;
+import tessera.store.log.Position;
+
+/**
+ * Brings a node that is behind its parent's reclaim point to the parent's state.
+ *
+ * <p>It fetches the parent's large files in rounds, without a pin, until little is lacking. Only
+ * the last round, which fetches the rest of one image, holds anything back on other nodes.
+ */
+public final class Copy {
+  private static final long LAST_ROUND_BYTES = 256L << 20;
+  private static final int MOST_UNPINNED_ROUNDS = 8;
+  private static final Duration REPEAT = Duration.ofSeconds(1);
+
+  private sealed interface Stage {}
+
+  private record Asking(long id, boolean forImage, Pace pace) implements Stage {}
+
+  private record Unpinned(List<Blob> blobs) implements Stage {}
+
+  private record Pinned(Image image) implements Stage {}
+
+  private final Self self;
+  private final Member peer;
+  private Stage stage;
+  private int rounds;
+
+  public Copy(Self self, Member peer) {
+    this.self = self;
+    this.peer = peer;
+    this.stage = asking(false);
+  }
+
+  /** The blobs to fetch now, largest and so longest-lived first. */
+  public List<Blob> wanted() {
+    return switch (stage) {
+      case Asking _ -> List.of();
+      case Unpinned unpinned -> lacking(unpinned.blobs());
+      case Pinned pinned -> lacking(pinned.image().blobs());
+    };
+  }
+
+  /** The position that must not be reclaimed before the copy ends. */
+  public Optional<Position> pin() {
+    return stage instanceof Pinned pinned
+        ? Optional.of(pinned.image().at().position())
+        : Optional.empty();
+  }
+
+  /** Moves on if it can, and gives the image once all of it is here. */
+  public Optional<Image> advance() {
+    if (stage instanceof Unpinned && wanted().isEmpty()) {
+      stage = asking(false);
+    }
+    if (stage instanceof Asking asking && asking.pace().isDue()) {
+      self.send(peer, asking.forImage() ? new AskImage(asking.id()) : new AskListing(asking.id()));
+    }
+    return stage instanceof Pinned pinned && wanted().isEmpty()
+        ? Optional.of(pinned.image())
+        : Optional.empty();
+  }
+
+  public void onListing(Message.Listing listing) {
+    if (stage instanceof Asking asking && asking.id() == listing.id()) {
+      long lackingBytes = lacking(listing.blobs()).stream().mapToLong(Blob::lengthBytes).sum();
+      boolean last = lackingBytes <= LAST_ROUND_BYTES || ++rounds > MOST_UNPINNED_ROUNDS;
+      stage = last ? asking(true) : new Unpinned(listing.blobs());
+    }
+  }
+
+  public void onImaged(Imaged imaged) {
+    if (stage instanceof Asking asking && asking.id() == imaged.id()) {
+      stage = new Pinned(imaged.image());
+    }
+  }
+
+  /** The peer has reclaimed a blob of this round, so another round begins. */
+  public void onMissing() {
+    if (!(stage instanceof Asking)) {
+      stage = asking(false);
+    }
+  }
+
+  private Stage asking(boolean forImage) {
+    return new Asking(self.nextId(), forImage, new Pace(self, REPEAT));
+  }
+
+  private List<Blob> lacking(List<Blob> blobs) {
+    return blobs.stream()
+        .filter(blob -> !self.store().blobs().holds(blob))
+        .sorted(Comparator.comparingLong(Blob::lengthBytes).reversed())
+        .toList();
+  }
+}

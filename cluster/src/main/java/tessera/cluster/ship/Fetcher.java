@@ -1,0 +1,157 @@
+package tessera.cluster.ship;
+
+import java.time.Duration;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import tessera.cluster.env.Message.AskChunk;
+import tessera.cluster.env.Message.Chunk;
+import tessera.cluster.env.Self;
+import tessera.cluster.group.Member;
+import tessera.store.Blob;
+import tessera.store.Blobs;
+
+/**
+ * Pulls blobs from a peer, a few chunks ahead, so that a copy goes at the pace of the slower end
+ * and never fills the link. A copy that is interrupted goes on where it stopped, from any peer.
+ */
+public final class Fetcher {
+  private static final int AT_ONCE = 3;
+  private static final long WINDOW_BYTES = 8L * FileService.CHUNK_BYTES;
+  private static final Duration FIRST_TIMEOUT = Duration.ofMillis(500);
+  private static final Duration LAST_TIMEOUT = Duration.ofSeconds(8);
+
+  /** What becomes of the blobs that were wanted. */
+  public interface Listener {
+    /** A blob is held now. */
+    void fetched();
+
+    /** The peer does not have the blob. */
+    void missing(Blob blob);
+
+    /** The blob had a wrong checksum, or found no room. */
+    void spoiled(Blob blob);
+  }
+
+  private final Self self;
+  private final Supplier<Listener> listener;
+  private final Map<Blob, Transfer> transfers = new LinkedHashMap<>();
+  private final Set<Blob> writing = new HashSet<>();
+
+  public Fetcher(Self self, Supplier<Listener> listener) {
+    this.self = self;
+    this.listener = listener;
+  }
+
+  /**
+   * Works on the first few of these that are not yet held, and on no others. Call it every tick.
+   */
+  public void want(Member peer, List<Blob> blobs) {
+    List<Blob> active =
+        blobs.stream()
+            .filter(blob -> !self.store().blobs().holds(blob))
+            .distinct()
+            .limit(AT_ONCE)
+            .toList();
+    transfers
+        .values()
+        .removeIf(transfer -> !transfer.peer.equals(peer) || !active.contains(transfer.blob));
+    for (Blob blob : active) {
+      transfers.computeIfAbsent(blob, _ -> new Transfer(peer, blob)).advance();
+    }
+  }
+
+  public void wantNothing() {
+    transfers.clear();
+  }
+
+  public void onChunk(Member from, Chunk chunk) {
+    Transfer transfer = transfers.get(chunk.blob());
+    if (transfer == null || !transfer.peer.equals(from)) {
+      return;
+    }
+    if (chunk.bytes().length == 0) {
+      listener.get().missing(chunk.blob());
+    } else {
+      transfer.arrived(chunk);
+    }
+  }
+
+  private void write(Blob blob, byte[] bytes) {
+    Blobs blobs = self.store().blobs();
+    long before = blobs.received(blob);
+    writing.add(blob);
+    blobs.write(
+        blob,
+        bytes,
+        () -> {
+          writing.remove(blob);
+          Transfer transfer = transfers.get(blob);
+          if (transfer == null) {
+            return;
+          }
+          if (blobs.holds(blob)) {
+            transfers.remove(blob);
+            listener.get().fetched();
+          } else if (blobs.received(blob) <= before) {
+            transfers.remove(blob);
+            listener.get().spoiled(blob);
+          } else {
+            transfer.advance();
+          }
+        });
+  }
+
+  private final class Transfer {
+    private final Member peer;
+    private final Blob blob;
+    private final NavigableMap<Long, byte[]> early = new TreeMap<>();
+    private long askedUpTo;
+    private long movedAt = self.now();
+    private Duration timeout = FIRST_TIMEOUT;
+
+    Transfer(Member peer, Blob blob) {
+      this.peer = peer;
+      this.blob = blob;
+    }
+
+    void arrived(Chunk chunk) {
+      early.put(chunk.offset(), chunk.bytes());
+      movedAt = self.now();
+      advance();
+    }
+
+    void advance() {
+      if (writing.contains(blob)) {
+        movedAt = self.now();
+        return;
+      }
+      if (self.store().blobs().holds(blob)) {
+        return;
+      }
+      long received = self.store().blobs().received(blob);
+      early.headMap(received).clear();
+      if (self.passed(timeout, movedAt)) {
+        // Longer each time, so that repeats do not choke a link that is merely slow.
+        timeout = Collections.min(List.of(timeout.multipliedBy(2), LAST_TIMEOUT));
+        movedAt = self.now();
+        askedUpTo = received;
+      }
+      askedUpTo = Math.max(askedUpTo, received);
+      while (askedUpTo < Math.min(blob.lengthBytes(), received + WINDOW_BYTES)) {
+        self.send(peer, new AskChunk(blob, askedUpTo));
+        askedUpTo += FileService.CHUNK_BYTES;
+      }
+      byte[] next = early.remove(received);
+      if (next != null) {
+        write(blob, next);
+      }
+    }
+  }
+}

@@ -1,0 +1,26 @@
+package tessera.cluster.ship;
+
+import java.util.List;
+import tessera.cluster.group.Member;
+import tessera.store.Blob;
+
+/** Where a node's log comes from, as far as its children need to know. */
+public interface Source {
+  /** The names from the primary down to this node, as far as it knows them. */
+  List<String> path();
+
+  /** Merge outputs that are held here and should be copied ahead. */
+  default List<Blob> offers() {
+    return List.of();
+  }
+
+  /** Whether this node writes the log. */
+  default boolean leads() {
+    return false;
+  }
+
+  /** Whether a child gets uncommitted records and must sync them. */
+  default boolean isStandby(Member child) {
+    return false;
+  }
+}

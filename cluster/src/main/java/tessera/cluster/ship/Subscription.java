@@ -1,0 +1,188 @@
+package tessera.cluster.ship;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tessera.cluster.env.Message.Ack;
+import tessera.cluster.env.Message.Append;
+import tessera.cluster.env.Message.Follow;
+import tessera.cluster.env.Message.Leave;
+import tessera.cluster.env.Self;
+import tessera.cluster.group.Member;
+import tessera.index.segment.CorruptDataException;
+import tessera.store.Blob;
+import tessera.store.Store;
+import tessera.store.env.DiskFullException;
+import tessera.store.log.LogId;
+import tessera.store.log.LogRecord;
+import tessera.store.log.Position;
+
+/**
+ * A child's end of one stream of records. It starts at the child's committed position, where all
+ * logs agree, and keeps of the child's own tail just what the stream repeats.
+ */
+public final class Subscription {
+  private static final Logger LOG = LoggerFactory.getLogger(Subscription.class);
+
+  private final Self self;
+  private final Member parent;
+  private final Runnable onCommit;
+  private final long session;
+  private final long openedAt;
+
+  /** Records that wait for a file or for room. The parent's window bounds them. */
+  private final Deque<LogRecord> waiting = new ArrayDeque<>();
+
+  private Position received;
+  private Position matched;
+  private Position committedAbove = Position.START;
+  private long heardAt;
+  private boolean accepted;
+  private boolean standby;
+  private boolean open = true;
+
+  /** Subscribes. With {@code tail}, to the parent's uncommitted records too. */
+  public Subscription(Self self, Member parent, boolean tail, Runnable onCommit) {
+    this.self = self;
+    this.parent = parent;
+    this.onCommit = onCommit;
+    this.session = self.nextId();
+    this.openedAt = self.now();
+    this.heardAt = openedAt;
+    LogId start = self.store().committed();
+    this.received = start.position();
+    this.matched = start.position();
+    self.send(parent, new Follow(session, start, tail));
+  }
+
+  public long session() {
+    return session;
+  }
+
+  public long openedAt() {
+    return openedAt;
+  }
+
+  /** When the stream last delivered anything. */
+  public long heardAt() {
+    return heardAt;
+  }
+
+  /** False after a gap in the stream: the child must subscribe again. */
+  public boolean isOpen() {
+    return open;
+  }
+
+  /** Whether the parent has found that its log continues this one. */
+  public boolean isAccepted() {
+    return accepted;
+  }
+
+  public Position matched() {
+    return matched;
+  }
+
+  /** The file without which the next record cannot be appended. */
+  public Optional<Blob> awaited() {
+    return Optional.ofNullable(waiting.peekFirst())
+        .flatMap(LogRecord::needs)
+        .filter(blob -> !self.store().blobs().holds(blob));
+  }
+
+  public void onAppend(Append append) {
+    if (!open || append.session() != session) {
+      return;
+    }
+    if (append.after().isAfter(received)) {
+      close();
+      return;
+    }
+    accepted = true;
+    heardAt = self.now();
+    standby = append.standby();
+    committedAbove = committedAbove.max(append.committed());
+    if (append.after().equals(received)) {
+      append.records().forEach(this::receive);
+    }
+    advance();
+  }
+
+  /** Tries again the records that wait. */
+  public void retry() {
+    if (!waiting.isEmpty() && awaited().isEmpty()) {
+      advance();
+    }
+  }
+
+  /** After this the subscription appends and acknowledges nothing. */
+  public void close() {
+    if (open) {
+      open = false;
+      waiting.clear();
+      self.send(parent, new Leave(session));
+    }
+  }
+
+  private void receive(byte[] bytes) {
+    if (!open) {
+      return;
+    }
+    try {
+      waiting.addLast(LogRecord.decode(bytes));
+      received = received.next();
+    } catch (CorruptDataException damage) {
+      LOG.warn("{} sent a bad record: {}", parent.name(), damage.getMessage());
+      close();
+    }
+  }
+
+  private void advance() {
+    Store store = self.store();
+    while (!waiting.isEmpty() && take(waiting.getFirst())) {
+      matched = waiting.removeFirst().id().position();
+    }
+    if (standby && matched.isAfter(store.durable())) {
+      store.sync(this::acknowledge);
+    } else {
+      acknowledge();
+    }
+    Position committed = committedAbove.min(matched);
+    if (committed.isAfter(store.committed().position())) {
+      store.commit(committed);
+      onCommit.run();
+    }
+  }
+
+  /** Makes the record part of this log, or returns false if that must wait. */
+  private boolean take(LogRecord record) {
+    Store store = self.store();
+    boolean occupied = !record.id().position().isAfter(store.last().position());
+    if (occupied && store.epochAt(record.id().position()).equals(record.id().epoch())) {
+      return true;
+    }
+    if (awaited().isPresent()) {
+      return false;
+    }
+    try {
+      if (occupied) {
+        LOG.info(
+            "Dropping the uncommitted records after {}, which {} does not have",
+            matched,
+            parent.name());
+        store.truncateAfter(matched);
+      }
+      store.append(record);
+      return true;
+    } catch (DiskFullException full) {
+      return false;
+    }
+  }
+
+  private void acknowledge() {
+    if (open) {
+      self.send(parent, new Ack(session, matched, matched.min(self.store().durable())));
+    }
+  }
+}
