@@ -66,7 +66,7 @@ public final class Coordination {
   public void read(Consumer<Optional<Versioned>> done) {
     Roster known =
         self.epoch().isAfter(self.roster().epoch())
-            ? self.roster().raisedTo(self.epoch())
+            ? self.roster().raisedTo(self.epoch(), self.member())
             : self.roster();
     coordinator.read(
         read -> {

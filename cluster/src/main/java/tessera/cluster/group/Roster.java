@@ -9,42 +9,40 @@ import tessera.store.log.Epoch;
  * Who leads the cluster: the part of the coordinator's record that changes.
  *
  * @param revision counts the changes
- * @param owner the node that claimed the epoch, and the group's primary once it has taken over
+ * @param claimant the node that has claimed the epoch, until it has listed its group
  * @param group null only until the first takeover
  * @param forcedIn the last epoch that an operator began without evidence
  */
 public record Roster(
-    Epoch epoch, long revision, @Nullable Member owner, @Nullable Group group, Epoch forcedIn) {
+    Epoch epoch, long revision, @Nullable Member claimant, @Nullable Group group, Epoch forcedIn) {
   /** What {@code init} writes. */
   public static final Roster INITIAL = new Roster(Epoch.NONE, 0, null, null, Epoch.NONE);
 
-  public Roster claimedBy(Member claimant) {
-    return new Roster(epoch.next(), revision + 1, claimant, group, forcedIn);
+  public Roster claimedBy(Member node) {
+    return new Roster(epoch.next(), revision + 1, node, group, forcedIn);
   }
 
   /** The same roster, saying that its epoch began without evidence. */
   public Roster forced() {
-    return new Roster(epoch, revision, owner, group, epoch);
+    return new Roster(epoch, revision, claimant, group, epoch);
   }
 
   public Roster with(Group next) {
-    return new Roster(epoch, revision + 1, owner, next, forcedIn);
+    return new Roster(epoch, revision + 1, null, next, forcedIn);
   }
 
-  /** The same group under an epoch whose claim was lost. */
-  public Roster raisedTo(Epoch later) {
-    return new Roster(later, revision, null, group, forcedIn);
+  /** The same group under an epoch whose claim was lost, with a stand-in for its claimant. */
+  public Roster raisedTo(Epoch later, Member standIn) {
+    return new Roster(later, revision, standIn, group, forcedIn);
   }
 
   public boolean isAfter(Roster other) {
     return epoch.equals(other.epoch) ? revision > other.revision : epoch.isAfter(other.epoch);
   }
 
-  /** The owner, if its takeover is complete. */
+  /** The group's primary, unless its place has been claimed. */
   public Optional<Member> primary() {
-    return group != null && group.primary().equals(owner)
-        ? Optional.of(group.primary())
-        : Optional.empty();
+    return group != null && claimant == null ? Optional.of(group.primary()) : Optional.empty();
   }
 
   public List<Member> standbys() {

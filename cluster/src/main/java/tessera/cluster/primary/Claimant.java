@@ -28,6 +28,7 @@ import tessera.cluster.group.Roster;
 import tessera.cluster.post.Parts;
 import tessera.cluster.post.Post;
 import tessera.cluster.ship.Subscription;
+import tessera.store.Blob;
 import tessera.store.Store;
 import tessera.store.log.LogId;
 

@@ -21,7 +21,7 @@ final class RelayTree {
     int index = order.stream().map(Member::name).toList().indexOf(name);
     List<Member> parents = new ArrayList<>();
     List<Member> roots =
-        Stream.concat(Stream.ofNullable(roster.owner()), roster.members().stream().limit(1))
+        Stream.concat(Stream.ofNullable(roster.claimant()), roster.members().stream().limit(1))
             .toList();
     if (index >= 0 && index < DEGREE) {
       parents.addAll(roots);

@@ -95,15 +95,16 @@ final class Vigil {
 
   /** The group, and a few others that are not known to be down. */
   private List<Member> whomToAsk() {
-    Stream<Member> owner =
-        Stream.ofNullable(self.roster().owner()).filter(node -> !node.name().equals(self.name()));
+    Stream<Member> claimant =
+        Optional.ofNullable(self.roster().claimant()).stream()
+            .filter(node -> !node.name().equals(self.name()));
     Stream<Member> nearest =
         self.others()
             .sorted(
                 Comparator.comparing(
                     node -> !self.roster().lists(node.name()) && self.isUnreachable(node)))
             .limit(MOST_ASKED);
-    return Stream.concat(nearest, owner.map(self::locate)).distinct().toList();
+    return Stream.concat(nearest, claimant.map(self::locate)).distinct().toList();
   }
 
   private void polled(Roster roster, Map<Member, Opinion> opinions) {

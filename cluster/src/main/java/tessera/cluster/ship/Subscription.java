@@ -35,7 +35,7 @@ public final class Subscription {
   /** Records that wait for a file or for room. The parent's window bounds them. */
   private final Deque<LogRecord> waiting = new ArrayDeque<>();
 
-  private Position received;
+  private LogId received;
   private Position matched;
   private Position committedAbove = Position.START;
   private long heardAt;
@@ -52,7 +52,7 @@ public final class Subscription {
     this.openedAt = self.now();
     this.heardAt = openedAt;
     LogId start = self.store().committed();
-    this.received = start.position();
+    this.received = start;
     this.matched = start.position();
     self.send(parent, new Follow(session, start, tail));
   }
@@ -95,7 +95,7 @@ public final class Subscription {
     if (!open || append.session() != session) {
       return;
     }
-    if (append.after().isAfter(received)) {
+    if (append.after().isAfter(received.position())) {
       close();
       return;
     }
@@ -103,7 +103,7 @@ public final class Subscription {
     heardAt = self.now();
     standby = append.standby();
     committedAbove = committedAbove.max(append.committed());
-    if (append.after().equals(received)) {
+    if (append.after().equals(received.position())) {
       append.records().forEach(this::receive);
     }
     advance();
@@ -130,8 +130,13 @@ public final class Subscription {
       return;
     }
     try {
-      waiting.addLast(LogRecord.decode(bytes));
-      received = received.next();
+      LogRecord record = LogRecord.decode(bytes);
+      if (record.previous().equals(received)) {
+        waiting.addLast(record);
+        received = record.id();
+      } else {
+        close();
+      }
     } catch (CorruptDataException damage) {
       LOG.warn("{} sent a bad record: {}", parent.name(), damage.getMessage());
       close();
