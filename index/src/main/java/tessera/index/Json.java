@@ -1,8 +1,10 @@
 package tessera.index;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static tessera.index.Refusal.Code.INVALID_REQUEST;
 import static tessera.index.Refusal.Code.TOO_LARGE;
 
+import java.util.regex.Pattern;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.StreamReadConstraints;
 import tools.jackson.core.StreamReadFeature;
@@ -40,6 +42,12 @@ public final class Json {
           .build();
 
   private static final int MAX_EXCERPT_CHARS = 64;
+  private static final int MAX_CAUSE_CHARS = 256;
+
+  /** The parts of Jackson's messages that name its own settings, which a client cannot change. */
+  private static final Pattern SETTINGS =
+      Pattern.compile(
+          ", from `[^`]*`|: enable `.*| \\((start marker|for \\w+ starting|not recognized as one).*");
 
   private Json() {}
 
@@ -56,11 +64,8 @@ public final class Json {
 
   /** What to tell a client whose JSON could not be read. */
   public static Refusal refusal(JacksonException e) {
-    // Jackson's messages end by naming its own settings, which a client cannot change.
     String cause =
-        e.getOriginalMessage()
-            .replaceAll(
-                ", from `[^`]*`|: enable `.*| \\((start marker|for \\w+ starting) at .*", "");
+        shorten(SETTINGS.matcher(e.getOriginalMessage()).replaceAll(""), MAX_CAUSE_CHARS);
     return e instanceof StreamConstraintsException
         ? TOO_LARGE.because(cause)
         : INVALID_REQUEST.because("not valid JSON: " + cause);
@@ -68,8 +73,12 @@ public final class Json {
 
   /** A client's text in quotes, cut short enough for a message. */
   public static String excerpt(String text) {
-    return text.codePointCount(0, text.length()) <= MAX_EXCERPT_CHARS
-        ? '"' + text + '"'
-        : '"' + text.substring(0, text.offsetByCodePoints(0, MAX_EXCERPT_CHARS)) + "...\"";
+    return '"' + shorten(text, MAX_EXCERPT_CHARS) + '"';
+  }
+
+  /** Also replaces half surrogate pairs, which no answer could carry. */
+  private static String shorten(String text, int maxChars) {
+    String cut = text.length() <= maxChars ? text : text.substring(0, maxChars) + "...";
+    return new String(cut.getBytes(UTF_8), UTF_8);
   }
 }

@@ -27,6 +27,9 @@ final class LineReader {
   private static final String SHAPE =
       "must be an object with one member: \"put\", \"patch\" or \"delete\"";
 
+  /** A listing with room for its wrapping. A longer line is refused unread. */
+  private static final int MAX_LINE_BYTES = Operations.MAX_LISTING_BYTES + 1024;
+
   private final BytesRef text;
   private final JsonParser parser;
   private final Schema schema;
@@ -40,6 +43,9 @@ final class LineReader {
   }
 
   static Operation read(int line, BytesRef text, Schema schema) {
+    if (text.length > MAX_LINE_BYTES) {
+      throw listingTooLarge();
+    }
     try (JsonParser parser =
         Json.FACTORY.createParser(
             ObjectReadContext.empty(), text.bytes, text.offset, text.length)) {
@@ -114,9 +120,10 @@ final class LineReader {
       } catch (JacksonException e) {
         throw Json.refusal(e).at(field(name));
       }
-      requireSize(start);
     }
-    requireSize(start);
+    if (tokenEnd() - start > Operations.MAX_LISTING_BYTES) {
+      throw listingTooLarge();
+    }
   }
 
   private void readMember(String name) {
@@ -129,9 +136,9 @@ final class LineReader {
     int start = tokenStart();
     if (known.isEmpty()) {
       requireWholeCharacters(name, name);
-      checkUnindexed(name, start);
+      checkUnindexed(name);
     } else if (first != JsonToken.VALUE_NULL) {
-      check(known.get(), start);
+      check(known.get());
     }
     BytesRef value =
         first == JsonToken.VALUE_NULL
@@ -153,7 +160,7 @@ final class LineReader {
     }
   }
 
-  private void check(Field field, int start) {
+  private void check(Field field) {
     if (field.type().isNumeric()) {
       JsonToken token = parser.currentToken();
       if (field.type() == FieldType.TIME ? token != JsonToken.VALUE_STRING : !token.isNumeric()) {
@@ -163,7 +170,6 @@ final class LineReader {
     } else if (parser.hasToken(JsonToken.START_ARRAY)) {
       while (parser.nextToken() != JsonToken.END_ARRAY) {
         checkString(field);
-        requireSize(start);
       }
     } else {
       checkString(field);
@@ -186,7 +192,7 @@ final class LineReader {
   }
 
   /** Walks to the end of a value of any shape. */
-  private void checkUnindexed(String name, int start) {
+  private void checkUnindexed(String name) {
     int depth = 0;
     for (JsonToken token = parser.currentToken(); ; token = parser.nextToken()) {
       if (token == JsonToken.VALUE_STRING || token == JsonToken.PROPERTY_NAME) {
@@ -196,7 +202,6 @@ final class LineReader {
       if (depth == 0) {
         return;
       }
-      requireSize(start);
     }
   }
 
@@ -204,13 +209,6 @@ final class LineReader {
   private static void requireWholeCharacters(String value, String name) {
     if (!UnicodeUtil.validUTF16String(value)) {
       throw INVALID_REQUEST.because("holds half of a surrogate pair").at(field(name));
-    }
-  }
-
-  private void requireSize(int start) {
-    if (text.length > Operations.MAX_LISTING_BYTES
-        && tokenEnd() - start > Operations.MAX_LISTING_BYTES) {
-      throw listingTooLarge();
     }
   }
 

@@ -1,0 +1,24 @@
+package tessera.index.text;
+
+/** Tests on folded text, in which letters are small and every script's digits are 0 to 9. */
+final class Ascii {
+  private Ascii() {}
+
+  static boolean isLetter(int c) {
+    return c >= 'a' && c <= 'z';
+  }
+
+  static boolean isDigit(int c) {
+    return c >= '0' && c <= '9';
+  }
+
+  /** False outside the text. */
+  static boolean isDigitAt(CharSequence text, int index) {
+    return index >= 0 && index < text.length() && isDigit(text.charAt(index));
+  }
+
+  /** Lowers an ASCII letter, and turns nothing else into one. */
+  static int lower(char c) {
+    return c | 0x20;
+  }
+}

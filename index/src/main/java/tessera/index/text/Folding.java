@@ -1,0 +1,100 @@
+package tessera.index.text;
+
+import com.ibm.icu.text.FilteredNormalizer2;
+import com.ibm.icu.text.Normalizer2;
+import com.ibm.icu.text.UnicodeSet;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.regex.Pattern;
+import org.apache.lucene.analysis.icu.ICUFoldingFilter;
+
+/**
+ * Removes the differences that a shopper does not see or type: case, accents, width, Unicode form,
+ * the style of a dash or a quote, and the way that a number is punctuated.
+ */
+final class Folding {
+  private static final Normalizer2 NFKC = Normalizer2.getNFKCInstance();
+
+  /** Lucene's folding takes the voicing marks off kana, which makes バッグ (bag) パック (pack). */
+  private static final Normalizer2 FOLD =
+      new FilteredNormalizer2(
+          ICUFoldingFilter.NORMALIZER, new UnicodeSet("[^\\u3040-\\u30FF]").freeze());
+
+  /** Unicode's stream-safe limit. Putting marks in order takes time quadratic in their number. */
+  private static final int MAX_MARKS = 30;
+
+  private static final UnicodeSet FRACTIONS = new UnicodeSet("[:dt=fraction:]").freeze();
+  private static final UnicodeSet SKIN_TONES = new UnicodeSet("[:Emoji_Modifier:]").freeze();
+  private static final UnicodeSet UMLAUTS = new UnicodeSet("[äöüÄÖÜ\\u0308]").freeze();
+
+  private static final Pattern NUMBER = Pattern.compile("\\d(?:[.,]?\\d)++");
+  private static final Pattern ENGLISH = Pattern.compile("[1-9]\\d{0,2}(?:,\\d{3})++(?:\\.\\d+)?");
+  private static final Pattern GERMAN = Pattern.compile("\\d+(?:\\.\\d{3})*+,\\d+");
+
+  private Folding() {}
+
+  static String fold(String text) {
+    String folded = prepare(text);
+    folded =
+        isAscii(folded) ? folded.toLowerCase(Locale.ROOT) : FOLD.normalize(NFKC.normalize(folded));
+    if (folded.indexOf('×') >= 0) {
+      folded = folded.replaceAll("(?<=\\d)×|×(?=\\d)", "x").replace("×", " x ");
+    }
+    return folded.indexOf(',') < 0
+        ? folded
+        : NUMBER.matcher(folded).replaceAll(number -> withoutCommas(number.group()));
+  }
+
+  /** The text as typed on a keyboard without ä, ö and ü, if it has any. */
+  static Optional<String> withUmlautsSpeltOut(String text) {
+    if (isAscii(text) || UMLAUTS.containsNone(text)) {
+      return Optional.empty();
+    }
+    String lower = Normalizer2.getNFKCCasefoldInstance().normalize(prepare(text));
+    return Optional.of(lower.replace("ä", "ae").replace("ö", "oe").replace("ü", "ue"));
+  }
+
+  /** Deals with the characters that ICU would glue to a word, or drop from between two. */
+  private static String prepare(String text) {
+    StringBuilder prepared = new StringBuilder(text.length());
+    int marks = 0;
+    for (int at = 0; at < text.length(); ) {
+      int c = text.codePointAt(at);
+      at += Character.charCount(c);
+      marks = c < 0x80 || (NFKC.hasBoundaryBefore(c) && FOLD.hasBoundaryBefore(c)) ? 0 : marks + 1;
+      switch (c) {
+        case '™', '℠', '®', '©', '^', '·', '\u200B' -> prepared.append(' ');
+        case '`', '´', 'ʼ' -> prepared.append('\'');
+        case '_' -> prepared.append('-');
+        default -> {
+          if (c >= 0x80 && FRACTIONS.contains(c)) {
+            prepared.append(' '); // 1½ is not 11/2
+          }
+          if (marks <= MAX_MARKS && !SKIN_TONES.contains(c)) {
+            prepared.appendCodePoint(c);
+          }
+        }
+      }
+    }
+    return prepared.toString();
+  }
+
+  /** Commas group thousands (1,250), or mark decimals (5,5 and 1.250,5), or part a list (6,7,8). */
+  private static String withoutCommas(String number) {
+    if (ENGLISH.matcher(number).matches()) {
+      return number.replace(",", "");
+    }
+    return GERMAN.matcher(number).matches()
+        ? number.replace(".", "").replace(',', '.')
+        : number.replace(",", ", ");
+  }
+
+  private static boolean isAscii(String text) {
+    for (int i = 0; i < text.length(); i++) {
+      if (text.charAt(i) >= 0x80) {
+        return false;
+      }
+    }
+    return true;
+  }
+}

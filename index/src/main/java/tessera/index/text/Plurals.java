@@ -1,0 +1,147 @@
+package tessera.index.text;
+
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Gives an English noun and its plural the same form, and does no other stemming. The form need not
+ * be a word: "cookie" and "cookies" are both "cooky". It is never longer than the word.
+ *
+ * <p>Lucene's stemmers do too little (watches is not watch) or too much (universal is university).
+ */
+final class Plurals {
+  /** Words for which the endings give the wrong answer. */
+  private static final Map<String, String> EXCEPTIONS = exceptions();
+
+  /** A plural ending and its singular. The first that fits is used. */
+  private record Ending(String plural, String singular, int minWordLength) {}
+
+  private static final List<Ending> ENDINGS =
+      List.of(
+          new Ending("ss", "ss", 0),
+          new Ending("sses", "ss", 5),
+          new Ending("shes", "sh", 5),
+          new Ending("ches", "ch", 6),
+          new Ending("xes", "x", 5),
+          new Ending("zzes", "zz", 6),
+          new Ending("tzes", "tz", 6),
+          new Ending("ies", "y", 5),
+          new Ending("ie", "y", 5), // to meet its plural: hoodie, hoodies
+          new Ending("knives", "knife", 0),
+          new Ending("wives", "wife", 0),
+          new Ending("shelves", "shelf", 0),
+          new Ending("wolves", "wolf", 0),
+          new Ending("scarves", "scarf", 0),
+          new Ending("loaves", "loaf", 0),
+          new Ending("heroes", "hero", 0),
+          new Ending("s", "", 4));
+
+  /** The last two letters of every word that changes. */
+  private static final BitSet TAILS = tails();
+
+  private Plurals() {}
+
+  /** A quick test on a word's last two ASCII letters. If false, it folds to itself. */
+  static boolean mayFold(char lastButOne, char last) {
+    return last == 's' || TAILS.get(tail(lastButOne, last));
+  }
+
+  /** Folds the ASCII letters that end a word: 10packs becomes 10pack, but 6s stays. */
+  static String fold(String word) {
+    int end = word.length();
+    int start = end;
+    while (start > 0 && Ascii.isLetter(word.charAt(start - 1))) {
+      start--;
+    }
+    if (end - start < 3 || !mayFold(word.charAt(end - 2), word.charAt(end - 1))) {
+      return word;
+    }
+    return word.substring(0, start).concat(singular(word.substring(start)));
+  }
+
+  private static String singular(String word) {
+    String exception = EXCEPTIONS.get(word);
+    if (exception != null) {
+      return exception;
+    }
+    for (Ending ending : ENDINGS) {
+      if (word.length() >= ending.minWordLength() && word.endsWith(ending.plural())) {
+        String stem = word.substring(0, word.length() - ending.plural().length());
+        String singular = stem.concat(ending.singular());
+        return EXCEPTIONS.getOrDefault(singular, singular); // womens, women, woman
+      }
+    }
+    return word;
+  }
+
+  private static Map<String, String> exceptions() {
+    Map<String, String> forms = new HashMap<>();
+    // Not the plural of anything that is spelt like them.
+    inflect(forms, "", "news mars paris marie julie");
+    inflect(
+        forms,
+        "es",
+        """
+        abacus alias atlas bias bonus bus cactus campus canvas chorus christmas circus citrus
+        crocus eucalyptus focus gas hibiscus iris lens lotus minibus octopus omnibus platypus plus
+        rhinoceros sinus status stylus surplus thermos thesaurus trellis virus walrus
+        buffalo cargo domino echo flamingo mango mosquito motto potato tomato tornado torpedo
+        volcano chili\
+        """);
+    inflect(
+        forms,
+        "s",
+        """
+        ad cd id lb pc pj rv tv pickaxe avalanche brioche cache cliche cloche creche crevasse finesse fiche
+        ganache mousse niche porsche quiche backache headache moustache mustache toothache\
+        """);
+    for (String pair :
+        words(
+            """
+            men:man women:woman gentlemen:gentleman snowmen:snowman firemen:fireman
+            fishermen:fisherman groomsmen:groomsman policemen:policeman feet:foot teeth:tooth
+            geese:goose mice:mouse oxen:ox cacti:cactus quizzes:quiz calves:calf dwarves:dwarf
+            elves:elf halves:half hooves:hoof leaves:leaf lives:life thieves:thief
+            children:child grandchildren:grandchild busses:bus gasses:gas lense:lens\
+            """)) {
+      int colon = pair.indexOf(':');
+      forms.put(pair.substring(0, colon), pair.substring(colon + 1));
+    }
+    return forms;
+  }
+
+  private static void inflect(Map<String, String> forms, String suffix, String singulars) {
+    for (String singular : words(singulars)) {
+      forms.put(singular, singular);
+      forms.put(singular + suffix, singular);
+    }
+  }
+
+  private static List<String> words(String list) {
+    return List.of(list.split("\\s+", -1));
+  }
+
+  private static BitSet tails() {
+    BitSet tails = new BitSet();
+    EXCEPTIONS.forEach(
+        (word, form) -> {
+          if (!word.equals(form)) {
+            addTail(tails, word);
+          }
+        });
+    ENDINGS.forEach(ending -> addTail(tails, ending.plural()));
+    return tails;
+  }
+
+  private static void addTail(BitSet tails, String word) {
+    if (!word.endsWith("s")) {
+      tails.set(tail(word.charAt(word.length() - 2), word.charAt(word.length() - 1)));
+    }
+  }
+
+  private static int tail(char lastButOne, char last) {
+    return (lastButOne - 'a') * 26 + (last - 'a');
+  }
+}

@@ -1,0 +1,198 @@
+package tessera.index.text;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.regex.Pattern;
+
+/**
+ * The words of a listing: those that the same text would give as a query, and the other ways in
+ * which a shopper may type it.
+ *
+ * <p>Sellers and shoppers disagree on where a code or a measure is divided: X-1234, x1234, x 1234.
+ * So text is taken apart as far as is safe, and neighbouring parts are joined again. Only listings
+ * are treated so. A query for {@code m8x20} that was taken apart would find "M8x40, 20 pieces".
+ */
+final class Spellings {
+  /**
+   * The words that are divided where letters meet digits: a measure (5.5mm, 12x20, 2in1), or an
+   * abbreviation and a measure (x1234, usb3.0, m8x20). Parts of other codes are noise.
+   */
+  private static final Pattern DIVISIBLE =
+      Pattern.compile(
+          "(?:N(?:L++N){0,2}|(?:L|[a-z]{1,3}[a-z&&[^aeiou]])N(?:xN){0,2})L*+"
+              .replace("N", "\\d[\\d.]*+")
+              .replace("L", "[^\\d.']"));
+
+  private static final String LINKS = "-./&+'";
+  private static final int MAX_JOINED_PARTS = 8;
+
+  /** Shorter numbers keep their punctuation, or 1/2 would be found as 12, and v1.2 as v12. */
+  private static final int MIN_CODE_DIGITS = 5;
+
+  /** What lies between a part and the next. */
+  private enum Seam {
+    /** Nothing, or one of {@link #LINKS}. */
+    TIGHT,
+    SPACE,
+    /** A mark for inches, and perhaps a space. */
+    INCHES,
+    BREAK
+  }
+
+  /** A word, or if not {@code whole}, one of the parts that it was divided into. */
+  private record Part(String text, boolean whole, Seam seam) {
+    boolean startsWithDigit() {
+      return Ascii.isDigitAt(text, 0);
+    }
+
+    boolean endsWithDigit() {
+      return Ascii.isDigitAt(text, text.length() - 1);
+    }
+  }
+
+  private final Consumer<String> words;
+  private final List<Part> parts = new ArrayList<>();
+
+  private Spellings(Consumer<String> words) {
+    this.words = words;
+  }
+
+  static void of(List<Piece> pieces, Consumer<String> words) {
+    Spellings spellings = new Spellings(words);
+    for (Piece piece : pieces) {
+      piece.queryWords(words);
+      switch (piece.kind()) {
+        case WORD -> spellings.takeApart(piece);
+        case UNSPACED -> {
+          piece.grams(1, words);
+          spellings.join();
+        }
+        case EMOJI -> spellings.join();
+      }
+    }
+    spellings.join();
+  }
+
+  private void takeApart(Piece piece) {
+    String word = piece.text();
+    boolean divisible = countDigits(word) > 0 && DIVISIBLE.matcher(word).matches();
+    int start = 0;
+    for (int at = 1; at < word.length(); at++) {
+      boolean apostrophe = word.charAt(at) == '\'' && at < word.length() - 2;
+      if (apostrophe || (divisible && isNumeric(word, at - 1) != isNumeric(word, at))) {
+        add(new Part(word.substring(start, at), false, Seam.TIGHT));
+        start = apostrophe ? at + 1 : at;
+      }
+    }
+    add(new Part(word.substring(start).replace("'", ""), start == 0, seamAfter(piece)));
+    if (piece.isPossessive()) {
+      emit(word.replace("'", ""));
+    }
+    emitWithoutPoints(word);
+  }
+
+  private void add(Part part) {
+    parts.add(part);
+    if (!part.whole()) {
+      emit(part.text());
+    }
+    if (part.seam() == Seam.INCHES) {
+      emit("inch");
+      emit(part.text() + "inch");
+      emit(part.text() + "in");
+    }
+  }
+
+  private static Seam seamAfter(Piece piece) {
+    String gap = piece.gap();
+    if (Ascii.isDigitAt(piece.text(), piece.text().length() - 1)
+        && (gap.startsWith("\"") || gap.startsWith("''"))) {
+      return Seam.INCHES;
+    }
+    if (gap.length() == 1 && LINKS.contains(gap)) {
+      return Seam.TIGHT;
+    }
+    return !gap.isEmpty() && gap.isBlank() ? Seam.SPACE : Seam.BREAK;
+  }
+
+  /** Joins each pair of neighbours, and each chain from its first part on. Then starts afresh. */
+  private void join() {
+    for (int first = 0; first < parts.size() - 1; first++) {
+      int maxParts = first > 0 && isTight(first - 1) ? 2 : MAX_JOINED_PARTS;
+      joinFrom(first, Math.min(first + maxParts, parts.size()));
+    }
+    parts.clear();
+  }
+
+  private void joinFrom(int first, int limit) {
+    String joined = parts.get(first).text();
+    boolean digitsMet = false;
+    boolean spaceMet = false;
+    for (int i = first; i + 1 < limit; i++) {
+      Part left = parts.get(i);
+      Part right = parts.get(i + 1);
+      if (!isTight(i)) {
+        if (spaceMet || !joinsAcrossSpace(left, right)) {
+          return;
+        }
+        spaceMet = true;
+      }
+      joined += right.text();
+      digitsMet |= left.endsWithDigit() && right.startsWithDigit();
+      if (!digitsMet || !Ascii.isDigitAt(joined, 0) || countDigits(joined) >= MIN_CODE_DIGITS) {
+        emit(joined);
+        emitWithoutPoints(joined);
+      }
+    }
+  }
+
+  /** A number joins the word on either side of it (iphone 13, 4 gb), but not part of a code. */
+  private static boolean joinsAcrossSpace(Part left, Part right) {
+    return left.seam() == Seam.SPACE
+        && left.endsWithDigit() != right.startsWithDigit()
+        && (left.endsWithDigit() ? right : left).whole();
+  }
+
+  /** Whether a part is in one chain with the next. A size is one chain, however it is spaced. */
+  private boolean isTight(int index) {
+    return parts.get(index).seam() == Seam.TIGHT || isTimes(index) || isTimes(index + 1);
+  }
+
+  private boolean isTimes(int index) {
+    return index > 0
+        && index + 1 < parts.size()
+        && parts.get(index).text().equals("x")
+        && parts.get(index - 1).endsWithDigit()
+        && parts.get(index + 1).startsWithDigit();
+  }
+
+  /** In a long code, as against a number or a size, points are only separators: 0.601.902.100. */
+  private void emitWithoutPoints(String word) {
+    int point = word.indexOf('.');
+    if (point >= 0
+        && (!Ascii.isDigitAt(word, 0) || word.lastIndexOf('.') > point)
+        && word.indexOf('x', 1) < 0
+        && countDigits(word) >= MIN_CODE_DIGITS) {
+      emit(word.replace(".", ""));
+    }
+  }
+
+  private void emit(String word) {
+    if (!word.isEmpty() && word.length() <= Splitter.MAX_WORD_CHARS) {
+      words.accept(Plurals.fold(word));
+    }
+  }
+
+  private static boolean isNumeric(String word, int at) {
+    return Ascii.isDigitAt(word, at) || word.charAt(at) == '.';
+  }
+
+  private static int countDigits(String word) {
+    int digits = 0;
+    for (int i = 0; i < word.length(); i++) {
+      digits += Ascii.isDigit(word.charAt(i)) ? 1 : 0;
+    }
+    return digits;
+  }
+}

@@ -1,0 +1,113 @@
+package tessera.index.text;
+
+import com.ibm.icu.text.UnicodeSet;
+import java.io.IOException;
+import java.io.StringReader;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.lucene.analysis.standard.StandardTokenizer;
+import org.apache.lucene.analysis.tokenattributes.OffsetAttribute;
+import org.apache.lucene.analysis.tokenattributes.TypeAttribute;
+import org.jspecify.annotations.Nullable;
+import tessera.index.text.Piece.Kind;
+
+/**
+ * Cuts folded text at Unicode word breaks, with two changes. Sellers leave out spaces, so all
+ * punctuation but an apostrophe or a decimal point is a break ({@code colour:red}). And a run of an
+ * unspaced script stays whole, apart from any letters and digits that it touches.
+ */
+final class Splitter {
+  /** A longer word is cut into lengths of this many UTF-16 units. */
+  static final int MAX_WORD_CHARS = 64;
+
+  private static final UnicodeSet UNSPACED =
+      new UnicodeSet(
+              "[[[:scx=Han:][:scx=Hiragana:][:scx=Katakana:][:sc=Hangul:][:lb=SA:]]"
+                  + "&[[:L:][:M:][:N:]]]")
+          .freeze();
+  private static final UnicodeSet SPACED = new UnicodeSet("[[:L:][:M:][:N:]]").freeze();
+  private static final String EMOJI = StandardTokenizer.TOKEN_TYPES[StandardTokenizer.EMOJI];
+
+  private static final ThreadLocal<StandardTokenizer> TOKENIZER =
+      ThreadLocal.withInitial(
+          () -> {
+            StandardTokenizer tokenizer = new StandardTokenizer();
+            tokenizer.setMaxTokenLength(MAX_WORD_CHARS);
+            return tokenizer;
+          });
+
+  private final String text;
+  private final List<Piece> pieces = new ArrayList<>();
+
+  // The piece being gathered, which is complete once the gap after it is known.
+  private @Nullable Kind kind;
+  private int start;
+  private int end;
+
+  private Splitter(String text) {
+    this.text = text;
+  }
+
+  static List<Piece> split(String folded) {
+    Splitter splitter = new Splitter(folded);
+    try (StandardTokenizer tokens = TOKENIZER.get()) {
+      OffsetAttribute offsets = tokens.getAttribute(OffsetAttribute.class);
+      TypeAttribute type = tokens.getAttribute(TypeAttribute.class);
+      tokens.setReader(new StringReader(folded));
+      tokens.reset();
+      while (tokens.incrementToken()) {
+        if (type.type().equals(EMOJI)) {
+          splitter.begin(Kind.EMOJI, offsets.startOffset(), offsets.endOffset());
+        } else {
+          splitter.cut(offsets.startOffset(), offsets.endOffset());
+        }
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    splitter.finish(folded.length());
+    return splitter.pieces;
+  }
+
+  private void cut(int tokenStart, int tokenEnd) {
+    for (int at = tokenStart, next; at < tokenEnd; at = next) {
+      int c = text.codePointAt(at);
+      next = at + Character.charCount(c);
+      Kind found = kindOf(c, at);
+      if (found == null) {
+        continue;
+      }
+      if (found == kind && at == end && (found == Kind.UNSPACED || at > tokenStart)) {
+        end = next;
+      } else {
+        begin(found, at, next);
+      }
+    }
+  }
+
+  /** The kind of piece that a character within a token belongs to, or null if it is a break. */
+  private @Nullable Kind kindOf(int c, int at) {
+    if (Ascii.isLetter(c) || Ascii.isDigit(c)) {
+      return Kind.WORD;
+    }
+    if (c == '.' || c == '\'') {
+      boolean inWord = kind == Kind.WORD && at == end;
+      return inWord && Ascii.isDigitAt(text, at - 1) == (c == '.') ? Kind.WORD : null;
+    }
+    return UNSPACED.contains(c) ? Kind.UNSPACED : SPACED.contains(c) ? Kind.WORD : null;
+  }
+
+  private void begin(Kind newKind, int newStart, int newEnd) {
+    finish(newStart);
+    kind = newKind;
+    start = newStart;
+    end = newEnd;
+  }
+
+  private void finish(int gapEnd) {
+    if (kind != null) {
+      pieces.add(new Piece(kind, text.substring(start, end), text.substring(end, gapEnd)));
+    }
+  }
+}
