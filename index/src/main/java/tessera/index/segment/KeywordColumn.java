@@ -1,15 +1,36 @@
 package tessera.index.segment;
 
+import java.util.Objects;
 import org.apache.lucene.util.BytesRefBuilder;
 import org.apache.lucene.util.IntsRefBuilder;
+import org.jspecify.annotations.Nullable;
 
-/** One keyword field's values, as ordinals: from 0, in order of the values' unsigned bytes. */
+/**
+ * One keyword field's values, as ordinals: from 0, in order of the values' unsigned bytes. The
+ * values themselves are a run of the term dictionary. {@link KeywordColumnWriter} has the layout.
+ */
 public final class KeywordColumn {
-  private KeywordColumn() {}
+  private final TermDictionary dictionary;
+  private final Layout layout;
+
+  /** What the contents say of the column. Only a multi-valued one has starts. */
+  record Layout(int firstTerm, int valueCount, @Nullable Packed starts, Packed entries) {
+    static Layout open(Varints.Reader contents) {
+      int firstTerm = contents.nextInt();
+      int valueCount = contents.nextInt();
+      Packed starts = contents.nextInt() == 0 ? null : Packed.open(contents);
+      return new Layout(firstTerm, valueCount, starts, Packed.open(contents));
+    }
+  }
+
+  KeywordColumn(Layout layout, TermDictionary dictionary) {
+    this.layout = layout;
+    this.dictionary = dictionary;
+  }
 
   /** How many distinct values the segment holds. */
   public int valueCount() {
-    throw new UnsupportedOperationException();
+    return layout.valueCount();
   }
 
   /**
@@ -17,11 +38,44 @@ public final class KeywordColumn {
    * order. A position gives each of its distinct values once, and nothing if it has none.
    */
   public void gather(int[] batch, int count, IntsRefBuilder ordinals) {
-    throw new UnsupportedOperationException();
+    ordinals.clear();
+    Packed starts = layout.starts();
+    if (starts == null) {
+      gatherSingle(batch, count, ordinals);
+      return;
+    }
+    for (int i = 0; i < count; i++) {
+      int end = (int) starts.get(batch[i] + 1);
+      for (int entry = (int) starts.get(batch[i]); entry < end; entry++) {
+        ordinals.append((int) layout.entries().get(entry));
+      }
+    }
   }
 
   /** Replaces the builder's content with an ordinal's value, as UTF-8. */
   public void value(int ordinal, BytesRefBuilder into) {
-    throw new UnsupportedOperationException();
+    dictionary.key(layout.firstTerm() + Objects.checkIndex(ordinal, valueCount()), into);
+    into.setLength(into.length() - Term.KIND_BYTES);
+    System.arraycopy(into.bytes(), Term.KIND_BYTES, into.bytes(), 0, into.length());
+  }
+
+  /** The ordinal of a term of this field, or -1 if no listing here has it. */
+  public int ordinal(Term term) {
+    int ordinal = dictionary.number(term) - layout.firstTerm();
+    return ordinal >= 0 && ordinal < valueCount() ? ordinal : -1;
+  }
+
+  private void gatherSingle(int[] batch, int count, IntsRefBuilder ordinals) {
+    Packed entries = layout.entries();
+    entries.require(batch, count);
+    ordinals.grow(count);
+    int[] into = ordinals.ints();
+    int found = 0;
+    for (int i = 0; i < count; i++) {
+      int entry = (int) entries.getRequired(batch[i]);
+      into[found] = entry - 1;
+      found += -entry >>> (Integer.SIZE - 1);
+    }
+    ordinals.setLength(found);
   }
 }

@@ -4,13 +4,15 @@ import org.jspecify.annotations.Nullable;
 import tessera.index.schema.Field;
 
 /** The positions in one segment that have a term, deleted or not. Never empty. Immutable. */
-public abstract class Postings {
+public abstract sealed class Postings permits InlinePostings, ListedPostings {
   Postings() {}
 
   public abstract int size();
 
   /** Whether this is a bitmap, which {@link #andWords} reads 64 positions at a time. */
-  public abstract boolean isDense();
+  public boolean isDense() {
+    return false;
+  }
 
   /**
    * Writes the first members of [from, to), ascending, to the start of the batch. If it returns
@@ -21,10 +23,14 @@ public abstract class Postings {
   public abstract int decode(int from, int to, int[] batch, int limit);
 
   /** Keeps the members. */
-  public abstract int keep(int[] batch, int count);
+  public final int keep(int[] batch, int count) {
+    return filter(batch, count, 0);
+  }
 
   /** Removes the members. */
-  public abstract int remove(int[] batch, int count);
+  public final int remove(int[] batch, int count) {
+    return filter(batch, count, 1);
+  }
 
   /** Whether any member has the word in a headline field. Never so for a keyword. */
   public abstract boolean hasHeadline();
@@ -37,8 +43,24 @@ public abstract class Postings {
    * position {@code 64 * (firstWord + i) + b}, and each word must start inside the segment. Only if
    * {@link #isDense()}.
    */
-  public abstract void andWords(int firstWord, long[] words, int count);
+  public void andWords(int firstWord, long[] words, int count) {
+    throw new IllegalStateException("the list is not dense");
+  }
 
-  /** The first members in order of a numeric field, or null if a scan would be as cheap. */
+  /** As {@link #andWords}, but keeps only the members that have the word in a headline field. */
+  public void andHeadlineWords(int firstWord, long[] words, int count) {
+    throw new IllegalStateException("the list is not dense");
+  }
+
+  /**
+   * The first members in order of a numeric field. Null if the list is short enough to scan, or if
+   * that order is position order: the rank field descending, or a field that no listing has.
+   */
   public abstract @Nullable SortedPrefix best(Field field, boolean descending);
+
+  /** Keeps the members if {@code invert} is 0, and the others if it is 1. */
+  abstract int filter(int[] batch, int count, int invert);
+
+  /** As {@link #decode} to the segment's end, but writes {@linkplain PostingList postings}. */
+  abstract int decodePostings(int from, int[] batch);
 }

@@ -1,56 +1,114 @@
 package tessera.index.segment;
 
 import java.lang.foreign.MemorySegment;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
 import org.jspecify.annotations.Nullable;
+import tessera.index.listing.Listing;
 import tessera.index.schema.Field;
+import tessera.index.schema.FieldType;
 import tessera.index.schema.Schema;
+import tessera.index.text.Analysis;
 
-/** An immutable set of listings in rank order, read in place. Thread-safe. */
+/**
+ * An immutable set of listings in rank order, read in place. Thread-safe. Any method here, or of
+ * what it returns, throws {@link CorruptDataException} if it meets a damaged block.
+ */
 public final class Segment {
+  private final CheckedBytes bytes;
+  private final int size;
+  private final BytesColumn stored;
+  private final BytesColumn ids;
+  private final HashIndex idIndex;
+  private final NumericColumn[] numbers;
+  private final NumericColumn ranks;
+  private final ListContext listContext;
+  private final long prefixesOffset;
+  private final KeywordColumn[] keywords;
+  private final TermDictionary dictionary;
+
+  /** Opens the sections in the order in which {@link SegmentWriter} describes them. */
+  private Segment(CheckedBytes bytes, Schema schema) {
+    this.bytes = bytes;
+    Varints.Reader contents = bytes.contents();
+    expect(contents, Analysis.VERSION, "analysis version");
+    expect(contents, schema.fingerprint(), "schema fingerprint");
+    size = contents.nextInt();
+    expect(contents, SegmentWriter.UNCOMPRESSED, "codec");
+    stored = new BytesColumn(contents);
+    ids = new BytesColumn(contents);
+    idIndex = new HashIndex(contents);
+    numbers = openNumbers(contents, schema, size);
+    ranks = numbers[schema.rank().ordinal()];
+    SortOrders orders = new SortOrders(schema, ordinal -> numbers[ordinal].presentCount() > 0);
+    listContext = new ListContext(bytes, size, orders);
+    prefixesOffset = contents.nextLong();
+    List<KeywordColumn.Layout> layouts = new ArrayList<>();
+    List<Field> keywordFields =
+        schema.fields().stream().filter(field -> field.type() == FieldType.KEYWORD).toList();
+    keywordFields.forEach(_ -> layouts.add(KeywordColumn.Layout.open(contents)));
+    dictionary = new TermDictionary(contents, listContext);
+    keywords = new KeywordColumn[schema.fields().size()];
+    for (int i = 0; i < layouts.size(); i++) {
+      keywords[keywordFields.get(i).ordinal()] = new KeywordColumn(layouts.get(i), dictionary);
+    }
+  }
+
   /**
    * Opens in time independent of the segment's size; blocks are verified when first used.
    *
    * @param name what a {@link CorruptDataException} calls it
    * @param bytes exactly the segment, off the heap, at any alignment
+   * @throws IllegalArgumentException if it is sound, but of another schema or analysis
    */
   public static Segment open(String name, MemorySegment bytes, Schema schema) {
-    throw new UnsupportedOperationException();
+    return new Segment(new CheckedBytes(name, bytes), schema);
   }
 
   /** The number of listings, deleted or not. */
   public int size() {
-    throw new UnsupportedOperationException();
+    return size;
   }
 
   public long sizeBytes() {
-    throw new UnsupportedOperationException();
+    return bytes.memory().byteSize();
   }
 
-  /** The position of the listing with this id, deleted or not, or -1. */
+  /** The position of the listing with this id, deleted or not, or -1. A miss is cheap. */
   public int find(byte[] id) {
-    throw new UnsupportedOperationException();
+    int hash = HashIndex.hash(id, 0, id.length);
+    int slot = HashIndex.NONE;
+    while ((slot = idIndex.nextSlot(hash, slot)) != HashIndex.NONE) {
+      int position = idIndex.place(slot);
+      if (ids.compare(position, id, 0, id.length) == 0) {
+        return position;
+      }
+    }
+    return -1;
   }
 
   /** Replaces the builder's content with a listing's {@linkplain Listing#stored() stored form}. */
   public void stored(int position, BytesRefBuilder into) {
-    throw new UnsupportedOperationException();
+    stored.get(Objects.checkIndex(position, size), into);
   }
 
   /** Replaces the builder's content with a listing's id, as UTF-8. */
   public void id(int position, BytesRefBuilder into) {
-    throw new UnsupportedOperationException();
+    ids.get(Objects.checkIndex(position, size), into);
   }
 
   /** The sortable value of the rank field, which never rises with the position. */
   public long rank(int position) {
-    throw new UnsupportedOperationException();
+    return ranks.get(Objects.checkIndex(position, size));
   }
 
   /** Negative if the first listing comes before the second in rank order; 0 for equal keys. */
   public static int compareRankOrder(Segment a, int positionA, Segment b, int positionB) {
-    throw new UnsupportedOperationException();
+    int byRank = Long.compare(b.rank(positionB), a.rank(positionA));
+    return byRank != 0 ? byRank : a.ids.compare(positionA, b.ids, positionB);
   }
 
   /**
@@ -58,29 +116,69 @@ public final class Segment {
    * empty id gives the first position whose rank is at most {@code rank}.
    */
   public int firstAfter(long rank, BytesRef id) {
-    throw new UnsupportedOperationException();
+    int low = 0;
+    int high = size;
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      long there = ranks.get(middle);
+      if (there < rank
+          || (there == rank
+              && (id.length == 0 || ids.compare(middle, id.bytes, id.offset, id.length) > 0))) {
+        high = middle;
+      } else {
+        low = middle + 1;
+      }
+    }
+    return low;
   }
 
   /** The term's postings, or null if no listing here has it. A miss is cheap. */
   public @Nullable Postings postings(Term term) {
-    throw new UnsupportedOperationException();
+    return dictionary.postings(term);
   }
 
-  /** The first of all positions in order of a numeric field, or null if a scan is as cheap. */
+  /** As {@link Postings#best}, for the list of all positions. */
   public @Nullable SortedPrefix best(Field field, boolean descending) {
-    throw new UnsupportedOperationException();
+    return SortedPrefix.open(listContext, prefixesOffset, size, field, descending);
   }
 
   public NumericColumn numbers(Field field) {
-    throw new UnsupportedOperationException();
+    return Objects.requireNonNull(numbers[field.ordinal()], "not a numeric field");
   }
 
   public KeywordColumn keywords(Field field) {
-    throw new UnsupportedOperationException();
+    return Objects.requireNonNull(keywords[field.ordinal()], "not a keyword field");
   }
 
   /** Checks every block afresh, which also brings it into memory. */
   public void verify() {
-    throw new UnsupportedOperationException();
+    bytes.verifyAll();
+  }
+
+  /** A second reader of the same bytes, which trusts no block that this one has verified. */
+  Segment unverified(Schema expected) {
+    return new Segment(bytes.unverified(), expected);
+  }
+
+  TermDictionary.Cursor terms() {
+    return dictionary.cursor();
+  }
+
+  private static NumericColumn[] openNumbers(Varints.Reader contents, Schema schema, int size) {
+    NumericColumn[] columns = new NumericColumn[schema.fields().size()];
+    for (Field field : schema.fields()) {
+      if (field.type().isNumeric()) {
+        columns[field.ordinal()] = new NumericColumn(contents, size);
+      }
+    }
+    return columns;
+  }
+
+  private static void expect(Varints.Reader contents, long expected, String what) {
+    long found = contents.nextLong();
+    if (found != expected) {
+      throw new IllegalArgumentException(
+          "%s has %s %d, not %d".formatted(contents.bytes().name(), what, found, expected));
+    }
   }
 }

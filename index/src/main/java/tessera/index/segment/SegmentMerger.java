@@ -19,9 +19,24 @@ public final class SegmentMerger {
     int moved(int input, int position);
   }
 
-  /** Streams the output, verifying every block that it reads. */
+  /**
+   * Streams the output, verifying afresh every block that it reads. The bytes are those that {@link
+   * SegmentBuilder} would give for the same listings.
+   *
+   * @param scratch gives zeroed memory, as the JDK's arenas do
+   */
   public static Moves merge(
       List<LiveSegment> inputs, Schema schema, OutputStream out, Arena scratch) throws IOException {
-    throw new UnsupportedOperationException();
+    List<LiveSegment> unverified =
+        inputs.stream()
+            .map(in -> new LiveSegment(in.segment().unverified(schema), in.deletes(), in.deleted()))
+            .toList();
+    long liveCount = inputs.stream().mapToLong(LiveSegment::liveCount).sum();
+    if (liveCount == 0) {
+      return new MergeOrder(unverified, 0, scratch);
+    }
+    MergeOrder order = new MergeOrder(unverified, SegmentWriter.checkSize(liveCount), scratch);
+    SegmentWriter.write(new MergeSource(unverified, order), schema, out, scratch);
+    return order;
   }
 }

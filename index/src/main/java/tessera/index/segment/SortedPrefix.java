@@ -1,18 +1,58 @@
 package tessera.index.segment;
 
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import tessera.index.schema.Field;
+
 /**
  * The first positions of a list in order of one numeric field: by value, those without one last,
  * ties by position. Every position of the list that is not here comes after all of these.
  */
 public final class SortedPrefix {
-  private SortedPrefix() {}
+  static final int MAX_SIZE = 16_384;
+
+  /** A shorter list is scanned, as a search must anyway do to count to 1,000. */
+  private static final int MIN_LIST_SIZE = 1_024;
+
+  /**
+   * A search with 1,000 matches in the list finds about 31 in this share of it: enough for a page.
+   */
+  private static final int SHARE = 32;
+
+  private final Packed positions;
+  private final int size;
+
+  private SortedPrefix(Packed positions, int size) {
+    this.positions = positions;
+    this.size = size;
+  }
+
+  /** Opens one of the prefixes that {@link SortedPrefixWriter} wrote at the offset, if it did. */
+  static @Nullable SortedPrefix open(
+      ListContext context, long offset, int listSize, Field field, boolean descending) {
+    int size = sizeFor(listSize);
+    int index = context.orders().indexOf(field, descending);
+    if (size == 0 || index < 0) {
+      return null;
+    }
+    int width = Packed.widthFor(context.segmentSize() - 1);
+    long start = offset + (long) index * Math.ceilDiv(size * width, Byte.SIZE);
+    return new SortedPrefix(new Packed(context.bytes(), start, width), size);
+  }
+
+  static int sizeFor(int listSize) {
+    return listSize < MIN_LIST_SIZE ? 0 : Math.min(listSize / SHARE, MAX_SIZE);
+  }
 
   public int size() {
-    throw new UnsupportedOperationException();
+    return size;
   }
 
   /** Writes entries [from, from + count), which must exist, to the start of the batch. */
   public void read(int from, int[] batch, int count) {
-    throw new UnsupportedOperationException();
+    Objects.checkFromIndexSize(from, count, size);
+    for (int i = 0; i < count; i++) {
+      batch[i] = (int) positions.get(from + i);
+    }
   }
 }

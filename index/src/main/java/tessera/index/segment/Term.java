@@ -2,18 +2,50 @@ package tessera.index.segment;
 
 import org.apache.lucene.util.BytesRef;
 import tessera.index.schema.Field;
+import tessera.index.schema.FieldType;
 
-/** A key into the term dictionary, hashed once and then looked up in every segment. Immutable. */
+/**
+ * A key into the term dictionary, hashed once and then looked up in every segment. Immutable.
+ *
+ * <p>A key is one byte for its kind, then its text. The kind of a keyword is its field's ordinal.
+ * Words take 0, the ordinal of {@code id}, which has no terms.
+ */
 public final class Term {
-  private Term() {}
+  static final int KIND_BYTES = 1;
+  static final int WORD = 0;
+
+  private final byte[] key;
+  private final int hash;
+
+  private Term(int kind, BytesRef text) {
+    key = new byte[KIND_BYTES + text.length];
+    key[0] = (byte) kind;
+    System.arraycopy(text.bytes, text.offset, key, KIND_BYTES, text.length);
+    hash = HashIndex.hash(key, 0, key.length);
+  }
 
   /** A word of any searched field, as {@link tessera.index.text.Analysis} gives it. */
   public static Term word(BytesRef word) {
-    throw new UnsupportedOperationException();
+    return new Term(WORD, word);
   }
 
   /** One exact value, as UTF-8, of a keyword field. */
   public static Term keyword(Field field, BytesRef value) {
-    throw new UnsupportedOperationException();
+    if (field.type() != FieldType.KEYWORD) {
+      throw new IllegalArgumentException(field.name() + " is not a keyword field");
+    }
+    return new Term(field.ordinal(), value);
+  }
+
+  static int kindOf(BytesRef key) {
+    return Byte.toUnsignedInt(key.bytes[key.offset]);
+  }
+
+  byte[] key() {
+    return key;
+  }
+
+  int hash() {
+    return hash;
   }
 }

@@ -1,0 +1,139 @@
+package tessera.index.segment;
+
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import org.apache.lucene.util.StringHelper;
+
+/**
+ * Narrows a key's hash to the few places where the key may be. It serves ids and terms alike.
+ *
+ * <p>The top of a hash picks a bucket and its low byte is a fingerprint. Buckets have no spare
+ * slots, and the fingerprints stand apart from the places, so a miss reads a little over one byte
+ * for each key, which caches well. About one miss in 40 meets a false candidate.
+ *
+ * <pre>
+ * section   {@link Packed} first slot of each bucket, and the end of the last;
+ *           u8 fingerprint of each slot; {@link Packed} place of each slot
+ * contents  bucket count, the starts' own, offset of the fingerprints, the places' own
+ * </pre>
+ */
+final class HashIndex {
+  static final int NONE = -1;
+
+  private static final int KEYS_PER_BUCKET = 6;
+  private static final int SEED = 0x7E55E7A;
+  private static final long LOW_BITS = 0x0101_0101_0101_0101L;
+  private static final long HIGH_BITS = 0x8080_8080_8080_8080L;
+
+  private final CheckedBytes bytes;
+  private final int bucketCount;
+  private final Packed starts;
+  private final long fingerprintsOffset;
+  private final Packed places;
+
+  HashIndex(Varints.Reader contents) {
+    bytes = contents.bytes();
+    bucketCount = contents.nextInt();
+    starts = Packed.open(contents);
+    fingerprintsOffset = contents.nextLong();
+    places = Packed.open(contents);
+  }
+
+  /** MurmurHash3, 32 bits. Part of the format. */
+  static int hash(byte[] key, int from, int length) {
+    return StringHelper.murmurhash3_x86_32(key, from, length, SEED);
+  }
+
+  /** The next slot that may hold the key, or {@link #NONE}. Start after {@link #NONE}. */
+  int nextSlot(int hash, int after) {
+    int bucket = bucketOf(hash, bucketCount);
+    int start = Math.max(after + 1, (int) starts.get(bucket));
+    int end = (int) starts.get(bucket + 1);
+    bytes.require(fingerprintsOffset + start, end - start);
+    long wanted = (hash & 0xFF) * LOW_BITS;
+    for (int slot = start; slot < end; slot += Long.BYTES) {
+      // Eight fingerprints at once: the lowest bit of equal marks the first zero byte.
+      long difference = bytes.longAt(fingerprintsOffset + slot) ^ wanted;
+      long equal = (difference - LOW_BITS) & ~difference & HIGH_BITS;
+      if (equal != 0) {
+        int found = slot + Long.numberOfTrailingZeros(equal) / Byte.SIZE;
+        return found < end ? found : NONE;
+      }
+    }
+    return NONE;
+  }
+
+  int place(int slot) {
+    return (int) places.get(slot);
+  }
+
+  private static int bucketOf(int hash, int bucketCount) {
+    return (int) ((Integer.toUnsignedLong(hash) * bucketCount) >>> Integer.SIZE);
+  }
+
+  /** Sorts keys, numbered from 0, into their buckets. */
+  static final class Writer {
+    /** Hears of two keys, by number. */
+    interface Collisions {
+      void accept(int first, int second);
+    }
+
+    private final int keyCount;
+    private final int bucketCount;
+    private final Ints starts;
+
+    /** A hash in the high half and its key's number in the low half. */
+    private final Longs slots;
+
+    Writer(Spool hashes, Arena scratch) {
+      keyCount = Math.toIntExact(hashes.longCount());
+      bucketCount = keyCount / KEYS_PER_BUCKET + 1;
+      starts = Ints.allocate(bucketCount + 2L, scratch);
+      slots = Longs.allocate(keyCount, scratch);
+      // Entry b + 1 counts bucket b, then is its start, and ends as the start of bucket b + 1.
+      for (int key = 0; key < keyCount; key++) {
+        starts.getAndAdd(bucketOf((int) hashes.longAt(key), bucketCount) + 1L, 1);
+      }
+      starts.accumulate(bucketCount + 1);
+      for (int key = 0; key < keyCount; key++) {
+        long hash = hashes.longAt(key);
+        int slot = starts.getAndAdd(bucketOf((int) hash, bucketCount) + 1L, 1);
+        slots.set(slot, (hash << Integer.SIZE) | key);
+      }
+    }
+
+    /** Reports every pair of keys with equal hashes. */
+    void forEachCollision(Collisions collisions) {
+      for (int bucket = 0; bucket < bucketCount; bucket++) {
+        int end = starts.get(bucket + 1L);
+        for (int first = starts.get(bucket); first < end; first++) {
+          for (int second = first + 1; second < end; second++) {
+            if (hashAt(first) == hashAt(second)) {
+              collisions.accept(keyAt(first), keyAt(second));
+            }
+          }
+        }
+      }
+    }
+
+    /** Writes the index, in which each run of {@code 1 << placeShift} keys is one place. */
+    void write(SegmentOutput out, int placeShift) throws IOException {
+      out.describe(bucketCount);
+      Packed.write(out, bucketCount + 1, keyCount, starts::get);
+      out.describe(out.offset());
+      for (int slot = 0; slot < keyCount; slot++) {
+        out.writeLowBytes(hashAt(slot), 1);
+      }
+      int lastPlace = Math.max(0, keyCount - 1) >>> placeShift;
+      Packed.write(out, keyCount, lastPlace, slot -> keyAt(slot) >>> placeShift);
+    }
+
+    private int hashAt(int slot) {
+      return (int) (slots.get(slot) >>> Integer.SIZE);
+    }
+
+    private int keyAt(int slot) {
+      return (int) slots.get(slot);
+    }
+  }
+}

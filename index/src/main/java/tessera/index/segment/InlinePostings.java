@@ -1,0 +1,110 @@
+package tessera.index.segment;
+
+import org.apache.lucene.util.BytesRefBuilder;
+import org.jspecify.annotations.Nullable;
+import tessera.index.schema.Field;
+
+/**
+ * A list so short that it stands in its dictionary entry, as varints: each {@linkplain PostingList
+ * posting}, with the position before it subtracted from its own.
+ */
+final class InlinePostings extends Postings {
+  static final int MAX_SIZE = 8;
+
+  private final int[] postings;
+  private final int size;
+
+  private InlinePostings(int[] postings, int size) {
+    this.postings = postings;
+    this.size = size;
+  }
+
+  static void append(BytesRefBuilder to, PostingList list) {
+    int base = 0;
+    for (int i = 0; i < list.size(); i++) {
+      Varints.append(to, list.get(i) - base);
+      base = PostingList.posting(list.position(i), 0);
+    }
+  }
+
+  static InlinePostings single(int posting) {
+    return new InlinePostings(new int[] {posting}, 1);
+  }
+
+  static InlinePostings open(Varints.Reader reader, long endOffset) {
+    int[] postings = new int[MAX_SIZE];
+    int size = 0;
+    for (int base = 0; reader.offset() < endOffset; size++) {
+      postings[size] = base + reader.nextInt();
+      base = PostingList.posting(PostingList.positionOf(postings[size]), 0);
+    }
+    return new InlinePostings(postings, size);
+  }
+
+  @Override
+  public int size() {
+    return size;
+  }
+
+  @Override
+  public int decode(int from, int to, int[] batch, int limit) {
+    int count = 0;
+    for (int i = 0; i < size && count < limit; i++) {
+      int position = PostingList.positionOf(postings[i]);
+      if (from <= position && position < to) {
+        batch[count++] = position;
+      }
+    }
+    return count;
+  }
+
+  @Override
+  public boolean hasHeadline() {
+    int any = 0;
+    for (int i = 0; i < size; i++) {
+      any |= PostingList.headlineBitOf(postings[i]);
+    }
+    return any != 0;
+  }
+
+  @Override
+  public int keepHeadline(int[] batch, int count) {
+    return filter(batch, count, 0, 0);
+  }
+
+  @Override
+  public @Nullable SortedPrefix best(Field field, boolean descending) {
+    return null;
+  }
+
+  @Override
+  int filter(int[] batch, int count, int invert) {
+    return filter(batch, count, invert, 1);
+  }
+
+  @Override
+  int decodePostings(int from, int[] batch) {
+    int count = 0;
+    for (int i = 0; i < size && count < batch.length; i++) {
+      if (PostingList.positionOf(postings[i]) >= from) {
+        batch[count++] = postings[i];
+      }
+    }
+    return count;
+  }
+
+  /** Filters by the members that are in a headline, or by all of them if {@code anywhere} is 1. */
+  private int filter(int[] batch, int count, int invert, int anywhere) {
+    int kept = 0;
+    for (int i = 0; i < count; i++) {
+      int wanted = PostingList.posting(batch[i], 1);
+      int found = 0;
+      for (int j = 0; j < size; j++) {
+        found |= (postings[j] | anywhere) == wanted ? 1 : 0;
+      }
+      batch[kept] = batch[i];
+      kept += found ^ invert;
+    }
+    return kept;
+  }
+}

@@ -1,0 +1,93 @@
+package tessera.index.segment;
+
+import java.io.IOException;
+import java.lang.foreign.Arena;
+
+/**
+ * Turns each keyword field's postings, as they pass, into its {@link KeywordColumn}.
+ *
+ * <pre>
+ * section   if no position has two values:  {@link Packed} ordinal + 1 of each position, or 0
+ *           otherwise:  {@link Packed} first entry of each position, and the end of the last;
+ *                       {@link Packed} ordinals, ascending within a position
+ * contents  number of the field's first term, value count, 1 if multi-valued, the arrays' own
+ * </pre>
+ */
+final class KeywordColumnWriter {
+  private final int size;
+  private final Arena scratch;
+
+  /** A position in the high half and an ordinal in the low half. */
+  private final Spool pairs;
+
+  private final Ints byPosition;
+  private int valueCount;
+  private boolean multiValued;
+
+  KeywordColumnWriter(int size, Arena scratch) {
+    this.size = size;
+    this.scratch = scratch;
+    this.pairs = new Spool(scratch);
+    this.byPosition = Ints.allocate(size + 1L, scratch);
+  }
+
+  /** Takes the field's next value. */
+  void add(PostingList postings) {
+    for (int i = 0; i < postings.size(); i++) {
+      int position = postings.position(i);
+      if (byPosition.get(position) == 0) {
+        byPosition.set(position, valueCount + 1);
+      } else {
+        multiValued = true;
+        pairs.addLong(pair(position, valueCount));
+      }
+    }
+    valueCount++;
+  }
+
+  /** Writes the field's column, and gets ready for the next field. */
+  void finish(SegmentOutput out, int termsSoFar) throws IOException {
+    out.describe(termsSoFar - valueCount);
+    out.describe(valueCount);
+    out.describe(multiValued ? 1 : 0);
+    if (multiValued) {
+      writeMultiValued(out);
+    } else {
+      Packed.write(out, size, valueCount, byPosition::get);
+    }
+    byPosition.memory().fill((byte) 0);
+    pairs.clear();
+    valueCount = 0;
+    multiValued = false;
+  }
+
+  /** A counting sort by position of the first ordinals, which are in place, and then the rest. */
+  private void writeMultiValued(SegmentOutput out) throws IOException {
+    Ints next = Ints.allocate(size + 1L, scratch);
+    for (int position = 0; position < size; position++) {
+      next.set(position, Math.min(1, byPosition.get(position)));
+    }
+    for (long i = 0; i < pairs.longCount(); i++) {
+      next.getAndAdd(pairs.longAt(i) >>> Integer.SIZE, 1);
+    }
+    next.accumulate(size + 1);
+    int entryCount = next.get(size);
+    Packed.write(out, size + 1, entryCount, next::get);
+
+    Ints ordinals = Ints.allocate(entryCount, scratch);
+    for (int position = 0; position < size; position++) {
+      if (byPosition.get(position) != 0) {
+        ordinals.set(next.getAndAdd(position, 1), byPosition.get(position) - 1);
+      }
+    }
+    for (long i = 0; i < pairs.longCount(); i++) {
+      long pair = pairs.longAt(i);
+      ordinals.set(next.getAndAdd(pair >>> Integer.SIZE, 1), (int) pair);
+    }
+    Packed.write(out, entryCount, valueCount - 1, ordinals::get);
+  }
+
+  private static long pair(int position, int ordinal) {
+    return ((long) position << Integer.SIZE) | ordinal;
+  }
+}

@@ -1,0 +1,79 @@
+package tessera.index.segment;
+
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.util.OptionalLong;
+import tessera.index.schema.Field;
+
+/** One numeric field of a segment that is being written, off the heap. */
+final class NumericValues {
+  private final Longs values;
+  private final Longs present;
+  private final int size;
+  private int presentCount;
+  private long min = Long.MAX_VALUE;
+  private long max = Long.MIN_VALUE;
+
+  NumericValues(Source source, Field field, Arena scratch) {
+    size = source.size();
+    values = Longs.allocate(size, scratch);
+    present = Longs.allocateBits(size, scratch);
+    for (int position = 0; position < size; position++) {
+      OptionalLong number = source.number(field, position);
+      if (number.isPresent()) {
+        values.set(position, number.getAsLong());
+        present.setBit(position);
+        presentCount++;
+        min = Math.min(min, number.getAsLong());
+        max = Math.max(max, number.getAsLong());
+      }
+    }
+  }
+
+  int presentCount() {
+    return presentCount;
+  }
+
+  boolean has(int position) {
+    return presentCount == size || present.bit(position) != 0;
+  }
+
+  long get(int position) {
+    return values.get(position);
+  }
+
+  /**
+   * Writes a {@link NumericColumn}. A value is {@code min + code * step}, in wrapping arithmetic.
+   *
+   * <pre>
+   * section   {@link Packed} code of each position;
+   *           {@link Packed} 1 for each that has no value, and so of no width if all have one
+   * contents  how many have a value, min, max, step, the two arrays' own
+   * </pre>
+   */
+  void write(SegmentOutput out) throws IOException {
+    long step = commonStep();
+    out.describe(presentCount);
+    out.describe(min);
+    out.describe(max);
+    out.describe(step);
+    long maxCode = presentCount == 0 ? 0 : Long.divideUnsigned(max - min, step);
+    Packed.write(out, size, maxCode, at -> has(at) ? Long.divideUnsigned(get(at) - min, step) : 0);
+    boolean mixed = presentCount > 0 && presentCount < size;
+    Packed.write(out, size, mixed ? 1 : 0, at -> has(at) ? 0 : 1);
+  }
+
+  /** The greatest common divisor of the values less the least: whole seconds, say, or floats. */
+  private long commonStep() {
+    long step = 0;
+    for (int position = 0; position < size && step != 1; position++) {
+      long other = has(position) ? get(position) - min : 0;
+      while (step != 0 && other != 0) {
+        other = Long.remainderUnsigned(other, step);
+        step = other == 0 ? step : Long.remainderUnsigned(step, other);
+      }
+      step |= other;
+    }
+    return step == 0 ? 1 : step;
+  }
+}

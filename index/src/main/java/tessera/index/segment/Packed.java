@@ -1,0 +1,71 @@
+package tessera.index.segment;
+
+import java.io.IOException;
+import java.util.function.IntToLongFunction;
+
+/**
+ * Unsigned numbers of one width, bit-packed, each read with one load.
+ *
+ * <pre>
+ * section   the numbers, low bits first, filled out to a byte
+ * contents  offset, width in bits: 0 to 57, or 64
+ * </pre>
+ */
+final class Packed {
+  /** The widest number that fits in one word wherever in a byte it starts. */
+  private static final int MAX_UNALIGNED_WIDTH = Long.SIZE - 7;
+
+  private final CheckedBytes bytes;
+  private final long offset;
+  private final int width;
+  private final long mask;
+
+  Packed(CheckedBytes bytes, long offset, int width) {
+    this.bytes = bytes;
+    this.offset = offset;
+    this.width = width;
+    this.mask = width == Long.SIZE ? -1 : (1L << width) - 1;
+  }
+
+  static Packed open(Varints.Reader contents) {
+    return new Packed(contents.bytes(), contents.nextLong(), contents.nextInt());
+  }
+
+  /** Writes {@code count} numbers, none above {@code max} as unsigned. */
+  static void write(SegmentOutput out, int count, long max, IntToLongFunction numbers)
+      throws IOException {
+    int width = widthFor(max);
+    out.describe(out.offset());
+    out.describe(width);
+    for (int i = 0; width > 0 && i < count; i++) {
+      out.writeBits(numbers.applyAsLong(i), width);
+    }
+    out.endBits();
+  }
+
+  static int widthFor(long max) {
+    int width = Long.SIZE - Long.numberOfLeadingZeros(max);
+    return width > MAX_UNALIGNED_WIDTH ? Long.SIZE : width;
+  }
+
+  long get(int index) {
+    require(index);
+    return getRequired(index);
+  }
+
+  /** Verifies a batch ahead, so that the loop over it need make no calls. */
+  void require(int[] indexes, int count) {
+    for (int i = 0; i < count && !bytes.isAllVerified(); i++) {
+      require(indexes[i]);
+    }
+  }
+
+  long getRequired(int index) {
+    long bit = (long) index * width;
+    return (bytes.longAt(offset + (bit >>> 3)) >>> (bit & 7)) & mask;
+  }
+
+  private void require(int index) {
+    bytes.require(offset + (((long) index * width) >>> 3), Long.BYTES);
+  }
+}

@@ -1,0 +1,186 @@
+package tessera.index.segment;
+
+import java.io.IOException;
+
+/**
+ * A sorted array behind a directory. Bucket {@code position >>> shift} holds a position, and the
+ * shift is such that a bucket nearly always fits one {@link VectorProbe}. So a probe is two loads
+ * and no unpredictable branch, and the cache misses of a batch overlap.
+ *
+ * <pre>
+ * directory      u32 index of the first member of each bucket, and the size
+ * members        the low 16 bits of each; or u32 each, in a list too thin for buckets of 65,536
+ * headline bits  one for each member, filled out to a byte
+ * </pre>
+ */
+final class SparsePostings extends ListedPostings {
+  private static final int WINDOW_SHIFT = Short.SIZE;
+
+  /** With fewer members than this to a window, directory entries cost more than wide members. */
+  private static final int MIN_MEMBERS_PER_WINDOW = 4;
+
+  private final boolean wide;
+  private final int shift;
+  private final long membersOffset;
+
+  /** The layout of a list, which follows from its size and the segment's. */
+  private record Shape(int memberBytes, int shift, int bucketCount) {
+    static Shape of(int size, int segmentSize) {
+      boolean wide = size < MIN_MEMBERS_PER_WINDOW * bucketCount(segmentSize, WINDOW_SHIFT);
+      int memberBytes = wide ? Integer.BYTES : Short.BYTES;
+      // On average a bucket fills at most five eighths of a probe, which leaves room for chance.
+      long maxMean = VectorProbe.BYTES / memberBytes * 5L / 8;
+      long maxSpan = maxMean * segmentSize / size;
+      int shift = Long.SIZE - 1 - Long.numberOfLeadingZeros(maxSpan);
+      shift = Math.min(shift, wide ? Integer.SIZE - 1 : WINDOW_SHIFT);
+      return new Shape(memberBytes, shift, bucketCount(segmentSize, shift));
+    }
+
+    private static int bucketCount(int segmentSize, int shift) {
+      return ((segmentSize - 1) >>> shift) + 1;
+    }
+
+    long directoryBytes() {
+      return (bucketCount + 1L) * Integer.BYTES;
+    }
+  }
+
+  SparsePostings(ListContext context, Address address) {
+    Shape shape = Shape.of(address.size(), context.segmentSize());
+    long membersBytes = shape.directoryBytes() + (long) address.size() * shape.memberBytes();
+    super(context, address, membersBytes, Math.ceilDiv(address.size(), Byte.SIZE));
+    wide = shape.memberBytes() == Integer.BYTES;
+    shift = shape.shift();
+    membersOffset = offset + shape.directoryBytes();
+  }
+
+  static void write(SegmentOutput out, PostingList list, int segmentSize, boolean headlineBits)
+      throws IOException {
+    Shape shape = Shape.of(list.size(), segmentSize);
+    int index = 0;
+    for (int bucket = 0; bucket <= shape.bucketCount(); bucket++) {
+      while (index < list.size() && list.position(index) >>> shape.shift() < bucket) {
+        index++;
+      }
+      out.writeLowBytes(index, Integer.BYTES);
+    }
+    for (int i = 0; i < list.size(); i++) {
+      out.writeLowBytes(list.position(i), shape.memberBytes());
+    }
+    for (int i = 0; headlineBits && i < list.size(); i++) {
+      out.writeBits(PostingList.headlineBitOf(list.get(i)), 1);
+    }
+    out.endBits();
+  }
+
+  @Override
+  public int decode(int from, int to, int[] batch, int limit) {
+    int first = countBelow(from);
+    int count = Math.clamp(countBelow(to) - first, 0, limit);
+    read(from, first, batch, count);
+    return count;
+  }
+
+  @Override
+  int filter(int[] batch, int count, int invert) {
+    int kept = 0;
+    for (int i = 0; i < count; i++) {
+      int position = batch[i];
+      batch[kept] = position;
+      kept += (~indexOf(position) >>> (Integer.SIZE - 1)) ^ invert;
+    }
+    return kept;
+  }
+
+  @Override
+  int keepByHeadlineBits(int[] batch, int count) {
+    int kept = 0;
+    for (int i = 0; i < count; i++) {
+      int position = batch[i];
+      int index = indexOf(position);
+      batch[kept] = position;
+      kept += index < 0 ? 0 : bytes.bitAt(headlineOffset, index);
+    }
+    return kept;
+  }
+
+  @Override
+  int decodePostings(int from, int[] batch) {
+    int first = countBelow(from);
+    int count = Math.min(size - first, batch.length);
+    read(from, first, batch, count);
+    for (int i = 0; i < count; i++) {
+      batch[i] = PostingList.posting(batch[i], headlineBit(first + i));
+    }
+    return count;
+  }
+
+  /** Reads {@code count} members from index {@code first}, none of which is below {@code from}. */
+  private void read(int from, int first, int[] batch, int count) {
+    if (wide) {
+      for (int i = 0; i < count; i++) {
+        batch[i] = member(first + i);
+      }
+      return;
+    }
+    long start = membersOffset + (long) first * Short.BYTES;
+    int i = 0;
+    for (int window = from >>> WINDOW_SHIFT; i < count; window++) {
+      int base = window << WINDOW_SHIFT;
+      int next = base + (1 << WINDOW_SHIFT);
+      int end = next >= segmentSize ? count : Math.min(count, bucketStart(next >>> shift) - first);
+      for (; i < end; i++) {
+        batch[i] = base | bytes.shortAt(start + (long) i * Short.BYTES);
+      }
+    }
+  }
+
+  /** The index of a member, or -1. */
+  private int indexOf(int position) {
+    long bounds = bytes.longAt(offset + (long) (position >>> shift) * Integer.BYTES);
+    int start = (int) bounds;
+    int length = (int) (bounds >>> Integer.SIZE) - start;
+    if (length > (wide ? VectorProbe.INTS : VectorProbe.SHORTS)) {
+      int index = countBelow(position);
+      return index < start + length && member(index) == asMember(position) ? index : -1;
+    }
+    // Lanes past the bucket hold other bytes, so a match there counts for nothing.
+    int lane =
+        wide
+            ? VectorProbe.findInt(bytes.memory(), membersOffset + 4L * start, position)
+            : VectorProbe.findShort(bytes.memory(), membersOffset + 2L * start, (short) position);
+    return (start + lane) | ~((lane - length) >> (Integer.SIZE - 1));
+  }
+
+  /** How many members are below the position. */
+  private int countBelow(int position) {
+    if (position <= 0 || position >= segmentSize) {
+      return position <= 0 ? 0 : size;
+    }
+    int low = bucketStart(position >>> shift);
+    int high = bucketStart((position >>> shift) + 1);
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (member(middle) < asMember(position)) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
+  }
+
+  private int bucketStart(int bucket) {
+    return bytes.intAt(offset + (long) bucket * Integer.BYTES);
+  }
+
+  private int member(int index) {
+    return wide
+        ? bytes.intAt(membersOffset + (long) index * Integer.BYTES)
+        : bytes.shortAt(membersOffset + (long) index * Short.BYTES);
+  }
+
+  private int asMember(int position) {
+    return wide ? position : (char) position;
+  }
+}

@@ -1,0 +1,135 @@
+package tessera.index.segment;
+
+import org.apache.lucene.util.BytesRefBuilder;
+import org.jspecify.annotations.Nullable;
+
+/** The sorted terms of a segment, as {@link TermDictionaryWriter} lays them out. */
+final class TermDictionary {
+  private final ListContext context;
+  private final int termCount;
+  private final long blocksOffset;
+  private final Packed blockStarts;
+  private final HashIndex index;
+
+  TermDictionary(Varints.Reader contents, ListContext context) {
+    this.context = context;
+    termCount = contents.nextInt();
+    blocksOffset = contents.nextLong();
+    blockStarts = Packed.open(contents);
+    index = new HashIndex(contents);
+  }
+
+  @Nullable Postings postings(Term term) {
+    Cursor cursor = find(term);
+    return cursor == null ? null : cursor.postings();
+  }
+
+  /** The term's index in sorted order, or -1. */
+  int number(Term term) {
+    Cursor cursor = find(term);
+    return cursor == null ? -1 : cursor.number;
+  }
+
+  /** Replaces the builder's content with the key of the term with this number. */
+  void key(int number, BytesRefBuilder into) {
+    Cursor cursor = new Cursor(number >>> TermDictionaryWriter.BLOCK_SHIFT);
+    while (cursor.number < number && cursor.next()) {
+      cursor.updateKey(into);
+    }
+  }
+
+  /** A cursor before the first term. */
+  Cursor cursor() {
+    return new Cursor(0);
+  }
+
+  private @Nullable Cursor find(Term term) {
+    int slot = HashIndex.NONE;
+    while ((slot = index.nextSlot(term.hash(), slot)) != HashIndex.NONE) {
+      Cursor cursor = new Cursor(index.place(slot));
+      if (cursor.seekInBlock(term.key())) {
+        return cursor;
+      }
+    }
+    return null;
+  }
+
+  /** Steps through the entries, decoding no more of each than it must to find the next. */
+  final class Cursor {
+    private final Varints.Reader reader = new Varints.Reader(context.bytes(), 0);
+    private int number;
+    private int sharedLength;
+    private int restLength;
+    private long restOffset;
+    private long tag;
+    private long payloadOffset;
+
+    private Cursor(int block) {
+      number = (block << TermDictionaryWriter.BLOCK_SHIFT) - 1;
+    }
+
+    boolean next() {
+      if (number + 1 == termCount) {
+        return false;
+      }
+      if (++number % TermDictionaryWriter.BLOCK_TERMS == 0) {
+        enterBlock(number >>> TermDictionaryWriter.BLOCK_SHIFT);
+      }
+      int halves = reader.nextByte();
+      sharedLength = length(halves >>> TermDictionaryWriter.HALF_BITS);
+      restLength = length(halves & TermDictionaryWriter.HALF_MAX);
+      restOffset = reader.offset();
+      reader.seek(restOffset + restLength);
+      tag = reader.nextLong();
+      payloadOffset = reader.offset();
+      if ((tag & TermDictionaryWriter.SINGLE) == 0) {
+        reader.seek(payloadOffset + (tag >>> TermDictionaryWriter.LENGTH_SHIFT));
+      }
+      return true;
+    }
+
+    /** Turns the key before this one into this one. */
+    void updateKey(BytesRefBuilder key) {
+      key.setLength(sharedLength);
+      context.bytes().appendTo(key, restOffset, restLength);
+    }
+
+    Postings postings() {
+      if ((tag & TermDictionaryWriter.SINGLE) != 0) {
+        return InlinePostings.single((int) (tag >>> 1));
+      }
+      Varints.Reader payload = new Varints.Reader(context.bytes(), payloadOffset);
+      return (tag & TermDictionaryWriter.EXTERNAL) != 0
+          ? ListedPostings.open(payload, context)
+          : InlinePostings.open(payload, reader.offset());
+    }
+
+    /** Finds a key in the block ahead without rebuilding the keys before it. */
+    private boolean seekInBlock(byte[] key) {
+      int matched = 0;
+      for (int i = 0; i < TermDictionaryWriter.BLOCK_TERMS && next(); i++) {
+        if (sharedLength < matched) {
+          return false; // Keys from here on differ within the part that matched.
+        }
+        if (sharedLength == matched) {
+          int limit = Math.min(restLength, key.length - matched);
+          matched += context.bytes().commonPrefix(restOffset, key, matched, limit);
+          if (matched == key.length) {
+            return matched == sharedLength + restLength;
+          }
+        }
+      }
+      return false;
+    }
+
+    private void enterBlock(int block) {
+      long start = blockStarts.get(block);
+      context.bytes().require(blocksOffset + start, blockStarts.get(block + 1) - start);
+      reader.seek(blocksOffset + start);
+    }
+
+    private int length(int half) {
+      return half < TermDictionaryWriter.HALF_MAX ? half : half + reader.nextInt();
+    }
+  }
+}

@@ -1,0 +1,126 @@
+package tessera.index.segment;
+
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.BytesRefBuilder;
+
+/**
+ * Writes the sorted terms, front-coded in blocks of eight, each with its postings or their address.
+ *
+ * <pre>
+ * section   the blocks; {@link Packed} start of each, and the end of the last;
+ *           {@link HashIndex} from a key to its block
+ * contents  term count, offset of the blocks, the starts' own, the index's own
+ *
+ * entry     u8 shared * 16 + rest: bytes in common with the key before in the block, and bytes that
+ *           follow; a half that is 15 goes on in a varint. Then those bytes, and a varint tag:
+ *             posting * 2 + 1   the only posting
+ *             length * 4        so many bytes of {@link InlinePostings}
+ *             length * 4 + 2    so many bytes that locate a list: see {@link PostingsWriter}
+ * </pre>
+ */
+final class TermDictionaryWriter {
+  static final int BLOCK_SHIFT = 3;
+  static final int BLOCK_TERMS = 1 << BLOCK_SHIFT;
+  static final int HALF_BITS = 4;
+  static final int HALF_MAX = (1 << HALF_BITS) - 1;
+  static final int SINGLE = 1;
+  static final int EXTERNAL = 2;
+  static final int LENGTH_SHIFT = 2;
+
+  private final PostingsWriter lists;
+  private final Arena scratch;
+  private final Spool blocks;
+  private final Spool blockStarts;
+  private final Spool hashes;
+  private final BytesRefBuilder block = new BytesRefBuilder();
+  private final BytesRefBuilder payload = new BytesRefBuilder();
+  private final BytesRefBuilder previous = new BytesRefBuilder();
+  private int termCount;
+
+  TermDictionaryWriter(PostingsWriter lists, Arena scratch) {
+    this.lists = lists;
+    this.scratch = scratch;
+    blocks = new Spool(scratch);
+    blockStarts = new Spool(scratch);
+    hashes = new Spool(scratch);
+  }
+
+  int termCount() {
+    return termCount;
+  }
+
+  /** Takes the next term. Its list, if it needs one, is written now; its entry waits. */
+  void add(BytesRef key, PostingList postings) throws IOException {
+    int shared = sharedWithPrevious(key);
+    if (termCount % BLOCK_TERMS == 0) {
+      startBlock();
+      shared = 0;
+    }
+    appendKey(key, shared);
+    appendPostings(postings);
+    hashes.addLong(HashIndex.hash(key.bytes, key.offset, key.length));
+    previous.copyBytes(key);
+    termCount = Math.incrementExact(termCount);
+  }
+
+  void finish(SegmentOutput out) throws IOException {
+    startBlock();
+    out.describe(termCount);
+    out.describe(out.offset());
+    blocks.writeBytesTo(out);
+    Packed.write(out, (int) blockStarts.longCount(), blocks.sizeBytes(), blockStarts::longAt);
+    new HashIndex.Writer(hashes, scratch).write(out, BLOCK_SHIFT);
+  }
+
+  private int sharedWithPrevious(BytesRef key) {
+    int limit = Math.min(previous.length(), key.length);
+    int shared = 0;
+    while (shared < limit && previous.byteAt(shared) == key.bytes[key.offset + shared]) {
+      shared++;
+    }
+    boolean ascends =
+        shared == limit
+            ? key.length > shared
+            : Byte.compareUnsigned(previous.byteAt(shared), key.bytes[key.offset + shared]) < 0;
+    if (!ascends) {
+      throw new IllegalStateException("terms are out of order");
+    }
+    return shared;
+  }
+
+  private void startBlock() {
+    blocks.addBytes(block.get());
+    block.clear();
+    blockStarts.addLong(blocks.sizeBytes());
+  }
+
+  private void appendKey(BytesRef key, int shared) {
+    int rest = key.length - shared;
+    block.append((byte) ((Math.min(shared, HALF_MAX) << HALF_BITS) | Math.min(rest, HALF_MAX)));
+    if (shared >= HALF_MAX) {
+      Varints.append(block, shared - HALF_MAX);
+    }
+    if (rest >= HALF_MAX) {
+      Varints.append(block, rest - HALF_MAX);
+    }
+    block.append(key.bytes, key.offset + shared, rest);
+  }
+
+  private void appendPostings(PostingList postings) throws IOException {
+    if (postings.size() == 1) {
+      Varints.append(block, ((long) postings.get(0) << 1) | SINGLE);
+      return;
+    }
+    payload.clear();
+    boolean inline = postings.size() <= InlinePostings.MAX_SIZE;
+    if (inline) {
+      InlinePostings.append(payload, postings);
+    } else {
+      lists.write(postings, payload);
+    }
+    Varints.append(block, ((long) payload.length() << LENGTH_SHIFT) | (inline ? 0 : EXTERNAL));
+    block.append(payload);
+  }
+}

@@ -1,0 +1,59 @@
+package tessera.index.segment;
+
+import org.apache.lucene.util.BytesRefBuilder;
+
+/** Unsigned integers at seven bits a byte, low bits first; the top bit says that more follow. */
+final class Varints {
+  private Varints() {}
+
+  static void append(BytesRefBuilder to, long value) {
+    long rest = value;
+    for (; (rest & ~0x7FL) != 0; rest >>>= 7) {
+      to.append((byte) (rest | 0x80));
+    }
+    to.append((byte) rest);
+  }
+
+  /** Reads on through bytes that have been verified. */
+  static final class Reader {
+    private final CheckedBytes bytes;
+    private long offset;
+
+    Reader(CheckedBytes bytes, long offset) {
+      this.bytes = bytes;
+      this.offset = offset;
+    }
+
+    CheckedBytes bytes() {
+      return bytes;
+    }
+
+    long offset() {
+      return offset;
+    }
+
+    void seek(long offset) {
+      this.offset = offset;
+    }
+
+    int nextByte() {
+      return bytes.byteAt(offset++);
+    }
+
+    long nextLong() {
+      long value = 0;
+      for (int shift = 0; shift < Long.SIZE; shift += 7) {
+        int next = nextByte();
+        value |= (next & 0x7FL) << shift;
+        if (next < 0x80) {
+          break;
+        }
+      }
+      return value;
+    }
+
+    int nextInt() {
+      return (int) nextLong();
+    }
+  }
+}
