@@ -1,0 +1,217 @@
+package tessera.index.search;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static tessera.index.Refusal.Code.INVALID_REQUEST;
+import static tessera.index.Refusal.Code.TOO_LARGE;
+import static tessera.index.search.RequestsTest.assertRefused;
+import static tessera.index.search.RequestsTest.export;
+import static tessera.index.search.RequestsTest.search;
+
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.BytesRefBuilder;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import tessera.index.Json;
+import tessera.index.listing.Operation;
+import tessera.index.listing.Operations;
+import tessera.index.schema.Schema;
+import tessera.index.segment.Deletes;
+import tessera.index.segment.Document;
+import tessera.index.segment.IndexView;
+import tessera.index.segment.LiveSegment;
+import tessera.index.segment.Segment;
+import tessera.index.segment.SegmentBuilder;
+import tools.jackson.databind.JsonNode;
+
+/** The rules by example, and what an oracle cannot see: cursors' checks and the work done. */
+class SearcherTest {
+  private static final Schema SCHEMA = Schema.listings();
+
+  private static final IndexView SHOP =
+      view(
+          """
+          {"id":"a","title":"Red kettle","brand":"Acme","price":20,"popularity":1}
+          {"id":"b","title":"Kettle","description":"red","brand":"Bolt","price":5,"popularity":9}
+          {"id":"c","title":"Red mug","brand":"Acme","tags":[],"popularity":-1}
+          {"id":"7","title":"Lamp","price":20}
+          """
+              .lines());
+
+  private static final IndexView WAREHOUSE =
+      view(
+          IntStream.range(0, 40_000)
+              .mapToObj(
+                  n ->
+                      "{\"id\":%d,\"title\":\"red mug\",\"price\":%d,\"stock\":%d}"
+                          .formatted(n, n * 7919 % 1000, n % 2 * 2)));
+
+  private final Searcher searcher = new Searcher();
+  private final BytesRefBuilder json = new BytesRefBuilder();
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          {} | ba7c
+          {"q": " "} | ba7c
+          {"q": "?!"} | ''
+          {"q": "red kettles"} | ab
+          {"q": "red kettles", "sort": "popularity:desc"} | ba
+          {"sort": "price:asc"} | ba7c
+          {"sort": "price:desc"} | a7bc
+          {"sort": "popularity:asc"} | c7ab
+          {"filter": {"id": [7, "c", "nobody"]}} | 7c
+          {"filter": {"popularity": 0}} | 7
+          {"filter": {"brand": []}} | ''
+          {"exclude": {"brand": []}} | ba7c
+          {"exclude": {"brand": "Acme"}} | b7
+          {"exclude": {"price": {"lt": 100}}} | c
+          {"filter": {"price": {}}} | ba7
+          {"filter": {"price": 19.999}} | ''
+          {"filter": {"price": {"gt": 5, "gte": 1}}} | a7
+          {"filter": {"popularity": [{"lt": 0}, {"gt": 5}, 9]}} | bc
+          """)
+  void selectsAndOrders(String body, String ids) {
+    searcher.search(SHOP, search(body), null, () -> {}, json);
+    assertThat(String.join("", answer().path("hits").findValuesAsString("id"))).isEqualTo(ids);
+  }
+
+  @Test
+  void countsAndFacetsTheFirstMatchesInRankOrder() {
+    SearchRequest request = search("{\"limit\":0,\"count_up_to\":2,\"facets\":[\"brand\"]}");
+    assertThat(searcher.search(SHOP, request, null, () -> {}, json)).isEmpty();
+    assertThat(json.get().utf8ToString())
+        .isEqualTo(
+            """
+            "hits":[],"total":{"value":2,"exact":false},\
+            "facets":{"brand":[{"value":"Acme","count":1},{"value":"Bolt","count":1}]}\
+            """);
+  }
+
+  @Test
+  void aCursorSuitsOnlyTheSameSequenceOfMatches() {
+    String body = "{\"q\":\"red kettle\",\"filter\":{\"brand\":[\"Acme\",\"Bolt\"],\"price\":{}}";
+    byte[] cursor =
+        searcher
+            .search(SHOP, search(body + ",\"limit\":1}"), null, () -> {}, json)
+            .orElseThrow()
+            .encode();
+
+    String respelled =
+        "{\"filter\":{\"price\":{},\"brand\":[\"Bolt\",\"Acme\"]},\"q\":\"Kettle red\",\"limit\":9}";
+    assertThat(search(respelled).place(cursor).encode()).isEqualTo(cursor);
+    for (String other :
+        List.of(
+            body + ",\"sort\":\"price:asc\"}",
+            body.replace("red", "blue") + "}",
+            body.replace("Bolt", "Cog") + "}",
+            body.replace("filter", "exclude") + "}")) {
+      assertRefused(() -> search(other).place(cursor), INVALID_REQUEST, "after: is the cursor of");
+    }
+    assertRefused(() -> export(body + "}").place(cursor), INVALID_REQUEST, "after: is the cursor");
+    assertRefused(
+        () -> search(respelled).place(Arrays.copyOf(cursor, 9)), INVALID_REQUEST, "after: is not");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{\"q\":\"red mug\"}",
+        "{\"q\":\"mug\",\"sort\":\"price:desc\"}",
+        "{\"sort\":\"price:asc\",\"filter\":{\"stock\":{\"gt\":0}}}",
+        "{\"sort\":\"created:desc\"}"
+      })
+  void stopsOnceThePageAndTheCountAreSettled(String body) {
+    AtomicInteger batches = new AtomicInteger();
+    searcher.search(WAREHOUSE, search(body), null, batches::incrementAndGet, json);
+    assertThat(answer().path("hits")).hasSize(20);
+    assertThat(batches.get()).isLessThan(40_000 / Batch.CAPACITY / 2);
+  }
+
+  @Test
+  void canBeUsedAgainAfterACancelledSearch() {
+    SearchRequest request = search("{\"q\":\"mug\",\"count_up_to\":\"all\"}");
+    AtomicInteger batches = new AtomicInteger();
+    Runnable cancelsMidway =
+        () -> {
+          if (batches.incrementAndGet() == 10) {
+            throw new CancellationException();
+          }
+        };
+    assertThatThrownBy(() -> searcher.search(WAREHOUSE, request, null, cancelsMidway, json))
+        .isInstanceOf(CancellationException.class);
+    json.clear();
+    searcher.search(WAREHOUSE, request, null, () -> {}, json);
+    assertThat(answer().at("/total/value").intValue()).isEqualTo(40_000);
+  }
+
+  @Test
+  void anExportYieldsWhileNothingMatches() {
+    Export export = new Export(WAREHOUSE, export("{\"filter\":{\"stock\":1}}"), null);
+    List<Export.Step> steps = new ArrayList<>();
+    for (Export.Step step; (step = export.advance()) != Export.Step.DONE; ) {
+      steps.add(step);
+    }
+    assertThat(steps).containsOnly(Export.Step.WORKING).hasSizeGreaterThan(40_000 / Batch.CAPACITY);
+    assertThat(export.place()).isEmpty();
+  }
+
+  @Test
+  void partsAreEvenAndFixed() {
+    Part part = new Part(3, 8);
+    assertThat(IntStream.range(0, 80_000).filter(n -> part.contains(new BytesRef("a" + n))).count())
+        .isBetween(9_500L, 10_500L);
+    // MurmurHash3's 32-bit hash of "hello", with seed 0, is 0x248bfa47.
+    assertThat(new Part(0xfa47, 65_536).contains(new BytesRef("hello"))).isTrue();
+  }
+
+  @Test
+  void refusesAnAnswerTooLargeToHold() {
+    String note = "x".repeat(1_000_000);
+    IndexView view =
+        view(IntStream.range(0, 70).mapToObj(n -> "{\"id\":" + n + ",\"note\":\"" + note + "\"}"));
+    assertRefused(
+        () -> searcher.search(view, search("{\"limit\":70}"), null, () -> {}, json),
+        TOO_LARGE,
+        "the answer would pass 64 MiB");
+  }
+
+  @Test
+  void refusesAFacetOfTooManyValues() {
+    Tally tally = new Tally(SCHEMA.field("tags").orElseThrow());
+    IntStream.range(0, 2_000_000).forEach(n -> tally.add(new BytesRef("t" + n), 1));
+    assertRefused(() -> tally.add(new BytesRef("more"), 1), TOO_LARGE, "facets: field \"tags\"");
+  }
+
+  private JsonNode answer() {
+    return Json.read(("{" + json.get().utf8ToString() + "}").getBytes(UTF_8));
+  }
+
+  private static IndexView view(Stream<String> listings) {
+    List<Document> documents =
+        listings
+            .map(listing -> Operations.parse(("{\"put\":" + listing + "}").getBytes(UTF_8), SCHEMA))
+            .map(batch -> Document.of(((Operation.Put) batch.getFirst()).listing(), SCHEMA))
+            .toList();
+    byte[] bytes = SegmentBuilder.build(documents, SCHEMA);
+    Arena arena = Arena.ofAuto();
+    MemorySegment memory = arena.allocate(bytes.length).copyFrom(MemorySegment.ofArray(bytes));
+    Segment segment = Segment.open("test", memory, SCHEMA);
+    Deletes none = Deletes.allocate(segment.size(), arena);
+    return new IndexView(SCHEMA, List.of(new LiveSegment(segment, none, 0)));
+  }
+}

@@ -1,0 +1,96 @@
+package tessera.verify.search;
+
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.apache.lucene.util.BytesRefBuilder;
+import tessera.index.listing.Listing;
+import tessera.index.listing.Operation;
+import tessera.index.listing.Operations;
+import tessera.index.schema.Schema;
+import tessera.index.segment.Deletes;
+import tessera.index.segment.Document;
+import tessera.index.segment.IndexView;
+import tessera.index.segment.LiveSegment;
+import tessera.index.segment.Segment;
+import tessera.index.segment.SegmentBuilder;
+import tessera.index.segment.SegmentMerger;
+import tessera.verify.oracle.Oracle;
+
+/** Segments in memory, one for each batch until merged, and an oracle fed the same batches. */
+final class Catalogue {
+  static final Schema SCHEMA = Schema.listings();
+
+  /** A view, and the seq at which the oracle gives its answers. */
+  record Snapshot(IndexView view, long seq) {}
+
+  final Oracle oracle = new Oracle(SCHEMA);
+  private final Arena arena = Arena.ofAuto();
+  private final List<LiveSegment> segments = new ArrayList<>();
+
+  Snapshot snapshot() {
+    Comparator<LiveSegment> bySize = Comparator.comparingInt(live -> live.segment().size());
+    return new Snapshot(
+        new IndexView(SCHEMA, segments.stream().sorted(bySize.reversed()).toList()), oracle.seq());
+  }
+
+  void apply(byte[] ndjson) {
+    oracle.apply(ndjson);
+    Map<ByteBuffer, Listing> written = new LinkedHashMap<>();
+    for (Operation operation : Operations.parse(ndjson, SCHEMA)) {
+      ByteBuffer id = ByteBuffer.wrap(operation.id());
+      Listing old = written.containsKey(id) ? written.remove(id) : delete(operation.id());
+      if (operation instanceof Operation.Put put) {
+        written.put(id, put.listing());
+      } else if (operation instanceof Operation.Patch patch && old != null) {
+        written.put(id, old.patched(patch));
+      }
+    }
+    if (!written.isEmpty()) {
+      List<Document> documents =
+          written.values().stream().map(listing -> Document.of(listing, SCHEMA)).toList();
+      add(SegmentBuilder.build(documents, SCHEMA));
+    }
+  }
+
+  void merge(Predicate<LiveSegment> chosen) throws IOException {
+    List<LiveSegment> inputs = segments.stream().filter(chosen).toList();
+    if (!inputs.isEmpty()) {
+      segments.removeAll(inputs);
+      ByteArrayOutputStream out = new ByteArrayOutputStream();
+      if (SegmentMerger.merge(inputs, SCHEMA, out, arena).size() > 0) {
+        add(out.toByteArray());
+      }
+    }
+  }
+
+  private void add(byte[] bytes) {
+    MemorySegment memory = arena.allocate(bytes.length).copyFrom(MemorySegment.ofArray(bytes));
+    Segment segment = Segment.open("test", memory, SCHEMA);
+    segments.add(new LiveSegment(segment, Deletes.allocate(segment.size(), arena), 0));
+  }
+
+  /** Returns the listing that it deleted, or null. */
+  private Listing delete(byte[] id) {
+    for (int i = 0; i < segments.size(); i++) {
+      LiveSegment live = segments.get(i);
+      int position = live.find(id);
+      if (position >= 0) {
+        live.deletes().add(position);
+        segments.set(i, new LiveSegment(live.segment(), live.deletes(), live.deleted() + 1));
+        BytesRefBuilder stored = new BytesRefBuilder();
+        live.segment().stored(position, stored);
+        return Listing.fromStored(stored.toBytesRef().bytes, SCHEMA);
+      }
+    }
+    return null;
+  }
+}
