@@ -86,7 +86,9 @@ class LargeCataloguesTest {
 
   /** Each of these words is half as common as the one before. */
   private String graded() {
-    return "grade" + "abcdefghijklmnop".charAt(Integer.numberOfTrailingZeros(random.nextInt() | 1 << 15)) + "z";
+    return "grade"
+        + "abcdefghijklmnop".charAt(Integer.numberOfTrailingZeros(random.nextInt() | 1 << 15))
+        + "z";
   }
 
   private ObjectNode search() {
@@ -98,7 +100,8 @@ class LargeCataloguesTest {
   }
 
   private ObjectNode widen(ObjectNode request) {
-    String grade = "grade" + "abcdefghijklmnop".charAt(random.nextInt(1 + random.nextInt(16))) + "z";
+    String grade =
+        "grade" + "abcdefghijklmnop".charAt(random.nextInt(1 + random.nextInt(16))) + "z";
     switch (random.nextInt(6)) {
       case 0 -> request.put("q", grade);
       case 1 -> request.put("q", grade + " " + graded());
