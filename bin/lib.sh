@@ -3,7 +3,8 @@
 #   run_java MODULE MAIN_CLASS [ARGUMENT]...
 #
 # MODULE must gather its class path in target/lib. Options that a script puts in the array
-# JAVA_OPTIONS come before those in TESSERA_JAVA_OPTS, so the user's win.
+# JAVA_OPTIONS come before those in TESSERA_JAVA_OPTS, so the user's win. A program that needs no
+# vectors sets VECTOR_API to nothing, and is spared the JVM's warning about an incubator module.
 
 ROOT=$(cd "$(dirname "$(readlink -f "${BASH_SOURCE[0]}")")/.." && pwd)
 JAVA_OPTIONS=()
@@ -48,16 +49,20 @@ require_maven() {
   command -v mvn >/dev/null || fail "building needs Maven: 'apt install maven' or 'brew install maven'."
 }
 
-# The stamp is as old as the start of the last build. The gathered jars name the modules whose
-# sources count. Directories count too, because a deletion changes them.
+# The gathered jars name the modules whose sources count. Those must be older than the jar, or
+# than the start of the last build here, since Maven leaves alone a jar that would not change.
+# Directories count too, because a deletion changes them.
 is_built() {
-  local stamp=$ROOT/$1/target/built.stamp jar=$ROOT/$1/target/lib/ sources=("$ROOT/pom.xml") name
-  [[ -f $stamp && -d $jar ]] || return 1
-  for jar in "$ROOT/$1"/target/lib/tessera-*.jar "tessera-$1-"; do
-    name=${jar##*tessera-}
-    sources+=("$ROOT/${name%%-*}/pom.xml" "$ROOT/${name%%-*}/src/main")
+  local target=$ROOT/$1/target jar name newer
+  [[ -d $target/lib && ! -e $target/building.stamp ]] || return 1
+  for jar in "$target"/tessera-*.jar "$target"/lib/tessera-*.jar; do
+    [[ -f $jar ]] || return 1
+    name=${jar##*/tessera-}
+    name=$ROOT/${name%%-*}
+    [[ $target/built.stamp -nt $jar ]] && jar=$target/built.stamp
+    newer=$(find "$ROOT/pom.xml" "$name/pom.xml" "$name/src/main" -newer "$jar" -print -quit 2>/dev/null)
+    [[ -z $newer ]] || return 1
   done
-  [[ -z $(find "${sources[@]}" -newer "$stamp" -print -quit 2>/dev/null) ]]
 }
 
 # Runs a command while no other script builds. The kernel frees the lock however its holder ends.
@@ -99,9 +104,8 @@ run_java() {
     class_path=$ROOT/$module/target/'*':$ROOT/$module/target/lib/'*'
   fi
   read -r -d '' -a user_options <<<"${TESSERA_JAVA_OPTS:-}" || true
-  exec "$JAVA_HOME/bin/java" ${VECTOR_API---add-modules=jdk.incubator.vector} \
-    --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow \
-    -XX:+ExitOnOutOfMemoryError -Dtessera.home="$ROOT" \
+  exec "$JAVA_HOME/bin/java" "@$ROOT/bin/jvm.options" ${VECTOR_API---add-modules=jdk.incubator.vector} \
+    -Dtessera.home="$ROOT" -Dtessera.classpath="$class_path" \
     ${JAVA_OPTIONS[@]+"${JAVA_OPTIONS[@]}"} ${user_options[@]+"${user_options[@]}"} \
     -cp "$class_path" "$main" "$@"
 }

@@ -1,0 +1,94 @@
+package tessera.cli;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+import tessera.cli.local.LocalCluster;
+import tessera.cluster.group.ClusterRecord;
+
+@Command(
+    name = "cluster",
+    description = "Run a whole cluster on this machine.",
+    synopsisSubcommandLabel = "COMMAND",
+    subcommands = {ClusterCommand.Up.class, ClusterCommand.Down.class})
+final class ClusterCommand {
+  @Command(
+      name = "up",
+      sortOptions = false,
+      description =
+          "Start a cluster on loopback, or start again what DIR holds. Returns once all nodes serve.")
+  static final class Up implements Callable<Integer> {
+    @Option(
+        names = "--dir",
+        required = true,
+        paramLabel = "DIR",
+        description = "Where it keeps data, logs and cluster.json.")
+    Path directory;
+
+    @Option(
+        names = "--replicas",
+        paramLabel = "N",
+        description =
+            "Nodes besides the primary: at least 1, and 2 to survive losing one. Default: 2.")
+    @Nullable Integer replicas;
+
+    @Option(
+        names = "--base-port",
+        paramLabel = "PORT",
+        description = "The first of its 2N+11 ports. Default: 7400, or the next free hundred.")
+    @Nullable Integer basePort;
+
+    @Mixin ClusterOptions options;
+
+    @Option(
+        names = "--timeout",
+        paramLabel = "DURATION",
+        description = "How long to wait for the nodes. Default: 3m.")
+    Duration timeout = LocalCluster.DEFAULT_TIMEOUT;
+
+    @Spec CommandSpec spec;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+      try (var cluster = LocalCluster.open(directory, replicas, basePort)) {
+        ClusterRecord asked = options.newCluster(cluster.httpAddresses().size());
+        options.requireAgreement(
+            asked.config(), cluster.startCoordinators(asked, timeout).config());
+        PrintWriter out = spec.commandLine().getOut();
+        StatusCommand.printCluster(cluster.startNodes(timeout), out);
+        cluster.leaveRunning();
+        out.println("Stop it with: tessera cluster down --dir " + directory);
+        return 0;
+      }
+    }
+  }
+
+  @Command(name = "down", description = "Stop the cluster in DIR, keeping its data.")
+  static final class Down implements Callable<Integer> {
+    @Option(
+        names = "--dir",
+        required = true,
+        paramLabel = "DIR",
+        description = "As given to 'cluster up'.")
+    Path directory;
+
+    @Spec CommandSpec spec;
+
+    @Override
+    public Integer call() throws IOException {
+      int stopped = LocalCluster.stop(directory);
+      spec.commandLine()
+          .getOut()
+          .println(stopped == 0 ? "Nothing was running." : "Stopped " + stopped + " processes.");
+      return 0;
+    }
+  }
+}

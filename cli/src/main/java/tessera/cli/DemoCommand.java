@@ -1,0 +1,62 @@
+package tessera.cli;
+
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+import tessera.cli.demo.Shop;
+import tessera.cli.local.LocalCluster;
+
+@Command(
+    name = "demo",
+    sortOptions = false,
+    description = "Run a cluster full of invented listings, until Ctrl-C.")
+final class DemoCommand implements Callable<Integer> {
+  private static final int REPLICAS = 3;
+
+  @Option(
+      names = "--listings",
+      paramLabel = "N",
+      description = "How many to load. Default: ${DEFAULT-VALUE}.")
+  int listings = 100_000;
+
+  @Option(
+      names = "--base-port",
+      paramLabel = "PORT",
+      description = "The first of its 17 ports. Default: 7400, or the next free hundred.")
+  @Nullable Integer basePort;
+
+  @Spec CommandSpec spec;
+
+  @Override
+  public Integer call() throws IOException {
+    if (listings < 1) {
+      throw new Failure("--listings must be at least 1");
+    }
+    PrintWriter out = spec.commandLine().getOut();
+    Path directory = Files.createTempDirectory("tessera-demo-");
+    out.println("Starting three coordinators, a primary and three replicas in " + directory);
+    try (var cluster = LocalCluster.open(directory, REPLICAS, basePort)) {
+      cluster.tieToThisProcess();
+      cluster.startCoordinators(
+          new ClusterOptions().newCluster(REPLICAS + 1), LocalCluster.DEFAULT_TIMEOUT);
+      StatusCommand.printCluster(cluster.startNodes(LocalCluster.DEFAULT_TIMEOUT), out);
+      try (var shop = new Shop(cluster.httpAddresses(), listings, out)) {
+        shop.run();
+      }
+    } catch (InterruptedException | InterruptedIOException signal) {
+      out.println();
+    } finally {
+      LocalCluster.delete(directory);
+    }
+    out.println("Stopped the demo and removed its data.");
+    return 0;
+  }
+}

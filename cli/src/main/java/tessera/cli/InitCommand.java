@@ -1,0 +1,73 @@
+package tessera.cli;
+
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+import tessera.cluster.group.ClusterRecord;
+import tessera.cluster.net.Address;
+import tessera.cluster.zookeeper.RecordKeeper;
+
+@Command(
+    name = "init",
+    sortOptions = false,
+    description = "Create a cluster on running coordinators. Safe to repeat.")
+final class InitCommand implements Callable<Integer> {
+  @Option(
+      names = "--coordinators",
+      required = true,
+      split = ",",
+      paramLabel = "HOST:PORT",
+      description = "Every coordinator.")
+  List<Address> coordinators;
+
+  @Mixin ClusterOptions options;
+
+  @Option(
+      names = "--timeout",
+      paramLabel = "DURATION",
+      description = "How long to wait for the coordinators. Default: 30s.")
+  Duration timeout = Duration.ofSeconds(30);
+
+  @Mixin Exposure exposure;
+  @Spec CommandSpec spec;
+
+  @Override
+  public Integer call() throws IOException {
+    exposure.permit(coordinators);
+    ClusterRecord asked = options.newCluster(1);
+    ClusterRecord actual = create(asked);
+    options.requireAgreement(asked.config(), actual.config());
+    spec.commandLine()
+        .getOut()
+        .println(
+            actual.clusterId() == asked.clusterId()
+                ? "Created the cluster. It serves once two nodes have started."
+                : "The cluster already exists; nothing was changed.");
+    return 0;
+  }
+
+  private ClusterRecord create(ClusterRecord first) throws InterruptedIOException {
+    var keeper = new RecordKeeper(coordinators);
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    do {
+      try {
+        return keeper.createIfAbsent(first);
+      } catch (InterruptedIOException e) {
+        throw e;
+      } catch (IOException e) {
+        // They may be starting, or voting. Each try takes at least half a second.
+      }
+    } while (System.nanoTime() - deadlineNanos < 0);
+    throw new Failure(
+        "no quorum of the coordinators answered in "
+            + Units.format(timeout)
+            + "; check that they run, and that a new ensemble was started with --new");
+  }
+}

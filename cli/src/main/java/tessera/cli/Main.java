@@ -1,0 +1,113 @@
+package tessera.cli;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.io.InterruptedIOException;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.slf4j.LoggerFactory;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ITypeConverter;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.ParseResult;
+import picocli.CommandLine.ScopeType;
+import picocli.CommandLine.TypeConversionException;
+import tessera.cli.local.LocalCluster;
+import tessera.cluster.net.Address;
+
+/** The {@code tessera} command. */
+@Command(
+    name = "tessera",
+    description = "A replicated search index for marketplaces.",
+    synopsisSubcommandLabel = "COMMAND",
+    subcommands = {
+      DemoCommand.class,
+      ClusterCommand.class,
+      CoordinatorCommand.class,
+      InitCommand.class,
+      NodeCommand.class,
+      StatusCommand.class,
+      HandoverCommand.class,
+      RecoverCommand.class
+    })
+public final class Main {
+  private static final int FAILED = 1;
+  private static final int MISUSED = 2;
+  private static final int INTERRUPTED = 130;
+  private static final int STOP_PATIENCE_SECONDS = 30;
+
+  @Option(
+      names = {"-h", "--help"},
+      usageHelp = true,
+      scope = ScopeType.INHERIT,
+      description = "Show this help.")
+  boolean help;
+
+  private Main() {}
+
+  public static void main(String[] arguments) {
+    var status = new CompletableFuture<Integer>();
+    Thread command = Thread.currentThread();
+    Runnable onSignal =
+        () -> {
+          command.interrupt();
+          status.completeOnTimeout(FAILED, STOP_PATIENCE_SECONDS, SECONDS);
+          Runtime.getRuntime().halt(status.join());
+        };
+
+    Runtime.getRuntime().addShutdownHook(new Thread(onSignal, "stop"));
+    LocalCluster.whenOwnerEnds(command::interrupt);
+    try {
+      status.complete(commandLine().execute(arguments));
+    } finally {
+      status.complete(FAILED);
+    }
+    System.exit(status.join());
+  }
+
+  static CommandLine commandLine() {
+    return new CommandLine(new Main())
+        .setExpandAtFiles(false)
+        .setUsageHelpWidth(100)
+        .setUsageHelpLongOptionsMaxWidth(32)
+        .registerConverter(Address.class, converter(Address::parse))
+        .registerConverter(Duration.class, converter(Units::parseDuration))
+        .registerConverter(Units.Size.class, converter(Units::parseSize))
+        .setParameterExceptionHandler(Main::misused)
+        .setExecutionExceptionHandler(Main::failed);
+  }
+
+  private static <T> ITypeConverter<T> converter(Function<String, T> parser) {
+    return text -> {
+      try {
+        return parser.apply(text);
+      } catch (IllegalArgumentException e) {
+        throw new TypeConversionException(e.getMessage());
+      }
+    };
+  }
+
+  private static int misused(ParameterException misuse, String[] arguments) {
+    CommandLine command = misuse.getCommandLine();
+    if (arguments.length == 0) {
+      command.usage(command.getErr());
+    } else {
+      String name = command.getCommandSpec().qualifiedName();
+      command.getErr().println("tessera: " + misuse.getMessage() + " (see '" + name + " --help')");
+    }
+    return MISUSED;
+  }
+
+  private static int failed(Exception failure, CommandLine command, ParseResult parsed) {
+    if (failure instanceof InterruptedException || failure instanceof InterruptedIOException) {
+      command.getErr().println("tessera: interrupted");
+      return INTERRUPTED;
+    }
+    LoggerFactory.getLogger(Main.class).debug("The command failed", failure);
+    command.getErr().println("tessera: " + Failure.describe(failure));
+    return FAILED;
+  }
+}

@@ -1,0 +1,121 @@
+package tessera.cli;
+
+import static java.util.Objects.requireNonNullElse;
+
+import java.io.IOException;
+import java.net.UnknownHostException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import tessera.cluster.NodeSettings;
+import tessera.cluster.net.Address;
+import tessera.cluster.runtime.RunningNode;
+import tessera.server.HttpServer;
+
+@Command(
+    name = "node",
+    sortOptions = false,
+    description = "Run one node. The cluster chooses its role.")
+final class NodeCommand implements Callable<Integer> {
+  private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][\\w.-]{0,63}");
+
+  @Option(
+      names = "--name",
+      required = true,
+      paramLabel = "NAME",
+      description = "Unique in the cluster.")
+  String name;
+
+  @Option(
+      names = "--data",
+      required = true,
+      paramLabel = "DIR",
+      description = "Where it keeps its index.")
+  Path data;
+
+  @Option(
+      names = "--coordinators",
+      required = true,
+      split = ",",
+      paramLabel = "HOST:PORT",
+      description = "Every coordinator.")
+  List<Address> coordinators;
+
+  @Option(
+      names = "--http",
+      paramLabel = "HOST:PORT",
+      description = "Where it listens for clients. Default: ${DEFAULT-VALUE}.")
+  Address http = Address.loopback(7400);
+
+  @Option(
+      names = "--peer",
+      paramLabel = "HOST:PORT",
+      description = "Where it listens for other nodes. Default: ${DEFAULT-VALUE}.")
+  Address peer = Address.loopback(7401);
+
+  @Option(
+      names = "--advertise",
+      paramLabel = "HOST",
+      description = "The host at which others reach those two ports.")
+  @Nullable String advertisedHost;
+
+  @Option(
+      names = "--advertise-peer",
+      paramLabel = "HOST:PORT",
+      description = "Where other nodes reach it, if through a proxy or NAT.")
+  @Nullable Address advertisedPeer;
+
+  @Option(
+      names = "--zone",
+      paramLabel = "NAME",
+      description = "The primary and its standbys are kept in different zones.")
+  String zone = "";
+
+  @Mixin Exposure exposure;
+
+  @Override
+  public Integer call() throws IOException {
+    exposure.permit(List.of(http, peer));
+    exposure.permit(coordinators);
+    var options = new RunningNode.Options(settings(), data, peer, coordinators);
+    // The HTTP server starts last, and a node that cannot have it must not join first.
+    http.requireFree();
+    try (var node = RunningNode.start(options);
+        var _ = HttpServer.start(http.resolve(), node.service())) {
+      LoggerFactory.getLogger(NodeCommand.class)
+          .info("{} listens for clients on {} and for nodes on {}", name, http, peer);
+      Thread.currentThread().join();
+    } catch (InterruptedException signal) {
+      LoggerFactory.getLogger(NodeCommand.class).info("{} has stopped", name);
+    }
+    return 0;
+  }
+
+  NodeSettings settings() throws UnknownHostException {
+    if (!NAME.matcher(name).matches()) {
+      throw new Failure("a node's name is 1 to 64 letters, digits, dots, hyphens and underscores");
+    }
+    if (http.equals(peer)) {
+      throw new Failure("--http and --peer must differ");
+    }
+    return new NodeSettings(
+        name,
+        (advertisedPeer != null ? advertisedPeer : advertised(peer)).toString(),
+        advertised(http).toString(),
+        zone,
+        TuningProperties.read(System.getProperties()));
+  }
+
+  private Address advertised(Address bound) throws UnknownHostException {
+    if (advertisedHost == null && bound.resolve().getAddress().isAnyLocalAddress()) {
+      throw new Failure("others cannot connect to " + bound + "; add --advertise HOST");
+    }
+    return new Address(requireNonNullElse(advertisedHost, bound.host()), bound.port());
+  }
+}

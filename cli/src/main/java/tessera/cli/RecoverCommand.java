@@ -1,0 +1,37 @@
+package tessera.cli;
+
+import java.io.IOException;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+import tessera.client.NodeClient;
+
+@Command(
+    name = "recover",
+    sortOptions = false,
+    description = "Go on without the nodes that the cluster is waiting for.")
+final class RecoverCommand implements Callable<Integer> {
+  @Mixin Target target;
+
+  @Option(
+      names = "--accept-data-loss",
+      description = "Required. Acknowledged writes that only those nodes hold are lost for good.")
+  boolean acceptDataLoss;
+
+  @Spec CommandSpec spec;
+
+  @Override
+  public Integer call() throws IOException {
+    if (!acceptDataLoss) {
+      throw new Failure(
+          "recovery gives up any acknowledged write that only absent nodes hold;"
+              + " if they cannot be brought back, add --accept-data-loss");
+    }
+    String primary = target.ask(NodeClient::recover).path("primary").asString();
+    spec.commandLine().getOut().println(primary + " is now the primary.");
+    return 0;
+  }
+}

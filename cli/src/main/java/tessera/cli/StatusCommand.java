@@ -1,0 +1,109 @@
+package tessera.cli;
+
+import static java.util.stream.Collectors.joining;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.Callable;
+import java.util.stream.IntStream;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+import tessera.client.NodeClient;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.JsonNodeFactory;
+
+@Command(
+    name = "status",
+    sortOptions = false,
+    description = "Show a node, and the cluster as it finds it.")
+final class StatusCommand implements Callable<Integer> {
+  @Mixin Target target;
+
+  @Option(
+      names = "--json",
+      description = "Print the node's own answers, as \"node\" and \"cluster\".")
+  boolean json;
+
+  @Spec CommandSpec spec;
+
+  @Override
+  public Integer call() throws IOException {
+    JsonNode node = target.ask(NodeClient::status);
+    JsonNode cluster = target.ask(NodeClient::cluster);
+    PrintWriter out = spec.commandLine().getOut();
+    if (json) {
+      out.println(JsonNodeFactory.instance.objectNode().set("node", node).set("cluster", cluster));
+    } else {
+      printNode(node, out);
+      out.println();
+      printCluster(cluster, out);
+    }
+    return 0;
+  }
+
+  private static void printNode(JsonNode node, PrintWriter out) {
+    out.printf(
+        Locale.ROOT,
+        """
+        %s: %s, %s%s
+          snapshot %d (oldest kept: %d)
+          %,d listings in %d segments; %d merges since it started
+          %s on disk, of which %s pinned
+        """,
+        node.path("name").asString(),
+        node.path("role").asString(),
+        serving(node),
+        node.path("lag_ms").isNumber() ? ", lag " + node.path("lag_ms") + " ms" : "",
+        node.path("snapshot").asLong(),
+        node.path("oldest_snapshot").asLong(),
+        node.path("listings").asLong(),
+        node.path("segments").asLong(),
+        node.path("merges").asLong(),
+        Units.roughly(node.path("disk_bytes").asLong()),
+        Units.roughly(node.path("pinned_bytes").asLong()));
+  }
+
+  static void printCluster(JsonNode cluster, PrintWriter out) {
+    String awaited =
+        cluster.path("waiting_for").valueStream().map(JsonNode::asString).collect(joining(", "));
+    out.printf(
+        "Epoch %s: %s, %s%s%n",
+        cluster.path("epoch"),
+        cluster.path("primary").isString()
+            ? "primary " + cluster.path("primary").asString()
+            : "no primary",
+        cluster.path("can_fail_over").asBoolean() ? "can fail over" : "cannot fail over",
+        awaited.isEmpty() ? "" : ", waiting for " + awaited);
+    List<List<String>> rows = new ArrayList<>();
+    for (JsonNode node : cluster.path("nodes")) {
+      rows.add(
+          List.of(
+              node.path("name").asString(),
+              node.path("role").asString(),
+              node.path("http").asString(),
+              serving(node)));
+    }
+    for (List<String> row : rows) {
+      String cells =
+          IntStream.range(0, row.size())
+              .mapToObj(column -> pad(row, column, rows))
+              .collect(joining("  "));
+      out.println("  " + cells.stripTrailing());
+    }
+  }
+
+  private static String pad(List<String> row, int column, List<List<String>> rows) {
+    int width = rows.stream().mapToInt(other -> other.get(column).length()).max().orElseThrow();
+    return row.get(column) + " ".repeat(width - row.get(column).length());
+  }
+
+  private static String serving(JsonNode node) {
+    return node.path("serving").asBoolean() ? "serving" : "not serving";
+  }
+}

@@ -1,0 +1,53 @@
+package tessera.cli.local;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonProperty;
+import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import tessera.store.env.Disk;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.SerializationFeature;
+import tools.jackson.databind.json.JsonMapper;
+
+/**
+ * {@code cluster.json}, for other programs to read. It exists once the cluster has been created.
+ */
+record ClusterFile(
+    @JsonProperty("base_port") int basePort, List<Entry> coordinators, List<Entry> nodes) {
+  private static final String NAME = "cluster.json";
+  private static final JsonMapper JSON =
+      JsonMapper.builder().enable(SerializationFeature.INDENT_OUTPUT).build();
+
+  @JsonInclude(JsonInclude.Include.NON_NULL)
+  record Entry(
+      String name, @Nullable String http, @Nullable Long pid, String data, List<String> command) {}
+
+  /** The layout that the file records, wherever the directory has been moved since. */
+  static Optional<Layout> layoutOf(Path directory) throws IOException {
+    Path file = directory.resolve(NAME);
+    if (Files.notExists(file)) {
+      return Optional.empty();
+    }
+    try {
+      var content = JSON.readTree(Files.readAllBytes(file));
+      int replicas = content.required("nodes").size() - 1;
+      return Optional.of(new Layout(directory, replicas, content.required("base_port").asInt()));
+    } catch (JacksonException | IllegalArgumentException e) {
+      throw new IOException(file + " is damaged", e);
+    }
+  }
+
+  void writeTo(Disk directory) {
+    try (Disk.File file = directory.create(NAME + ".new")) {
+      file.write(0, MemorySegment.ofArray(JSON.writeValueAsBytes(this)));
+      file.sync();
+    }
+    directory.rename(NAME + ".new", NAME);
+    directory.syncDirectory();
+  }
+}

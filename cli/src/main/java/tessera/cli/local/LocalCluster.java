@@ -1,0 +1,288 @@
+package tessera.cli.local;
+
+import static java.util.Objects.requireNonNullElse;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import tessera.cli.local.Layout.Server;
+import tessera.cluster.env.Coordinator.Versioned;
+import tessera.cluster.group.ClusterRecord;
+import tessera.cluster.net.Address;
+import tessera.cluster.zookeeper.RecordKeeper;
+import tessera.store.env.FileDisk;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * Starts those of a directory's servers that are not running. Closing it stops them again, unless
+ * it was told to {@link #leaveRunning}; it never stops one that it found running.
+ */
+public final class LocalCluster implements AutoCloseable {
+  public static final Duration DEFAULT_TIMEOUT = Duration.ofMinutes(3);
+
+  private static final int DEFAULT_REPLICAS = 2;
+  private static final Duration POLL = Duration.ofMillis(100);
+  private static final String OWNER_PROPERTY = "tessera.owner";
+
+  /** A file that stands in for cluster.json until the cluster has been created. */
+  private static final String UNFINISHED = "unfinished";
+
+  private interface Probe<T> {
+    /** Empty, or an {@link IOException}, means not yet. */
+    Optional<T> get() throws IOException;
+  }
+
+  /** Also the lock that keeps two commands from working on one cluster. */
+  private final FileDisk files;
+
+  private final Layout layout;
+  private final boolean isNew;
+  private final @Nullable PortClaim ports;
+  private final Map<Path, ProcessHandle> running;
+  private final List<Child> children = new ArrayList<>();
+  private boolean tied;
+
+  private LocalCluster(FileDisk files, Layout layout, boolean isNew, @Nullable PortClaim ports) {
+    this.files = files;
+    this.layout = layout;
+    this.isNew = isNew;
+    this.ports = ports;
+    this.running = Processes.under(layout.directory());
+  }
+
+  /** The cluster in a directory, or a new one. What is given must agree with what is there. */
+  public static LocalCluster open(Path path, @Nullable Integer replicas, @Nullable Integer basePort)
+      throws IOException {
+    FileDisk files = FileDisk.open(path);
+    try {
+      Path directory = path.toRealPath();
+      Optional<Layout> existing = ClusterFile.layoutOf(directory);
+      if (existing.isPresent()) {
+        requireSame(path, "--replicas", replicas, existing.get().replicas());
+        requireSame(path, "--base-port", basePort, existing.get().basePort());
+        return new LocalCluster(files, existing.get(), false, null);
+      }
+      int count = requireNonNullElse(replicas, DEFAULT_REPLICAS);
+      clearFailedStart(new Layout(directory, count, 1), files);
+      if (basePort != null) {
+        return new LocalCluster(files, new Layout(directory, count, basePort), true, null);
+      }
+      PortClaim ports = PortClaim.firstFree(directory, count);
+      return new LocalCluster(files, ports.layout(), true, ports);
+    } catch (IOException | RuntimeException e) {
+      files.close();
+      throw e;
+    }
+  }
+
+  private static void requireSame(Path path, String option, @Nullable Integer given, int actual)
+      throws IOException {
+    if (given != null && given != actual) {
+      throw new IOException(
+          "%s holds a cluster made with %s %s; leave that option out, or use another directory"
+              .formatted(path, option, actual));
+    }
+  }
+
+  /** Coordinators that were started but never given a record hold nothing, and must start empty. */
+  private static void clearFailedStart(Layout layout, FileDisk files) throws IOException {
+    if (files.list().contains(UNFINISHED)) {
+      stopAll(layout.directory());
+      for (Server coordinator : layout.coordinators()) {
+        delete(coordinator.data());
+      }
+    }
+    for (Server server : layout.servers()) {
+      if (Files.exists(server.data())) {
+        throw new IOException(
+            layout.directory() + " holds " + server.name() + " but no cluster.json");
+      }
+    }
+    files.create(UNFINISHED).close();
+  }
+
+  public List<Address> httpAddresses() {
+    return layout.nodes().stream().map(Server::address).toList();
+  }
+
+  /** Makes the servers started from now on end when this process does, even if it is killed. */
+  public void tieToThisProcess() {
+    tied = true;
+  }
+
+  /** In a server that was started tied, runs the action when the process it is tied to ends. */
+  public static void whenOwnerEnds(Runnable action) {
+    Long owner = Long.getLong(OWNER_PROPERTY);
+    if (owner != null) {
+      var _ =
+          ProcessHandle.of(owner)
+              .<CompletableFuture<?>>map(ProcessHandle::onExit)
+              .orElse(CompletableFuture.completedFuture(owner))
+              .thenRun(action);
+    }
+  }
+
+  /** Returns the cluster's record, which is {@code first} if the cluster is new. */
+  public ClusterRecord startCoordinators(ClusterRecord first, Duration timeout)
+      throws IOException, InterruptedException {
+    // Found now, a taken port cannot let another cluster's server answer for one of these.
+    for (Server server : layout.servers()) {
+      requireFreePorts(server);
+    }
+    for (Server coordinator : layout.coordinators()) {
+      start(
+          coordinator,
+          JavaCommand.ofCoordinator(coordinator),
+          isNew ? List.of("--new") : List.of());
+    }
+    var keeper = new RecordKeeper(layout.ensemble());
+    ClusterRecord record =
+        await(
+            () ->
+                isNew
+                    ? Optional.of(keeper.createIfAbsent(first))
+                    : keeper.read().map(Versioned::record),
+            timeout,
+            () -> "the coordinators did not give the cluster's record");
+    writeFile();
+    files.delete(UNFINISHED);
+    return record;
+  }
+
+  /** Returns the answer of {@code /v1/cluster} once every node serves. */
+  public JsonNode startNodes(Duration timeout) throws IOException, InterruptedException {
+    for (Server node : layout.nodes()) {
+      start(node, nodeCommand(node), List.of());
+    }
+    writeFile();
+    try (var readiness = new Readiness(layout.nodes())) {
+      return await(readiness::check, timeout, readiness::complaint);
+    }
+  }
+
+  private List<String> nodeCommand(Server node) {
+    return JavaCommand.ofNode(node, layout.replicas() + 1);
+  }
+
+  private void requireFreePorts(Server server) throws IOException {
+    try {
+      for (Address port :
+          running.containsKey(server.data()) ? List.<Address>of() : server.ports()) {
+        port.requireFree();
+      }
+    } catch (IOException e) {
+      throw new IOException("cannot start " + server.name(), e);
+    }
+  }
+
+  private void start(Server server, List<String> saved, List<String> thisTimeOnly)
+      throws IOException {
+    if (running.containsKey(server.data())) {
+      return;
+    }
+    List<String> command = new ArrayList<>(saved);
+    command.addAll(thisTimeOnly);
+    if (tied) {
+      command.add(1, "-D" + OWNER_PROPERTY + "=" + ProcessHandle.current().pid());
+    }
+    Path log = Files.createDirectories(logs(layout.directory())).resolve(server.name() + ".log");
+    Child child = Child.start(server.name(), command, log);
+    children.add(child);
+    running.put(server.data(), child.process().toHandle());
+  }
+
+  private static Path logs(Path directory) {
+    return directory.resolve("logs");
+  }
+
+  private <T> T await(Probe<T> probe, Duration timeout, Supplier<String> complaint)
+      throws IOException, InterruptedException {
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    while (System.nanoTime() - deadlineNanos < 0) {
+      Optional<T> outcome;
+      try {
+        outcome = probe.get();
+      } catch (IOException notYet) {
+        outcome = Optional.empty();
+      }
+      for (Child child : children) {
+        child.requireAlive();
+      }
+      if (outcome.isPresent()) {
+        return outcome.get();
+      }
+      Thread.sleep(POLL);
+    }
+    throw new IOException(
+        "after %s s, %s (see %s)"
+            .formatted(timeout.toSeconds(), complaint.get(), logs(layout.directory())));
+  }
+
+  private void writeFile() {
+    new ClusterFile(
+            layout.basePort(),
+            layout.coordinators().stream()
+                .map(server -> entry(server, null, JavaCommand.ofCoordinator(server)))
+                .toList(),
+            layout.nodes().stream()
+                .map(server -> entry(server, server.address().toString(), nodeCommand(server)))
+                .toList())
+        .writeTo(files);
+  }
+
+  private ClusterFile.Entry entry(Server server, @Nullable String http, List<String> command) {
+    ProcessHandle process = running.get(server.data());
+    Long pid = process == null ? null : process.pid();
+    return new ClusterFile.Entry(server.name(), http, pid, server.data().toString(), command);
+  }
+
+  public void leaveRunning() {
+    children.clear();
+  }
+
+  @Override
+  public void close() throws IOException {
+    try (files;
+        ports) {
+      Processes.stop(children.stream().map(child -> child.process().toHandle()).toList());
+    }
+  }
+
+  /** Stops every server of the cluster in a directory, and says how many there were. */
+  public static int stop(Path path) throws IOException {
+    Path directory = path.toRealPath();
+    if (Files.notExists(directory.resolve(UNFINISHED))
+        && ClusterFile.layoutOf(directory).isEmpty()) {
+      throw new IOException(path + " holds no cluster");
+    }
+    return stopAll(directory);
+  }
+
+  /** All at once, so that no node sets about replacing another. */
+  private static int stopAll(Path directory) {
+    var processes = Processes.under(directory).values();
+    Processes.stop(processes);
+    return processes.size();
+  }
+
+  /** Removes a directory and all in it, if it is there. */
+  public static void delete(Path directory) throws IOException {
+    if (Files.exists(directory)) {
+      try (Stream<Path> paths = Files.walk(directory)) {
+        for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
+          Files.delete(path);
+        }
+      }
+    }
+  }
+}

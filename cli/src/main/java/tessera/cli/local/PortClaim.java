@@ -1,0 +1,41 @@
+package tessera.cli.local;
+
+import java.io.IOException;
+import java.net.ServerSocket;
+import java.nio.file.Path;
+import tessera.cluster.net.Address;
+
+/**
+ * A range of free ports for a new cluster. Its servers take seconds to bind them, so meanwhile the
+ * range's last port is held, to keep away another cluster that is choosing at the same time.
+ */
+record PortClaim(Layout layout, ServerSocket marker) implements AutoCloseable {
+  private static final int FIRST_PORT = 7400;
+  private static final int STEP = 100;
+
+  /** Outgoing connections take their ports from above this. */
+  private static final int END_PORT = 32_000;
+
+  static PortClaim firstFree(Path directory, int replicas) throws IOException {
+    for (int base = FIRST_PORT; base < END_PORT; base += STEP) {
+      var layout = new Layout(directory, replicas, base);
+      var marker = new ServerSocket();
+      try {
+        marker.bind(
+            Address.loopback(Math.ceilDiv(layout.endPort() + 1, STEP) * STEP - 1).resolve());
+        for (int port = base; port < layout.endPort(); port++) {
+          Address.loopback(port).requireFree();
+        }
+        return new PortClaim(layout, marker);
+      } catch (IOException taken) {
+        marker.close();
+      }
+    }
+    throw new IOException("found no free range of ports; choose one with --base-port");
+  }
+
+  @Override
+  public void close() throws IOException {
+    marker.close();
+  }
+}

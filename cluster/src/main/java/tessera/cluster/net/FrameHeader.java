@@ -1,0 +1,73 @@
+package tessera.cluster.net;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.handler.codec.CorruptedFrameException;
+import java.nio.ByteBuffer;
+import java.util.zip.CRC32C;
+
+/**
+ * What precedes each body: four big-endian 32-bit words.
+ *
+ * <pre>
+ *  0  "TSW", then the version, 1
+ *  4  the body's length
+ *  8  CRC32C of the body
+ * 12  CRC32C of the twelve bytes before, so that a damaged length is never believed
+ * </pre>
+ */
+record FrameHeader(int bodyBytes, int bodyChecksum) {
+  static final int BYTES = 16;
+  static final int MAX_BODY_BYTES = 257 << 20;
+
+  private static final int MAGIC = 'T' << 16 | 'S' << 8 | 'W';
+  private static final int VERSION = 1;
+  private static final int CHECKED_BYTES = 12;
+
+  FrameHeader {
+    if (bodyBytes < 0 || bodyBytes > MAX_BODY_BYTES) {
+      throw new CorruptedFrameException(
+          "a frame of " + Integer.toUnsignedString(bodyBytes) + " bytes is past the limit");
+    }
+  }
+
+  static FrameHeader of(ByteBuf body) {
+    return new FrameHeader(body.readableBytes(), checksum(body.nioBuffers()));
+  }
+
+  static FrameHeader read(ByteBuf in) {
+    int expected = checksum(in.nioBuffers(in.readerIndex(), CHECKED_BYTES));
+    if (in.readMedium() != MAGIC) {
+      throw new CorruptedFrameException("not a Tessera frame");
+    }
+    int version = in.readUnsignedByte();
+    int bodyBytes = in.readInt();
+    int bodyChecksum = in.readInt();
+    if (in.readInt() != expected) {
+      throw new CorruptedFrameException("a frame's header fails its checksum");
+    }
+    if (version != VERSION) {
+      throw new CorruptedFrameException("a frame has version " + version + ", not " + VERSION);
+    }
+    return new FrameHeader(bodyBytes, bodyChecksum);
+  }
+
+  /** Fills the first bytes of the frame, which were left for this. */
+  void writeTo(ByteBuf frame) {
+    frame.setInt(0, MAGIC << 8 | VERSION).setInt(4, bodyBytes).setInt(8, bodyChecksum);
+    frame.setInt(CHECKED_BYTES, checksum(frame.nioBuffers(0, CHECKED_BYTES)));
+  }
+
+  void verify(byte[] body) {
+    if (body.length != bodyBytes || checksum(ByteBuffer.wrap(body)) != bodyChecksum) {
+      throw new CorruptedFrameException("a frame's body fails its checksum");
+    }
+  }
+
+  private static int checksum(ByteBuffer... parts) {
+    var crc = new CRC32C();
+    for (ByteBuffer part : parts) {
+      crc.update(part);
+    }
+    return (int) crc.getValue();
+  }
+}

@@ -1,0 +1,163 @@
+package tessera.cluster.net;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static java.util.stream.Collectors.toMap;
+
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.SocketChannel;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import tessera.cluster.env.Message;
+import tessera.cluster.env.Network;
+
+/** The {@link Network} over TCP. */
+public final class PeerNetwork implements Network, AutoCloseable {
+  private static final Duration IDLE_LIMIT = Duration.ofSeconds(60);
+  private static final Duration RECONNECT_DELAY = Duration.ofMillis(50);
+  private static final Codec<Envelope> CODEC = new Codec<>(Envelope.class);
+
+  private record Route(String peer, Message.Channel channel) {}
+
+  private final Executor loop;
+  private final Duration idleLimit;
+  private final EventLoopGroup receivers = threads("peer-in", 2);
+  private final EventLoopGroup senders = threads("peer-out", Message.Channel.values().length);
+
+  /** One thread for each channel, so that encoding a large message delays no urgent one. */
+  private final Map<Message.Channel, EventLoop> senderByChannel =
+      Stream.of(Message.Channel.values()).collect(toMap(channel -> channel, _ -> senders.next()));
+
+  private final Map<Route, Link> links = new ConcurrentHashMap<>();
+
+  /** Routes that failed a moment ago. What is sent on one waits a little for its connection. */
+  private final Set<Route> justFailed = ConcurrentHashMap.newKeySet();
+
+  private volatile @Nullable Listener listener;
+
+  private PeerNetwork(Executor loop, Duration idleLimit) {
+    this.loop = loop;
+    this.idleLimit = idleLimit;
+  }
+
+  /** Listens at once, but drops what arrives until {@link #deliverTo} is called. */
+  public static PeerNetwork bind(Address address, Executor loop) throws IOException {
+    return bind(address, loop, IDLE_LIMIT);
+  }
+
+  static PeerNetwork bind(Address address, Executor loop, Duration idleLimit) throws IOException {
+    InetSocketAddress resolved = address.resolve();
+    var network = new PeerNetwork(loop, idleLimit);
+    ChannelFuture bound = network.server().bind(resolved).awaitUninterruptibly();
+    if (!bound.isSuccess()) {
+      network.close();
+      throw new IOException("cannot listen on " + address, bound.cause());
+    }
+    return network;
+  }
+
+  private ServerBootstrap server() {
+    return new ServerBootstrap()
+        .group(receivers)
+        .channel(NioServerSocketChannel.class)
+        .option(ChannelOption.SO_REUSEADDR, true)
+        .childHandler(
+            new ChannelInitializer<SocketChannel>() {
+              @Override
+              protected void initChannel(SocketChannel channel) {
+                channel.pipeline().addLast(new Inbound(CODEC, loop, PeerNetwork.this::received));
+              }
+            });
+  }
+
+  private static EventLoopGroup threads(String name, int count) {
+    return new MultiThreadIoEventLoopGroup(
+        count, new DefaultThreadFactory(name, true), NioIoHandler.newFactory());
+  }
+
+  public void deliverTo(Listener listener) {
+    this.listener = listener;
+  }
+
+  @Override
+  public void send(String peerAddress, Envelope envelope) {
+    links
+        .computeIfAbsent(new Route(peerAddress, envelope.message().channel()), this::open)
+        .send(envelope);
+  }
+
+  private Link open(Route route) {
+    var link = new Link(route.peer, senderFor(route), CODEC, idleLimit, end -> ended(route, end));
+    link.open(justFailed.contains(route) ? RECONNECT_DELAY : Duration.ZERO);
+    return link;
+  }
+
+  private EventLoop senderFor(Route route) {
+    return requireNonNull(senderByChannel.get(route.channel));
+  }
+
+  private void ended(Route route, Link.End end) {
+    if (senders.isShuttingDown()) {
+      return;
+    }
+    if (end != Link.End.IDLE) {
+      justFailed.add(route);
+      var _ =
+          senderFor(route)
+              .schedule(() -> justFailed.remove(route), RECONNECT_DELAY.toMillis(), MILLISECONDS);
+    }
+    links.remove(route);
+    if (end == Link.End.REFUSED) {
+      loop.execute(() -> tell(node -> node.disconnected(route.peer)));
+    }
+  }
+
+  private void received(Envelope envelope) {
+    tell(node -> node.received(envelope));
+  }
+
+  private void tell(Consumer<Listener> event) {
+    Listener node = listener;
+    if (node != null) {
+      event.accept(node);
+    }
+  }
+
+  /** Runs a task on an I/O thread, or not at all once the network has closed. */
+  static void runUnlessClosed(Executor thread, Runnable task) {
+    try {
+      thread.execute(task);
+    } catch (RejectedExecutionException closed) {
+      // Any message may be lost, and nobody waits for this one.
+    }
+  }
+
+  /** Closes every connection, dropping what waits to be sent. */
+  @Override
+  public void close() {
+    listener = null;
+    Stream.of(receivers, senders)
+        .map(group -> group.shutdownGracefully(0, 1, SECONDS))
+        .toList()
+        .forEach(stopped -> stopped.awaitUninterruptibly(2, SECONDS));
+  }
+}

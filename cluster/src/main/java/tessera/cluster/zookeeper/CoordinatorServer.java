@@ -1,0 +1,213 @@
+package tessera.cluster.zookeeper;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Properties;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import javax.security.sasl.SaslException;
+import org.apache.zookeeper.server.DatadirCleanupManager;
+import org.apache.zookeeper.server.admin.AdminServer.AdminServerException;
+import org.apache.zookeeper.server.quorum.QuorumPeer;
+import org.apache.zookeeper.server.quorum.QuorumPeerConfig;
+import org.apache.zookeeper.server.quorum.QuorumPeerMain;
+import org.apache.zookeeper.util.ServiceUtils;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tessera.cluster.net.Address;
+import tessera.store.env.FileDisk;
+
+/** One member of an embedded ZooKeeper ensemble. */
+public final class CoordinatorServer implements AutoCloseable {
+  /** A member's address is for clients. The next port is the quorum's, and the last the vote's. */
+  public static final int PORTS = 3;
+
+  private static final Logger LOG = LoggerFactory.getLogger(CoordinatorServer.class);
+
+  private static final Map<String, String> SETTINGS =
+      Map.ofEntries(
+          // A frozen leader is replaced in a second. At half this, one slow fsync starts a vote.
+          Map.entry("tickTime", "200"),
+          Map.entry("syncLimit", "5"),
+          Map.entry("initLimit", "25"),
+          // Or sessions are silently cut to 20 ticks.
+          Map.entry("maxSessionTimeout", "60000"),
+          Map.entry("maxClientCnxns", "0"),
+          Map.entry("clientPortListenBacklog", "4096"),
+          // An empty member must not vote: with one stale member it would roll the record back.
+          Map.entry("db.autocreate", "false"),
+          // Or a member that has waited long takes as long again to notice the others.
+          Map.entry("fastleader.maxNotificationInterval", "1000"),
+          Map.entry("standaloneEnabled", "false"),
+          Map.entry("admin.enableServer", "false"),
+          Map.entry("jmx.log4j.disable", "true"),
+          Map.entry("preAllocSize", "1024"),
+          Map.entry("snapCount", "10000"),
+          Map.entry("autopurge.snapRetainCount", "3"),
+          Map.entry("autopurge.purgeInterval", "1"));
+
+  /**
+   * Which member to run.
+   *
+   * @param id its place in the ensemble, from 1
+   * @param isNew whether it may vote with no data, as only a new ensemble's members may
+   */
+  public record Options(int id, List<Address> ensemble, Path data, boolean isNew) {
+    public Options {
+      if (id < 1 || id > ensemble.size()) {
+        throw new IllegalArgumentException("the id must be from 1 to " + ensemble.size());
+      }
+      if (ensemble.stream().flatMap(member -> ports(member).stream()).distinct().count()
+          < (long) PORTS * ensemble.size()) {
+        throw new IllegalArgumentException(
+            "each coordinator uses three ports in a row, so those on one host must be 3 apart");
+      }
+    }
+
+    Address self() {
+      return ensemble.get(id - 1);
+    }
+  }
+
+  private final FileDisk directory;
+  private final QuorumPeerConfig config;
+  private final DatadirCleanupManager purger;
+  private final CompletableFuture<QuorumPeer> started = new CompletableFuture<>();
+  private final Thread runner = Thread.ofPlatform().name("coordinator").unstarted(this::run);
+
+  private CoordinatorServer(FileDisk directory, QuorumPeerConfig config) {
+    this.directory = directory;
+    this.config = config;
+    this.purger =
+        new DatadirCleanupManager(
+            config.getDataDir(),
+            config.getDataLogDir(),
+            config.getSnapRetainCount(),
+            config.getPurgeInterval());
+  }
+
+  public static List<Address> ports(Address member) {
+    return List.of(member, member.plus(1), member.plus(2));
+  }
+
+  /** Returns once it listens, which may be before it has found the others. */
+  public static CoordinatorServer start(Options options) throws IOException {
+    FileDisk directory = FileDisk.open(options.data);
+    try {
+      // ZooKeeper would find the quorum's port taken only on becoming leader.
+      for (Address port : ports(options.self())) {
+        port.requireFree();
+      }
+      // ZooKeeper exits on a fatal error, which no shutdown hook may pass off as a clean stop.
+      ServiceUtils.setSystemExitProcedure(Runtime.getRuntime()::halt);
+      prepare(options);
+      var server = new CoordinatorServer(directory, configure(options));
+      server.runner.start();
+      server.started.join();
+      server.purger.start();
+      return server;
+    } catch (CompletionException e) {
+      directory.close();
+      throw new IOException("cannot start the coordinator in " + options.data, e.getCause());
+    } catch (IOException | RuntimeException e) {
+      directory.close();
+      throw e;
+    }
+  }
+
+  private static void prepare(Options options) throws IOException {
+    Path idFile = options.data.resolve("myid");
+    String id = Integer.toString(options.id);
+    String recordedId = Files.exists(idFile) ? Files.readString(idFile).strip() : "";
+    if (!recordedId.isEmpty() && !recordedId.equals(id)) {
+      throw new IOException(options.data + " belongs to coordinator " + recordedId);
+    }
+    boolean hasRun = Files.exists(options.data.resolve("version-2"));
+    if (options.isNew && hasRun) {
+      throw new IOException(
+          options.data
+              + " has been used before. Leave out --new; or, if this ensemble has never"
+              + " held a cluster, empty the directory first");
+    }
+    Files.writeString(idFile, id);
+    if (options.isNew) {
+      // ZooKeeper deletes this as it starts.
+      Files.writeString(options.data.resolve("initialize"), "");
+    } else if (!hasRun) {
+      LOG.info(
+          "This coordinator is empty, so it will not vote until it has copied the others' data."
+              + " A new ensemble needs --new.");
+    }
+  }
+
+  private static QuorumPeerConfig configure(Options options) throws IOException {
+    var properties = new Properties();
+    properties.putAll(SETTINGS);
+    properties.setProperty("dataDir", options.data.toAbsolutePath().toString());
+    for (int id = 1; id <= options.ensemble.size(); id++) {
+      Address member = options.ensemble.get(id - 1);
+      properties.setProperty(
+          "server." + id, member.plus(1) + ":" + member.plus(2).port() + ";" + member);
+    }
+    try {
+      var config = new QuorumPeerConfig();
+      config.parseProperties(properties);
+      return config;
+    } catch (QuorumPeerConfig.ConfigException e) {
+      throw new IOException("ZooKeeper refused its settings", e);
+    }
+  }
+
+  private void run() {
+    try {
+      new QuorumPeerMain() {
+        @Override
+        protected QuorumPeer getQuorumPeer() throws SaslException {
+          return new ReportingPeer(started);
+        }
+      }.runFromConfig(config);
+    } catch (IOException | AdminServerException | RuntimeException e) {
+      started.completeExceptionally(e);
+    }
+  }
+
+  /** Returns when the server has stopped, by {@link #close} or by failing. */
+  public void awaitStop() throws InterruptedException {
+    runner.join();
+  }
+
+  @Override
+  public void close() {
+    purger.shutdown();
+    started.join().shutdown();
+    directory.close();
+  }
+
+  /** Says when it has started, and what it is doing in place of ZooKeeper's much longer log. */
+  private static final class ReportingPeer extends QuorumPeer {
+    private final CompletableFuture<QuorumPeer> started;
+
+    ReportingPeer(CompletableFuture<QuorumPeer> started) throws SaslException {
+      this.started = started;
+    }
+
+    @Override
+    public synchronized void start() {
+      super.start();
+      started.complete(this);
+    }
+
+    @Override
+    public void setZabState(ZabState state) {
+      super.setZabState(state);
+      if (state == ZabState.BROADCAST) {
+        LOG.info("Serving as {}", getPeerState() == ServerState.LEADING ? "leader" : "follower");
+      } else if (state == ZabState.ELECTION && isRunning()) {
+        LOG.info("Looking for a quorum");
+      }
+    }
+  }
+}

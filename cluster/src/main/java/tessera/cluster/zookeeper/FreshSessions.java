@@ -1,0 +1,103 @@
+package tessera.cluster.zookeeper;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeoutException;
+import org.apache.zookeeper.KeeperException;
+import org.apache.zookeeper.ZooKeeper;
+import org.apache.zookeeper.client.ZKClientConfig;
+import tessera.cluster.net.Address;
+
+/**
+ * Runs a call on every server at once, each in a new session, and takes the first answer. A lasting
+ * session would wait out its timeout on a frozen server before it tried another.
+ *
+ * <p>Opening a session is itself a write that a quorum must log, so a leader that has been deposed
+ * without knowing it cannot answer.
+ */
+final class FreshSessions {
+  private static final long ATTEMPT_MILLIS = 500;
+  private static final long DEADLINE_MILLIS = 1200;
+  private static final int SESSION_MILLIS = 2000;
+  private static final int MAX_OPEN_PER_SERVER = 16;
+
+  /** Must be safe to run several times at once. It throws when it has learnt nothing. */
+  interface Call<T> {
+    T run(ZooKeeper session) throws KeeperException, InterruptedException;
+  }
+
+  private record Server(Address address, Semaphore openSessions) {}
+
+  private final List<Server> servers;
+  private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
+
+  FreshSessions(List<Address> addresses) {
+    servers =
+        addresses.stream()
+            .map(address -> new Server(address, new Semaphore(MAX_OPEN_PER_SERVER)))
+            .toList();
+  }
+
+  static ZKClientConfig clientConfig() {
+    var config = new ZKClientConfig();
+    // Trying SASL costs a reverse look-up of the server's name on every connection.
+    config.setProperty(ZKClientConfig.ENABLE_CLIENT_SASL_KEY, "false");
+    return config;
+  }
+
+  /** A second round starts beside the first, which may be slow only because a disk is. */
+  <T> T race(Call<T> call) throws IOException {
+    List<Callable<T>> attempts = new ArrayList<>();
+    for (long delayMillis : List.of(0L, ATTEMPT_MILLIS)) {
+      for (Server server : servers) {
+        attempts.add(() -> attempt(server, delayMillis, call));
+      }
+    }
+    try {
+      return threads.invokeAny(attempts, DEADLINE_MILLIS, MILLISECONDS);
+    } catch (ExecutionException | TimeoutException e) {
+      throw new IOException("no quorum of the coordinators answered", e);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("interrupted while waiting for the coordinators");
+    }
+  }
+
+  private <T> T attempt(Server server, long delayMillis, Call<T> call)
+      throws IOException, KeeperException, InterruptedException {
+    Thread.sleep(delayMillis);
+    server.openSessions.acquire();
+    ZooKeeper session;
+    try {
+      session = new ZooKeeper(server.address.toString(), SESSION_MILLIS, _ -> {}, clientConfig());
+    } catch (IOException | RuntimeException e) {
+      server.openSessions.release();
+      throw e;
+    }
+    try {
+      return call.run(session);
+    } finally {
+      // Closing is another write, and waits for the session's timeout if the server is frozen.
+      threads.execute(() -> close(session, server));
+    }
+  }
+
+  private static void close(ZooKeeper session, Server server) {
+    try {
+      session.close();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    } finally {
+      server.openSessions.release();
+    }
+  }
+}

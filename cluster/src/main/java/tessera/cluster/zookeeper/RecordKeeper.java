@@ -1,0 +1,104 @@
+package tessera.cluster.zookeeper;
+
+import static org.apache.zookeeper.CreateMode.PERSISTENT;
+import static org.apache.zookeeper.ZooDefs.Ids.OPEN_ACL_UNSAFE;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.BlockingQueue;
+import org.apache.zookeeper.KeeperException;
+import org.apache.zookeeper.KeeperException.Code;
+import org.apache.zookeeper.ZooKeeper;
+import org.apache.zookeeper.data.Stat;
+import tessera.cluster.env.Coordinator.Versioned;
+import tessera.cluster.group.ClusterRecord;
+import tessera.cluster.net.Address;
+import tessera.cluster.net.Codec;
+
+/**
+ * The cluster's record. Any thread may call it. A call blocks for about a second at most, and
+ * throws an {@link IOException} if no quorum answered, when a write may yet land.
+ */
+public final class RecordKeeper {
+  static final String ROOT = "/tessera";
+
+  private static final String PATH = ROOT + "/record";
+  private static final Codec<ClusterRecord> CODEC = new Codec<>(ClusterRecord.class);
+
+  private final FreshSessions sessions;
+
+  public RecordKeeper(List<Address> coordinators) {
+    sessions = new FreshSessions(coordinators);
+  }
+
+  /** Empty before {@link #createIfAbsent}. */
+  public Optional<Versioned> read() throws IOException {
+    return sessions.race(RecordKeeper::read);
+  }
+
+  /** Returns the record that then stands, which is an earlier one if there was any. */
+  public ClusterRecord createIfAbsent(ClusterRecord first) throws IOException {
+    byte[] frame = CODEC.encode(first);
+    return sessions.race(
+        session -> {
+          create(session, ROOT, new byte[0]);
+          create(session, PATH, frame);
+          return read(session).orElseThrow().record();
+        });
+  }
+
+  /** Empty if the record is neither the expected one nor its successor {@code next}. */
+  public Optional<Versioned> compareAndSet(Versioned expected, ClusterRecord next)
+      throws IOException {
+    byte[] frame = CODEC.encode(next);
+    var written = new Versioned(next, expected.version() + 1);
+    return sessions.race(
+        session -> {
+          // Versions repeat after an ensemble is rolled back, so the content must agree as well.
+          Optional<Versioned> found = read(session);
+          if (found.equals(Optional.of(expected))) {
+            try {
+              session.setData(PATH, frame, expected.version());
+              return Optional.of(written);
+            } catch (KeeperException.BadVersionException e) {
+              // Most likely this same write, through another server, came first.
+              found = read(session);
+            }
+          }
+          return found.filter(written::equals);
+        });
+  }
+
+  private static Optional<Versioned> read(ZooKeeper session)
+      throws KeeperException, InterruptedException {
+    sync(session);
+    try {
+      var stat = new Stat();
+      byte[] frame = session.getData(PATH, false, stat);
+      return Optional.of(new Versioned(CODEC.decode(frame), stat.getVersion()));
+    } catch (KeeperException.NoNodeException e) {
+      return Optional.empty();
+    }
+  }
+
+  /** Brings the session's server up to date with the leader. */
+  private static void sync(ZooKeeper session) throws KeeperException, InterruptedException {
+    BlockingQueue<Code> outcome = new ArrayBlockingQueue<>(1);
+    session.sync(PATH, (code, _, _) -> outcome.add(Code.get(code)), null);
+    Code code = outcome.take();
+    if (code != Code.OK) {
+      throw KeeperException.create(code);
+    }
+  }
+
+  private static void create(ZooKeeper session, String path, byte[] data)
+      throws KeeperException, InterruptedException {
+    try {
+      session.create(path, data, OPEN_ACL_UNSAFE, PERSISTENT);
+    } catch (KeeperException.NodeExistsException e) {
+      // The first creation stands.
+    }
+  }
+}

@@ -1,0 +1,166 @@
+package tessera.cluster.zookeeper;
+
+import static java.util.stream.Collectors.joining;
+
+import java.time.Duration;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Gatherers;
+import org.apache.curator.framework.CuratorFramework;
+import org.apache.curator.framework.CuratorFrameworkFactory;
+import org.apache.curator.retry.RetryNTimes;
+import org.apache.zookeeper.CreateMode;
+import org.apache.zookeeper.Op;
+import org.apache.zookeeper.OpResult;
+import org.apache.zookeeper.ZooKeeper;
+import org.apache.zookeeper.data.Stat;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tessera.cluster.group.Member;
+import tessera.cluster.net.Address;
+import tessera.cluster.net.Codec;
+
+/**
+ * The list of running nodes, and this node's place in it. One thread uses it, and its calls block.
+ *
+ * <p>An entry is named NAME@INCARNATION and never changes, so a reader fetches each only once. Of
+ * two processes with one name the later keeps the entry, and the earlier says so in its log.
+ */
+final class Registry implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Registry.class);
+  private static final String PATH = RecordKeeper.ROOT + "/nodes";
+  private static final Codec<Member> CODEC = new Codec<>(Member.class);
+  private static final int CONNECT_MILLIS = 1000;
+  private static final int ENTRIES_PER_FETCH = 256;
+  private static final int REFRESHES_PER_COMPLAINT = 15;
+
+  private record Entry(Member member, long createdZxid, long sessionId) {}
+
+  private final CuratorFramework curator;
+  private final Map<String, Entry> entries = new HashMap<>();
+  private SortedMap<String, Entry> newestByName = new TreeMap<>();
+  private @Nullable Stat listedAt;
+  private @Nullable Member self;
+  private boolean mayDisplace;
+  private long refreshesDisplaced;
+
+  Registry(List<Address> coordinators, Duration session) {
+    curator =
+        CuratorFrameworkFactory.builder()
+            .connectString(coordinators.stream().map(Address::toString).collect(joining(",")))
+            .zkClientConfig(FreshSessions.clientConfig())
+            .sessionTimeoutMs(Math.toIntExact(session.toMillis()))
+            .connectionTimeoutMs(CONNECT_MILLIS)
+            .retryPolicy(new RetryNTimes(0, 0))
+            .ensembleTracker(false)
+            .build();
+    curator.start();
+  }
+
+  /** Takes effect at the next {@link #refresh} that succeeds. */
+  void register(Member member) {
+    self = member;
+    mayDisplace = true;
+  }
+
+  /** Lists the members, first restoring this node's entry if it has gone. */
+  List<Member> refresh() throws Exception {
+    ZooKeeper session = curator.getZookeeperClient().getZooKeeper();
+    list(session);
+    if (self != null && needsEntry(self, session.getSessionId())) {
+      replaceEntries(self);
+      mayDisplace = false;
+      list(session);
+    }
+    return newestByName.values().stream().map(Entry::member).toList();
+  }
+
+  private void list(ZooKeeper session) throws Exception {
+    // The parent's stat changes with every child that comes or goes.
+    Stat now = session.exists(PATH, false);
+    if (now != null && now.equals(listedAt)) {
+      return;
+    }
+    List<String> children = now == null ? List.of() : session.getChildren(PATH, false);
+    entries.keySet().retainAll(Set.copyOf(children));
+    // An entry of this node's may have been made again, under its old name, by a new session.
+    if (self != null) {
+      entries.remove(childName(self));
+    }
+    List<String> unknown = children.stream().filter(child -> !entries.containsKey(child)).toList();
+    for (List<String> some :
+        unknown.stream().gather(Gatherers.windowFixed(ENTRIES_PER_FETCH)).toList()) {
+      fetch(session, some);
+    }
+    newestByName = newestByName(entries.values());
+    listedAt = now;
+  }
+
+  private void fetch(ZooKeeper session, List<String> children) throws Exception {
+    List<OpResult> results =
+        session.multi(children.stream().map(child -> Op.getData(PATH + "/" + child)).toList());
+    for (int i = 0; i < children.size(); i++) {
+      // Any other result is for an entry that has just gone.
+      if (results.get(i) instanceof OpResult.GetDataResult found) {
+        Stat stat = found.getStat();
+        entries.put(
+            children.get(i),
+            new Entry(CODEC.decode(found.getData()), stat.getCzxid(), stat.getEphemeralOwner()));
+      }
+    }
+  }
+
+  private static SortedMap<String, Entry> newestByName(Collection<Entry> entries) {
+    SortedMap<String, Entry> newest = new TreeMap<>();
+    for (Entry entry : entries) {
+      newest.merge(entry.member.name(), entry, (a, b) -> a.createdZxid > b.createdZxid ? a : b);
+    }
+    return newest;
+  }
+
+  private boolean needsEntry(Member member, long sessionId) {
+    Entry holder = newestByName.get(member.name());
+    if (holder == null || holder.member.equals(member)) {
+      refreshesDisplaced = 0;
+      return holder == null || holder.sessionId != sessionId;
+    }
+    if (mayDisplace && !holder.member.peer().equals(member.peer())) {
+      LOG.warn("Taking the name {} from the node at {}", member.name(), holder.member.peer());
+    } else if (!mayDisplace && refreshesDisplaced++ % REFRESHES_PER_COMPLAINT == 0) {
+      LOG.error(
+          "The node at {} has taken the name {}, so this one is not registered. Stop one of them.",
+          holder.member.peer(),
+          member.name());
+    }
+    return mayDisplace;
+  }
+
+  private void replaceEntries(Member member) throws Exception {
+    for (Map.Entry<String, Entry> child : entries.entrySet()) {
+      if (child.getValue().member.name().equals(member.name())) {
+        curator.delete().quietly().forPath(PATH + "/" + child.getKey());
+      }
+    }
+    curator
+        .create()
+        .creatingParentsIfNeeded()
+        .withMode(CreateMode.EPHEMERAL)
+        .forPath(PATH + "/" + childName(member), CODEC.encode(member));
+  }
+
+  private static String childName(Member member) {
+    return member.name() + "@" + Long.toHexString(member.incarnation());
+  }
+
+  /** Ends the session, and with it this node's entry. Any thread. */
+  @Override
+  public void close() {
+    curator.close();
+  }
+}

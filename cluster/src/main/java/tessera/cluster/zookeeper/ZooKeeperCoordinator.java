@@ -1,0 +1,136 @@
+package tessera.cluster.zookeeper;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tessera.cluster.env.Coordinator;
+import tessera.cluster.group.ClusterRecord;
+import tessera.cluster.group.Member;
+import tessera.cluster.net.Address;
+
+/** A node's {@link Coordinator}: it moves the blocking calls off the loop, and their answers on. */
+public final class ZooKeeperCoordinator implements Coordinator, AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(ZooKeeperCoordinator.class);
+  private static final Duration SESSION = Duration.ofSeconds(15);
+  private static final Duration PATIENCE = Duration.ofSeconds(1);
+
+  /** Longer than a node's own interval, so that upkeep adds no calls while the node is asking. */
+  private static final Duration UPKEEP_AFTER = Duration.ofSeconds(3);
+
+  private interface RecordCall {
+    Optional<Versioned> run() throws IOException;
+  }
+
+  private final Executor loop;
+  private final RecordKeeper record;
+  private final Registry registry;
+  private final ScheduledThreadPoolExecutor registryThread =
+      new ScheduledThreadPoolExecutor(
+          1, Thread.ofPlatform().name("registry").daemon().factory(), (_, _) -> {});
+
+  /** The loop's last request. Callers share it until it ends, so none queue at a frozen server. */
+  private CompletableFuture<Optional<List<Member>>> listing =
+      CompletableFuture.completedFuture(Optional.empty());
+
+  private long upkeepDueNanos = System.nanoTime();
+
+  public ZooKeeperCoordinator(List<Address> coordinators, Executor loop) {
+    this(coordinators, loop, SESSION);
+  }
+
+  ZooKeeperCoordinator(List<Address> coordinators, Executor loop, Duration session) {
+    this.loop = loop;
+    this.record = new RecordKeeper(coordinators);
+    this.registry = new Registry(coordinators, session);
+    var _ = registryThread.scheduleWithFixedDelay(this::keepUp, 500, 500, MILLISECONDS);
+  }
+
+  @Override
+  public void read(Consumer<Optional<Versioned>> done) {
+    offload(record::read, done);
+  }
+
+  @Override
+  public void compareAndSet(
+      Versioned expected, ClusterRecord next, Consumer<Optional<Versioned>> done) {
+    offload(() -> record.compareAndSet(expected, next), done);
+  }
+
+  private void offload(RecordCall call, Consumer<Optional<Versioned>> done) {
+    Thread.startVirtualThread(
+        () -> {
+          Optional<Versioned> answer = attempt(call);
+          loop.execute(() -> done.accept(answer));
+        });
+  }
+
+  private static Optional<Versioned> attempt(RecordCall call) {
+    try {
+      return call.run();
+    } catch (IOException e) {
+      LOG.debug("A call to the coordinators failed", e);
+    } catch (RuntimeException e) {
+      LOG.error("A call to the coordinators failed unexpectedly", e);
+    }
+    return Optional.empty();
+  }
+
+  @Override
+  public void register(Member self) {
+    registryThread.execute(
+        () -> {
+          registry.register(self);
+          refresh();
+        });
+  }
+
+  @Override
+  public void members(Consumer<Optional<List<Member>>> done) {
+    if (listing.isDone()) {
+      listing = CompletableFuture.supplyAsync(this::refresh, registryThread);
+    }
+    var _ =
+        listing
+            .copy()
+            .completeOnTimeout(Optional.empty(), PATIENCE.toMillis(), MILLISECONDS)
+            .thenAccept(members -> loop.execute(() -> done.accept(members)));
+  }
+
+  private void keepUp() {
+    if (System.nanoTime() - upkeepDueNanos >= 0) {
+      refresh();
+    }
+  }
+
+  private Optional<List<Member>> refresh() {
+    try {
+      List<Member> members = registry.refresh();
+      upkeepDueNanos = System.nanoTime() + UPKEEP_AFTER.toNanos();
+      return Optional.of(members);
+    } catch (Exception e) {
+      LOG.debug("Could not list the nodes", e);
+      upkeepDueNanos = System.nanoTime();
+      return Optional.empty();
+    }
+  }
+
+  /** Leaves the registry, if the coordinators answer soon; otherwise the entry expires. */
+  @Override
+  public void close() {
+    registryThread.shutdownNow();
+    try {
+      Thread.startVirtualThread(registry::close).join(PATIENCE);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+}
