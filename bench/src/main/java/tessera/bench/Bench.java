@@ -1,0 +1,41 @@
+package tessera.bench;
+
+import java.time.Duration;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ScopeType;
+import picocli.CommandLine.TypeConversionException;
+
+/** The entry point of {@code bin/tessera-bench}. */
+@Command(
+    name = "tessera-bench",
+    description = "Workloads, and checked runs against real clusters.",
+    mixinStandardHelpOptions = true,
+    showDefaultValues = true,
+    scope = ScopeType.INHERIT,
+    subcommands = {WorkloadCommand.class, SoakCommand.class, TextCommand.class})
+public final class Bench {
+  private static final Pattern DURATION = Pattern.compile("(\\d{1,9})(ms|s|m|h)");
+
+  private Bench() {}
+
+  public static void main(String[] arguments) {
+    System.exit(
+        new CommandLine(new Bench())
+            .registerConverter(Duration.class, Bench::duration)
+            .setCaseInsensitiveEnumValuesAllowed(true)
+            .execute(arguments));
+  }
+
+  private static Duration duration(String text) {
+    Matcher parts = DURATION.matcher(text);
+    if (!parts.matches()) {
+      throw new TypeConversionException("'" + text + "' is not like 500ms, 5s or 10m");
+    }
+    return parts.group(2).equals("ms")
+        ? Duration.ofMillis(Long.parseLong(parts.group(1)))
+        : Duration.parse("PT" + text);
+  }
+}

@@ -1,0 +1,63 @@
+package tessera.bench;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Spec;
+import tessera.bench.cluster.Address;
+import tessera.bench.cluster.ClusterLimits;
+import tessera.bench.cluster.LocalCluster;
+
+/** The flags that say which cluster a command drives. */
+final class ClusterOptions {
+  @Spec(Spec.Target.MIXEE)
+  CommandSpec spec;
+
+  @Option(names = "--dir", description = "Start a cluster in this new directory, which is kept.")
+  @Nullable Path directory;
+
+  @Option(names = "--replicas", description = "How many replicas to start beside the primary.")
+  int replicas = 3;
+
+  @Option(
+      names = "--to",
+      split = ",",
+      paramLabel = "HOST:PORT",
+      description = "Or drive these nodes of a running, empty cluster. Give its limits too.")
+  @Nullable List<String> running;
+
+  @Option(names = "--max-lag")
+  Duration maxLag = Duration.ofSeconds(5);
+
+  @Option(names = "--pin-lease")
+  Duration pinLease = Duration.ofSeconds(15);
+
+  @Option(names = "--max-pin-age")
+  Duration maxPinAge = Duration.ofMinutes(5);
+
+  @Option(names = "--max-pinned-mib", description = "0 leaves it to the cluster.")
+  long maxPinnedMib = 0;
+
+  ClusterLimits limits() {
+    return new ClusterLimits(maxLag, pinLease, maxPinAge, maxPinnedMib << 20);
+  }
+
+  /** The nodes of a running cluster, or none if one is to be started. */
+  List<Address> runningNodes() {
+    return running == null || directory != null
+        ? List.of()
+        : running.stream().map(http -> new Address(http, http)).toList();
+  }
+
+  LocalCluster start() throws IOException, InterruptedException {
+    if (directory == null || running != null) {
+      throw new ParameterException(spec.commandLine(), "Give either --dir or --to");
+    }
+    return LocalCluster.create(directory, replicas, limits());
+  }
+}

@@ -1,0 +1,104 @@
+package tessera.bench.cluster;
+
+import java.io.IOException;
+import java.lang.ProcessBuilder.Redirect;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import tools.jackson.databind.JsonNode;
+
+/** A node or coordinator of a {@link LocalCluster}. Stale once the cluster has been down. */
+public final class LocalProcess {
+  private static final Duration EXIT_TIMEOUT = Duration.ofSeconds(60);
+
+  private final String name;
+  private final String http;
+  private final Path data;
+  private final List<String> command;
+  private final Path log;
+
+  // A handle knows its process's start time, so it never signals another that reuses the pid.
+  private Optional<ProcessHandle> handle;
+
+  LocalProcess(JsonNode entry, Path directory) {
+    name = entry.required("name").stringValue();
+    http = entry.path("http").asString("");
+    data = directory.resolve(entry.required("data").stringValue());
+    command = entry.required("command").valueStream().map(JsonNode::stringValue).toList();
+    log = directory.resolve(name + ".restarted.log");
+    handle = ProcessHandle.of(entry.required("pid").asLong());
+  }
+
+  public String name() {
+    return name;
+  }
+
+  /** For a node only. */
+  public Address address() {
+    return new Address(name, http);
+  }
+
+  public Path data() {
+    return data;
+  }
+
+  public List<String> command() {
+    return command;
+  }
+
+  public boolean isAlive() {
+    return handle.filter(ProcessHandle::isAlive).filter(LocalProcess::holdsResources).isPresent();
+  }
+
+  /** Sends SIGKILL, and returns once the process has gone. */
+  public void kill() throws InterruptedException {
+    handle.ifPresent(ProcessHandle::destroyForcibly);
+    Await.until(name + " to die", EXIT_TIMEOUT, () -> !isAlive());
+  }
+
+  public void pause() throws IOException, InterruptedException {
+    signal("STOP");
+  }
+
+  public void resume() throws IOException, InterruptedException {
+    signal("CONT");
+  }
+
+  /** Runs the process's command again. It returns before the process serves. */
+  public void start() throws IOException {
+    if (isAlive()) {
+      throw new IllegalStateException(name + " is running");
+    }
+    Process process =
+        new ProcessBuilder(command)
+            .redirectErrorStream(true)
+            .redirectOutput(Redirect.appendTo(log.toFile()))
+            .start();
+    handle = Optional.of(process.toHandle());
+  }
+
+  private void signal(String signal) throws IOException, InterruptedException {
+    if (!isAlive()) {
+      throw new IllegalStateException(name + " is not running");
+    }
+    String kill = "kill -" + signal + " " + handle.orElseThrow().pid();
+    if (new ProcessBuilder("sh", "-c", kill).start().waitFor() != 0) {
+      throw new IOException("'" + kill + "' failed");
+    }
+  }
+
+  /**
+   * Java counts a zombie as alive, and in a container an orphan may stay one for ever. Its ports
+   * and locks are free once only the first of its threads is left.
+   */
+  private static boolean holdsResources(ProcessHandle process) {
+    try {
+      String status = Files.readString(Path.of("/proc/" + process.pid() + "/status"));
+      return !(status.contains("State:\tZ") && status.contains("Threads:\t1\n"));
+    } catch (IOException e) {
+      return process.isAlive();
+    }
+  }
+}

@@ -1,0 +1,36 @@
+package tessera.bench.traffic;
+
+import java.time.Duration;
+
+/**
+ * What traffic achieved.
+ *
+ * @param elapsed until the last write was acknowledged, so that a backlog lowers the rate
+ * @param acknowledgements one time for each batch
+ * @param reads one time for each search or get that was served
+ * @param searchable one time for each probe on each replica
+ */
+public record Measurements(
+    Plan plan,
+    Duration elapsed,
+    Latencies acknowledgements,
+    Latencies reads,
+    Latencies searchable,
+    SlowExports exports,
+    StatusWatch status) {
+  public double updatesPerSecond() {
+    return perSecond(acknowledgements.count() * plan.batchLines());
+  }
+
+  public double readsPerSecond() {
+    return perSecond(reads.count());
+  }
+
+  public double mergesPerMinute() {
+    return 60 * perSecond(status.merges());
+  }
+
+  private double perSecond(long count) {
+    return 1e9 * (double) count / (double) elapsed.toNanos();
+  }
+}

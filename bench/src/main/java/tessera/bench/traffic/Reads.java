@@ -1,0 +1,80 @@
+package tessera.bench.traffic;
+
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.random.RandomGenerator;
+import tessera.bench.workload.Workload;
+import tessera.verify.history.Answer;
+import tessera.verify.oracle.Json;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * The reference searches and gets. Of every twenty, one each carries a token, is fresh, names an
+ * earlier snapshot, turns the page on another replica, and goes to any node, the primary included.
+ */
+final class Reads {
+  private static final int KINDS = 20;
+  private static final int RECENT_SNAPSHOTS = 1024;
+
+  private final Driver driver;
+  private final Plan plan;
+  private final Workload workload;
+  private final List<String> replicas;
+  private final Writes writes;
+  private final Latencies latencies = new Latencies();
+
+  // Only reads of the newest snapshot add to these, or reading them would pin them for ever.
+  private final AtomicLongArray recentSnapshots = new AtomicLongArray(RECENT_SNAPSHOTS);
+  private final int recentCount;
+
+  Reads(Driver driver, Plan plan, Workload workload, List<String> replicas, Writes writes) {
+    this.driver = driver;
+    this.plan = plan;
+    this.workload = workload;
+    this.replicas = replicas;
+    this.writes = writes;
+    recentCount = Math.clamp(plan.readsPerSecond(), 1, RECENT_SNAPSHOTS);
+  }
+
+  void send(long number, long dueNanos) {
+    RandomGenerator random = ThreadLocalRandom.current();
+    JsonNode query = Json.parse(workload.query(number));
+    ObjectNode request = query.get("search") instanceof ObjectNode search ? search : Json.object();
+    int kind = random.nextInt(KINDS);
+    int slot = (int) (number % recentCount);
+    addTerms(request, kind, recentSnapshots.getAndSet(slot, 0));
+
+    String node = Driver.anyOf(kind == 3 ? driver.nodes() : replicas);
+    boolean checked = random.nextDouble() < plan.checkedShare();
+    Answer answer =
+        query.has("id")
+            ? driver.get(node, query.path("id").stringValue(), request)
+            : driver.search(node, request, checked);
+    if (answer.isServed()) {
+      latencies.record(node, driver.nowNanos() - dueNanos);
+      recentSnapshots.set(slot, request.has("at") ? 0 : answer.seq());
+    }
+    if (kind == 4 && answer.next() != null) {
+      request.put("after", answer.next()).put("newest", random.nextBoolean());
+      driver.search(Driver.anyOf(replicas), request, checked);
+    }
+  }
+
+  /** Of the reads that were served. */
+  Latencies latencies() {
+    return latencies;
+  }
+
+  private void addTerms(ObjectNode request, int kind, long recentSnapshot) {
+    String token = writes.latestToken();
+    if (kind == 0 && token != null) {
+      request.put("token", token);
+    } else if (kind == 1) {
+      request.put("fresh", true);
+    } else if (kind == 2 && recentSnapshot > 0) {
+      request.put("at", recentSnapshot);
+    }
+  }
+}

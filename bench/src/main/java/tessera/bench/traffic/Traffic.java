@@ -1,0 +1,88 @@
+package tessera.bench.traffic;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import tessera.bench.workload.Workload;
+
+/** A marketplace's writes, searches and exports, sent in the background. Use one per cluster. */
+public final class Traffic implements AutoCloseable {
+  private static final int MAX_BATCHES_IN_FLIGHT = 256;
+  private static final int MAX_READS_IN_FLIGHT = 2048;
+  private static final int MAX_PROBES_IN_FLIGHT = 64;
+  private static final int STATUS_SAMPLES_PER_SECOND = 2;
+
+  private final Driver driver;
+  private final Plan plan;
+  private final Writes writes;
+  private final Reads reads;
+  private final Probes probes;
+  private final SlowExports exports;
+  private final StatusWatch status;
+  private final List<Pacer> pacers = new ArrayList<>();
+  private long startNanos;
+
+  /** Reads go to the given replicas, whatever their roles become. Writes go to any node. */
+  public Traffic(Driver driver, Plan plan, List<String> replicas) {
+    this.driver = driver;
+    this.plan = plan;
+    Workload workload = new Workload(plan.seed(), plan.listings());
+    writes = new Writes(driver, plan, workload);
+    reads = new Reads(driver, plan, workload, replicas, writes);
+    probes = new Probes(driver, replicas);
+    exports = new SlowExports(driver, plan, replicas);
+    status = new StatusWatch(driver);
+  }
+
+  /** Puts the plan's listings, and returns once all are acknowledged. */
+  public void load() throws InterruptedException {
+    writes.load();
+  }
+
+  public void start() {
+    startNanos = driver.nowNanos();
+    pace((double) plan.updatesPerSecond() / plan.batchLines(), MAX_BATCHES_IN_FLIGHT, writes::send);
+    pace(plan.readsPerSecond(), MAX_READS_IN_FLIGHT, reads::send);
+    pace(plan.probesPerSecond(), MAX_PROBES_IN_FLIGHT, probes::send);
+    double exportsPerSecond = 1000.0 * plan.exports() / (double) plan.exportTime().toMillis();
+    pace(exportsPerSecond, plan.exports(), (number, _) -> exports.send(number));
+    for (String node : driver.nodes()) {
+      pace(STATUS_SAMPLES_PER_SECOND, 1, (_, _) -> status.sample(node));
+    }
+  }
+
+  /** A line that says how the run is going. */
+  public String progress() {
+    return "%,d updates, %,d reads, %d exports, %d merges; refusals %s"
+        .formatted(
+            writes.latencies().count() * plan.batchLines(),
+            reads.latencies().count(),
+            exports.finished(),
+            status.merges(),
+            driver.refusals());
+  }
+
+  /** Sends nothing new, and returns once every batch is resolved and every read has ended. */
+  public Measurements finish() throws InterruptedException {
+    close();
+    pacers.getFirst().join();
+    Duration elapsed = Duration.ofNanos(driver.nowNanos() - startNanos);
+    probes.stop();
+    exports.stop();
+    for (Pacer pacer : pacers) {
+      pacer.join();
+    }
+    return new Measurements(
+        plan, elapsed, writes.latencies(), reads.latencies(), probes.latencies(), exports, status);
+  }
+
+  /** Sends nothing new, without waiting. */
+  @Override
+  public void close() {
+    pacers.forEach(Pacer::stop);
+  }
+
+  private void pace(double perSecond, int maxInFlight, Pacer.Task task) {
+    pacers.add(new Pacer(driver, perSecond, Long.MAX_VALUE, maxInFlight, task));
+  }
+}

@@ -1,0 +1,69 @@
+package tessera.bench.traffic;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
+
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.LongFunction;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+import tessera.bench.workload.Workload;
+import tessera.verify.history.Answer;
+import tessera.verify.history.SentBatch;
+
+/** The reference writes, in numbered batches that the checker can make again. */
+final class Writes {
+  private static final int LOAD_BATCH_LINES = 1000;
+  private static final int LOAD_BATCHES_IN_FLIGHT = 8;
+  private static final int BATCHES_PER_NEEDLESS_REPEAT = 50;
+
+  private final Driver driver;
+  private final Plan plan;
+  private final Workload workload;
+  private final Latencies latencies = new Latencies();
+  private final AtomicReference<@Nullable String> latestToken = new AtomicReference<>();
+
+  Writes(Driver driver, Plan plan, Workload workload) {
+    this.driver = driver;
+    this.plan = plan;
+    this.workload = workload;
+  }
+
+  /** Puts the whole catalogue, as fast as the cluster takes it. */
+  void load() throws InterruptedException {
+    Pacer.Task put =
+        (number, _) -> {
+          long from = number * LOAD_BATCH_LINES;
+          long to = Math.min(plan.listings(), from + LOAD_BATCH_LINES);
+          driver.commit(
+              batch("load-" + number, from, to, n -> "{\"put\":" + workload.listing(n) + "}"));
+        };
+    long batches = Math.ceilDiv(plan.listings(), LOAD_BATCH_LINES);
+    new Pacer(driver, Double.POSITIVE_INFINITY, batches, LOAD_BATCHES_IN_FLIGHT, put).join();
+  }
+
+  void send(long number, long dueNanos) throws InterruptedException {
+    long from = number * plan.batchLines();
+    SentBatch batch = batch("write-" + number, from, from + plan.batchLines(), workload::write);
+    Answer ack = driver.commit(batch);
+    latencies.record("any node", driver.nowNanos() - dueNanos);
+    latestToken.set(ack.token());
+    if (number % BATCHES_PER_NEEDLESS_REPEAT == 0) {
+      driver.commit(batch);
+    }
+  }
+
+  Latencies latencies() {
+    return latencies;
+  }
+
+  @Nullable String latestToken() {
+    return latestToken.get();
+  }
+
+  private static SentBatch batch(String key, long from, long to, LongFunction<String> line) {
+    return SentBatch.generated(
+        key,
+        () -> LongStream.range(from, to).mapToObj(line).collect(joining("\n")).getBytes(UTF_8));
+  }
+}
