@@ -40,9 +40,9 @@ final class Folding {
     if (folded.indexOf('×') >= 0) {
       folded = folded.replaceAll("(?<=\\d)×|×(?=\\d)", "x").replace("×", " x ");
     }
-    return folded.indexOf(',') < 0
-        ? folded
-        : NUMBER.matcher(folded).replaceAll(number -> withoutCommas(number.group()));
+    return hasCommaAfterDigit(folded)
+        ? NUMBER.matcher(folded).replaceAll(number -> withoutCommas(number.group()))
+        : folded;
   }
 
   /** The text as typed on a keyboard without ä, ö and ü, if it has any. */
@@ -61,6 +61,9 @@ final class Folding {
     for (int at = 0; at < text.length(); ) {
       int c = text.codePointAt(at);
       at += Character.charCount(c);
+      if (c >= Character.MIN_SURROGATE && c <= Character.MAX_SURROGATE) {
+        c = ' '; // The tokenizer can lose the word before half a pair.
+      }
       marks = c < 0x80 || (NFKC.hasBoundaryBefore(c) && FOLD.hasBoundaryBefore(c)) ? 0 : marks + 1;
       switch (c) {
         case '™', '℠', '®', '©', '^', '·', '\u200B' -> prepared.append(' ');
@@ -87,6 +90,15 @@ final class Folding {
     return GERMAN.matcher(number).matches()
         ? number.replace(".", "").replace(',', '.')
         : number.replace(",", ", ");
+  }
+
+  private static boolean hasCommaAfterDigit(String text) {
+    for (int comma = text.indexOf(','); comma >= 0; comma = text.indexOf(',', comma + 1)) {
+      if (Ascii.isDigitAt(text, comma - 1)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private static boolean isAscii(String text) {

@@ -1,0 +1,130 @@
+package tessera.index.text;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static tessera.index.text.AnalysisTest.indexWords;
+import static tessera.index.text.AnalysisTest.queryWords;
+
+import com.ibm.icu.text.Normalizer2;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import net.jqwik.api.Arbitraries;
+import net.jqwik.api.Arbitrary;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.PropertyDefaults;
+import net.jqwik.api.Provide;
+import net.jqwik.api.Tuple;
+
+@PropertyDefaults(tries = 5000)
+class AnalysisPropertiesTest {
+  /** Fragments that the rules act on, mixed with any character at all. */
+  @Provide
+  Arbitrary<String> texts() {
+    Arbitrary<String> fragments =
+        Arbitraries.of(
+            "a",
+            "x",
+            "X",
+            "s",
+            "m",
+            "usb",
+            "Boxes",
+            "men",
+            "hoodie",
+            "mm",
+            "1",
+            "0",
+            "250",
+            "12345",
+            ".",
+            ",",
+            "-",
+            "/",
+            "'",
+            "’",
+            "\"",
+            "_",
+            ":",
+            "×",
+            "½",
+            "™",
+            "´",
+            "ü",
+            "ß",
+            "İ",
+            "\u0301",
+            "\u200D",
+            "\uFE0F",
+            "\u3099",
+            "カ",
+            "ﾞ",
+            "ー",
+            "漢",
+            "の",
+            "한",
+            "ก",
+            "א",
+            "😀",
+            "🇩",
+            "𠮷",
+            "\uD83D",
+            "\t",
+            "\n",
+            "\u00A0",
+            "\u202F",
+            "\u3000",
+            "k".repeat(61),
+            "ア".repeat(63));
+    Arbitrary<String> anything =
+        Arbitraries.oneOf(
+                Arbitraries.integers().between(0, 0x33FF),
+                Arbitraries.integers().between(0, 0x1FFFF))
+            .map(Character::toString);
+    return Arbitraries.frequencyOf(
+            Tuple.of(7, fragments), Tuple.of(2, Arbitraries.just(" ")), Tuple.of(1, anything))
+        .list()
+        .ofMaxSize(40)
+        .map(parts -> String.join("", parts));
+  }
+
+  @Property
+  void textFindsItself(@ForAll("texts") String text) {
+    assertThat(indexWords(text)).containsAll(queryWords(text));
+  }
+
+  @Property
+  void queryIsTheSumOfItsSpacedParts(@ForAll("texts") String text) {
+    Set<String> ofParts = new LinkedHashSet<>();
+    for (String part : text.split("(?U)\\s+", -1)) {
+      ofParts.addAll(queryWords(part));
+    }
+    assertThat(queryWords(text)).containsExactlyElementsOf(ofParts);
+  }
+
+  @Property
+  void shortCutForPlainWordsChangesNothing(@ForAll("texts") String text) {
+    Set<String> indexed = new HashSet<>();
+    Analysis.indexRules(text, indexed::add);
+    assertThat(indexWords(text)).isEqualTo(indexed);
+
+    Set<String> asked = new LinkedHashSet<>();
+    Analysis.queryRules(text, asked::add);
+    assertThat(queryWords(text)).containsExactlyElementsOf(asked);
+  }
+
+  @Property
+  void unicodeFormDoesNotMatter(@ForAll("texts") String text) {
+    assertThat(queryWords(Normalizer2.getNFDInstance().normalize(text)))
+        .isEqualTo(queryWords(Normalizer2.getNFCInstance().normalize(text)));
+  }
+
+  @Property
+  void wordsAreBoundedUtf8(@ForAll("texts") String text) {
+    for (String word : indexWords(text)) {
+      assertThat(word.getBytes(UTF_8).length).isBetween(1, Analysis.MAX_WORD_BYTES);
+      assertThat(word).doesNotContain("\uFFFD", " ");
+    }
+  }
+}
