@@ -4,14 +4,10 @@ import static java.util.concurrent.TimeUnit.MINUTES;
 
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import tessera.verify.oracle.Json;
 import tools.jackson.databind.JsonNode;
@@ -19,11 +15,6 @@ import tools.jackson.databind.JsonNode;
 /** A cluster on this machine, run by {@code bin/tessera cluster}. Closing it kills what is left. */
 public final class LocalCluster implements AutoCloseable {
   private static final int COMMAND_TIMEOUT_MINUTES = 10;
-
-  // Below the ports that the kernel gives to outgoing connections.
-  private static final int FIRST_PORT = 12_000;
-  private static final int PORTS_PER_CLUSTER = 200;
-  private static final int PORT_RANGES = 100;
 
   private final Path directory;
   private final List<String> upCommand;
@@ -46,7 +37,6 @@ public final class LocalCluster implements AutoCloseable {
       }
     }
     List<String> up = new ArrayList<>(List.of("up", "--replicas=" + replicas));
-    up.add("--base-port=" + freeBasePort());
     up.addAll(limits.flags());
     LocalCluster cluster = new LocalCluster(directory.toAbsolutePath(), up);
     Runtime.getRuntime().addShutdownHook(cluster.killOnExit);
@@ -135,23 +125,6 @@ public final class LocalCluster implements AutoCloseable {
       }
     } finally {
       Files.delete(output);
-    }
-  }
-
-  private static int freeBasePort() throws IOException {
-    return ThreadLocalRandom.current()
-        .ints(PORT_RANGES, 0, PORT_RANGES)
-        .map(range -> FIRST_PORT + range * PORTS_PER_CLUSTER)
-        .filter(base -> IntStream.range(0, PORTS_PER_CLUSTER).allMatch(i -> isFree(base + i)))
-        .findFirst()
-        .orElseThrow(() -> new IOException("found no free range of ports"));
-  }
-
-  private static boolean isFree(int port) {
-    try (var _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
-      return true;
-    } catch (IOException e) {
-      return false;
     }
   }
 }

@@ -27,8 +27,9 @@ public final class LocalProcess {
     http = entry.path("http").asString("");
     data = directory.resolve(entry.required("data").stringValue());
     command = entry.required("command").valueStream().map(JsonNode::stringValue).toList();
-    log = directory.resolve(name + ".restarted.log");
-    handle = ProcessHandle.of(entry.required("pid").asLong());
+    log = directory.resolve("logs").resolve(name + ".log");
+    handle =
+        entry.hasNonNull("pid") ? ProcessHandle.of(entry.path("pid").asLong()) : Optional.empty();
   }
 
   public String name() {
@@ -46,6 +47,10 @@ public final class LocalProcess {
 
   public List<String> command() {
     return command;
+  }
+
+  public long pid() {
+    return handle.orElseThrow().pid();
   }
 
   public boolean isAlive() {
@@ -83,7 +88,7 @@ public final class LocalProcess {
     if (!isAlive()) {
       throw new IllegalStateException(name + " is not running");
     }
-    String kill = "kill -" + signal + " " + handle.orElseThrow().pid();
+    String kill = "kill -" + signal + " " + pid();
     if (new ProcessBuilder("sh", "-c", kill).start().waitFor() != 0) {
       throw new IOException("'" + kill + "' failed");
     }

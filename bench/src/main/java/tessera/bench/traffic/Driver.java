@@ -111,12 +111,17 @@ public final class Driver implements AutoCloseable {
    * @throws IllegalStateException if it is refused for good, or for minutes
    */
   public Answer commit(SentBatch batch) throws InterruptedException {
+    return commit(batch, nodes);
+  }
+
+  /** As {@link #commit(SentBatch)}, through these nodes only. */
+  public Answer commit(SentBatch batch, List<String> through) throws InterruptedException {
     byte[] body = batch.body();
     long deadlineNanos = nowNanos() + RESOLVE_TIMEOUT.toNanos();
     for (long backoffMillis = FIRST_BACKOFF_MILLIS;
         ;
         backoffMillis = Math.min(2 * backoffMillis, MAX_BACKOFF_MILLIS)) {
-      Answer answer = write(anyOf(nodes), batch, body);
+      Answer answer = write(anyOf(through), batch, body);
       if (answer.isOk()) {
         return answer;
       }

@@ -40,7 +40,7 @@ final class Vocabulary {
     return keywords.computeIfAbsent(new Keyword(field, value), _ -> new Term());
   }
 
-  /** A value or a bound of a numeric field, with no rounding beyond what its type implies. */
+  /** A value or a bound of a numeric field, with no rounding but of times, to microseconds. */
   static BigDecimal number(Field field, JsonNode value) {
     return switch (field.type()) {
       case DECIMAL, INTEGER -> value.decimalValue();
@@ -48,7 +48,7 @@ final class Vocabulary {
       case TIME -> {
         OffsetDateTime time = OffsetDateTime.parse(value.stringValue());
         yield BigDecimal.valueOf(time.toEpochSecond())
-            .add(BigDecimal.valueOf(time.getNano(), 9).stripTrailingZeros());
+            .add(BigDecimal.valueOf(time.getNano() / 1000, 6).stripTrailingZeros());
       }
       case ID, TEXT, KEYWORD -> throw new IllegalArgumentException(field + " is not numeric");
     };
