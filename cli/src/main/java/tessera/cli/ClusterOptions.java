@@ -53,6 +53,10 @@ final class ClusterOptions {
 
   /** The first record of a new cluster. */
   ClusterRecord newCluster(int nodesPerDisk) throws IOException {
+    return firstRecord(new SecureRandom().nextLong(1, Long.MAX_VALUE), nodesPerDisk);
+  }
+
+  ClusterRecord firstRecord(long clusterId, int nodesPerDisk) throws IOException {
     Limits usual = Limits.DEFAULT;
     var limits =
         new Limits(
@@ -61,7 +65,7 @@ final class ClusterOptions {
             requireNonNullElse(maxPinAge, usual.maxPinAge()),
             maxPinnedBytes == null ? usual.maxPinnedBytes() : maxPinnedBytes.bytes(),
             nodesPerDisk);
-    long clusterId = new SecureRandom().nextLong(1, Long.MAX_VALUE);
+
     return new ClusterRecord(clusterId, new Config(schema().toJson(), limits), Roster.INITIAL);
   }
 

@@ -5,6 +5,7 @@ import java.io.InterruptedIOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -30,6 +31,12 @@ final class InitCommand implements Callable<Integer> {
   @Mixin ClusterOptions options;
 
   @Option(
+      names = "--cluster-id",
+      paramLabel = "N",
+      description = "Only after losing every coordinator's data: the id that the nodes log.")
+  @Nullable Long clusterId;
+
+  @Option(
       names = "--timeout",
       paramLabel = "DURATION",
       description = "How long to wait for the coordinators. Default: 30s.")
@@ -41,15 +48,22 @@ final class InitCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     exposure.permit(coordinators);
-    ClusterRecord asked = options.newCluster(1);
+    ClusterRecord asked =
+        clusterId == null ? options.newCluster(1) : options.firstRecord(clusterId, 1);
     ClusterRecord actual = create(asked);
+    if (clusterId != null && clusterId != actual.clusterId()) {
+      throw new Failure(
+          "the coordinators already hold cluster " + actual.clusterId() + "; nothing was changed");
+    }
     options.requireAgreement(asked.config(), actual.config());
     spec.commandLine()
         .getOut()
         .println(
-            actual.clusterId() == asked.clusterId()
-                ? "Created the cluster. It serves once two nodes have started."
-                : "The cluster already exists; nothing was changed.");
+            actual.equals(asked)
+                ? "Cluster "
+                    + actual.clusterId()
+                    + " is ready for its nodes. It serves once two have started."
+                : "Cluster " + actual.clusterId() + " already exists; nothing was changed.");
     return 0;
   }
 

@@ -1,0 +1,217 @@
+package tessera.cluster.net;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static tessera.cluster.net.CodecTest.envelope;
+import static tessera.cluster.net.Loopback.eventually;
+
+import java.io.IOException;
+import java.net.Socket;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import tessera.cluster.env.Message;
+import tessera.cluster.env.Message.Ask;
+import tessera.cluster.env.Message.Forward;
+import tessera.cluster.env.Network;
+import tessera.cluster.env.Network.Envelope;
+
+@Timeout(120)
+class PeerNetworkTest {
+  private static final int MIB = 1 << 20;
+
+  private final List<Peer> peers = new ArrayList<>();
+
+  /** A node whose loop is the test's thread: nothing is delivered until the test asks. */
+  private final class Peer implements Network.Listener {
+    final Address address;
+    final PeerNetwork network;
+    final BlockingQueue<Runnable> loop = new LinkedBlockingQueue<>();
+    private Object event;
+
+    Peer() throws IOException {
+      this(Loopback.freeAddress(), Duration.ofMinutes(1));
+    }
+
+    Peer(Address address, Duration idleLimit) throws IOException {
+      this.address = address;
+      network = PeerNetwork.bind(address, loop::add, idleLimit);
+      network.deliverTo(this);
+      peers.add(this);
+    }
+
+    void send(Address to, Message message) {
+      network.send(to.toString(), envelope(message));
+    }
+
+    /** The next message, or the next address reported as disconnected, or null. */
+    Object poll(long millis) throws InterruptedException {
+      event = null;
+      Runnable task = loop.poll(millis, MILLISECONDS);
+      if (task != null) {
+        task.run();
+      }
+      return event;
+    }
+
+    Object next() throws InterruptedException {
+      return poll(SECONDS.toMillis(30));
+    }
+
+    @Override
+    public void received(Envelope envelope) {
+      event = envelope.message();
+    }
+
+    @Override
+    public void disconnected(String peerAddress) {
+      event = Address.parse(peerAddress);
+    }
+  }
+
+  @AfterEach
+  void closePeers() {
+    peers.forEach(peer -> peer.network.close());
+  }
+
+  @Test
+  void largeAndSmallMessagesKeepTheirOrder() throws Exception {
+    Peer a = new Peer();
+    Peer b = new Peer();
+    for (int id = 0; id < 2000; id++) {
+      a.send(b.address, new Forward(id, new byte[id % 200 == 0 ? 3 * MIB : id], null));
+    }
+    for (int id = 0; id < 2000; id++) {
+      assertThat(((Forward) b.next()).id()).isEqualTo(id);
+    }
+  }
+
+  @Test
+  void aMessageOf256MibPasses() throws Exception {
+    Peer a = new Peer();
+    Peer b = new Peer();
+    byte[] body = new byte[256 * MIB];
+    new Random(1).nextBytes(body);
+    a.send(b.address, new Forward(1, body, null));
+    assertThat(Arrays.mismatch(((Forward) b.next()).body(), body)).isEqualTo(-1);
+  }
+
+  @Test
+  void aStalledLoopBoundsBothQueuesAndBlocksNoOtherChannel() throws Exception {
+    Peer a = new Peer();
+    Peer b = new Peer();
+    byte[] body = new byte[MIB];
+    for (int id = 0; id < 1000; id++) {
+      a.send(b.address, new Forward(id, body, null));
+    }
+    // Longer than a silent connection would be kept.
+    Thread.sleep(3000);
+    int delivered = b.loop.size();
+    assertThat(delivered).isBetween(1, (int) (Inbound.MAX_BACKLOG_BYTES / MIB) + 2);
+
+    a.send(b.address, new Ask(1));
+    eventually("the urgent message arrives", () -> b.loop.size() > delivered);
+    List<Long> ids = new ArrayList<>();
+    for (Object event; (event = b.poll(2000)) != null; ) {
+      if (event instanceof Forward forward) {
+        ids.add(forward.id());
+      }
+    }
+    assertThat(ids).isSorted().doesNotHaveDuplicates().hasSizeBetween(32, 200);
+    assertThat(a.poll(0)).isNull();
+    a.send(b.address, new Forward(-1, body, null));
+    assertThat(((Forward) b.next()).id()).isEqualTo(-1);
+  }
+
+  @Test
+  void aRefusalAndAnEndAreReportedAndARestartedPeerIsReached() throws Exception {
+    Peer a = new Peer();
+    Address address = Loopback.freeAddress();
+    a.send(address, new Ask(1));
+    assertThat(a.next()).isEqualTo(address);
+
+    Peer b = new Peer(address, Duration.ofMinutes(1));
+    a.send(address, new Ask(2));
+    assertThat(b.next()).isEqualTo(new Ask(2));
+    b.network.close();
+    assertThat(a.next()).isEqualTo(address);
+  }
+
+  @Test
+  void anIdleConnectionClosesQuietlyAndIsMadeAgain() throws Exception {
+    Peer a = new Peer(Loopback.freeAddress(), Duration.ofMillis(500));
+    Peer b = new Peer();
+    try (var link = new CuttableLink(b.address)) {
+      a.send(link.address(), new Ask(1));
+      assertThat(b.next()).isEqualTo(new Ask(1));
+      assertThat(a.poll(2000)).isNull();
+      a.send(link.address(), new Ask(2));
+      assertThat(b.next()).isEqualTo(new Ask(2));
+      assertThat(link.connectionsAccepted()).isEqualTo(2);
+    }
+  }
+
+  @Test
+  void trafficFlowsSoonAfterAPartitionWhichIsNotMistakenForADeath() throws Exception {
+    Peer a = new Peer();
+    Peer b = new Peer();
+    try (var link = new CuttableLink(b.address)) {
+      a.send(link.address(), new Ask(0));
+      assertThat(b.next()).isEqualTo(new Ask(0));
+      link.cut();
+      for (int i = 0; i < 60; i++) {
+        a.send(link.address(), new Ask(1));
+        assertThat(b.poll(50)).isNull();
+      }
+      link.heal();
+      long healed = System.nanoTime();
+      eventually(
+          "a message arrives",
+          () -> {
+            a.send(link.address(), new Ask(2));
+            return b.poll(20) != null;
+          });
+      assertThat(Duration.ofNanos(System.nanoTime() - healed)).isLessThan(Duration.ofSeconds(3));
+      assertThat(a.poll(0)).isNull();
+    }
+  }
+
+  @Test
+  void aDamagedOrForeignFrameClosesItsConnectionAndNothingMore() throws Exception {
+    Peer a = new Peer();
+    Peer b = new Peer();
+    byte[] good = new Codec<>(Envelope.class).encode(envelope(new Ask(9)));
+    byte[] damaged = good.clone();
+    damaged[damaged.length - 3] ^= 1;
+    byte[] http = "GET / HTTP/1.1\r\nHost: localhost\r\n\r\n".getBytes(US_ASCII);
+    byte[] notAnEnvelope = new Codec<>(Ask.class).encode(new Ask(1));
+    for (byte[] bad : List.of(damaged, http, notAnEnvelope)) {
+      try (var socket = new Socket(b.address.host(), b.address.port())) {
+        byte[] both = Arrays.copyOf(bad, bad.length + good.length);
+        System.arraycopy(good, 0, both, bad.length, good.length);
+        socket.getOutputStream().write(both);
+        assertThat(socket.getInputStream().readNBytes(40)).hasSizeLessThan(40);
+      }
+    }
+    a.send(b.address, new Ask(1));
+    assertThat(b.next()).isEqualTo(new Ask(1));
+  }
+
+  @Test
+  void aTakenPortIsNamed() throws Exception {
+    Peer a = new Peer();
+    assertThatThrownBy(() -> PeerNetwork.bind(a.address, Runnable::run))
+        .isInstanceOf(IOException.class)
+        .hasMessage("cannot listen on " + a.address);
+  }
+}

@@ -1,0 +1,119 @@
+package tessera.cluster.zookeeper;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static tessera.cluster.net.Loopback.eventually;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import tessera.cluster.env.Coordinator.Versioned;
+import tessera.cluster.group.Member;
+import tessera.cluster.net.Address;
+import tessera.cluster.net.CuttableLink;
+
+@Timeout(120)
+class ZooKeeperCoordinatorTest {
+  private static final Duration SESSION = Duration.ofSeconds(3);
+
+  private final List<ZooKeeperCoordinator> clients = new ArrayList<>();
+  private Ensemble ensemble;
+  private ZooKeeperCoordinator observer;
+
+  @BeforeEach
+  void start(@TempDir Path directory) throws Exception {
+    ensemble = new Ensemble(directory);
+    observer = client(ensemble.addresses, SESSION);
+  }
+
+  @AfterEach
+  void stop() {
+    clients.forEach(ZooKeeperCoordinator::close);
+    ensemble.close();
+  }
+
+  private ZooKeeperCoordinator client(List<Address> addresses, Duration session) {
+    clients.add(new ZooKeeperCoordinator(addresses, Runnable::run, session));
+    return clients.getLast();
+  }
+
+  private ZooKeeperCoordinator registered(Member member) {
+    ZooKeeperCoordinator client = client(ensemble.addresses, Duration.ofSeconds(60));
+    client.register(member);
+    return client;
+  }
+
+  private static Member member(String name, long incarnation) {
+    return new Member(name, incarnation, 1, "h:" + incarnation, "h:80", "");
+  }
+
+  private Optional<List<Member>> members() throws Exception {
+    var answer = new CompletableFuture<Optional<List<Member>>>();
+    observer.members(answer::complete);
+    return answer.get(3, SECONDS);
+  }
+
+  private void awaitMembers(Member... expected) throws Exception {
+    eventually(
+        "members " + List.of(expected), () -> members().equals(Optional.of(List.of(expected))));
+  }
+
+  @Test
+  void membersAreSortedAndFollowChanges() throws Exception {
+    awaitMembers();
+    ZooKeeperCoordinator b = registered(member("b", 1));
+    ZooKeeperCoordinator a = registered(member("a", 2));
+    awaitMembers(member("a", 2), member("b", 1));
+    b.register(member("b", 3));
+    awaitMembers(member("a", 2), member("b", 3));
+    a.close();
+    awaitMembers(member("b", 3));
+  }
+
+  @Test
+  void aNodeComesBackAfterItsSessionExpires() throws Exception {
+    try (var link = new CuttableLink(ensemble.addresses.getFirst())) {
+      client(List.of(link.address()), SESSION).register(member("a", 1));
+      awaitMembers(member("a", 1));
+      link.cut();
+      awaitMembers();
+      link.heal();
+      awaitMembers(member("a", 1));
+    }
+  }
+
+  @Test
+  void ofTwoNodesWithOneNameTheLaterKeepsItUntilItGoes() throws Exception {
+    registered(member("a", 1));
+    awaitMembers(member("a", 1));
+    ZooKeeperCoordinator later = registered(member("a", 2));
+    awaitMembers(member("a", 2));
+    for (int i = 0; i < 70; i++) {
+      assertThat(members().stream()).allMatch(List.of(member("a", 2))::equals);
+      Thread.sleep(100);
+    }
+    later.close();
+    awaitMembers(member("a", 1));
+  }
+
+  @Test
+  void withNoCoordinatorsEveryCallStillAnswers() throws Exception {
+    awaitMembers();
+    for (int id = 1; id <= 3; id++) {
+      ensemble.stop(id);
+    }
+    var read = new CompletableFuture<Optional<Versioned>>();
+    observer.read(read::complete);
+    assertThat(read.get(3, SECONDS)).isEmpty();
+    assertThat(members()).isEmpty();
+    assertThat(members()).isEmpty();
+  }
+}
