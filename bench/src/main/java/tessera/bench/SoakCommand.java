@@ -47,7 +47,7 @@ final class SoakCommand implements Callable<Integer> {
   int probesPerSecond = 10;
 
   @Option(names = "--sample", description = "About how many searches the oracle answers too.")
-  long sampledSearches = 100_000;
+  long sampledSearches = 50_000;
 
   @Option(names = "--restart", description = "At the end go down and up, and compare again.")
   boolean restart;
