@@ -3,15 +3,36 @@ package tessera.store;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import tessera.index.segment.CorruptDataException;
+import tessera.store.blob.BlobStore;
 import tessera.store.env.Disk;
+import tessera.store.env.DiskFullException;
 import tessera.store.env.Loop;
+import tessera.store.file.Directory;
+import tessera.store.file.Host;
+import tessera.store.file.Identity;
+import tessera.store.file.Jobs;
+import tessera.store.file.Room;
 import tessera.store.log.Epoch;
+import tessera.store.log.Log;
 import tessera.store.log.LogId;
 import tessera.store.log.LogRecord;
 import tessera.store.log.Position;
+import tessera.store.manifest.Ledger;
+import tessera.store.manifest.Manifest;
+import tessera.store.manifest.Tail;
+import tessera.store.part.Part;
+import tessera.store.part.Stored;
+import tessera.store.read.KeptStates;
 import tessera.store.read.Snapshots;
+import tessera.store.upkeep.Recovery;
+import tessera.store.upkeep.Upkeep;
+import tessera.store.write.EpochWriter;
 import tessera.store.write.Writer;
 
 /**
@@ -22,6 +43,42 @@ import tessera.store.write.Writer;
  * other I/O failure ends the process.
  */
 public final class Store implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Store.class);
+
+  private final Host host;
+  private final Identity identity;
+  private final BlobStore blobs;
+  private final KeptStates kept;
+  private final Recovery recovery;
+  private Upkeep upkeep;
+  private @Nullable EpochWriter writer;
+  private long merges;
+
+  private Store(
+      Disk disk,
+      Loop loop,
+      RandomGenerator random,
+      Tuning tuning,
+      Consumer<CorruptDataException> onDamage) {
+    Jobs jobs = new Jobs(loop);
+    identity = new Identity(disk);
+    host =
+        new Host(
+            jobs,
+            new Directory(disk, jobs),
+            new Room(disk, tuning.logFileBytes()),
+            tuning,
+            damage -> report(damage, onDamage));
+    blobs = new BlobStore(host);
+    kept = new KeptStates(identity::clusterId, loop::nanos);
+    recovery = new Recovery(host, identity, blobs, kept, random);
+    if (identity.diskId() == 0) {
+      recovery.switchToEmpty();
+    }
+    upkeep =
+        recovery.recoverOrStartEmpty(damage -> LOG.warn("Starting empty: {}", damage.getMessage()));
+  }
+
   /**
    * Recovers what the disk holds, and applies the records that it knows to be committed. If it
    * finds that it has lost records, it does as {@link #reset} does.
@@ -34,101 +91,119 @@ public final class Store implements AutoCloseable {
       RandomGenerator random,
       Tuning tuning,
       Consumer<CorruptDataException> onDamage) {
-    throw new UnsupportedOperationException();
+    Store store = new Store(disk, loop, random, tuning, onDamage);
+    store.blobs.survey();
+    store.upkeep.start(store::leads);
+    return store;
   }
 
   /** The cluster that this disk belongs to, or 0 before {@link #join}. */
   public long clusterId() {
-    throw new UnsupportedOperationException();
+    return identity.clusterId();
   }
 
   /** Durably binds the disk to a cluster, before its first record. */
   public void join(long clusterId) {
-    throw new UnsupportedOperationException();
+    identity.join(clusterId);
   }
 
   /** A random id that lasts until the store knowingly loses records. */
   public long diskId() {
-    throw new UnsupportedOperationException();
+    return identity.diskId();
   }
 
   /** The newest epoch that was promised. */
   public Epoch promised() {
-    throw new UnsupportedOperationException();
+    return identity.promised();
   }
 
   /** Durably stores a newer epoch before it returns, even on a full disk. */
   public void promise(Epoch epoch) {
-    throw new UnsupportedOperationException();
+    identity.promise(epoch);
   }
 
   /** The last record. The store holds every file that its records need. */
   public LogId last() {
-    throw new UnsupportedOperationException();
+    return log().last();
   }
 
   /** The log is synced up to here. */
   public Position durable() {
-    throw new UnsupportedOperationException();
+    return log().durable();
   }
 
   /** The last record that was applied and is readable. */
   public LogId committed() {
-    throw new UnsupportedOperationException();
+    return ledger().committed().id();
   }
 
   /** Every record after this one can be read, with the files that it needs. */
   public Position retainedAfter() {
-    throw new UnsupportedOperationException();
+    return log().retainedAfter();
   }
 
   /** The epoch of any record up to the last, retained or not. */
   public Epoch epochAt(Position position) {
-    throw new UnsupportedOperationException();
+    return ledger().epochAt(position);
   }
 
   /**
    * A record after {@link #retainedAfter}. Throws {@link CorruptDataException} if it is damaged.
    */
   public LogRecord read(Position position) {
-    throw new UnsupportedOperationException();
+    return reportingDamage(() -> log().read(position));
   }
 
   /**
    * Appends the record that follows the last, without syncing. The blob that it needs must be held.
    */
   public void append(LogRecord record) {
-    throw new UnsupportedOperationException();
+    requireNoWriter();
+    ledger().append(record);
   }
 
   /** Durably drops the records after this position, none of which may be committed. */
   public void truncateAfter(Position position) {
-    throw new UnsupportedOperationException();
+    requireNoWriter();
+    ledger().truncateAfter(position);
   }
 
   /** Syncs, off the loop, at least all that is appended now. Calls that overlap share a sync. */
   public void sync(Runnable done) {
-    throw new UnsupportedOperationException();
+    log().sync(done);
   }
 
   /** Syncs the log before it returns. */
   public void syncNow() {
-    throw new UnsupportedOperationException();
+    log().syncNow();
   }
 
   /** Applies and publishes the records up to here, unless it has. Never fails for lack of room. */
   public void commit(Position position) {
-    throw new UnsupportedOperationException();
+    if (!position.isAfter(committed().position())) {
+      return;
+    }
+    long mergesBefore = ledger().merges();
+    try {
+      ledger().commit(position);
+    } catch (CorruptDataException damage) {
+      host.onDamage().accept(damage);
+    }
+    merges += ledger().merges() - mergesBefore;
+    upkeep.onCommit();
+    if (writer != null && writer.isOpen()) {
+      writer.onCommit();
+    }
   }
 
   /** The committed configuration, once there is one. */
   public Optional<Config> config() {
-    throw new UnsupportedOperationException();
+    return Optional.of(ledger().committed()).filter(Manifest::isReadable).map(Manifest::config);
   }
 
   /** The last committed group, as given to {@link Writer#logGroup}. */
   public Optional<byte[]> group() {
-    throw new UnsupportedOperationException();
+    return ledger().committed().group().map(edit -> edit.group().clone());
   }
 
   /**
@@ -139,15 +214,19 @@ public final class Store implements AutoCloseable {
    * @param onAppend runs after the writer has appended any further records
    */
   public Writer lead(Config initial, boolean forced, Runnable onAppend) {
-    throw new UnsupportedOperationException();
+    requireNoWriter();
+    Tail tail =
+        reportingDamage(() -> Tail.open(host, ledger(), promised(), initial, forced, onAppend));
+    writer = new EpochWriter(host, tail, kept, blobs, clusterId());
+    return writer;
   }
 
   public Snapshots snapshots() {
-    throw new UnsupportedOperationException();
+    return kept;
   }
 
   public Blobs blobs() {
-    throw new UnsupportedOperationException();
+    return blobs;
   }
 
   /**
@@ -155,7 +234,11 @@ public final class Store implements AutoCloseable {
    * image.
    */
   public List<Blob> largeBlobs() {
-    throw new UnsupportedOperationException();
+    return ledger().committed().parts().stream()
+        .map(Stored::part)
+        .filter(part -> !part.inline())
+        .map(Part::blob)
+        .toList();
   }
 
   /**
@@ -163,7 +246,7 @@ public final class Store implements AutoCloseable {
    * reclaimed.
    */
   public void image(Consumer<Optional<Image>> done) {
-    throw new UnsupportedOperationException();
+    upkeep.image(done);
   }
 
   /**
@@ -171,7 +254,17 @@ public final class Store implements AutoCloseable {
    * {@link #committed}. Revokes older snapshots and renews the disk id.
    */
   public void install(Image image) {
-    throw new UnsupportedOperationException();
+    requireNoWriter();
+    if (!image.at().position().isAfter(committed().position())) {
+      throw new IllegalArgumentException("image " + image.at() + " is not after " + committed());
+    }
+    recovery.switchTo(image);
+    upkeep.stop();
+    upkeep = recovery.recoverOrStartEmpty(host.onDamage());
+    if (!committed().equals(image.at())) {
+      blobs.survey();
+    }
+    upkeep.start(this::leads);
   }
 
   /**
@@ -179,16 +272,75 @@ public final class Store implements AutoCloseable {
    * id, the promise, and as blobs the files that prove to be sound. No writer may be open.
    */
   public void reset() {
-    throw new UnsupportedOperationException();
+    requireNoWriter();
+    recovery.switchToEmpty();
+    upkeep.stop();
+    upkeep = recovery.recover();
+    blobs.survey();
+    upkeep.start(this::leads);
   }
 
   public StoreStats stats() {
-    throw new UnsupportedOperationException();
+    Manifest newest = ledger().committed();
+    return new StoreStats(
+        newest.seq(),
+        kept.oldest().orElse(newest).seq(),
+        newest.listings(),
+        newest.segments().size(),
+        merges,
+        host.directory().usedBytes() + host.room().ballastBytes() + identity.sizeBytes(),
+        kept.pinnedBytes());
   }
 
   /** Releases files and memory without writing anything, as the end of the process would. */
   @Override
   public void close() {
-    throw new UnsupportedOperationException();
+    if (host.jobs().isStopped()) {
+      return;
+    }
+    upkeep.stop();
+    kept.revokeAll();
+    host.jobs().stop(host.directory()::close);
+    host.room().close();
+    identity.close();
+  }
+
+  private Ledger ledger() {
+    return upkeep.ledger();
+  }
+
+  private Log log() {
+    return ledger().log();
+  }
+
+  private boolean leads() {
+    return writer != null && writer.isOpen();
+  }
+
+  private void requireNoWriter() {
+    if (leads()) {
+      throw new IllegalStateException("a writer is open");
+    }
+  }
+
+  private <T> T reportingDamage(Supplier<T> action) {
+    try {
+      return action.get();
+    } catch (CorruptDataException damage) {
+      host.onDamage().accept(damage);
+      throw damage;
+    }
+  }
+
+  /** Damage to data that has since been given up is no longer news. */
+  private void report(CorruptDataException damage, Consumer<CorruptDataException> onDamage) {
+    long damagedDisk = diskId();
+    host.jobs()
+        .later(
+            () -> {
+              if (diskId() == damagedDisk) {
+                onDamage.accept(damage);
+              }
+            });
   }
 }

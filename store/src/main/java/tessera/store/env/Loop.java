@@ -1,5 +1,6 @@
 package tessera.store.env;
 
+import java.lang.foreign.Arena;
 import java.time.Duration;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
@@ -32,6 +33,11 @@ public interface Loop {
    * any order.
    */
   <T> void offload(Lane lane, Callable<T> job, Consumer<T> done, Consumer<Exception> failed);
+
+  /** Off-heap memory that the loop, its workers and readers may all use. Any thread. */
+  default Arena newArena() {
+    return Arena.ofShared();
+  }
 
   /** Kinds of slow job. Each has its own workers, so that none waits behind another kind. */
   enum Lane {

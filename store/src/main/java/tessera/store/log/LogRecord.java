@@ -1,34 +1,145 @@
 package tessera.store.log;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.Optional;
+import org.apache.lucene.store.ByteArrayDataInput;
+import org.apache.lucene.store.ByteBuffersDataOutput;
+import tessera.index.segment.CorruptDataException;
 import tessera.store.Blob;
+import tessera.store.file.Checksums;
+import tessera.store.file.Layouts;
+import tessera.store.part.Part;
 
-/** One record as it is stored and shipped: the same bytes on every node. Immutable. */
+/**
+ * One record as it is stored and shipped: the same bytes on every node. Immutable.
+ *
+ * <pre>
+ * record = version:i8 epoch position previousEpoch knownCommitted edit part... crc32c:i32 magic:i32
+ * </pre>
+ *
+ * The magic number comes last, so that a write which stopped short can never be completed by the
+ * zeros that were already in the file.
+ */
 public final class LogRecord {
+  static final int TRAILER_BYTES = 2 * Integer.BYTES;
+
+  private static final byte VERSION = 1;
+  private static final int MAGIC = 0x43525354; // "TSRC"
+
+  private final byte[] bytes;
+  private final LogId id;
+  private final Epoch previousEpoch;
+  private final Position knownCommitted;
+  private final Edit edit;
+  private final int partsOffset;
+
+  private LogRecord(byte[] bytes) throws IOException {
+    ByteArrayDataInput in = new ByteArrayDataInput(bytes);
+    byte version = in.readByte();
+    if (version != VERSION) {
+      throw new IOException("unknown version " + version);
+    }
+    this.bytes = bytes;
+    this.id = new LogId(new Epoch(in.readVLong()), new Position(in.readVLong()));
+    this.previousEpoch = new Epoch(in.readVLong());
+    this.knownCommitted = new Position(in.readVLong());
+    this.edit = EditCodec.read(in);
+    this.partsOffset = in.getPosition();
+    long partsBytes = edit.parts().stream().filter(Part::inline).mapToLong(Part::lengthBytes).sum();
+    if (partsOffset + partsBytes + TRAILER_BYTES != bytes.length) {
+      throw new IOException("its parts do not fill it");
+    }
+  }
+
   /**
    * Takes over the array, or throws {@link CorruptDataException} if its version or checksum is
    * wrong.
    */
   public static LogRecord decode(byte[] bytes) {
-    throw new UnsupportedOperationException();
+    int checked = bytes.length - TRAILER_BYTES;
+    ByteBuffer in = Layouts.wrap(bytes);
+    if (checked <= 0
+        || in.getInt(checked + Integer.BYTES) != MAGIC
+        || in.getInt(checked) != Checksums.of(bytes, checked)) {
+      throw new CorruptDataException("a log record", "wrong checksum");
+    }
+    try {
+      return new LogRecord(bytes);
+    } catch (IOException | IndexOutOfBoundsException malformed) {
+      throw new CorruptDataException("a log record", malformed.toString());
+    }
+  }
+
+  /** Encodes the record after {@code previous}, with the bytes of the edit's inline parts. */
+  public static LogRecord of(
+      LogId previous, Epoch epoch, Position knownCommitted, Edit edit, List<byte[]> parts) {
+    try {
+      ByteBuffersDataOutput head = new ByteBuffersDataOutput();
+      head.writeByte(VERSION);
+      head.writeVLong(epoch.value());
+      head.writeVLong(previous.position().next().value());
+      head.writeVLong(previous.epoch().value());
+      head.writeVLong(knownCommitted.value());
+      EditCodec.write(head, edit);
+      long partsBytes = parts.stream().mapToLong(part -> part.length).sum();
+      byte[] bytes = new byte[Math.toIntExact(head.size() + partsBytes + TRAILER_BYTES)];
+      ByteBuffer out = Layouts.wrap(bytes);
+      head.toBufferList().forEach(out::put);
+      parts.forEach(out::put);
+      out.putInt(Checksums.of(bytes, out.position())).putInt(MAGIC);
+      return new LogRecord(bytes);
+    } catch (IOException inconsistent) {
+      throw new UncheckedIOException(inconsistent);
+    }
   }
 
   /** The encoded record itself, not a copy. */
   public byte[] bytes() {
-    throw new UnsupportedOperationException();
+    return bytes;
   }
 
   public LogId id() {
-    throw new UnsupportedOperationException();
+    return id;
   }
 
   /** The id of the record before it. */
   public LogId previous() {
-    throw new UnsupportedOperationException();
+    return new LogId(previousEpoch, new Position(id.position().value() - 1));
   }
 
   /** The file that a node must hold before it appends this record. */
   public Optional<Blob> needs() {
-    throw new UnsupportedOperationException();
+    return edit.parts().stream().filter(part -> !part.inline()).findFirst().map(Part::blob);
+  }
+
+  /** What its primary knew to be committed when it wrote it. */
+  public Position knownCommitted() {
+    return knownCommitted;
+  }
+
+  public Edit edit() {
+    return edit;
+  }
+
+  /** Whether it adds listings or keys to the log, as opposed to steering the cluster. */
+  public boolean carriesData() {
+    return edit instanceof Edit.Commit || edit.parts().stream().anyMatch(Part::inline);
+  }
+
+  /** The checksum of all but its trailer. */
+  int checksum() {
+    return Layouts.wrap(bytes).getInt(bytes.length - TRAILER_BYTES);
+  }
+
+  /** Where one of its inline parts starts. */
+  long offsetOf(Part part) {
+    return partsOffset
+        + edit.parts().stream()
+            .takeWhile(earlier -> !earlier.equals(part))
+            .mapToLong(Part::lengthBytes)
+            .sum();
   }
 }

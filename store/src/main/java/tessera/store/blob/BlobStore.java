@@ -1,0 +1,362 @@
+package tessera.store.blob;
+
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tessera.index.segment.CorruptDataException;
+import tessera.index.segment.Deletes;
+import tessera.store.Blob;
+import tessera.store.Blobs;
+import tessera.store.env.DiskFullException;
+import tessera.store.env.Loop.Lane;
+import tessera.store.file.DataFile;
+import tessera.store.file.Extent;
+import tessera.store.file.FileOutput;
+import tessera.store.file.Host;
+import tessera.store.log.LogId;
+import tessera.store.part.PartId;
+
+/**
+ * The parts that have a file of their own.
+ *
+ * <p>A file is written under its final name. That is safe because it is durable before any record
+ * or checkpoint names it, and one that nothing names is read in full before it is believed.
+ */
+public final class BlobStore implements Blobs {
+  private static final Logger LOG = LoggerFactory.getLogger(BlobStore.class);
+  private static final Duration SPARE_LIFETIME = Duration.ofMinutes(10);
+
+  private final Host host;
+  private final Map<String, Held> held = new TreeMap<>();
+  private final Map<String, Arrival> arriving = new TreeMap<>();
+
+  /** Files that are being checked, with the writes that wait for the verdict. */
+  private final Map<String, List<Runnable>> surveying = new HashMap<>();
+
+  private Map<Blob, Extent> lent = Map.of();
+  private LogId committed = LogId.START;
+  private long progressNanos;
+
+  public BlobStore(Host host) {
+    this.host = host;
+    this.progressNanos = host.jobs().nanos();
+  }
+
+  @Override
+  public boolean holds(Blob blob) {
+    return find(blob) != null;
+  }
+
+  @Override
+  public void read(Blob blob, long offset, int length, Consumer<Optional<byte[]>> done) {
+    Held own = find(blob);
+    Extent extent = own != null ? own.extent : lent.get(blob);
+    if (extent == null || offset < 0 || length < 0 || offset > extent.lengthBytes()) {
+      host.jobs().later(() -> done.accept(Optional.empty()));
+      return;
+    }
+    int available = (int) Math.min(length, extent.lengthBytes() - offset);
+    host.jobs()
+        .run(
+            Lane.COPY,
+            List.of(extent.file()),
+            () -> Optional.of(extent.file().read(extent.offset() + offset, available)),
+            done,
+            failure -> {
+              host.absorb(failure);
+              done.accept(Optional.empty());
+            });
+  }
+
+  @Override
+  public long received(Blob blob) {
+    Arrival arrival = arriving.get(blob.name());
+    return arrival != null && arrival.blob.equals(blob) ? arrival.acceptedBytes : 0;
+  }
+
+  @Override
+  public void write(Blob blob, byte[] bytes, Runnable done) {
+    List<Runnable> waiting = surveying.get(blob.name());
+    if (waiting != null) {
+      waiting.add(() -> write(blob, bytes, done));
+      return;
+    }
+    Arrival arrival = arrivalOf(blob);
+    if (arrival == null) {
+      host.jobs().later(done);
+      return;
+    }
+    arrival.chunks.add(new Chunk(arrival.acceptedBytes, bytes, done));
+    arrival.acceptedBytes += bytes.length;
+    arrival.since = now();
+    if (arrival.chunks.size() == 1) {
+      writeNext(arrival);
+    }
+  }
+
+  /** Holds a file that was made here. */
+  public void adopt(SealedFile finished) {
+    held.put(
+        finished.blob().name(),
+        new Held(finished.blob(), finished.extent(), finished.deletes(), now()));
+  }
+
+  /** Where a held blob is. */
+  public Extent locate(Blob blob) {
+    return require(blob).extent;
+  }
+
+  /** Notes that a record or checkpoint names a held blob, so that it goes when none does. */
+  public void claim(Blob blob) {
+    require(blob).claimed = true;
+  }
+
+  /** Holds and claims a blob that recovery found named. Its content is checked as it is used. */
+  public Extent recover(Blob blob) {
+    DataFile file = host.directory().open(blob.name());
+    if (file.length() != blob.lengthBytes()) {
+      throw new CorruptDataException(blob.name(), "its length has changed");
+    }
+    Extent extent = new Extent(file, 0, blob.lengthBytes(), (int) blob.checksum());
+    held.put(blob.name(), new Held(blob, extent, null, now()));
+    claim(blob);
+    return extent;
+  }
+
+  /** Hands over, once, the deletes that were loaded when a segment was finished. */
+  public @Nullable Deletes takeDeletes(Blob blob) {
+    Held own = find(blob);
+    if (own == null) {
+      return null;
+    }
+    Deletes deletes = own.deletes;
+    own.deletes = null;
+    return deletes;
+  }
+
+  /** Lets peers read these parts too, which lie in the log. */
+  public void lend(Map<Blob, Extent> parts) {
+    lent = parts;
+  }
+
+  /** The blobs that are held. */
+  public List<Extent> extents() {
+    return held.values().stream().map(own -> own.extent).toList();
+  }
+
+  /** Tells it how far the log has been applied, by which it judges spare blobs. */
+  public void advanceTo(LogId newlyCommitted) {
+    committed = newlyCommitted;
+  }
+
+  /** Stops holding anything. The files stay for {@link #recover} or {@link #survey}. */
+  public void forgetAll() {
+    held.clear();
+    lent = Map.of();
+  }
+
+  /** Checks the files that are not held, and holds each as whatever it proves to be. */
+  public void survey() {
+    for (String name : host.directory().names()) {
+      if (PartId.parse(name).isPresent()
+          && !held.containsKey(name)
+          && !arriving.containsKey(name)
+          && surveying.putIfAbsent(name, new ArrayList<>()) == null) {
+        DataFile file = host.directory().open(name);
+        host.jobs()
+            .run(
+                Lane.COPY,
+                List.of(file),
+                () -> SealedFile.seal(file, host.directory()),
+                finished -> {
+                  adopt(finished);
+                  surveyed(name);
+                },
+                failure -> {
+                  discard(name, failure);
+                  surveyed(name);
+                });
+      }
+    }
+  }
+
+  /**
+   * Drops the blobs that were claimed and are no longer named, and spare ones that never will be.
+   * Adds the files of the rest to {@code needed}.
+   */
+  public void prune(Set<String> named, Collection<DataFile> needed) {
+    held.values()
+        .removeIf(
+            own ->
+                !named.contains(own.blob.name())
+                    && (own.claimed
+                        || (!own.extent.file().isLeased() && isAbandoned(own.blob, own.since))));
+    arriving
+        .values()
+        .removeIf(arrival -> arrival.chunks.isEmpty() && isAbandoned(arrival.blob, arrival.since));
+    held.values().forEach(own -> needed.add(own.extent.file()));
+    arriving.values().forEach(arrival -> needed.add(arrival.file));
+  }
+
+  /**
+   * A node that applies records is not gathering an image, so its spare blob is a merge's output,
+   * which no record names once its epoch is over. One that gathers keeps all while it progresses.
+   */
+  private boolean isAbandoned(Blob blob, Moment since) {
+    long now = host.jobs().nanos();
+    if (!committed.position().isAfter(since.committed.position())) {
+      return now - Math.max(progressNanos, since.nanos) > SPARE_LIFETIME.toNanos();
+    }
+    return committed.epoch().isAfter(PartId.parse(blob.name()).orElseThrow().epoch())
+        || now - since.nanos > SPARE_LIFETIME.toNanos();
+  }
+
+  /** The copy that is under way or now begins, or null if the blob is not to be written. */
+  private @Nullable Arrival arrivalOf(Blob blob) {
+    Arrival arrival = arriving.get(blob.name());
+    if (arrival != null && arrival.blob.equals(blob)) {
+      return arrival;
+    }
+    Held namesake = held.get(blob.name());
+    if (PartId.parse(blob.name()).isEmpty()
+        || (arrival != null && !arrival.chunks.isEmpty())
+        || (namesake != null && (namesake.claimed || namesake.blob.equals(blob)))) {
+      return null;
+    }
+    try {
+      host.room().requireBallast(blob.name());
+      held.remove(blob.name());
+      arriving.remove(blob.name());
+      arrival = new Arrival(blob, host.directory().create(blob.name()), now());
+    } catch (DiskFullException full) {
+      host.absorb(full);
+      return null;
+    }
+    arriving.put(blob.name(), arrival);
+    return arrival;
+  }
+
+  private void writeNext(Arrival arrival) {
+    Chunk chunk = arrival.chunks.element();
+    host.jobs()
+        .run(
+            Lane.COPY,
+            List.of(arrival.file),
+            () -> writeOffLoop(arrival, chunk),
+            finished -> {
+              progressNanos = host.jobs().nanos();
+              if (finished.isPresent()) {
+                adopt(finished.get());
+                end(arrival);
+                return;
+              }
+              arrival.chunks.remove();
+              if (!arrival.chunks.isEmpty()) {
+                writeNext(arrival);
+              }
+              chunk.done.run();
+            },
+            failure -> {
+              discard(arrival.blob.name(), failure);
+              end(arrival);
+            });
+  }
+
+  private Optional<SealedFile> writeOffLoop(Arrival arrival, Chunk chunk) {
+    long end = chunk.offset + chunk.bytes.length;
+    arrival.file.write(chunk.offset, chunk.bytes);
+    if (end < arrival.blob.lengthBytes()) {
+      if (end / FileOutput.SYNC_STEP_BYTES > chunk.offset / FileOutput.SYNC_STEP_BYTES) {
+        arrival.file.sync();
+      }
+      return Optional.empty();
+    }
+    return Optional.of(SealedFile.seal(arrival.file, host.directory()).expect(arrival.blob));
+  }
+
+  private void end(Arrival arrival) {
+    arriving.remove(arrival.blob.name());
+    arrival.chunks.forEach(chunk -> chunk.done.run());
+  }
+
+  /** A bad file that nothing names is no damage to this store. */
+  private void discard(String name, Exception failure) {
+    if (failure instanceof CorruptDataException) {
+      LOG.info("Discarding {}: {}", name, failure.getMessage());
+    } else {
+      host.absorb(failure);
+    }
+  }
+
+  private void surveyed(String name) {
+    List<Runnable> waiting = surveying.remove(name);
+    if (waiting != null) {
+      waiting.forEach(Runnable::run);
+    }
+  }
+
+  private Held require(Blob blob) {
+    Held own = find(blob);
+    if (own == null) {
+      throw new IllegalStateException(blob + " is not held");
+    }
+    return own;
+  }
+
+  private @Nullable Held find(Blob blob) {
+    Held own = held.get(blob.name());
+    return own != null && own.blob.equals(blob) ? own : null;
+  }
+
+  private Moment now() {
+    return new Moment(host.jobs().nanos(), committed);
+  }
+
+  private record Moment(long nanos, LogId committed) {}
+
+  private record Chunk(long offset, byte[] bytes, Runnable done) {}
+
+  private static final class Held {
+    final Blob blob;
+    final Extent extent;
+    final Moment since;
+    @Nullable Deletes deletes;
+    boolean claimed;
+
+    Held(Blob blob, Extent extent, @Nullable Deletes deletes, Moment since) {
+      this.blob = blob;
+      this.extent = extent;
+      this.deletes = deletes;
+      this.since = since;
+    }
+  }
+
+  private static final class Arrival {
+    final Blob blob;
+    final DataFile file;
+
+    /** The first is being written. A second is there only when a new connection overtakes it. */
+    final Queue<Chunk> chunks = new ArrayDeque<>();
+
+    long acceptedBytes;
+    Moment since;
+
+    Arrival(Blob blob, DataFile file, Moment since) {
+      this.blob = blob;
+      this.file = file;
+      this.since = since;
+    }
+  }
+}

@@ -1,0 +1,111 @@
+package tessera.store.file;
+
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import tessera.store.env.Disk;
+
+/**
+ * An open file of the {@link Directory}, with the arena that holds its mapping and whatever is
+ * derived from it. A job may use it only under a {@link Lease}.
+ */
+public final class DataFile {
+  private final String name;
+  private final Disk.File file;
+  private final Supplier<Arena> newArena;
+  private @Nullable Arena arena;
+  private @Nullable MemorySegment mapping;
+  private boolean closed;
+  private final AtomicLong usedBytes;
+
+  // These two belong to the loop.
+  int leases;
+  boolean swept;
+
+  DataFile(String name, Disk.File file, Supplier<Arena> newArena) {
+    this.name = name;
+    this.file = file;
+    this.newArena = newArena;
+    this.usedBytes = new AtomicLong(file.length());
+  }
+
+  public String name() {
+    return name;
+  }
+
+  public long length() {
+    return file.length();
+  }
+
+  /** The room that it takes, which for a sparse file is less than its length. */
+  public long usedBytes() {
+    return usedBytes.get();
+  }
+
+  /** Declares that the rest of the file is a hole. */
+  public void usedUpTo(long offset) {
+    usedBytes.set(offset);
+  }
+
+  public void extendSparsely(long length) {
+    file.setLength(length);
+  }
+
+  public void write(long offset, MemorySegment bytes) {
+    file.write(offset, bytes);
+    usedBytes.accumulateAndGet(offset + bytes.byteSize(), Math::max);
+  }
+
+  public void write(long offset, byte[] bytes) {
+    write(offset, MemorySegment.ofArray(bytes));
+  }
+
+  public byte[] read(long offset, int length) {
+    byte[] bytes = new byte[length];
+    file.read(offset, MemorySegment.ofArray(bytes));
+    return bytes;
+  }
+
+  public void sync() {
+    file.sync();
+  }
+
+  /** The file, mapped at the length that it had when this was first called. */
+  public synchronized MemorySegment bytes() {
+    if (mapping == null) {
+      mapping = file.map(arena());
+    }
+    return mapping;
+  }
+
+  /** Memory that lasts as long as the mapping. */
+  public synchronized Arena arena() {
+    if (arena == null) {
+      arena = newArena.get();
+    }
+    return arena;
+  }
+
+  public boolean isLeased() {
+    return leases > 0;
+  }
+
+  /** Whether the directory has let it go, so that no new job may use it. */
+  public boolean isSwept() {
+    return swept;
+  }
+
+  /** Safe to repeat. */
+  synchronized void close() {
+    if (closed) {
+      return;
+    }
+    closed = true;
+    file.close();
+    if (arena != null) {
+      arena.close();
+    }
+  }
+}

@@ -1,0 +1,139 @@
+package tessera.store.file;
+
+import java.lang.foreign.Arena;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.regex.Pattern;
+import tessera.index.segment.CorruptDataException;
+import tessera.store.env.Disk;
+import tessera.store.env.Loop.Lane;
+
+/**
+ * The store's files. Only this class deletes one or frees its memory, when a {@link #sweep} finds
+ * that nothing needs it.
+ */
+public final class Directory {
+  private static final Pattern OURS =
+      Pattern.compile("(log|checkpoint|segment|keys|image)(-[0-9a-f]+)+");
+
+  private final Disk disk;
+  private final Jobs jobs;
+  private final List<DataFile> open = new ArrayList<>();
+  private final List<Arena> scratch = new ArrayList<>();
+  private final List<Arena> spentScratch = new ArrayList<>();
+  private List<DataFile> closing = List.of();
+  private List<Arena> closingScratch = List.of();
+
+  /** Opens every file that is there, so that the first sweep removes the ones that nobody wants. */
+  public Directory(Disk disk, Jobs jobs) {
+    this.disk = disk;
+    this.jobs = jobs;
+    names().forEach(this::open);
+  }
+
+  /** The names of the files that it manages, sorted. */
+  public List<String> names() {
+    return disk.list().stream().filter(OURS.asMatchPredicate()).toList();
+  }
+
+  /** Opens a file that must be there, with a mapping and an arena of its own. */
+  public DataFile open(String name) {
+    Disk.File file =
+        disk.open(name).orElseThrow(() -> new CorruptDataException(name, "it is missing"));
+    return track(name, file);
+  }
+
+  /** Creates a file. Whoever has an older one of that name open goes on reading the older. */
+  public DataFile create(String name) {
+    disk.delete(name);
+    return track(name, disk.create(name));
+  }
+
+  /** Makes creations durable. Any thread. */
+  public void sync() {
+    disk.syncDirectory();
+  }
+
+  /** Memory that threads may share, until it is given to {@link #free}. */
+  public Arena newScratch() {
+    Arena arena = jobs.newArena();
+    scratch.add(arena);
+    return arena;
+  }
+
+  /** Frees the memory with the next sweep. */
+  public void free(Arena arena) {
+    scratch.remove(arena);
+    spentScratch.add(arena);
+  }
+
+  /**
+   * Deletes and unmaps the files that are neither needed nor leased. Closing a shared arena stops
+   * every thread for a moment, and the last close of a large file is slow, so both happen in one
+   * batch off the loop.
+   */
+  public void sweep(Set<DataFile> needed) {
+    if (isSweeping()) {
+      return;
+    }
+    List<DataFile> dead =
+        open.stream().filter(file -> !needed.contains(file) && !file.isLeased()).toList();
+    dead.forEach(file -> file.swept = true);
+    open.removeIf(DataFile::isSwept);
+    Set<String> settled = new HashSet<>();
+    open.forEach(file -> settled.add(file.name()));
+    for (DataFile file : dead) {
+      // On the loop, so that it cannot overtake the creation of a file of the same name.
+      if (settled.add(file.name())) {
+        disk.delete(file.name());
+      }
+    }
+    List<Arena> arenas = List.copyOf(spentScratch);
+    spentScratch.clear();
+    closing = dead;
+    closingScratch = arenas;
+    if (isSweeping()) {
+      jobs.runOrDie(Lane.UPKEEP, List.of(), () -> close(dead, arenas), this::forgetClosed);
+    }
+  }
+
+  /** Whether the room of the last sweep has yet to come back. */
+  public boolean isSweeping() {
+    return !closing.isEmpty() || !closingScratch.isEmpty();
+  }
+
+  /** The room taken by every file that is on disk or still mapped. */
+  public long usedBytes() {
+    Map<String, Long> byName = new HashMap<>();
+    closing.forEach(file -> byName.put(file.name(), file.usedBytes()));
+    open.forEach(file -> byName.put(file.name(), file.usedBytes()));
+    return byName.values().stream().mapToLong(Long::longValue).sum();
+  }
+
+  /** Closes everything and deletes nothing. No job may be running. */
+  public void close() {
+    close(closing, closingScratch);
+    close(open, scratch);
+    close(List.of(), spentScratch);
+  }
+
+  private DataFile track(String name, Disk.File file) {
+    DataFile tracked = new DataFile(name, file, jobs::newArena);
+    open.add(tracked);
+    return tracked;
+  }
+
+  private void forgetClosed() {
+    closing = List.of();
+    closingScratch = List.of();
+  }
+
+  private static void close(List<DataFile> files, List<Arena> arenas) {
+    files.forEach(DataFile::close);
+    arenas.stream().filter(arena -> arena.scope().isAlive()).forEach(Arena::close);
+  }
+}

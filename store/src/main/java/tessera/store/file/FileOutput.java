@@ -1,0 +1,74 @@
+package tessera.store.file;
+
+import java.io.OutputStream;
+import java.lang.foreign.MemorySegment;
+import java.util.concurrent.CancellationException;
+import java.util.function.BooleanSupplier;
+import java.util.zip.CRC32C;
+
+/** Fills a new file from its start, keeping its checksum. */
+public final class FileOutput extends OutputStream {
+  /** A sync of the log may have to wait for all that is dirty on its disk, so little may be. */
+  public static final long SYNC_STEP_BYTES = 8 << 20;
+
+  private static final int BUFFER_BYTES = 128 << 10;
+
+  private final DataFile file;
+  private final BooleanSupplier cancelled;
+  private final CRC32C crc = new CRC32C();
+  private final byte[] buffer = new byte[BUFFER_BYTES];
+  private int buffered;
+  private long writtenBytes;
+  private long syncedBytes;
+
+  /** A write throws {@link CancellationException} once {@code cancelled} holds. */
+  public FileOutput(DataFile file, BooleanSupplier cancelled) {
+    this.file = file;
+    this.cancelled = cancelled;
+  }
+
+  @Override
+  public void write(int oneByte) {
+    buffer[buffered++] = (byte) oneByte;
+    if (buffered == buffer.length) {
+      flush();
+    }
+  }
+
+  @Override
+  public void write(byte[] bytes, int offset, int length) {
+    for (int copied = 0; copied < length; ) {
+      int step = Math.min(length - copied, buffer.length - buffered);
+      System.arraycopy(bytes, offset + copied, buffer, buffered, step);
+      buffered += step;
+      copied += step;
+      if (buffered == buffer.length) {
+        flush();
+      }
+    }
+  }
+
+  @Override
+  public void flush() {
+    if (cancelled.getAsBoolean()) {
+      throw new CancellationException(file.name() + " is no longer wanted");
+    }
+    if (buffered == 0) {
+      return;
+    }
+    file.write(writtenBytes, MemorySegment.ofArray(buffer).asSlice(0, buffered));
+    crc.update(buffer, 0, buffered);
+    writtenBytes += buffered;
+    buffered = 0;
+    if (writtenBytes - syncedBytes >= SYNC_STEP_BYTES) {
+      file.sync();
+      syncedBytes = writtenBytes;
+    }
+  }
+
+  /** Flushes, and describes all that has been written. */
+  public Extent written() {
+    flush();
+    return new Extent(file, 0, writtenBytes, (int) crc.getValue());
+  }
+}

@@ -1,0 +1,106 @@
+package tessera.store.file;
+
+import java.lang.foreign.MemorySegment;
+import java.util.Optional;
+import tessera.store.env.Disk;
+import tessera.store.log.Epoch;
+
+/**
+ * The file {@code identity}: the cluster id, the disk id and the promised epoch.
+ *
+ * <p>It holds the same {@link Stamp} at offsets 0 and 4096. A change overwrites and syncs the first
+ * and then the second, so it needs no room, survives being torn, and once made cannot be undone by
+ * damage to one slot.
+ */
+public final class Identity {
+  private static final String NAME = "identity";
+  private static final Stamp SLOT = new Stamp(0x44495354, 1, 3); // "TSID"
+  private static final int SECOND_SLOT = 4096;
+
+  private final Disk.File file;
+  private volatile long clusterId;
+  private long diskId;
+  private Epoch promised = Epoch.NONE;
+
+  /** Reads the file. If it is absent or beyond repair, all three values are zero. */
+  public Identity(Disk disk) {
+    file = disk.open(NAME).orElseGet(() -> disk.create(NAME));
+    try {
+      // Writing it back mends a bad slot, and syncs a change that a killed process left unsynced.
+      Optional<long[]> first = read(0);
+      if (first.isPresent()) {
+        file.sync();
+        write(SECOND_SLOT, first.get());
+      } else {
+        read(SECOND_SLOT).ifPresent(values -> write(0, values));
+      }
+    } catch (RuntimeException failure) {
+      file.close();
+      throw failure;
+    }
+  }
+
+  /** Any thread. */
+  public long clusterId() {
+    return clusterId;
+  }
+
+  public long diskId() {
+    return diskId;
+  }
+
+  public Epoch promised() {
+    return promised;
+  }
+
+  public void join(long cluster) {
+    if (clusterId != 0 && clusterId != cluster) {
+      throw new IllegalStateException("this disk belongs to another cluster");
+    }
+    store(cluster, diskId, promised.value());
+  }
+
+  public void promise(Epoch epoch) {
+    if (promised.isAfter(epoch)) {
+      throw new IllegalArgumentException("epoch " + promised + " is promised, not " + epoch);
+    }
+    if (epoch.isAfter(promised)) {
+      store(clusterId, diskId, epoch.value());
+    }
+  }
+
+  /** Switches, in one step, to the log and checkpoint that are named after another disk id. */
+  public void renew(long newDiskId) {
+    store(clusterId, newDiskId, promised.value());
+  }
+
+  public long sizeBytes() {
+    return (long) SECOND_SLOT + SLOT.sizeBytes();
+  }
+
+  public void close() {
+    file.close();
+  }
+
+  private Optional<long[]> read(int offset) {
+    if (file.length() < offset + SLOT.sizeBytes()) {
+      return Optional.empty();
+    }
+    byte[] bytes = new byte[SLOT.sizeBytes()];
+    file.read(offset, MemorySegment.ofArray(bytes));
+    return SLOT.decode(bytes);
+  }
+
+  private void store(long... values) {
+    write(0, values);
+    write(SECOND_SLOT, values);
+  }
+
+  private void write(int offset, long[] values) {
+    file.write(offset, MemorySegment.ofArray(SLOT.encode(values)));
+    file.sync();
+    clusterId = values[0];
+    diskId = values[1];
+    promised = new Epoch(values[2]);
+  }
+}

@@ -1,0 +1,117 @@
+package tessera.store.file;
+
+import java.lang.foreign.Arena;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.Consumer;
+import tessera.store.env.Loop;
+import tessera.store.env.Loop.Lane;
+
+/** The loop as one store uses it: jobs hold their files, and nothing runs after {@link #stop}. */
+public final class Jobs {
+  private final Loop loop;
+  private final ReadWriteLock running = new ReentrantReadWriteLock();
+  private volatile boolean stopped;
+
+  public Jobs(Loop loop) {
+    this.loop = loop;
+  }
+
+  public long nanos() {
+    return loop.nanos();
+  }
+
+  /** Any thread. */
+  Arena newArena() {
+    return loop.newArena();
+  }
+
+  /** Runs a task on the loop, after the present one. */
+  public void later(Runnable task) {
+    loop.execute(() -> unlessStopped(task));
+  }
+
+  public void after(Duration delay, Runnable task) {
+    loop.schedule(delay, () -> unlessStopped(task));
+  }
+
+  /** Runs a job off the loop, keeping the files that it uses open until it has ended. */
+  public <T> void run(
+      Lane lane,
+      List<DataFile> uses,
+      Callable<T> job,
+      Consumer<T> done,
+      Consumer<Exception> failed) {
+    Lease lease = new Lease(uses);
+    loop.offload(
+        lane,
+        () -> call(job),
+        result -> finish(lease, () -> done.accept(result)),
+        failure -> finish(lease, () -> failed.accept(failure)));
+  }
+
+  /** As {@link #run}, for a job that gives nothing and whose failure ends the process. */
+  public void runOrDie(Lane lane, List<DataFile> uses, Runnable job, Runnable done) {
+    run(
+        lane,
+        uses,
+        () -> {
+          job.run();
+          return true;
+        },
+        _ -> done.run(),
+        failure -> {
+          throw fatal(failure);
+        });
+  }
+
+  /** What to throw on the loop for a failure that cannot be handled. */
+  public static RuntimeException fatal(Exception failure) {
+    return failure instanceof RuntimeException unchecked
+        ? unchecked
+        : new IllegalStateException(failure);
+  }
+
+  /** Any thread. */
+  public boolean isStopped() {
+    return stopped;
+  }
+
+  /** Waits for the jobs that are running, and then takes a last step. No job runs afterwards. */
+  public void stop(Runnable last) {
+    stopped = true;
+    running.writeLock().lock();
+    try {
+      last.run();
+    } finally {
+      running.writeLock().unlock();
+    }
+  }
+
+  private <T> T call(Callable<T> job) throws Exception {
+    running.readLock().lock();
+    try {
+      if (stopped) {
+        throw new CancellationException("the store is closed");
+      }
+      return job.call();
+    } finally {
+      running.readLock().unlock();
+    }
+  }
+
+  private void finish(Lease lease, Runnable callback) {
+    lease.release();
+    unlessStopped(callback);
+  }
+
+  private void unlessStopped(Runnable task) {
+    if (!stopped) {
+      task.run();
+    }
+  }
+}

@@ -1,0 +1,133 @@
+package tessera.store.file;
+
+import java.lang.foreign.MemorySegment;
+import tessera.store.env.Disk;
+import tessera.store.env.DiskFullException;
+
+/**
+ * Accounts for free space. A ballast file of zeros holds room for the writes that free a full disk:
+ * control records and a checkpoint. Once any of it is spent, no data is written until it is whole.
+ */
+public final class Room {
+  private static final String BALLAST = "ballast";
+  private static final int BLOCK_BYTES = 4096;
+  private static final int MAX_MARGIN_BYTES = 4 << 20;
+
+  private final Disk disk;
+  private final Disk.File ballast;
+  private final int marginBytes;
+  private long ballastBytes;
+  private long checkpointBytes;
+  private long reservedBytes;
+  private long freeBytes;
+  private boolean spent;
+  private boolean ranOut;
+
+  public Room(Disk disk, long logFileBytes) {
+    this.disk = disk;
+    this.ballast = disk.open(BALLAST).orElseGet(() -> disk.create(BALLAST));
+    this.marginBytes = Math.clamp(logFileBytes / 8, 4 * BLOCK_BYTES, MAX_MARGIN_BYTES);
+    this.ballastBytes = ballast.length();
+  }
+
+  /** Measures the disk, and if allowed and there is room grows the ballast by one step. */
+  public void refresh(boolean mayGrow) {
+    freeBytes = disk.freeBytes();
+    long missingBytes = marginBytes + 2 * checkpointBytes - ballastBytes;
+    if (mayGrow && missingBytes > 0 && freeBytes >= missingBytes + marginBytes) {
+      missingBytes -= grow((int) Math.min(missingBytes, MAX_MARGIN_BYTES));
+    }
+    spent = ballastBytes < marginBytes || (spent && missingBytes > 0);
+  }
+
+  /** The free space at the last {@link #refresh}. */
+  public long freeBytes() {
+    return freeBytes;
+  }
+
+  public long ballastBytes() {
+    return ballastBytes;
+  }
+
+  /** Whether a primary should refuse writes. */
+  public boolean isShort() {
+    return spent || freeBytes < reservedBytes + marginBytes;
+  }
+
+  /** Throws unless data may be written. */
+  public void requireBallast(String file) {
+    if (spent) {
+      throw new DiskFullException(file);
+    }
+  }
+
+  /** Does a small write that is safe to repeat, spending ballast on it if the disk is full. */
+  public void writeEvenIfFull(long sizeBytes, Runnable write) {
+    try {
+      write.run();
+    } catch (DiskFullException full) {
+      spend(sizeBytes + 2 * BLOCK_BYTES);
+      write.run();
+    }
+  }
+
+  /** Sizes the ballast for checkpoints like this one. */
+  public void expectCheckpoint(long sizeBytes) {
+    checkpointBytes = sizeBytes;
+  }
+
+  /** Makes room for a checkpoint that found none. */
+  public void spendOnCheckpoint() {
+    spend(Math.max(2 * checkpointBytes + BLOCK_BYTES, ballastBytes / 2));
+  }
+
+  /**
+   * Sets room aside for a merge's output, if there is twice as much: what the merge has written is
+   * counted both as reserved and as used, and that must not make the disk look short.
+   */
+  public boolean reserve(long sizeBytes) {
+    if (spent || freeBytes < 2 * (reservedBytes + sizeBytes) + marginBytes) {
+      return false;
+    }
+    reservedBytes += sizeBytes;
+    return true;
+  }
+
+  public void release(long sizeBytes) {
+    reservedBytes -= sizeBytes;
+  }
+
+  /** Notes that a write found no room. */
+  public void ranOut() {
+    ranOut = true;
+  }
+
+  /** Whether a write has lacked room since the last call, or the ballast still does. */
+  public boolean takeWanted() {
+    boolean wanted = ranOut || spent;
+    ranOut = false;
+    return wanted;
+  }
+
+  public void close() {
+    ballast.close();
+  }
+
+  private long grow(int stepBytes) {
+    long before = ballastBytes;
+    try {
+      ballast.write(before, MemorySegment.ofArray(new byte[stepBytes]));
+      ballastBytes += stepBytes;
+      freeBytes -= stepBytes;
+    } catch (DiskFullException full) {
+      ballast.setLength(before);
+    }
+    return ballastBytes - before;
+  }
+
+  private void spend(long sizeBytes) {
+    ballastBytes = Math.max(0, ballastBytes - sizeBytes);
+    ballast.setLength(ballastBytes);
+    spent = true;
+  }
+}

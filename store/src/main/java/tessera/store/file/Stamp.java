@@ -1,0 +1,56 @@
+package tessera.store.file;
+
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
+
+import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
+import java.util.Optional;
+
+/**
+ * The format of a few numbers that stand alone, such as a header or a footer: {@code magic:i32
+ * version:i32 value:i64... crc32c:i32}.
+ */
+public record Stamp(int magic, int version, int values) {
+  public int sizeBytes() {
+    return 3 * Integer.BYTES + values * Long.BYTES;
+  }
+
+  public byte[] encode(long... numbers) {
+    if (numbers.length != values) {
+      throw new IllegalArgumentException(numbers.length + " numbers for a stamp of " + values);
+    }
+    byte[] bytes = new byte[sizeBytes()];
+    ByteBuffer out = Layouts.wrap(bytes).putInt(magic).putInt(version);
+    for (long number : numbers) {
+      out.putLong(number);
+    }
+    out.putInt(Checksums.of(bytes, out.position()));
+    return bytes;
+  }
+
+  /**
+   * Gives nothing if the bytes are torn or damaged. A sound stamp of another version is no damage,
+   * and must not be repaired by starting afresh, so it throws.
+   */
+  public Optional<long[]> decode(byte[] bytes) {
+    ByteBuffer in = Layouts.wrap(bytes);
+    int checked = sizeBytes() - Integer.BYTES;
+    if (in.getInt() != magic || in.getInt(checked) != Checksums.of(bytes, checked)) {
+      return Optional.empty();
+    }
+    int found = in.getInt();
+    if (found != version) {
+      throw new IllegalStateException(
+          "the data has format version " + found + ", and this build reads version " + version);
+    }
+    long[] numbers = new long[values];
+    in.asLongBuffer().get(numbers);
+    return Optional.of(numbers);
+  }
+
+  /** Decodes the stamp with which the bytes end. */
+  public Optional<long[]> decodeFooter(MemorySegment bytes) {
+    long at = bytes.byteSize() - sizeBytes();
+    return at < 0 ? Optional.empty() : decode(bytes.asSlice(at).toArray(JAVA_BYTE));
+  }
+}

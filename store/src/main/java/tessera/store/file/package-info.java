@@ -1,0 +1,11 @@
+/**
+ * Which files are open, who may still use them, and is there room?
+ *
+ * <p>Only {@link tessera.store.file.Directory} deletes or unmaps a file, and never one that is
+ * leased to a job. The bookkeeping belongs to the loop; reads, writes and syncs may be on any
+ * thread.
+ */
+@NullMarked
+package tessera.store.file;
+
+import org.jspecify.annotations.NullMarked;

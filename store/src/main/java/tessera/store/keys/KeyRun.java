@@ -1,0 +1,172 @@
+package tessera.store.keys;
+
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
+import static tessera.store.file.Layouts.INT;
+import static tessera.store.file.Layouts.LONG;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.foreign.MemorySegment;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.apache.lucene.store.ByteArrayDataInput;
+import tessera.index.segment.CorruptDataException;
+import tessera.store.file.Checksums;
+import tessera.store.file.Extent;
+import tessera.store.file.Stamp;
+import tessera.store.part.Part;
+import tessera.store.part.Stored;
+
+/**
+ * Idempotency keys of about one age with their receipts, sorted and read in place. {@link KeyRuns}
+ * writes them and gives the format. Thread-safe.
+ */
+public final class KeyRun implements Stored {
+  /** The promised ten minutes, and one for the time between a flush and its answer. */
+  public static final Duration LIFETIME = Duration.ofMinutes(11);
+
+  static final Stamp FOOTER = new Stamp(0x594b5354, 1, 3); // "TSKY"
+  static final int ENTRY_BYTES = 40;
+  static final int NONE_MISSING = -1;
+
+  /** Hashes are even, so guessing ends in a few probes. Halving bounds the rare case. */
+  private static final int MAX_GUESSES = 8;
+
+  private final Part part;
+  private final Extent extent;
+  private final MemorySegment bytes;
+  private final long size;
+  private final long oldestMillis;
+  private final long newestMillis;
+
+  public KeyRun(Part part, Extent extent) {
+    this.part = part;
+    this.extent = extent;
+    this.bytes = extent.bytes();
+    long[] footer = FOOTER.decodeFooter(bytes).orElseThrow(() -> damaged("bad footer"));
+    this.size = footer[0];
+    this.oldestMillis = footer[1];
+    this.newestMillis = footer[2];
+  }
+
+  @Override
+  public Part part() {
+    return part;
+  }
+
+  @Override
+  public Extent extent() {
+    return extent;
+  }
+
+  /** The number of keys. */
+  public long size() {
+    return size;
+  }
+
+  /** When its oldest key was logged, on the clock of served time. */
+  public long oldestMillis() {
+    return oldestMillis;
+  }
+
+  long newestMillis() {
+    return newestMillis;
+  }
+
+  public boolean isExpired(long servedMillis) {
+    return servedMillis - newestMillis > LIFETIME.toMillis();
+  }
+
+  public Optional<Receipt> find(RequestKey key) {
+    long from = 0;
+    long to = size - 1;
+    double fromHash = Long.MIN_VALUE;
+    double toHash = Long.MAX_VALUE;
+    for (int probes = 0; from <= to; probes++) {
+      double share =
+          probes < MAX_GUESSES ? ((double) key.high() - fromHash) / (toHash - fromHash) : 0.5;
+      long at = Math.clamp(from + (long) (share * (double) (to - from + 1)), from, to);
+      Entry entry = entry(at);
+      int order = entry.key().compareTo(key);
+      if (order == 0) {
+        return Optional.of(new Receipt(entry.digest, entry.seq, missing(entry.missingOffset)));
+      } else if (order < 0) {
+        from = at + 1;
+        fromHash = (double) entry.high;
+      } else {
+        to = at - 1;
+        toHash = (double) entry.high;
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** Checks each entry that it reads: damage that hid a key would apply a batch twice. */
+  Entry entry(long index) {
+    long at = index * ENTRY_BYTES;
+    Entry entry =
+        new Entry(
+            bytes.get(LONG, at),
+            bytes.get(LONG, at + 8),
+            bytes.get(LONG, at + 16),
+            bytes.get(LONG, at + 24),
+            bytes.get(INT, at + 32));
+    if (entry.check(index) != bytes.get(INT, at + 36)) {
+      throw damaged("entry " + index + " has changed");
+    }
+    return entry;
+  }
+
+  /** The lists of missing ids, which entries point into. */
+  MemorySegment lists() {
+    long from = size * ENTRY_BYTES;
+    return bytes.asSlice(from, bytes.byteSize() - FOOTER.sizeBytes() - from);
+  }
+
+  private List<String> missing(int offset) {
+    if (offset == NONE_MISSING) {
+      return List.of();
+    }
+    MemorySegment rest = lists().asSlice(offset + 2L * Integer.BYTES);
+    int length = lists().get(INT, offset);
+    if (length <= 0
+        || length > rest.byteSize()
+        || Checksums.of(rest.asSlice(0, length)) != lists().get(INT, offset + 4L)) {
+      throw damaged("a list of missing ids has changed");
+    }
+    ByteArrayDataInput in = new ByteArrayDataInput(rest.asSlice(0, length).toArray(JAVA_BYTE));
+    List<String> ids = new ArrayList<>();
+    try {
+      while (!in.eof()) {
+        ids.add(in.readString());
+      }
+    } catch (IOException impossible) {
+      throw new UncheckedIOException(impossible);
+    }
+    return List.copyOf(ids);
+  }
+
+  private CorruptDataException damaged(String problem) {
+    return new CorruptDataException(part.id().name(), problem);
+  }
+
+  record Entry(long high, long low, long digest, long seq, int missingOffset) {
+    private static final long ODD = 0x9e3779b97f4a7c15L;
+
+    RequestKey key() {
+      return new RequestKey(high, low);
+    }
+
+    int check(long index) {
+      long hash = mix(mix(mix(mix(mix(mix(ODD, index), high), low), digest), seq), missingOffset);
+      return (int) hash;
+    }
+
+    private static long mix(long hash, long value) {
+      long product = (hash ^ value) * ODD;
+      return product ^ (product >>> 32);
+    }
+  }
+}

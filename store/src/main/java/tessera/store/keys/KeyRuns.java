@@ -1,0 +1,114 @@
+package tessera.store.keys;
+
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
+
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.lang.foreign.MemorySegment;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.SortedMap;
+import org.apache.lucene.store.ByteBuffersDataOutput;
+import tessera.store.file.Checksums;
+import tessera.store.file.Layouts;
+import tessera.store.keys.KeyRun.Entry;
+
+/**
+ * Writes runs of keys.
+ *
+ * <pre>
+ * run    = entry... list... footer          entries in key order
+ * entry  = key:i64,i64 digest:i64 seq:i64 list:i32 check:i32    list is an offset, or -1
+ * list   = length:i32 crc32c:i32 id:string...
+ * footer = stamp(entries, oldest, newest)   times in milliseconds served
+ * </pre>
+ */
+public final class KeyRuns {
+  private static final int COPY_BYTES = 64 << 10;
+
+  private KeyRuns() {}
+
+  /** The run of one flush. */
+  public static byte[] build(SortedMap<RequestKey, Receipt> receipts, long servedMillis)
+      throws IOException {
+    ByteArrayOutputStream out = new ByteArrayOutputStream();
+    ByteArrayOutputStream lists = new ByteArrayOutputStream();
+    long index = 0;
+    for (Map.Entry<RequestKey, Receipt> each : receipts.entrySet()) {
+      RequestKey key = each.getKey();
+      Receipt receipt = each.getValue();
+      int list = receipt.missing().isEmpty() ? KeyRun.NONE_MISSING : add(lists, receipt.missing());
+      write(out, index++, new Entry(key.high(), key.low(), receipt.digest(), receipt.seq(), list));
+    }
+    lists.writeTo(out);
+    out.write(KeyRun.FOOTER.encode(index, servedMillis, servedMillis));
+    return out.toByteArray();
+  }
+
+  /** Merges runs of under 2 GiB in all. Their lists are copied whole, checksums included. */
+  public static void merge(List<KeyRun> runs, OutputStream out) throws IOException {
+    PriorityQueue<Cursor> cursors =
+        new PriorityQueue<>(Comparator.comparing((Cursor cursor) -> cursor.entry.key()));
+    long listsBytes = 0;
+    for (KeyRun run : runs) {
+      cursors.add(new Cursor(run, Math.toIntExact(listsBytes), 0, run.entry(0)));
+      listsBytes += run.lists().byteSize();
+    }
+    long index = 0;
+    while (!cursors.isEmpty()) {
+      Cursor cursor = cursors.remove();
+      write(out, index++, cursor.movedEntry());
+      long next = cursor.index + 1;
+      if (next < cursor.run.size()) {
+        cursors.add(new Cursor(cursor.run, cursor.listsBase, next, cursor.run.entry(next)));
+      }
+    }
+    for (KeyRun run : runs) {
+      MemorySegment lists = run.lists();
+      for (long at = 0; at < lists.byteSize(); at += COPY_BYTES) {
+        out.write(
+            lists.asSlice(at, Math.min(COPY_BYTES, lists.byteSize() - at)).toArray(JAVA_BYTE));
+      }
+    }
+    long oldest = runs.stream().mapToLong(KeyRun::oldestMillis).min().orElseThrow();
+    long newest = runs.stream().mapToLong(KeyRun::newestMillis).max().orElseThrow();
+    out.write(KeyRun.FOOTER.encode(index, oldest, newest));
+  }
+
+  private static int add(ByteArrayOutputStream lists, List<String> ids) throws IOException {
+    ByteBuffersDataOutput encoded = new ByteBuffersDataOutput();
+    ids.forEach(encoded::writeString);
+    byte[] bytes = encoded.toArrayCopy();
+    int offset = lists.size();
+    byte[] header = new byte[2 * Integer.BYTES];
+    Layouts.wrap(header).putInt(bytes.length).putInt(Checksums.of(bytes, bytes.length));
+    lists.write(header);
+    lists.write(bytes);
+    return offset;
+  }
+
+  private static void write(OutputStream out, long index, Entry entry) throws IOException {
+    byte[] bytes = new byte[KeyRun.ENTRY_BYTES];
+    Layouts.wrap(bytes)
+        .putLong(entry.high())
+        .putLong(entry.low())
+        .putLong(entry.digest())
+        .putLong(entry.seq())
+        .putInt(entry.missingOffset())
+        .putInt(entry.check(index));
+    out.write(bytes);
+  }
+
+  private record Cursor(KeyRun run, int listsBase, long index, Entry entry) {
+    Entry movedEntry() {
+      if (entry.missingOffset() == KeyRun.NONE_MISSING) {
+        return entry;
+      }
+      int offset = Math.addExact(listsBase, entry.missingOffset());
+      return new Entry(entry.high(), entry.low(), entry.digest(), entry.seq(), offset);
+    }
+  }
+}

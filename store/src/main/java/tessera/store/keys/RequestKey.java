@@ -1,0 +1,33 @@
+package tessera.store.keys;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.nio.ByteBuffer;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+
+/** An idempotency key, as the first 128 bits of its SHA-256. */
+public record RequestKey(long high, long low) implements Comparable<RequestKey> {
+  public static RequestKey of(String key) {
+    ByteBuffer hash = sha256(key.getBytes(UTF_8));
+    return new RequestKey(hash.getLong(), hash.getLong());
+  }
+
+  /** Tells a repeat of a request from another request with the same key. */
+  public static long digest(byte[] body) {
+    return sha256(body).getLong();
+  }
+
+  @Override
+  public int compareTo(RequestKey other) {
+    return high != other.high ? Long.compare(high, other.high) : Long.compare(low, other.low);
+  }
+
+  private static ByteBuffer sha256(byte[] bytes) {
+    try {
+      return ByteBuffer.wrap(MessageDigest.getInstance("SHA-256").digest(bytes));
+    } catch (NoSuchAlgorithmException impossible) {
+      throw new IllegalStateException("every JDK has SHA-256", impossible);
+    }
+  }
+}

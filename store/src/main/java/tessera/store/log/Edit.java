@@ -1,0 +1,65 @@
+package tessera.store.log;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import tessera.store.Config;
+import tessera.store.part.Part;
+import tessera.store.part.PartId;
+
+/** What one record does to the manifest. */
+public sealed interface Edit {
+  /** The parts that it introduces. The inline ones follow it in the record, in this order. */
+  default List<Part> parts() {
+    return List.of();
+  }
+
+  /**
+   * The batches of one flush.
+   *
+   * @param servedMillis for how long primaries have served, by which keys age
+   */
+  record Commit(
+      long firstSeq,
+      long lastSeq,
+      long servedMillis,
+      Optional<Part> segment,
+      Optional<Part> keys,
+      List<Removal> removals)
+      implements Edit {
+    @Override
+    public List<Part> parts() {
+      return Stream.concat(segment.stream(), keys.stream()).toList();
+    }
+  }
+
+  /** The listings of one segment that a commit replaces or deletes, in ascending order. */
+  record Removal(PartId segment, int[] positions) {}
+
+  /**
+   * Replaces segments, or runs of keys, by one.
+   *
+   * @param output absent if no listing was left
+   * @param deleted the output's positions that were deleted after it was written, ascending
+   */
+  record Merge(List<PartId> inputs, Optional<Part> output, int[] deleted) implements Edit {
+    @Override
+    public List<Part> parts() {
+      return output.stream().toList();
+    }
+
+    public boolean isOfSegments() {
+      return inputs.getFirst().kind() == PartId.Kind.SEGMENT;
+    }
+  }
+
+  /** Names the oldest state that stays readable. */
+  record Reclaim(Position position, long seq) implements Edit {}
+
+  record Configure(Config config) implements Edit {}
+
+  /** Opens an epoch. If it is forced, committed writes may have been given up. */
+  record Lead(boolean forced) implements Edit {}
+
+  record Group(byte[] group) implements Edit {}
+}

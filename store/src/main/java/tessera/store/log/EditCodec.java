@@ -1,0 +1,176 @@
+package tessera.store.log;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.apache.lucene.store.DataInput;
+import org.apache.lucene.store.DataOutput;
+import tessera.store.Config;
+import tessera.store.Limits;
+import tessera.store.part.Part;
+import tessera.store.part.PartId;
+
+/**
+ * The encoding of edits. Numbers are variable-length; lists and strings follow their length.
+ *
+ * <pre>
+ * COMMIT  = 1 firstSeq lastSeq servedMillis part? part? (partId positions)...
+ * MERGE   = 2 partId... part? positions
+ * RECLAIM = 3 position seq
+ * CONFIG  = 4 schema maxLag pinLease maxPinAge maxPinnedBytes nodesPerDisk    times in ns
+ * EPOCH   = 5 forced:i8
+ * GROUP   = 6 bytes
+ *
+ * part      = partId length crc32c:i32 inline:i8
+ * partId    = kind:i8 epoch number
+ * positions = the gaps between them, ascending
+ * </pre>
+ */
+public final class EditCodec {
+  private static final byte COMMIT = 1;
+  private static final byte MERGE = 2;
+  private static final byte RECLAIM = 3;
+  private static final byte CONFIG = 4;
+  private static final byte EPOCH = 5;
+  private static final byte GROUP = 6;
+
+  private EditCodec() {}
+
+  public static void write(DataOutput out, Edit edit) throws IOException {
+    switch (edit) {
+      case Edit.Commit commit -> writeCommit(out, commit);
+      case Edit.Merge merge -> writeMerge(out, merge);
+      case Edit.Reclaim(Position position, long seq) -> {
+        out.writeByte(RECLAIM);
+        out.writeVLong(position.value());
+        out.writeVLong(seq);
+      }
+      case Edit.Configure(Config config) -> writeConfig(out, config);
+      case Edit.Lead(boolean forced) -> {
+        out.writeByte(EPOCH);
+        out.writeByte((byte) (forced ? 1 : 0));
+      }
+      case Edit.Group(byte[] group) -> {
+        out.writeByte(GROUP);
+        out.writeVInt(group.length);
+        out.writeBytes(group, group.length);
+      }
+    }
+  }
+
+  public static Edit read(DataInput in) throws IOException {
+    byte type = in.readByte();
+    return switch (type) {
+      case COMMIT -> readCommit(in);
+      case MERGE -> readMerge(in);
+      case RECLAIM -> new Edit.Reclaim(new Position(in.readVLong()), in.readVLong());
+      case CONFIG -> new Edit.Configure(readConfig(in));
+      case EPOCH -> new Edit.Lead(in.readByte() != 0);
+      case GROUP -> {
+        byte[] group = new byte[in.readVInt()];
+        in.readBytes(group, 0, group.length);
+        yield new Edit.Group(group);
+      }
+      default -> throw new IOException("unknown record type " + type);
+    };
+  }
+
+  private static void writeCommit(DataOutput out, Edit.Commit commit) throws IOException {
+    out.writeByte(COMMIT);
+    out.writeVLong(commit.firstSeq());
+    out.writeVLong(commit.lastSeq());
+    out.writeVLong(commit.servedMillis());
+    writePart(out, commit.segment());
+    writePart(out, commit.keys());
+    out.writeVInt(commit.removals().size());
+    for (Edit.Removal removal : commit.removals()) {
+      removal.segment().write(out);
+      writePositions(out, removal.positions());
+    }
+  }
+
+  private static Edit readCommit(DataInput in) throws IOException {
+    long firstSeq = in.readVLong();
+    long lastSeq = in.readVLong();
+    long servedMillis = in.readVLong();
+    Optional<Part> segment = readPart(in);
+    Optional<Part> keys = readPart(in);
+    List<Edit.Removal> removals = new ArrayList<>();
+    for (int left = in.readVInt(); left > 0; left--) {
+      removals.add(new Edit.Removal(PartId.read(in), readPositions(in)));
+    }
+    return new Edit.Commit(firstSeq, lastSeq, servedMillis, segment, keys, removals);
+  }
+
+  private static void writeMerge(DataOutput out, Edit.Merge merge) throws IOException {
+    out.writeByte(MERGE);
+    out.writeVInt(merge.inputs().size());
+    for (PartId input : merge.inputs()) {
+      input.write(out);
+    }
+    writePart(out, merge.output());
+    writePositions(out, merge.deleted());
+  }
+
+  private static Edit readMerge(DataInput in) throws IOException {
+    List<PartId> inputs = new ArrayList<>();
+    for (int left = in.readVInt(); left > 0; left--) {
+      inputs.add(PartId.read(in));
+    }
+    return new Edit.Merge(inputs, readPart(in), readPositions(in));
+  }
+
+  private static void writeConfig(DataOutput out, Config config) throws IOException {
+    Limits limits = config.limits();
+    out.writeByte(CONFIG);
+    out.writeString(config.schema());
+    out.writeVLong(limits.maxLag().toNanos());
+    out.writeVLong(limits.pinLease().toNanos());
+    out.writeVLong(limits.maxPinAge().toNanos());
+    out.writeVLong(limits.maxPinnedBytes());
+    out.writeVInt(limits.nodesPerDisk());
+  }
+
+  private static Config readConfig(DataInput in) throws IOException {
+    return new Config(
+        in.readString(),
+        new Limits(
+            Duration.ofNanos(in.readVLong()),
+            Duration.ofNanos(in.readVLong()),
+            Duration.ofNanos(in.readVLong()),
+            in.readVLong(),
+            in.readVInt()));
+  }
+
+  private static void writePart(DataOutput out, Optional<Part> part) throws IOException {
+    out.writeByte((byte) (part.isPresent() ? 1 : 0));
+    if (part.isPresent()) {
+      part.get().write(out);
+    }
+  }
+
+  private static Optional<Part> readPart(DataInput in) throws IOException {
+    return in.readByte() == 0 ? Optional.empty() : Optional.of(Part.read(in));
+  }
+
+  private static void writePositions(DataOutput out, int[] positions) throws IOException {
+    out.writeVInt(positions.length);
+    int previous = 0;
+    for (int position : positions) {
+      out.writeVInt(position - previous);
+      previous = position;
+    }
+  }
+
+  private static int[] readPositions(DataInput in) throws IOException {
+    int[] positions = new int[in.readVInt()];
+    int position = 0;
+    for (int i = 0; i < positions.length; i++) {
+      position += in.readVInt();
+      positions[i] = position;
+    }
+    return positions;
+  }
+}

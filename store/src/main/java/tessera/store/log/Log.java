@@ -1,0 +1,248 @@
+package tessera.store.log;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import tessera.store.Blob;
+import tessera.store.env.Loop.Lane;
+import tessera.store.file.DataFile;
+import tessera.store.file.Extent;
+import tessera.store.file.Host;
+import tessera.store.part.Part;
+
+/** The records after the checkpoint, in a chain of files. It does not know which are committed. */
+public final class Log {
+  /** About half a second of a busy log, which is as far as healthy children trail. */
+  private static final long MAX_CACHED_BYTES = 16 << 20;
+
+  private static final int MAX_CACHED_RECORDS = 1024;
+
+  private final Host host;
+  private final long diskId;
+  private final List<LogFile> files = new ArrayList<>();
+  private final NavigableMap<Position, Epoch> epochStarts = new TreeMap<>();
+  private final NavigableMap<Position, Blob> needs = new TreeMap<>();
+  private final NavigableMap<Position, LogRecord> cache = new TreeMap<>();
+  private long cachedBytes;
+  private long nextFileNumber;
+  private Position retainedAfter;
+  private LogId last;
+  private Position durable;
+  private List<Runnable> awaitingSync = new ArrayList<>();
+  private boolean syncing;
+  private long truncations;
+
+  Log(Host host, long diskId, LogId checkpoint, long nextFileNumber) {
+    this.host = host;
+    this.diskId = diskId;
+    this.nextFileNumber = nextFileNumber;
+    this.retainedAfter = checkpoint.position();
+    this.last = checkpoint;
+    this.durable = checkpoint.position();
+    epochStarts.put(checkpoint.position(), checkpoint.epoch());
+  }
+
+  /** Durably creates the empty log of a new disk id, for {@link LogRecovery} to find. */
+  public static void create(Host host, long diskId, LogId after) {
+    Log log = new Log(host, diskId, after, 1);
+    log.startFile(after.position().next());
+    log.syncNow();
+  }
+
+  public LogId last() {
+    return last;
+  }
+
+  public Position durable() {
+    return durable;
+  }
+
+  public Position retainedAfter() {
+    return retainedAfter;
+  }
+
+  /** The epoch of a record from {@link #retainedAfter} on. */
+  public Epoch epochAt(Position position) {
+    return Objects.requireNonNull(epochStarts.floorEntry(position)).getValue();
+  }
+
+  public LogRecord read(Position position) {
+    LogFile file = fileOf(position);
+    LogRecord cached = cache.get(position);
+    return cached != null ? cached : file.read(position.value());
+  }
+
+  /** Where an inline part of one of its records lies. */
+  public Extent locate(LogRecord record, Part part) {
+    Position position = record.id().position();
+    Extent whole = fileOf(position).extentOf(position.value());
+    return part.at(whole.file(), whole.offset() + record.offsetOf(part));
+  }
+
+  public void append(LogRecord record) {
+    if (!record.previous().equals(last) || last.epoch().isAfter(record.id().epoch())) {
+      throw new IllegalArgumentException("record " + record.id() + " does not follow " + last);
+    }
+    if (!files.getLast().hasRoomFor(record)) {
+      startFile(record.id().position());
+    }
+    files.getLast().append(record, host.tuning().logFileBytes());
+    advanceTo(record);
+    cache.put(record.id().position(), record);
+    cachedBytes += record.bytes().length;
+    while (cache.size() > MAX_CACHED_RECORDS
+        || (cachedBytes > MAX_CACHED_BYTES && cache.size() > 1)) {
+      cachedBytes -= cache.pollFirstEntry().getValue().bytes().length;
+    }
+  }
+
+  /** One atomic step, the creation of a file, drops the records. Jobs may go on reading them. */
+  public void truncateAfter(Position position) {
+    Position first = position.next();
+    syncNow();
+    LogFile successor = createFile(first);
+    files.removeIf(file -> file.first() >= first.value());
+    if (!files.isEmpty()) {
+      files.getLast().endAt(first.value());
+    }
+    files.add(successor);
+    last = new LogId(epochAt(position), position);
+    durable = position;
+    truncations++;
+    epochStarts.tailMap(first).clear();
+    needs.tailMap(first).clear();
+    cache.clear();
+    cachedBytes = 0;
+    syncNow();
+  }
+
+  /** Lets go of the records that a durable checkpoint has made needless. */
+  public void release(Position checkpoint) {
+    retainedAfter = checkpoint;
+    needs.headMap(checkpoint, true).clear();
+    while (files.size() > 1
+        && files.get(1).isListed
+        && files.get(1).first() <= checkpoint.next().value()) {
+      files.removeFirst();
+    }
+  }
+
+  /** The files that hold its records. */
+  public List<DataFile> files() {
+    return files.stream().map(LogFile::file).toList();
+  }
+
+  /** The blobs that its records name. */
+  public Collection<Blob> needs() {
+    return needs.values();
+  }
+
+  public List<Extent> records() {
+    return files.stream().flatMap(file -> file.records().stream()).toList();
+  }
+
+  /** Syncs off the loop. Calls that arrive during one sync share the next. */
+  public void sync(Runnable done) {
+    awaitingSync.add(done);
+    if (!syncing) {
+      startSync();
+    }
+  }
+
+  public void syncNow() {
+    Sync sync = planSync();
+    sync.run(host);
+    finish(sync);
+  }
+
+  /** Stops syncing, once another log has replaced this one. Those who wait are let go. */
+  public void abandon() {
+    awaitingSync.forEach(host.jobs()::later);
+    awaitingSync.clear();
+    truncations++;
+  }
+
+  /** During recovery: takes in a file, whose records are then given to {@link #advanceTo}. */
+  void adopt(LogFile file) {
+    files.add(file);
+  }
+
+  void advanceTo(LogRecord record) {
+    Position position = record.id().position();
+    if (record.id().epoch().isAfter(last.epoch())) {
+      epochStarts.put(position, record.id().epoch());
+    }
+    record.needs().ifPresent(blob -> needs.put(position, blob));
+    last = record.id();
+  }
+
+  private void startSync() {
+    List<Runnable> served = awaitingSync;
+    awaitingSync = new ArrayList<>();
+    Sync sync = planSync();
+    syncing = true;
+    host.jobs()
+        .runOrDie(
+            Lane.SYNC,
+            sync.files.stream().map(LogFile::file).toList(),
+            () -> sync.run(host),
+            () -> {
+              syncing = false;
+              finish(sync);
+              if (!awaitingSync.isEmpty()) {
+                startSync();
+              }
+              served.forEach(Runnable::run);
+            });
+  }
+
+  private Sync planSync() {
+    List<LogFile> dirty =
+        files.stream().filter(file -> !file.isListed || file.end() > durable.value() + 1).toList();
+    boolean unlisted = dirty.stream().anyMatch(file -> !file.isListed);
+    return new Sync(dirty, unlisted, last.position(), truncations);
+  }
+
+  private void finish(Sync sync) {
+    sync.files.forEach(file -> file.isListed = true);
+    if (sync.truncations == truncations && sync.upTo.isAfter(durable)) {
+      durable = sync.upTo;
+      files.getLast().markSynced(durable);
+    }
+  }
+
+  private void startFile(Position first) {
+    files.add(createFile(first));
+  }
+
+  private LogFile createFile(Position first) {
+    LogFile.Name name = new LogFile.Name(diskId, nextFileNumber++, first.value());
+    LogFile file = LogFile.create(host.directory(), name);
+    file.markSynced(durable.min(new Position(first.value() - 1)));
+    return file;
+  }
+
+  private LogFile fileOf(Position position) {
+    if (!position.isAfter(retainedAfter) || position.isAfter(last.position())) {
+      throw new IllegalArgumentException(
+          "record " + position + " is not after " + retainedAfter + " and up to " + last);
+    }
+    int index = files.size() - 1;
+    while (files.get(index).first() > position.value()) {
+      index--;
+    }
+    return files.get(index);
+  }
+
+  private record Sync(List<LogFile> files, boolean directory, Position upTo, long truncations) {
+    void run(Host host) {
+      files.forEach(file -> file.file().sync());
+      if (directory) {
+        host.directory().sync();
+      }
+    }
+  }
+}

@@ -1,0 +1,198 @@
+package tessera.store.log;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import tessera.index.segment.CorruptDataException;
+import tessera.store.env.DiskFullException;
+import tessera.store.file.DataFile;
+import tessera.store.file.Directory;
+import tessera.store.file.Extent;
+import tessera.store.file.Layouts;
+import tessera.store.file.Stamp;
+
+/**
+ * One file of the log. No byte of a record is ever overwritten or cut off: a file ends where the
+ * name of a later one says that that one begins.
+ *
+ * <pre>
+ * name   = "log-" diskId:hex "-" number "-" firstPosition
+ * file   = header frame... zeros
+ * header = stamp(synced)                 rewritten after each sync, and itself synced by the next
+ * frame  = length:i32 check:i32 record
+ * </pre>
+ *
+ * The header tells a torn tail from damage: the log must reach the position that it names. A
+ * frame's check depends on its place, so that a record's content cannot pass for a frame.
+ */
+final class LogFile {
+  private static final Stamp HEADER = new Stamp(0x474c5354, 1, 1); // "TSLG"
+  private static final int FRAME_BYTES = 2 * Integer.BYTES;
+  private static final long UNSIZED = -1;
+  private static final long SEALED = 0;
+
+  private final Name name;
+  private final DataFile file;
+  private final List<Extent> records = new ArrayList<>();
+  private long endOffset = HEADER.sizeBytes();
+  private long capacityBytes = UNSIZED;
+
+  /** Whether its name is sure to survive a power cut. */
+  boolean isListed;
+
+  record Name(long diskId, long number, long first) {
+    private static final Pattern FORM =
+        Pattern.compile("log-([0-9a-f]{1,16})-([0-9]{1,18})-([0-9]{1,18})");
+
+    static Optional<Name> parse(String text) {
+      Matcher match = FORM.matcher(text);
+      if (!match.matches()) {
+        return Optional.empty();
+      }
+      return Optional.of(
+          new Name(
+              Long.parseUnsignedLong(match.group(1), 16),
+              Long.parseLong(match.group(2)),
+              Long.parseLong(match.group(3))));
+    }
+
+    String text() {
+      return "log-" + Long.toHexString(diskId) + "-" + number + "-" + first;
+    }
+  }
+
+  private LogFile(Name name, DataFile file) {
+    this.name = name;
+    this.file = file;
+  }
+
+  /** Creates a file that takes no room until it is written. */
+  static LogFile create(Directory directory, Name name) {
+    return new LogFile(name, directory.create(name.text()));
+  }
+
+  /** Opens a file for reading. What follows its last record is unknown, so it takes no more. */
+  static LogFile open(Directory directory, Name name) {
+    LogFile found = new LogFile(name, directory.open(name.text()));
+    long offset = found.endOffset;
+    for (int length; (length = found.frameLength(offset)) > 0; ) {
+      offset += FRAME_BYTES + length;
+    }
+    found.file.usedUpTo(Math.min(offset, found.file.length()));
+    found.capacityBytes = SEALED;
+    return found;
+  }
+
+  DataFile file() {
+    return file;
+  }
+
+  long first() {
+    return name.first;
+  }
+
+  /** The position after its last record. */
+  long end() {
+    return name.first + records.size();
+  }
+
+  /** Each record, less its trailer. */
+  List<Extent> records() {
+    return records;
+  }
+
+  Extent extentOf(long position) {
+    return records.get(Math.toIntExact(position - name.first));
+  }
+
+  boolean hasRoomFor(LogRecord record) {
+    return capacityBytes == UNSIZED
+        || endOffset + FRAME_BYTES + record.bytes().length <= capacityBytes;
+  }
+
+  /** The first record fixes the file's length, so that one mapping serves for all of them. */
+  void append(LogRecord record, long usualBytes) {
+    int length = record.bytes().length;
+    if (capacityBytes == UNSIZED) {
+      long wanted = Math.max(usualBytes, endOffset + FRAME_BYTES + length);
+      file.extendSparsely(wanted);
+      capacityBytes = wanted;
+    }
+    byte[] frame = new byte[FRAME_BYTES];
+    Layouts.wrap(frame).putInt(length).putInt(check(endOffset, length));
+    file.write(endOffset, frame);
+    file.write(endOffset + FRAME_BYTES, record.bytes());
+    accept(record);
+  }
+
+  LogRecord read(long position) {
+    Extent extent = extentOf(position);
+    int length = (int) extent.lengthBytes() + LogRecord.TRAILER_BYTES;
+    try {
+      return LogRecord.decode(file.read(extent.offset(), length));
+    } catch (CorruptDataException damage) {
+      throw new CorruptDataException(file.name(), "record " + position + " has changed");
+    }
+  }
+
+  /** During recovery: the sound record that follows those accepted so far, if there is one. */
+  Optional<LogRecord> peek() {
+    int length = frameLength(endOffset);
+    try {
+      return length == 0
+          ? Optional.empty()
+          : Optional.of(LogRecord.decode(file.read(endOffset + FRAME_BYTES, length)));
+    } catch (CorruptDataException tornOrDamaged) {
+      return Optional.empty();
+    }
+  }
+
+  /** Counts in the record that stands after the last. */
+  void accept(LogRecord record) {
+    int length = record.bytes().length;
+    long offset = endOffset + FRAME_BYTES;
+    records.add(new Extent(file, offset, length - LogRecord.TRAILER_BYTES, record.checksum()));
+    endOffset = offset + length;
+  }
+
+  /** Forgets the records from this position on, and takes no more. */
+  void endAt(long position) {
+    records.subList(Math.toIntExact(position - name.first), records.size()).clear();
+    capacityBytes = SEALED;
+  }
+
+  /** The position that the header says was synced, or 0. */
+  long syncedMark() {
+    if (file.length() < HEADER.sizeBytes()) {
+      return 0;
+    }
+    return HEADER.decode(file.read(0, HEADER.sizeBytes())).map(values -> values[0]).orElse(0L);
+  }
+
+  void markSynced(Position synced) {
+    try {
+      file.write(0, HEADER.encode(synced.value()));
+    } catch (DiskFullException full) {
+      // Only a file with no record yet can lack the room, and the mark before it still stands.
+    }
+  }
+
+  /** The length of the record framed here, or 0. Not through the mapping, which may be a hole. */
+  private int frameLength(long offset) {
+    long left = file.length() - offset - FRAME_BYTES;
+    if (left <= 0) {
+      return 0;
+    }
+    ByteBuffer frame = Layouts.wrap(file.read(offset, FRAME_BYTES));
+    int length = frame.getInt();
+    return length > 0 && length <= left && frame.getInt() == check(offset, length) ? length : 0;
+  }
+
+  private int check(long offset, int length) {
+    long place = name.diskId ^ (name.number << 40) ^ offset;
+    return Long.hashCode(place * 0x9e3779b97f4a7c15L) ^ length;
+  }
+}

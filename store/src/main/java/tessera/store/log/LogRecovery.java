@@ -1,0 +1,106 @@
+package tessera.store.log;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import tessera.index.segment.CorruptDataException;
+import tessera.store.file.DataFile;
+import tessera.store.file.Host;
+
+/** Finds the log that a disk holds: the longest chain of sound records after the checkpoint. */
+public final class LogRecovery {
+  private final Host host;
+  private final long diskId;
+  private final Map<String, DataFile> filesByName = new LinkedHashMap<>();
+
+  /** The files that no later one wholly supersedes, oldest first. */
+  private final List<LogFile> chain = new ArrayList<>();
+
+  private final long nextFileNumber;
+  private Position knownCommitted = Position.START;
+
+  public LogRecovery(Host host, long diskId) {
+    this.host = host;
+    this.diskId = diskId;
+    List<LogFile.Name> names =
+        host.directory().names().stream()
+            .flatMap(name -> LogFile.Name.parse(name).stream())
+            .filter(name -> name.diskId() == diskId)
+            .sorted(Comparator.comparingLong(LogFile.Name::number))
+            .toList();
+    for (LogFile.Name name : names) {
+      chain.removeIf(earlier -> earlier.first() >= name.first());
+      LogFile file = LogFile.open(host.directory(), name);
+      chain.add(file);
+      filesByName.put(name.text(), file.file());
+    }
+    nextFileNumber = names.isEmpty() ? 1 : names.getLast().number() + 1;
+  }
+
+  /** A log file in which the checkpoint says that a part lies. */
+  public DataFile file(String name) {
+    DataFile file = filesByName.get(name);
+    if (file == null) {
+      throw new CorruptDataException(name, "it is missing");
+    }
+    return file;
+  }
+
+  /**
+   * Reads and syncs the records after a checkpoint. A torn tail is left behind; if records are lost
+   * that had been synced, it throws {@link CorruptDataException}.
+   */
+  public Log recover(LogId checkpoint) {
+    long wanted = checkpoint.position().next().value();
+    while (chain.size() > 1 && chain.get(1).first() <= wanted) {
+      chain.removeFirst();
+    }
+    if (chain.isEmpty() || chain.getFirst().first() > wanted) {
+      throw new CorruptDataException("the log", "no file holds record " + wanted);
+    }
+    Log log = new Log(host, diskId, checkpoint, nextFileNumber);
+    long reached = chain.getFirst().first();
+    long synced = checkpoint.position().value();
+    for (int i = 0; i < chain.size(); i++) {
+      LogFile file = chain.get(i);
+      long limit = i + 1 < chain.size() ? chain.get(i + 1).first() : Long.MAX_VALUE;
+      synced = Math.max(synced, Math.min(file.syncedMark(), limit - 1));
+      if (file.first() == reached) {
+        scan(file, limit, log);
+        reached = file.end();
+      }
+    }
+    if (reached <= synced) {
+      throw new CorruptDataException("the log", "record " + reached + " was synced and is lost");
+    }
+    log.syncNow();
+    return log;
+  }
+
+  /** The greatest position that a recovered record says was committed. */
+  public Position knownCommitted() {
+    return knownCommitted;
+  }
+
+  private void scan(LogFile file, long limit, Log log) {
+    log.adopt(file);
+    while (file.end() < limit) {
+      Optional<LogRecord> next = file.peek();
+      if (next.isEmpty()) {
+        return;
+      }
+      LogRecord record = next.get();
+      if (file.end() > log.retainedAfter().value()) {
+        if (!record.previous().equals(log.last())) {
+          return;
+        }
+        log.advanceTo(record);
+        knownCommitted = knownCommitted.max(record.knownCommitted());
+      }
+      file.accept(record);
+    }
+  }
+}

@@ -1,0 +1,230 @@
+package tessera.store.manifest;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.foreign.MemorySegment;
+import java.nio.ByteOrder;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
+import org.apache.lucene.store.ByteBuffersDataInput;
+import org.apache.lucene.store.DataInput;
+import org.apache.lucene.store.DataOutput;
+import org.apache.lucene.store.OutputStreamDataOutput;
+import tessera.index.schema.Schema;
+import tessera.index.segment.CorruptDataException;
+import tessera.index.segment.Deletes;
+import tessera.index.segment.LiveSegment;
+import tessera.store.file.Checksums;
+import tessera.store.file.DataFile;
+import tessera.store.file.Extent;
+import tessera.store.file.FileOutput;
+import tessera.store.file.Stamp;
+import tessera.store.keys.KeyRun;
+import tessera.store.log.Edit;
+import tessera.store.log.EditCodec;
+import tessera.store.log.Epoch;
+import tessera.store.log.LogId;
+import tessera.store.log.Position;
+import tessera.store.part.Part;
+import tessera.store.part.Stored;
+import tessera.store.part.StoredSegment;
+
+/**
+ * A readable manifest as a file. Numbers are variable-length, and lists follow their length.
+ *
+ * <pre>
+ * file    = logId seq turnoverBytes servedMillis RECLAIM CONFIG GROUP? term...
+ *           (placed deletes)... placed... footer           segments, then runs of keys
+ * logId   = epoch position
+ * term    = logId seqBefore forced:i8
+ * placed  = part logFile:string offset                     "" and 0 for a file of its own
+ * deletes = the gaps between the deleted positions, ascending
+ * footer  = stamp(the CRC32C of all before it)
+ * </pre>
+ *
+ * No older state is rebuilt from it, so the order of deletes is not kept. An image places no part
+ * in a log file, which makes it the same bytes on every node.
+ */
+public final class CheckpointCodec {
+  private static final Stamp FOOTER = new Stamp(0x50435354, 1, 1); // "TSCP"
+
+  /** Finds the parts that a checkpoint names. */
+  public interface Locator {
+    Extent inOwnFile(Part part);
+
+    DataFile logFile(String name);
+  }
+
+  /** Who a checkpoint is for. */
+  public enum Use {
+    THIS_NODE,
+    ANY_NODE
+  }
+
+  private CheckpointCodec() {}
+
+  /** Fills a new file, without syncing it. */
+  public static Extent write(Manifest manifest, Use use, DataFile file, BooleanSupplier cancelled)
+      throws IOException {
+    FileOutput stream = new FileOutput(file, cancelled);
+    DataOutput out = new OutputStreamDataOutput(stream);
+    writeId(out, manifest.id());
+    out.writeVLong(manifest.seq());
+    out.writeVLong(manifest.turnoverBytes());
+    out.writeVLong(manifest.servedMillis());
+    EditCodec.write(out, manifest.reclaimed());
+    EditCodec.write(out, new Edit.Configure(manifest.config()));
+    out.writeVInt(manifest.group().isPresent() ? 1 : 0);
+    if (manifest.group().isPresent()) {
+      EditCodec.write(out, manifest.group().get());
+    }
+    writeHistory(out, manifest.history());
+    out.writeVInt(manifest.segments().size());
+    for (StoredSegment segment : manifest.segments()) {
+      writePlaced(out, segment, use);
+      writeDeletes(out, segment.live());
+    }
+    out.writeVInt(manifest.keyRuns().size());
+    for (KeyRun run : manifest.keyRuns()) {
+      writePlaced(out, run, use);
+    }
+    stream.write(FOOTER.encode(stream.written().checksum()));
+    return stream.written();
+  }
+
+  /** All but the footer of a file that was written in full and has not changed since. */
+  public static Optional<Extent> verify(DataFile file) {
+    if (file.length() <= FOOTER.sizeBytes()) {
+      return Optional.empty();
+    }
+    long bodyBytes = file.length() - FOOTER.sizeBytes();
+    return FOOTER
+        .decodeFooter(file.bytes())
+        .map(footer -> new Extent(file, 0, bodyBytes, (int) footer[0]))
+        .filter(body -> Checksums.of(body.bytes()) == body.checksum());
+  }
+
+  /** Opens the manifest in what {@link #verify} gave, and every part that it names. */
+  public static Manifest read(MemorySegment body, Locator locator) {
+    try {
+      return read(
+          new ByteBuffersDataInput(List.of(body.asByteBuffer().order(ByteOrder.LITTLE_ENDIAN))),
+          locator);
+    } catch (IOException malformed) {
+      throw new UncheckedIOException(malformed);
+    }
+  }
+
+  private static Manifest read(DataInput in, Locator locator) throws IOException {
+    LogId id = readId(in);
+    long seq = in.readVLong();
+    long turnoverBytes = in.readVLong();
+    long servedMillis = in.readVLong();
+    Edit.Reclaim reclaimed = (Edit.Reclaim) EditCodec.read(in);
+    Manifest.Settings settings =
+        Manifest.Settings.of(((Edit.Configure) EditCodec.read(in)).config());
+    Optional<Edit.Group> group =
+        in.readVInt() == 0 ? Optional.empty() : Optional.of((Edit.Group) EditCodec.read(in));
+    History history = readHistory(in);
+    List<StoredSegment> segments = new ArrayList<>();
+    for (int left = in.readVInt(); left > 0; left--) {
+      segments.add(readSegment(in, locator, settings.schema()));
+    }
+    List<KeyRun> keyRuns = new ArrayList<>();
+    for (int left = in.readVInt(); left > 0; left--) {
+      Part part = Part.read(in);
+      keyRuns.add(new KeyRun(part, readPlace(in, part, locator)));
+    }
+    return new Manifest(
+        id,
+        seq,
+        turnoverBytes,
+        servedMillis,
+        reclaimed,
+        history,
+        settings,
+        group,
+        List.copyOf(segments),
+        List.copyOf(keyRuns));
+  }
+
+  private static void writeId(DataOutput out, LogId id) throws IOException {
+    out.writeVLong(id.epoch().value());
+    out.writeVLong(id.position().value());
+  }
+
+  private static LogId readId(DataInput in) throws IOException {
+    return new LogId(new Epoch(in.readVLong()), new Position(in.readVLong()));
+  }
+
+  private static void writeHistory(DataOutput out, History history) throws IOException {
+    out.writeVInt(history.terms().size());
+    for (History.Term term : history.terms()) {
+      writeId(out, term.start());
+      out.writeVLong(term.seqBefore());
+      out.writeByte((byte) (term.forced() ? 1 : 0));
+    }
+  }
+
+  private static History readHistory(DataInput in) throws IOException {
+    List<History.Term> terms = new ArrayList<>();
+    for (int left = in.readVInt(); left > 0; left--) {
+      terms.add(new History.Term(readId(in), in.readVLong(), in.readByte() != 0));
+    }
+    return new History(List.copyOf(terms));
+  }
+
+  private static void writePlaced(DataOutput out, Stored stored, Use use) throws IOException {
+    boolean inLog = use == Use.THIS_NODE && !stored.hasOwnFile();
+    stored.part().write(out);
+    out.writeString(inLog ? stored.extent().file().name() : "");
+    out.writeVLong(inLog ? stored.extent().offset() : 0);
+  }
+
+  private static Extent readPlace(DataInput in, Part part, Locator locator) throws IOException {
+    String logFile = in.readString();
+    long offset = in.readVLong();
+    if (logFile.isEmpty()) {
+      return locator.inOwnFile(part);
+    }
+    DataFile file = locator.logFile(logFile);
+    if (file.length() < offset + part.lengthBytes()) {
+      throw new CorruptDataException(logFile, "it has been cut short");
+    }
+    return part.at(file, offset);
+  }
+
+  private static void writeDeletes(DataOutput out, LiveSegment live) throws IOException {
+    BitSet deleted = new BitSet(live.segment().size());
+    for (int n = 0; n < live.deleted(); n++) {
+      deleted.set(live.deletes().get(n));
+    }
+    out.writeVInt(live.deleted());
+    int previous = 0;
+    for (int at = deleted.nextSetBit(0); at >= 0; at = deleted.nextSetBit(at + 1)) {
+      out.writeVInt(at - previous);
+      previous = at;
+    }
+  }
+
+  private static StoredSegment readSegment(DataInput in, Locator locator, Schema schema)
+      throws IOException {
+    Part part = Part.read(in);
+    StoredSegment opened = StoredSegment.open(part, readPlace(in, part, locator), null, schema);
+    Deletes deletes = opened.live().deletes();
+    int count = in.readVInt();
+    for (int n = 0, position = 0; n < count; n++) {
+      position += in.readVInt();
+      if (opened.live().isLive(position)) {
+        deletes.add(position);
+      }
+    }
+    if (deletes.count() != count) {
+      throw new IOException(part.id().name() + " has deletes that the checkpoint lacks");
+    }
+    return opened.withAllDeletes();
+  }
+}

@@ -1,0 +1,60 @@
+package tessera.store.manifest;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import tessera.store.log.Epoch;
+import tessera.store.log.LogId;
+import tessera.store.log.Position;
+
+/** The epochs that a log has passed through, oldest first. */
+public record History(List<Term> terms) {
+  /** How far a forced recovery moves seq, so that no seq that it gave up is used again. */
+  public static final long FORCED_JUMP = 1L << 40;
+
+  static final History EMPTY = new History(List.of());
+
+  /**
+   * One epoch.
+   *
+   * @param start its first record
+   * @param seqBefore the last seq that it inherited
+   */
+  public record Term(LogId start, long seqBefore, boolean forced) {
+    /** The seq of the snapshot that it opens with. */
+    long openingSeq() {
+      return forced ? seqBefore + FORCED_JUMP : seqBefore;
+    }
+
+    /** The first seq that belongs to it. The snapshot after a jump does. */
+    long firstSeq() {
+      return forced ? openingSeq() : seqBefore + 1;
+    }
+  }
+
+  History with(Term term) {
+    return new History(Stream.concat(terms.stream(), Stream.of(term)).toList());
+  }
+
+  public Epoch epochAt(Position position) {
+    for (Term term : terms.reversed()) {
+      if (!term.start.position().isAfter(position)) {
+        return term.start.epoch();
+      }
+    }
+    return Epoch.NONE;
+  }
+
+  /** The epoch in which a seq up to the newest was logged, unless a jump passed over it. */
+  public Optional<Epoch> epochOf(long seq) {
+    for (Term term : terms.reversed()) {
+      if (seq >= term.firstSeq()) {
+        return Optional.of(term.start.epoch());
+      }
+      if (seq > term.seqBefore) {
+        return Optional.empty();
+      }
+    }
+    return terms.stream().findFirst().map(first -> first.start.epoch());
+  }
+}

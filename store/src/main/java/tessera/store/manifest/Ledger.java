@@ -1,0 +1,158 @@
+package tessera.store.manifest;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import tessera.index.segment.Deletes;
+import tessera.store.blob.BlobStore;
+import tessera.store.env.DiskFullException;
+import tessera.store.file.Extent;
+import tessera.store.file.Host;
+import tessera.store.log.Edit;
+import tessera.store.log.Epoch;
+import tessera.store.log.Log;
+import tessera.store.log.LogRecord;
+import tessera.store.log.Position;
+import tessera.store.part.Part;
+
+/**
+ * One disk id's log, and the manifests that its records add up to. A replica applies a record when
+ * it is committed. A primary stages it at once, to build on, and the commit only publishes it.
+ */
+public final class Ledger {
+  private final Host host;
+  private final Log log;
+  private final BlobStore blobs;
+  private final Consumer<Manifest> publish;
+  private final Replay.Parts parts = new LocalParts();
+  private final Deque<Step> staged = new ArrayDeque<>();
+  private volatile Manifest committed;
+  private long stagedBytes;
+  private long merges;
+
+  private record Step(Manifest after, int recordBytes, boolean mergesSegments) {}
+
+  /** Publishes the checkpoint, and then each manifest that is committed. */
+  public Ledger(
+      Host host, Log log, BlobStore blobs, Manifest checkpoint, Consumer<Manifest> publish) {
+    this.host = host;
+    this.log = log;
+    this.blobs = blobs;
+    this.publish = publish;
+    this.committed = checkpoint;
+    blobs.advanceTo(checkpoint.id());
+    publish.accept(checkpoint);
+  }
+
+  public Log log() {
+    return log;
+  }
+
+  /** Any thread. */
+  public Manifest committed() {
+    return committed;
+  }
+
+  /** The state after the last record that was staged. */
+  public Manifest staged() {
+    return staged.isEmpty() ? committed : staged.getLast().after;
+  }
+
+  /** The size of the records that are staged. */
+  long stagedBytes() {
+    return stagedBytes;
+  }
+
+  /** How many merges of segments it has committed. */
+  public long merges() {
+    return merges;
+  }
+
+  public Epoch epochAt(Position position) {
+    if (position.isAfter(log.last().position())) {
+      throw new IllegalArgumentException("the log ends at " + log.last() + ", before " + position);
+    }
+    return position.isAfter(committed.position())
+        ? log.epochAt(position)
+        : committed.history().epochAt(position);
+  }
+
+  public void append(LogRecord record) {
+    if (!record.needs().map(blobs::holds).orElse(true)) {
+      throw new IllegalStateException("record " + record.id() + " needs " + record.needs());
+    }
+    try {
+      if (record.carriesData()) {
+        host.room().requireBallast("the log");
+        log.append(record);
+      } else {
+        host.room().writeEvenIfFull(record.bytes().length, () -> log.append(record));
+      }
+    } catch (DiskFullException full) {
+      host.room().ranOut();
+      throw full;
+    }
+    record.needs().ifPresent(blobs::claim);
+  }
+
+  public void truncateAfter(Position position) {
+    if (committed.position().isAfter(position) || !staged.isEmpty()) {
+      throw new IllegalStateException("the records after " + position + " have been applied");
+    }
+    if (log.last().position().isAfter(position)) {
+      host.room().writeEvenIfFull(0, () -> log.truncateAfter(position));
+    }
+  }
+
+  /** Applies the rest of the log without publishing it. */
+  void stage() {
+    while (log.last().position().isAfter(staged().position())) {
+      staged.add(next(staged()));
+      stagedBytes += staged.getLast().recordBytes;
+    }
+  }
+
+  /** Undoes the staging, deletes included. The records stay in the log. */
+  void unstage() {
+    staged.clear();
+    stagedBytes = 0;
+    committed.segments().forEach(each -> each.live().deletes().truncate(each.live().deleted()));
+  }
+
+  public void commit(Position position) {
+    if (position.isAfter(log.last().position())) {
+      throw new IllegalArgumentException("the log ends at " + log.last() + ", before " + position);
+    }
+    while (position.isAfter(committed.position())) {
+      Step step = staged.isEmpty() ? next(committed) : takeStaged();
+      committed = step.after;
+      merges += step.mergesSegments ? 1 : 0;
+      blobs.advanceTo(step.after.id());
+      publish.accept(step.after);
+    }
+  }
+
+  private Step takeStaged() {
+    stagedBytes -= staged.element().recordBytes;
+    return staged.remove();
+  }
+
+  private Step next(Manifest before) {
+    LogRecord record = log.read(before.position().next());
+    boolean mergesSegments = record.edit() instanceof Edit.Merge merge && merge.isOfSegments();
+    return new Step(Replay.apply(before, record, parts), record.bytes().length, mergesSegments);
+  }
+
+  private final class LocalParts implements Replay.Parts {
+    @Override
+    public Extent locate(LogRecord record, Part part) {
+      return part.inline() ? log.locate(record, part) : blobs.locate(part.blob());
+    }
+
+    @Override
+    public @Nullable Deletes loadedDeletes(Part part) {
+      return part.inline() ? null : blobs.takeDeletes(part.blob());
+    }
+  }
+}

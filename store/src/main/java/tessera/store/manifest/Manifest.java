@@ -1,0 +1,114 @@
+package tessera.store.manifest;
+
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import tessera.index.schema.Schema;
+import tessera.store.Config;
+import tessera.store.Token;
+import tessera.store.file.DataFile;
+import tessera.store.keys.KeyRun;
+import tessera.store.keys.Receipt;
+import tessera.store.keys.RequestKey;
+import tessera.store.log.Edit;
+import tessera.store.log.LogId;
+import tessera.store.log.Position;
+import tessera.store.part.PartId;
+import tessera.store.part.Stored;
+import tessera.store.part.StoredSegment;
+
+/**
+ * The whole state after one record. Immutable, and the same on every node but for where parts lie.
+ *
+ * @param turnoverBytes all the log that commits and merges have written and all the files that they
+ *     have retired. The difference between two states is what keeping the older one costs.
+ * @param servedMillis for how long primaries have served, by which keys age
+ * @param reclaimed the cluster's reclaim point
+ * @param segments largest first
+ */
+public record Manifest(
+    LogId id,
+    long seq,
+    long turnoverBytes,
+    long servedMillis,
+    Edit.Reclaim reclaimed,
+    History history,
+    @Nullable Settings settings,
+    Optional<Edit.Group> group,
+    List<StoredSegment> segments,
+    List<KeyRun> keyRuns) {
+  /** The state before the first record. */
+  public static final Manifest EMPTY =
+      new Manifest(
+          LogId.START,
+          0,
+          0,
+          0,
+          new Edit.Reclaim(Position.START, 0),
+          History.EMPTY,
+          null,
+          Optional.empty(),
+          List.of(),
+          List.of());
+
+  /** A configuration, with its schema parsed. */
+  public record Settings(Config config, Schema schema) {
+    static Settings of(Config config) {
+      return new Settings(config, Schema.parse(config.schema()));
+    }
+  }
+
+  public Position position() {
+    return id.position();
+  }
+
+  /** Whether it is a snapshot, which it is from the first configuration on. */
+  public boolean isReadable() {
+    return settings != null;
+  }
+
+  /** Of a readable manifest. */
+  public Config config() {
+    return Objects.requireNonNull(settings).config;
+  }
+
+  /** Of a readable manifest. */
+  public Schema schema() {
+    return Objects.requireNonNull(settings).schema;
+  }
+
+  /** The token of a seq that this state holds. */
+  public Token token(long clusterId, long heldSeq) {
+    return new Token(clusterId, history.epochOf(heldSeq).orElseThrow(), heldSeq);
+  }
+
+  public long listings() {
+    return segments.stream().mapToLong(segment -> segment.live().liveCount()).sum();
+  }
+
+  public Optional<StoredSegment> segment(PartId part) {
+    return segments.stream().filter(segment -> segment.id().equals(part)).findFirst();
+  }
+
+  /** What was answered to the batch that had this key. */
+  public Optional<Receipt> receipt(RequestKey key) {
+    for (KeyRun run : keyRuns) {
+      Optional<Receipt> receipt = run.find(key);
+      if (receipt.isPresent()) {
+        return receipt;
+      }
+    }
+    return Optional.empty();
+  }
+
+  public List<Stored> parts() {
+    return Stream.<Stored>concat(segments.stream(), keyRuns.stream()).toList();
+  }
+
+  /** The files in which its parts lie, with repeats. */
+  public List<DataFile> files() {
+    return parts().stream().map(part -> part.extent().file()).toList();
+  }
+}

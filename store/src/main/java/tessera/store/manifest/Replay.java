@@ -1,0 +1,172 @@
+package tessera.store.manifest;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import tessera.index.segment.Deletes;
+import tessera.store.file.Extent;
+import tessera.store.keys.KeyRun;
+import tessera.store.log.Edit;
+import tessera.store.log.LogRecord;
+import tessera.store.part.Part;
+import tessera.store.part.PartId;
+import tessera.store.part.Stored;
+import tessera.store.part.StoredSegment;
+
+/**
+ * The one function from a manifest and a record to the next manifest, for primary, replica and
+ * recovery alike. Its cost follows the record's size and the number of parts.
+ *
+ * <p>Its only effect is to append to journals of deletes, which the older manifest does not see. It
+ * opens new parts first, so if one is damaged it has changed nothing.
+ */
+final class Replay {
+  private static final Comparator<StoredSegment> LARGEST_FIRST =
+      Comparator.comparingInt(segment -> -segment.live().segment().size());
+
+  /** Finds the parts that a record introduces. */
+  interface Parts {
+    Extent locate(LogRecord record, Part part);
+
+    @Nullable Deletes loadedDeletes(Part part);
+  }
+
+  private final LogRecord record;
+  private final Parts parts;
+  private final List<StoredSegment> segments;
+  private final List<KeyRun> keyRuns;
+  private long seq;
+  private long turnoverBytes;
+  private long servedMillis;
+  private Edit.Reclaim reclaimed;
+  private History history;
+  private Manifest.@Nullable Settings settings;
+  private Optional<Edit.Group> group;
+
+  private Replay(Manifest before, LogRecord record, Parts parts) {
+    this.record = record;
+    this.parts = parts;
+    segments = new ArrayList<>(before.segments());
+    keyRuns = new ArrayList<>(before.keyRuns());
+    seq = before.seq();
+    turnoverBytes = before.turnoverBytes();
+    servedMillis = before.servedMillis();
+    reclaimed = before.reclaimed();
+    history = before.history();
+    settings = before.settings();
+    group = before.group();
+  }
+
+  static Manifest apply(Manifest before, LogRecord record, Parts parts) {
+    Replay replay = new Replay(before, record, parts);
+    replay.require(record.previous().equals(before.id()), "does not follow " + before.id());
+    return replay.run();
+  }
+
+  private Manifest run() {
+    switch (record.edit()) {
+      case Edit.Commit commit -> commit(commit);
+      case Edit.Merge merge -> merge(merge);
+      case Edit.Reclaim reclaim -> reclaimed = reclaim;
+      case Edit.Configure configure -> configure(configure);
+      case Edit.Lead lead -> lead(lead);
+      case Edit.Group next -> group = Optional.of(next);
+    }
+    segments.sort(LARGEST_FIRST);
+    return new Manifest(
+        record.id(),
+        seq,
+        turnoverBytes,
+        servedMillis,
+        reclaimed,
+        history,
+        settings,
+        group,
+        List.copyOf(segments),
+        List.copyOf(keyRuns));
+  }
+
+  private void commit(Edit.Commit commit) {
+    require(commit.firstSeq() == seq + 1, "leaves a gap in the seqs");
+    commit.segment().ifPresent(part -> segments.add(openSegment(part)));
+    commit.keys().ifPresent(part -> keyRuns.add(openKeys(part)));
+    for (Edit.Removal removal : commit.removals()) {
+      int index = indexOf(removal.segment());
+      segments.set(index, segments.get(index).delete(removal.positions()));
+    }
+    seq = commit.lastSeq();
+    servedMillis = commit.servedMillis();
+    turnoverBytes += record.bytes().length;
+    retire(keyRuns, run -> run.isExpired(servedMillis));
+  }
+
+  private void merge(Edit.Merge merge) {
+    Predicate<Stored> isInput = part -> merge.inputs().contains(part.id());
+    if (merge.isOfSegments()) {
+      long listings = listings();
+      require(retire(segments, isInput) == merge.inputs().size(), "merges an unknown segment");
+      merge.output().ifPresent(part -> segments.add(openSegment(part).delete(merge.deleted())));
+      require(listings() == listings, "changes the number of listings");
+    } else {
+      require(retire(keyRuns, isInput) == merge.inputs().size(), "merges unknown keys");
+      keyRuns.add(openKeys(merge.output().orElseThrow()));
+    }
+    turnoverBytes += record.bytes().length;
+  }
+
+  private void configure(Edit.Configure configure) {
+    require(settings == null, "configures the cluster again");
+    settings = Manifest.Settings.of(configure.config());
+    reclaimed = new Edit.Reclaim(record.id().position(), seq);
+  }
+
+  private void lead(Edit.Lead lead) {
+    History.Term term = new History.Term(record.id(), seq, lead.forced());
+    history = history.with(term);
+    seq = term.openingSeq();
+  }
+
+  /** Removes parts, and returns how many. Inline ones were counted as log when they came. */
+  private <T extends Stored> int retire(List<T> from, Predicate<? super T> retired) {
+    List<Part> gone = from.stream().filter(retired).map(Stored::part).toList();
+    turnoverBytes +=
+        gone.stream().filter(part -> !part.inline()).mapToLong(Part::lengthBytes).sum();
+    from.removeIf(retired);
+    return gone.size();
+  }
+
+  private StoredSegment openSegment(Part part) {
+    return StoredSegment.open(
+        part,
+        parts.locate(record, part),
+        parts.loadedDeletes(part),
+        Objects.requireNonNull(settings).schema());
+  }
+
+  private KeyRun openKeys(Part part) {
+    return new KeyRun(part, parts.locate(record, part));
+  }
+
+  private int indexOf(PartId segment) {
+    for (int index = 0; index < segments.size(); index++) {
+      if (segments.get(index).id().equals(segment)) {
+        return index;
+      }
+    }
+    throw new IllegalStateException("record " + record.id() + " names " + segment.name());
+  }
+
+  private long listings() {
+    return segments.stream().mapToLong(segment -> segment.live().liveCount()).sum();
+  }
+
+  private void require(boolean holds, String otherwise) {
+    if (!holds) {
+      throw new IllegalStateException("record " + record.id() + " " + otherwise);
+    }
+  }
+}

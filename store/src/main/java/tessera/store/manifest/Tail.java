@@ -1,0 +1,115 @@
+package tessera.store.manifest;
+
+import java.util.List;
+import tessera.index.segment.CorruptDataException;
+import tessera.store.Config;
+import tessera.store.env.DiskFullException;
+import tessera.store.file.Host;
+import tessera.store.log.Edit;
+import tessera.store.log.Epoch;
+import tessera.store.log.LogRecord;
+import tessera.store.log.Position;
+import tessera.store.part.PartId;
+
+/** The end of the log at which one epoch's primary writes. Each record is staged as it is added. */
+public final class Tail {
+  private static final long MAX_UNCOMMITTED_RECORDS = 256;
+  private static final long MAX_UNCOMMITTED_BYTES = 256 << 20;
+
+  private final Host host;
+  private final Ledger ledger;
+  private final Epoch epoch;
+  private final Runnable onAppend;
+  private long partsMade;
+  private boolean announcing;
+  private boolean closed;
+
+  private Tail(Host host, Ledger ledger, Epoch epoch, Runnable onAppend) {
+    this.host = host;
+    this.ledger = ledger;
+    this.epoch = epoch;
+    this.onAppend = onAppend;
+  }
+
+  /** Opens an epoch, and configures the log if nobody has. If it throws it has changed nothing. */
+  public static Tail open(
+      Host host, Ledger ledger, Epoch epoch, Config initial, boolean forced, Runnable onAppend) {
+    if (!epoch.isAfter(ledger.log().last().epoch())) {
+      throw new IllegalStateException("epoch " + epoch + " has been led before");
+    }
+    Position before = ledger.log().last().position();
+    Tail tail = new Tail(host, ledger, epoch, onAppend);
+    try {
+      ledger.stage();
+      tail.write(new Edit.Lead(forced), List.of());
+      if (!ledger.staged().isReadable()) {
+        tail.write(new Edit.Configure(initial), List.of());
+      }
+      return tail;
+    } catch (DiskFullException | CorruptDataException failure) {
+      ledger.unstage();
+      ledger.truncateAfter(before);
+      throw failure;
+    }
+  }
+
+  /** Any thread. */
+  public Manifest committed() {
+    return ledger.committed();
+  }
+
+  /** The state after the last record. */
+  public Manifest staged() {
+    return ledger.staged();
+  }
+
+  public PartId newPartId(PartId.Kind kind) {
+    return new PartId(kind, epoch, ++partsMade);
+  }
+
+  /** Appends an edit with the bytes of its inline parts, or throws {@link DiskFullException}. */
+  public void append(Edit edit, List<byte[]> parts) {
+    write(edit, parts);
+    if (!announcing) {
+      announcing = true;
+      host.jobs().later(this::announce);
+    }
+  }
+
+  /** False once a record could not be read back. Nothing may then be built on the staged state. */
+  public boolean isSound() {
+    return staged().id().equals(ledger.log().last());
+  }
+
+  public boolean isCommitted() {
+    return committed().id().equals(staged().id());
+  }
+
+  /** Whether the standbys are so far behind that no more batches should be logged. */
+  public boolean isFull() {
+    long records = staged().position().value() - committed().position().value();
+    return records >= MAX_UNCOMMITTED_RECORDS || ledger.stagedBytes() >= MAX_UNCOMMITTED_BYTES;
+  }
+
+  /** Rolls back what was staged. The records stay in the log, for the next epoch to judge. */
+  public void close() {
+    closed = true;
+    ledger.unstage();
+  }
+
+  private void write(Edit edit, List<byte[]> parts) {
+    ledger.append(LogRecord.of(ledger.log().last(), epoch, committed().position(), edit, parts));
+    try {
+      ledger.stage();
+    } catch (CorruptDataException damage) {
+      host.onDamage().accept(damage);
+    }
+  }
+
+  private void announce() {
+    announcing = false;
+    if (!closed) {
+      onAppend.run();
+    }
+  }
+}

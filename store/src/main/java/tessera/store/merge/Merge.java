@@ -1,0 +1,146 @@
+package tessera.store.merge;
+
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import tessera.store.Blob;
+import tessera.store.blob.BlobStore;
+import tessera.store.blob.SealedFile;
+import tessera.store.env.Loop.Lane;
+import tessera.store.file.DataFile;
+import tessera.store.file.FileOutput;
+import tessera.store.file.Host;
+import tessera.store.file.Lease;
+import tessera.store.log.Edit;
+import tessera.store.manifest.Manifest;
+import tessera.store.part.Part;
+import tessera.store.part.PartId;
+import tessera.store.part.Stored;
+
+/** One merge, from its start until it is logged or given up. */
+final class Merge {
+  /** Where it stands. */
+  enum Stage {
+    RUNNING,
+    /** Its file waits to be copied ahead. */
+    OFFERED,
+    /** It waits for a gap between flushes. */
+    READY
+  }
+
+  private final Host host;
+  private final Rewrite rewrite;
+  private final PartId outputId;
+  private final int tier;
+  private final List<Runnable> cleanups = new ArrayList<>();
+  private Stage stage = Stage.RUNNING;
+  private Optional<Part> output = Optional.empty();
+  private List<byte[]> payload = List.of();
+
+  Merge(Host host, Rewrite rewrite, PartId outputId, int tier) {
+    this.host = host;
+    this.rewrite = rewrite;
+    this.outputId = outputId;
+    this.tier = tier;
+  }
+
+  Stage stage() {
+    return stage;
+  }
+
+  boolean isRunningIn(PartId.Kind kind, int someTier) {
+    return stage == Stage.RUNNING && outputId.kind() == kind && tier == someTier;
+  }
+
+  List<PartId> inputs() {
+    return rewrite.inputs().stream().map(Stored::id).toList();
+  }
+
+  Optional<Blob> offer() {
+    return output.filter(_ -> stage == Stage.OFFERED).map(Part::blob);
+  }
+
+  void approve() {
+    stage = Stage.READY;
+  }
+
+  /** Makes an output that will ride in the record. */
+  void runInline(Runnable done, Consumer<Exception> failed) {
+    run(
+        List.of(),
+        this::writeInline,
+        bytes -> {
+          if (bytes.length > 0) {
+            output = Optional.of(Part.inline(outputId, bytes));
+            payload = List.of(bytes);
+          }
+          stage = Stage.READY;
+          done.run();
+        },
+        failed);
+  }
+
+  /** Makes an output with a file of its own. It must not be empty. */
+  void runToFile(
+      BlobStore blobs, BooleanSupplier cancelled, Runnable done, Consumer<Exception> failed) {
+    DataFile file = host.directory().create(outputId.name());
+    Arena scratch = host.directory().newScratch();
+    cleanups.add(new Lease(List.of(file))::release);
+    cleanups.add(() -> host.directory().free(scratch));
+    run(
+        List.of(file),
+        () -> {
+          FileOutput out = new FileOutput(file, cancelled);
+          rewrite.write(out, scratch);
+          Blob written = Part.filling(outputId, out.written()).blob();
+          return SealedFile.seal(file, host.directory()).expect(written);
+        },
+        finished -> {
+          if (!cancelled.getAsBoolean()) {
+            blobs.adopt(finished);
+          }
+          output = Optional.of(finished.part());
+          stage = Stage.OFFERED;
+          done.run();
+        },
+        failed);
+  }
+
+  Edit.Merge edit(Manifest staged) {
+    return new Edit.Merge(inputs(), output, rewrite.deletedSince(staged));
+  }
+
+  /** The bytes of its output, if that is inline. */
+  List<byte[]> payload() {
+    return payload;
+  }
+
+  /** Lets go of its file and memory. Its job must have ended. */
+  void release() {
+    cleanups.forEach(Runnable::run);
+    cleanups.clear();
+  }
+
+  /** A confined arena closes without stopping other threads, which matters many times a second. */
+  private byte[] writeInline() throws IOException {
+    ByteArrayOutputStream out = new ByteArrayOutputStream();
+    try (Arena scratch = Arena.ofConfined()) {
+      rewrite.write(out, scratch);
+      rewrite.leaveScratch();
+    }
+    return out.toByteArray();
+  }
+
+  private <T> void run(
+      List<DataFile> outputs, Callable<T> job, Consumer<T> done, Consumer<Exception> failed) {
+    List<DataFile> uses = new ArrayList<>(outputs);
+    rewrite.inputs().forEach(input -> uses.add(input.extent().file()));
+    host.jobs().run(Lane.MERGE, uses, job, done, failed);
+  }
+}

@@ -1,0 +1,113 @@
+package tessera.store.merge;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import tessera.store.part.PartId;
+
+/**
+ * Chooses what to merge, as a pure function. Parts fall into tiers by their live bytes, each {@code
+ * width} times the one before, and a tier is merged when it has {@code width} parts. So a listing
+ * is rewritten about once for each tier, and a tier holds fewer than {@code width} parts at rest.
+ *
+ * @param floorBytes parts under this size are all in the lowest tier
+ * @param maxInputBytes the most that one merge may retire
+ */
+record MergePolicy(int width, long floorBytes, long maxInputBytes) {
+  /** The share of all bytes that may belong to deleted listings before a part is rewritten. */
+  private static final double MAX_DEAD_SHARE = 0.25;
+
+  private static final int MAX_TIDIED_AT_ONCE = 64;
+
+  /** A part, and whether a merge already has it. */
+  record Candidate(PartId id, long sizeBytes, long liveBytes, boolean busy) {
+    double deadShare() {
+      return 1 - (double) liveBytes / (double) sizeBytes;
+    }
+  }
+
+  /** The merges that are due, smallest first. No part is in two. */
+  List<List<Candidate>> choose(List<Candidate> parts) {
+    List<List<Candidate>> merges = new ArrayList<>();
+    List<Candidate> free = new ArrayList<>(parts.stream().filter(part -> !part.busy).toList());
+    for (Candidate part : free) {
+      if (part.liveBytes == 0) {
+        merges.add(List.of(part));
+      }
+    }
+    free.removeIf(part -> part.liveBytes == 0);
+    for (List<Candidate> tier : tiers(free).values()) {
+      for (int from = 0; tier.size() - from >= width; ) {
+        List<Candidate> inputs = fitting(tier.subList(from, from + width));
+        merges.add(inputs);
+        free.removeAll(inputs);
+        from += inputs.size();
+      }
+    }
+    mostWasteful(parts, free).ifPresent(part -> merges.add(List.of(part)));
+    return merges;
+  }
+
+  /** For an idle store: one merge of the small parts, if there are several. */
+  Optional<List<Candidate>> tidy(List<Candidate> parts, Predicate<Candidate> isSmall) {
+    List<Candidate> small =
+        parts.stream()
+            .filter(isSmall.and(part -> !part.busy))
+            .sorted(Comparator.comparingLong(Candidate::sizeBytes))
+            .limit(MAX_TIDIED_AT_ONCE)
+            .toList();
+    return Optional.of(fitting(small)).filter(inputs -> inputs.size() > 1);
+  }
+
+  /** How many more parts there are than merges that had kept up would leave. */
+  int debt(List<Candidate> parts) {
+    return tiers(parts).values().stream().mapToInt(tier -> Math.max(0, tier.size() - width)).sum();
+  }
+
+  int tierOf(long liveBytes) {
+    int tier = 0;
+    for (long rest = liveBytes / floorBytes; rest > 0; rest /= width) {
+      tier++;
+    }
+    return tier;
+  }
+
+  /** The parts that are small enough to merge with another, smallest first in each tier. */
+  private Map<Integer, List<Candidate>> tiers(List<Candidate> parts) {
+    Map<Integer, List<Candidate>> tiers = new TreeMap<>();
+    parts.stream()
+        .filter(part -> part.sizeBytes <= maxInputBytes / 2)
+        .sorted(Comparator.comparingLong(Candidate::liveBytes))
+        .forEach(
+            part ->
+                tiers.computeIfAbsent(tierOf(part.liveBytes), _ -> new ArrayList<>()).add(part));
+    return tiers;
+  }
+
+  private List<Candidate> fitting(List<Candidate> wanted) {
+    int count = 0;
+    for (long bytes = 0; count < wanted.size(); count++) {
+      bytes += wanted.get(count).sizeBytes;
+      if (bytes > maxInputBytes) {
+        break;
+      }
+    }
+    return List.copyOf(wanted.subList(0, count));
+  }
+
+  /** Judged over the whole index: a small part soon sheds its deletes in its tier's merge. */
+  private Optional<Candidate> mostWasteful(List<Candidate> parts, List<Candidate> free) {
+    long sizeBytes = parts.stream().mapToLong(Candidate::sizeBytes).sum();
+    long deadBytes = free.stream().mapToLong(part -> part.sizeBytes - part.liveBytes).sum();
+    if (deadBytes < floorBytes || deadBytes <= MAX_DEAD_SHARE * (double) sizeBytes) {
+      return Optional.empty();
+    }
+    return free.stream()
+        .filter(part -> part.sizeBytes <= maxInputBytes && part.deadShare() > MAX_DEAD_SHARE)
+        .max(Comparator.comparingLong(part -> part.sizeBytes - part.liveBytes));
+  }
+}

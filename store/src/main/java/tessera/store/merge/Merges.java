@@ -1,0 +1,210 @@
+package tessera.store.merge;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import tessera.index.segment.LiveSegment;
+import tessera.store.Blob;
+import tessera.store.blob.BlobStore;
+import tessera.store.env.DiskFullException;
+import tessera.store.file.Host;
+import tessera.store.keys.KeyRun;
+import tessera.store.manifest.Manifest;
+import tessera.store.manifest.Tail;
+import tessera.store.merge.Merge.Stage;
+import tessera.store.merge.MergePolicy.Candidate;
+import tessera.store.part.PartId;
+import tessera.store.part.Stored;
+import tessera.store.part.StoredSegment;
+
+/** A primary's merges. They read committed parts only, so no truncation can undercut one. */
+public final class Merges {
+  private static final long MAX_SEGMENT_INPUT_BYTES = 5L << 30;
+  private static final long MAX_KEYS_INPUT_BYTES = 1L << 30;
+  private static final long KEYS_FLOOR_BYTES = 1 << 10;
+
+  /** A run lives as long as its newest key, so old keys are not merged with new ones. */
+  private static final Duration MAX_MERGED_KEY_AGE = Duration.ofMinutes(4);
+
+  /** Each tier has its own allowance, so that a small merge never waits behind a large one. */
+  private static final int MAX_RUNNING_PER_TIER = 2;
+
+  private static final int MAX_DEBT_IN_WIDTHS = 8;
+  private static final Duration PAUSE_AFTER_FAILURE = Duration.ofSeconds(1);
+
+  private final Host host;
+  private final Tail tail;
+  private final BlobStore blobs;
+  private final Runnable onReady;
+  private final List<Merge> merges = new ArrayList<>();
+  private long resumeNanos;
+  private boolean behind;
+  private volatile boolean closed;
+
+  /** {@code onReady} runs when a merge has come to wait for {@link #logReady}. */
+  public Merges(Host host, Tail tail, BlobStore blobs, Runnable onReady) {
+    this.host = host;
+    this.tail = tail;
+    this.blobs = blobs;
+    this.onReady = onReady;
+    this.resumeNanos = host.jobs().nanos();
+  }
+
+  /** Starts the merges that are due, and if the store is idle, those that tidy it. */
+  public void plan(long pinnedLimitBytes, boolean idle) {
+    Manifest committed = tail.committed();
+    int width = host.tuning().mergeWidth();
+    long inlineBytes = host.tuning().inlineMergeBytes();
+    long allowedBytes = pinnedLimitBytes / 4;
+    MergePolicy ofSegments =
+        new MergePolicy(
+            width, Math.max(1, inlineBytes / 64), Math.min(allowedBytes, MAX_SEGMENT_INPUT_BYTES));
+    MergePolicy ofKeys =
+        new MergePolicy(width, KEYS_FLOOR_BYTES, Math.min(allowedBytes, MAX_KEYS_INPUT_BYTES));
+    long youngMillis = tail.staged().servedMillis() - MAX_MERGED_KEY_AGE.toMillis();
+    List<KeyRun> youngKeys =
+        committed.keyRuns().stream().filter(run -> run.oldestMillis() >= youngMillis).toList();
+    int debt = plan(ofSegments, committed.segments(), idle) + plan(ofKeys, youngKeys, idle);
+    behind = debt > (long) MAX_DEBT_IN_WIDTHS * width;
+  }
+
+  /** Whether so many parts await merging that writes must wait. */
+  public boolean isBehind() {
+    return behind;
+  }
+
+  public List<Blob> offers() {
+    return merges.stream().flatMap(merge -> merge.offer().stream()).toList();
+  }
+
+  public void approve(Blob offer) {
+    merges.stream().filter(each -> each.offer().equals(Optional.of(offer))).forEach(Merge::approve);
+  }
+
+  /** Logs the merges that are ready. No flush may be between its look-ups and its record. */
+  public void logReady() {
+    for (Merge merge : List.copyOf(merges)) {
+      if (merge.stage() != Stage.READY || !tail.isSound()) {
+        continue;
+      }
+      try {
+        // Keys can expire while their merge waits to be copied.
+        if (stagedIds().containsAll(merge.inputs())) {
+          tail.append(merge.edit(tail.staged()), merge.payload());
+        }
+        end(merge);
+      } catch (DiskFullException full) {
+        // It stays ready, for the next call.
+      }
+    }
+  }
+
+  public void close() {
+    closed = true;
+    merges.stream().filter(merge -> merge.stage() != Stage.RUNNING).forEach(Merge::release);
+    merges.clear();
+  }
+
+  /** Returns the debt of these parts. */
+  private int plan(MergePolicy policy, List<? extends Stored> parts, boolean idle) {
+    Set<PartId> free = stagedIds();
+    merges.forEach(merge -> merge.inputs().forEach(free::remove));
+    List<Candidate> candidates =
+        parts.stream().map(part -> candidate(part, !free.contains(part.id()))).toList();
+    if (host.jobs().nanos() - resumeNanos >= 0) {
+      List<List<Candidate>> chosen = policy.choose(candidates);
+      if (chosen.isEmpty() && idle && merges.isEmpty()) {
+        Predicate<Candidate> isSmall = part -> part.sizeBytes() <= host.tuning().inlineMergeBytes();
+        chosen = policy.tidy(candidates, isSmall).stream().toList();
+      }
+      chosen.forEach(inputs -> start(policy, inputs));
+    }
+    return policy.debt(candidates);
+  }
+
+  private void start(MergePolicy policy, List<Candidate> inputs) {
+    PartId.Kind kind = inputs.getFirst().id().kind();
+    long liveBytes = inputs.stream().mapToLong(Candidate::liveBytes).sum();
+    int tier = policy.tierOf(inputs.getLast().liveBytes());
+    long running = merges.stream().filter(other -> other.isRunningIn(kind, tier)).count();
+    if (running >= MAX_RUNNING_PER_TIER || (liveBytes > 0 && !host.room().reserve(liveBytes))) {
+      return;
+    }
+    Rewrite rewrite = rewriteOf(kind, inputs.stream().map(Candidate::id).toList());
+    Merge merge = new Merge(host, rewrite, tail.newPartId(kind), tier);
+    merges.add(merge);
+    Runnable done = () -> finished(merge, liveBytes);
+    Consumer<Exception> failed = failure -> failed(merge, liveBytes, failure);
+    if (liveBytes == 0 || !needsFile(kind, rewrite.inputs())) {
+      merge.runInline(done, failed);
+      return;
+    }
+    try {
+      merge.runToFile(blobs, () -> closed || host.jobs().isStopped(), done, failed);
+    } catch (DiskFullException full) {
+      failed.accept(full);
+    }
+  }
+
+  /** Keys are few bytes and live for minutes: left in the log, each run would hold a whole file. */
+  private boolean needsFile(PartId.Kind kind, List<? extends Stored> inputs) {
+    long sizeBytes = inputs.stream().mapToLong(input -> input.part().lengthBytes()).sum();
+    long files = inputs.stream().map(input -> input.extent().file().name()).distinct().count();
+    return sizeBytes > host.tuning().inlineMergeBytes() || (kind == PartId.Kind.KEYS && files > 2);
+  }
+
+  private Rewrite rewriteOf(PartId.Kind kind, List<PartId> ids) {
+    Manifest committed = tail.committed();
+    Predicate<Stored> isInput = part -> ids.contains(part.id());
+    return kind == PartId.Kind.KEYS
+        ? new Rewrite.OfKeys(committed.keyRuns().stream().filter(isInput).toList())
+        : new SegmentRewrite(
+            committed.segments().stream().filter(isInput).toList(),
+            committed.schema(),
+            tail::committed);
+  }
+
+  private void finished(Merge merge, long reservedBytes) {
+    host.room().release(reservedBytes);
+    if (closed) {
+      merge.release();
+    } else {
+      onReady.run();
+    }
+  }
+
+  private void failed(Merge merge, long reservedBytes, Exception failure) {
+    host.room().release(reservedBytes);
+    end(merge);
+    resumeNanos = host.jobs().nanos() + PAUSE_AFTER_FAILURE.toNanos();
+    if (!closed) {
+      host.absorb(failure);
+    }
+  }
+
+  private void end(Merge merge) {
+    merges.remove(merge);
+    merge.release();
+  }
+
+  private Set<PartId> stagedIds() {
+    Set<PartId> ids = new HashSet<>();
+    tail.staged().parts().forEach(part -> ids.add(part.id()));
+    return ids;
+  }
+
+  private static Candidate candidate(Stored part, boolean busy) {
+    long sizeBytes = part.part().lengthBytes();
+    long liveBytes = sizeBytes;
+    if (part instanceof StoredSegment segment) {
+      LiveSegment live = segment.live();
+      liveBytes = Math.ceilDiv(sizeBytes * live.liveCount(), live.segment().size());
+    }
+    return new Candidate(part.id(), sizeBytes, liveBytes, busy);
+  }
+}

@@ -1,0 +1,33 @@
+package tessera.store.merge;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.lang.foreign.Arena;
+import java.util.List;
+import tessera.store.keys.KeyRun;
+import tessera.store.keys.KeyRuns;
+import tessera.store.manifest.Manifest;
+import tessera.store.part.Stored;
+
+/** The work of one merge, of segments or of keys. */
+sealed interface Rewrite permits SegmentRewrite, Rewrite.OfKeys {
+  List<? extends Stored> inputs();
+
+  /** Writes the output's part, or nothing if it would be empty. For a job. */
+  void write(OutputStream out, Arena scratch) throws IOException;
+
+  /** Copies to the heap what it still needs of the scratch arena, which may then close. */
+  default void leaveScratch() {}
+
+  /** The output's positions that this state has deleted and the output has not, ascending. */
+  default int[] deletedSince(Manifest staged) {
+    return new int[0];
+  }
+
+  record OfKeys(List<KeyRun> inputs) implements Rewrite {
+    @Override
+    public void write(OutputStream out, Arena scratch) throws IOException {
+      KeyRuns.merge(inputs, out);
+    }
+  }
+}

@@ -1,0 +1,44 @@
+package tessera.store.part;
+
+import java.io.IOException;
+import org.apache.lucene.store.DataInput;
+import org.apache.lucene.store.DataOutput;
+import tessera.store.Blob;
+import tessera.store.file.Checksums;
+import tessera.store.file.DataFile;
+import tessera.store.file.Extent;
+
+/**
+ * A segment or a run of keys, as every node describes it.
+ *
+ * @param inline whether it travels inside the record that introduces it
+ */
+public record Part(PartId id, long lengthBytes, int checksum, boolean inline) {
+  public static Part inline(PartId id, byte[] bytes) {
+    return new Part(id, bytes.length, Checksums.of(bytes, bytes.length), true);
+  }
+
+  /** The part that fills a file of its own. */
+  public static Part filling(PartId id, Extent file) {
+    return new Part(id, file.lengthBytes(), file.checksum(), false);
+  }
+
+  public static Part read(DataInput in) throws IOException {
+    return new Part(PartId.read(in), in.readVLong(), in.readInt(), in.readByte() != 0);
+  }
+
+  public void write(DataOutput out) throws IOException {
+    id.write(out);
+    out.writeVLong(lengthBytes);
+    out.writeInt(checksum);
+    out.writeByte((byte) (inline ? 1 : 0));
+  }
+
+  public Blob blob() {
+    return new Blob(id.name(), lengthBytes, Integer.toUnsignedLong(checksum));
+  }
+
+  public Extent at(DataFile file, long offset) {
+    return new Extent(file, offset, lengthBytes, checksum);
+  }
+}

@@ -1,0 +1,58 @@
+package tessera.store.part;
+
+import java.io.IOException;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.apache.lucene.store.DataInput;
+import org.apache.lucene.store.DataOutput;
+import tessera.store.log.Epoch;
+
+/** Names a part for good: only one primary makes parts in an epoch, and it counts them. */
+public record PartId(Kind kind, Epoch epoch, long number) {
+  private static final Pattern NAME =
+      Pattern.compile("(segment|keys|image)-([0-9]{1,18})-([0-9]{1,18})");
+
+  /** What a part holds. */
+  public enum Kind {
+    SEGMENT,
+    KEYS,
+    /** A checkpoint for another node. Its epoch and number are those of its last record. */
+    IMAGE
+  }
+
+  /** The part that a blob or file of this name holds, if it is such a name. */
+  public static Optional<PartId> parse(String name) {
+    Matcher match = NAME.matcher(name);
+    if (!match.matches()) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        new PartId(
+            Kind.valueOf(match.group(1).toUpperCase(Locale.ROOT)),
+            new Epoch(Long.parseLong(match.group(2))),
+            Long.parseLong(match.group(3))));
+  }
+
+  public static PartId read(DataInput in) throws IOException {
+    Kind kind = in.readByte() == 0 ? Kind.SEGMENT : Kind.KEYS;
+    return new PartId(kind, new Epoch(in.readVLong()), in.readVLong());
+  }
+
+  public void write(DataOutput out) throws IOException {
+    out.writeByte(
+        switch (kind) {
+          case SEGMENT -> (byte) 0;
+          case KEYS -> (byte) 1;
+          case IMAGE -> throw new IllegalStateException("no record names an image");
+        });
+    out.writeVLong(epoch.value());
+    out.writeVLong(number);
+  }
+
+  /** The name of its blob and of its file. */
+  public String name() {
+    return kind.name().toLowerCase(Locale.ROOT) + "-" + epoch + "-" + number;
+  }
+}

@@ -1,0 +1,234 @@
+package tessera.store.read;
+
+import static tessera.index.Refusal.Code.INVALID_REQUEST;
+import static tessera.index.Refusal.Code.LAGGING;
+import static tessera.index.Refusal.Code.SNAPSHOT_EXPIRED;
+import static tessera.index.Refusal.Code.TOO_STALE;
+import static tessera.index.Refusal.Code.WRITE_LOST;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentNavigableMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+import tessera.index.Refusal;
+import tessera.index.segment.IndexView;
+import tessera.store.Token;
+import tessera.store.file.DataFile;
+import tessera.store.log.Epoch;
+import tessera.store.log.Position;
+import tessera.store.manifest.Manifest;
+
+/**
+ * Every committed state from the reclaim point on. The methods of {@link Snapshots} are for any
+ * thread and take no lock; the others belong to the loop.
+ */
+public final class KeptStates implements Snapshots {
+  private final LongSupplier clusterId;
+  private final LongSupplier nanos;
+  private final ConcurrentNavigableMap<Position, State> byPosition = new ConcurrentSkipListMap<>();
+  private final ConcurrentNavigableMap<Long, State> newestBySeq = new ConcurrentSkipListMap<>();
+  private final List<State> revokedButRead = new ArrayList<>();
+  private final AtomicLong oldestUsed = new AtomicLong(Long.MAX_VALUE);
+  private volatile @Nullable State newest;
+
+  public KeptStates(LongSupplier clusterId, LongSupplier nanos) {
+    this.clusterId = clusterId;
+    this.nanos = nanos;
+  }
+
+  /** Makes a manifest the newest snapshot, and revokes those before its reclaim point. */
+  public void publish(Manifest manifest) {
+    if (!manifest.isReadable()) {
+      return;
+    }
+    State state = new State(manifest, nanos.getAsLong());
+    byPosition.put(manifest.position(), state);
+    newestBySeq.put(manifest.seq(), state);
+    newest = state;
+    noteUse(state);
+    revokeBefore(manifest.reclaimed().position());
+  }
+
+  /** Revokes the states before one that is kept. */
+  public void revokeBefore(Position position) {
+    Map<Position, State> older = byPosition.headMap(position);
+    for (State state : older.values()) {
+      newestBySeq.remove(state.manifest().seq(), state);
+      if (state.revoke()) {
+        revokedButRead.add(state);
+      }
+    }
+    older.clear();
+  }
+
+  public void revokeAll() {
+    newest = null;
+    revokeBefore(new Position(Long.MAX_VALUE));
+  }
+
+  /** The kept states, oldest first. */
+  public Collection<State> states() {
+    return Collections.unmodifiableCollection(byPosition.values());
+  }
+
+  public Optional<Manifest> oldest() {
+    return Optional.ofNullable(byPosition.firstEntry()).map(entry -> entry.getValue().manifest());
+  }
+
+  /** The segments and log that only older snapshots need. */
+  public long pinnedBytes() {
+    State state = newest;
+    return state == null
+        ? 0
+        : state.manifest().turnoverBytes() - oldest().orElseThrow().turnoverBytes();
+  }
+
+  /** The files that readers of revoked states may still be touching. */
+  public List<DataFile> filesOfRevoked() {
+    revokedButRead.removeIf(state -> !state.isPinned());
+    return revokedButRead.stream().flatMap(state -> state.manifest().files().stream()).toList();
+  }
+
+  @Override
+  public Snapshot newest() {
+    // A state is revoked only after it has been replaced, so each further turn sees a newer one.
+    while (true) {
+      State state = newest;
+      if (state == null) {
+        throw LAGGING.because("this node has no snapshot yet");
+      }
+      if (state.tryPin()) {
+        return new Pin(state);
+      }
+    }
+  }
+
+  @Override
+  public Snapshot at(long seq) {
+    if (seq < 0) {
+      throw INVALID_REQUEST.because("at: a snapshot's number is never negative");
+    }
+    while (true) {
+      State latest = newest;
+      if (latest == null || seq > latest.manifest().seq()) {
+        throw TOO_STALE.because("this node has not reached snapshot " + seq);
+      }
+      State state = newestBySeq.get(seq);
+      if (state == null) {
+        throw whyAbsent(seq);
+      }
+      if (state.tryPin()) {
+        return new Pin(state);
+      }
+    }
+  }
+
+  @Override
+  public long newestSeq() {
+    State state = newest;
+    return state == null ? 0 : state.manifest().seq();
+  }
+
+  @Override
+  public boolean reached(Token token) {
+    long cluster = clusterId.getAsLong();
+    if (cluster != 0 && token.clusterId() != cluster) {
+      throw INVALID_REQUEST.because("token: it comes from another cluster");
+    }
+    State state = newest;
+    if (state == null) {
+      return false;
+    }
+    Manifest manifest = state.manifest();
+    Epoch epoch = manifest.id().epoch();
+    boolean ahead = token.seq() > manifest.seq();
+    if (token.epoch().isAfter(epoch) || (ahead && token.epoch().equals(epoch))) {
+      return false;
+    }
+    if (token.seq() == 0
+        || (!ahead && manifest.history().epochOf(token.seq()).equals(Optional.of(token.epoch())))) {
+      return true;
+    }
+    throw WRITE_LOST.because("seq " + token.seq() + " of epoch " + token.epoch() + " was given up");
+  }
+
+  @Override
+  public Position takeOldestUsed() {
+    State latest = newest;
+    if (latest == null) {
+      return Position.START;
+    }
+    Position position = latest.manifest().position();
+    Position used = position.min(new Position(oldestUsed.getAndSet(position.value())));
+    for (State state : byPosition.headMap(used).values()) {
+      if (state.isPinned()) {
+        return state.manifest().position();
+      }
+    }
+    return used;
+  }
+
+  private Refusal whyAbsent(long seq) {
+    // In this order: a state that was revoked is then sure to be behind one of the two.
+    Map.Entry<Long, State> oldest = newestBySeq.firstEntry();
+    State latest = newest;
+    if (latest != null && latest.manifest().history().epochOf(seq).isEmpty()) {
+      return WRITE_LOST.because("snapshot " + seq + " was given up by a forced recovery");
+    }
+    if (latest != null && seq < latest.manifest().reclaimed().seq()) {
+      return SNAPSHOT_EXPIRED.because("snapshot " + seq + " has been reclaimed");
+    }
+    if (latest == null || oldest == null || seq < oldest.getKey()) {
+      return TOO_STALE.because("this node does not have snapshot " + seq + "; another may");
+    }
+    return INVALID_REQUEST.because("at: " + seq + " names no snapshot; use one that a read gave");
+  }
+
+  private void noteUse(State state) {
+    long position = state.manifest().position().value();
+    // Most reads are of the newest state, and should not all write to one cache line.
+    if (position < oldestUsed.get() && !state.isRevoked()) {
+      oldestUsed.accumulateAndGet(position, Math::min);
+    }
+  }
+
+  private final class Pin implements Snapshot {
+    private final State state;
+    private final AtomicBoolean closed = new AtomicBoolean();
+
+    Pin(State state) {
+      this.state = state;
+    }
+
+    @Override
+    public Token token() {
+      return state.manifest().token(clusterId.getAsLong(), state.manifest().seq());
+    }
+
+    @Override
+    public IndexView index() {
+      return state.index();
+    }
+
+    @Override
+    public boolean isRevoked() {
+      return state.isRevoked();
+    }
+
+    @Override
+    public void close() {
+      if (closed.compareAndSet(false, true)) {
+        noteUse(state);
+        state.unpin();
+      }
+    }
+  }
+}

@@ -1,0 +1,137 @@
+package tessera.store.upkeep;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import tessera.store.env.DiskFullException;
+import tessera.store.env.Loop.Lane;
+import tessera.store.file.DataFile;
+import tessera.store.file.Extent;
+import tessera.store.file.Host;
+import tessera.store.log.Log;
+import tessera.store.manifest.CheckpointCodec;
+import tessera.store.manifest.Manifest;
+
+/** Moves the checkpoint up to the oldest kept state, which is what lets files go. */
+final class Checkpointer {
+  private static final Duration MIN_INTERVAL = Duration.ofSeconds(2);
+
+  /** A checkpoint grows with the index, so a large one is written less often: 1 MB/s at most. */
+  private static final long NANOS_PER_BYTE = 1000;
+
+  /** Or sooner, if it frees this many times its own size. */
+  private static final long MIN_YIELD = 8;
+
+  private final Host host;
+  private final long diskId;
+  private final Log log;
+  private final Runnable onDurable;
+  private Checkpoint durable;
+  private long lastNanos;
+  private boolean writing;
+  private volatile boolean stopped;
+
+  Checkpointer(Host host, long diskId, Log log, Checkpoint durable, Runnable onDurable) {
+    this.host = host;
+    this.diskId = diskId;
+    this.log = log;
+    this.durable = durable;
+    this.onDurable = onDurable;
+    this.lastNanos = host.jobs().nanos();
+    host.room().expectCheckpoint(durable.sizeBytes());
+  }
+
+  Checkpoint durable() {
+    return durable;
+  }
+
+  boolean isWriting() {
+    return writing;
+  }
+
+  /** What a checkpoint of this state would free, roughly. */
+  long garbageBytes(Manifest oldest) {
+    return oldest.turnoverBytes() - durable.manifest().turnoverBytes();
+  }
+
+  /** Writes a checkpoint of the oldest kept state, if that is worth it or room is short. */
+  void consider(Manifest oldest, boolean urgent) {
+    long garbageBytes = garbageBytes(oldest);
+    if (writing || garbageBytes == 0) {
+      return;
+    }
+    long pinnedLimit = oldest.config().limits().maxPinnedBytes();
+    long enoughBytes =
+        Math.min(
+            host.tuning().checkpointBytes(), pinnedLimit > 0 ? pinnedLimit / 4 : Long.MAX_VALUE);
+    long intervalNanos = MIN_INTERVAL.toNanos() + durable.sizeBytes() * NANOS_PER_BYTE;
+    if (urgent
+        || garbageBytes >= Math.max(enoughBytes, MIN_YIELD * durable.sizeBytes())
+        || host.jobs().nanos() - lastNanos >= intervalNanos) {
+      writing = true;
+      // A plain replica has not synced the log in which the checkpoint's small parts lie.
+      log.sync(() -> write(oldest, true));
+    }
+  }
+
+  void stop() {
+    stopped = true;
+  }
+
+  private void write(Manifest manifest, boolean firstTry) {
+    if (stopped) {
+      return;
+    }
+    DataFile file;
+    try {
+      file = host.directory().create(Checkpoint.name(diskId, manifest.position()));
+    } catch (DiskFullException full) {
+      failed(manifest, firstTry, full);
+      return;
+    }
+    List<DataFile> uses = new ArrayList<>(manifest.files());
+    uses.add(file);
+    host.jobs()
+        .run(
+            Lane.UPKEEP,
+            uses,
+            () -> writeDurably(manifest, file),
+            written -> finished(new Checkpoint(manifest, Optional.of(written))),
+            failure -> failed(manifest, firstTry, failure));
+  }
+
+  private Extent writeDurably(Manifest manifest, DataFile file) throws IOException {
+    Extent written =
+        CheckpointCodec.write(manifest, CheckpointCodec.Use.THIS_NODE, file, () -> stopped);
+    file.sync();
+    host.directory().sync();
+    return written;
+  }
+
+  private void finished(Checkpoint written) {
+    if (stopped) {
+      return;
+    }
+    writing = false;
+    lastNanos = host.jobs().nanos();
+    durable = written;
+    log.release(written.manifest().position());
+    host.room().expectCheckpoint(written.sizeBytes());
+    onDurable.run();
+  }
+
+  private void failed(Manifest manifest, boolean firstTry, Exception failure) {
+    if (stopped) {
+      return;
+    }
+    host.absorb(failure);
+    if (firstTry && failure instanceof DiskFullException) {
+      host.room().spendOnCheckpoint();
+      write(manifest, false);
+    } else {
+      writing = false;
+    }
+  }
+}

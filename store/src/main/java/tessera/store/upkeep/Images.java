@@ -1,0 +1,135 @@
+package tessera.store.upkeep;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import tessera.store.Blob;
+import tessera.store.Image;
+import tessera.store.blob.BlobStore;
+import tessera.store.blob.SealedFile;
+import tessera.store.env.DiskFullException;
+import tessera.store.env.Loop.Lane;
+import tessera.store.file.DataFile;
+import tessera.store.file.Extent;
+import tessera.store.file.Host;
+import tessera.store.log.LogId;
+import tessera.store.log.Position;
+import tessera.store.manifest.CheckpointCodec;
+import tessera.store.manifest.Manifest;
+import tessera.store.part.Part;
+import tessera.store.part.PartId;
+
+/** The images that this node has made for others. Each lasts as long as its state is kept. */
+final class Images {
+  private final Host host;
+  private final BlobStore blobs;
+  private final NavigableMap<Position, Made> made = new TreeMap<>();
+  private final Map<Position, List<Consumer<Optional<Image>>>> making = new HashMap<>();
+  private volatile boolean stopped;
+
+  private record Made(Manifest manifest, Image image) {}
+
+  Images(Host host, BlobStore blobs) {
+    this.host = host;
+    this.blobs = blobs;
+  }
+
+  /** The name of the blob that holds an image's checkpoint. */
+  static PartId idOf(LogId at) {
+    return new PartId(PartId.Kind.IMAGE, at.epoch(), at.position().value());
+  }
+
+  void make(Manifest manifest, Consumer<Optional<Image>> done) {
+    Optional<Image> ready = Optional.ofNullable(made.get(manifest.position())).map(Made::image);
+    if (ready.isPresent() || !manifest.isReadable()) {
+      host.jobs().later(() -> done.accept(ready));
+      return;
+    }
+    List<Consumer<Optional<Image>>> waiting =
+        making.computeIfAbsent(manifest.position(), _ -> new ArrayList<>());
+    waiting.add(done);
+    if (waiting.size() == 1) {
+      try {
+        write(manifest);
+      } catch (DiskFullException full) {
+        host.jobs().later(() -> failed(manifest, full));
+      }
+    }
+  }
+
+  /** Drops the images of states before this one, and gives the names of the others' own blobs. */
+  List<String> retainFrom(Position oldest) {
+    Map<Position, Made> reclaimed = made.headMap(oldest);
+    if (!reclaimed.isEmpty()) {
+      reclaimed.clear();
+      lend();
+    }
+    return made.values().stream().map(each -> idOf(each.image.at()).name()).toList();
+  }
+
+  void stop() {
+    stopped = true;
+  }
+
+  private void write(Manifest manifest) {
+    PartId id = idOf(manifest.id());
+    host.room().requireBallast(id.name());
+    DataFile file = host.directory().create(id.name());
+    List<DataFile> uses = new ArrayList<>(manifest.files());
+    uses.add(file);
+    host.jobs()
+        .run(
+            Lane.UPKEEP,
+            uses,
+            () -> {
+              Extent written =
+                  CheckpointCodec.write(
+                      manifest, CheckpointCodec.Use.ANY_NODE, file, () -> stopped);
+              return SealedFile.seal(file, host.directory())
+                  .expect(Part.filling(id, written).blob());
+            },
+            checkpoint -> finished(manifest, checkpoint),
+            failure -> failed(manifest, failure));
+  }
+
+  private void finished(Manifest manifest, SealedFile checkpoint) {
+    if (stopped) {
+      answer(manifest, Optional.empty());
+      return;
+    }
+    blobs.adopt(checkpoint);
+    blobs.claim(checkpoint.blob());
+    List<Blob> all = new ArrayList<>();
+    manifest.parts().forEach(stored -> all.add(stored.part().blob()));
+    all.add(checkpoint.blob());
+    Image image = new Image(manifest.id(), List.copyOf(all));
+    made.put(manifest.position(), new Made(manifest, image));
+    lend();
+    answer(manifest, Optional.of(image));
+  }
+
+  private void failed(Manifest manifest, Exception failure) {
+    if (!stopped) {
+      host.absorb(failure);
+    }
+    answer(manifest, Optional.empty());
+  }
+
+  private void answer(Manifest manifest, Optional<Image> image) {
+    Optional.ofNullable(making.remove(manifest.position()))
+        .ifPresent(waiting -> waiting.forEach(done -> done.accept(image)));
+  }
+
+  private void lend() {
+    Map<Blob, Extent> parts = new HashMap<>();
+    for (Made each : made.values()) {
+      each.manifest.parts().forEach(stored -> parts.put(stored.part().blob(), stored.extent()));
+    }
+    blobs.lend(parts);
+  }
+}

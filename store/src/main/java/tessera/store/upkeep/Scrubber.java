@@ -1,0 +1,108 @@
+package tessera.store.upkeep;
+
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.zip.CRC32C;
+import tessera.index.segment.CorruptDataException;
+import tessera.store.env.Loop.Lane;
+import tessera.store.file.Checksums;
+import tessera.store.file.Extent;
+import tessera.store.file.Host;
+
+/** Reads everything again and again at a gentle pace, to find damage before a failover needs it. */
+final class Scrubber {
+  private static final long STEP_BYTES = 4 << 20;
+  private static final Duration BETWEEN_STEPS = Duration.ofMillis(250);
+  private static final Duration BETWEEN_PASSES = Duration.ofSeconds(5);
+
+  private final Host host;
+  private final Supplier<List<Extent>> everything;
+  private final Deque<Extent> left = new ArrayDeque<>();
+
+  // How far it is into the first that is left. A job has the checksum while it runs.
+  private final CRC32C crc = new CRC32C();
+  private long checkedBytes;
+
+  private boolean stopped;
+
+  private record Slice(Extent extent, long from, long to) {}
+
+  Scrubber(Host host, Supplier<List<Extent>> everything) {
+    this.host = host;
+    this.everything = everything;
+  }
+
+  void start() {
+    host.jobs().after(left.isEmpty() ? BETWEEN_PASSES : BETWEEN_STEPS, this::step);
+  }
+
+  void stop() {
+    stopped = true;
+  }
+
+  private void step() {
+    if (stopped) {
+      return;
+    }
+    if (left.isEmpty()) {
+      left.addAll(everything.get());
+    }
+    List<Slice> slices = nextSlices();
+    host.jobs()
+        .run(
+            Lane.UPKEEP,
+            slices.stream().map(slice -> slice.extent.file()).toList(),
+            () -> check(slices),
+            _ -> start(),
+            failure -> {
+              if (!stopped) {
+                host.absorb(failure);
+                left.clear();
+                checkedBytes = 0;
+                start();
+              }
+            });
+  }
+
+  private List<Slice> nextSlices() {
+    List<Slice> slices = new ArrayList<>();
+    for (long budget = STEP_BYTES; budget > 0 && !left.isEmpty(); ) {
+      Extent extent = left.getFirst();
+      long to = extent.lengthBytes();
+      if (!extent.file().isSwept()) {
+        to = Math.min(to, checkedBytes + budget);
+        slices.add(new Slice(extent, checkedBytes, to));
+        budget -= to - checkedBytes;
+      }
+      checkedBytes = to;
+      if (to == extent.lengthBytes()) {
+        left.removeFirst();
+        checkedBytes = 0;
+      }
+    }
+    return slices;
+  }
+
+  private boolean check(List<Slice> slices) {
+    for (Slice slice : slices) {
+      Extent extent = slice.extent;
+      if (slice.from == 0) {
+        crc.reset();
+      }
+      // Reading the mapping of a file that was cut short would be a fault, not an exception.
+      if (extent.file().length() < extent.offset() + extent.lengthBytes()) {
+        throw new CorruptDataException(extent.file().name(), "it has been cut short");
+      }
+      Checksums.update(crc, extent.bytes().asSlice(slice.from, slice.to - slice.from));
+      if (slice.to == extent.lengthBytes() && (int) crc.getValue() != extent.checksum()) {
+        throw new CorruptDataException(
+            extent.file().name(), "wrong checksum in the bytes from " + extent.offset());
+      }
+    }
+    return true;
+  }
+}

@@ -1,0 +1,149 @@
+package tessera.store.upkeep;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import tessera.store.Image;
+import tessera.store.blob.BlobStore;
+import tessera.store.file.DataFile;
+import tessera.store.file.Extent;
+import tessera.store.file.Host;
+import tessera.store.log.Position;
+import tessera.store.manifest.Ledger;
+import tessera.store.manifest.Manifest;
+import tessera.store.part.Stored;
+import tessera.store.read.KeptStates;
+import tessera.store.read.State;
+
+/**
+ * The background work on one ledger, and the policy of which files are needed.
+ *
+ * <p>Every kept state is the checkpoint plus some records after it. So whatever recovery needs
+ * covers the kept states too, and only readers of revoked states need anything more.
+ */
+public final class Upkeep {
+  private static final Duration TICK = Duration.ofMillis(250);
+  private static final int TICKS_PER_SWEEP = 4;
+
+  private final Host host;
+  private final Ledger ledger;
+  private final KeptStates kept;
+  private final BlobStore blobs;
+  private final Checkpointer checkpointer;
+  private final Images images;
+  private final Scrubber scrubber;
+  private long ticks;
+  private boolean stopped;
+
+  Upkeep(
+      Host host,
+      long diskId,
+      Ledger ledger,
+      Checkpoint checkpoint,
+      KeptStates kept,
+      BlobStore blobs) {
+    this.host = host;
+    this.ledger = ledger;
+    this.kept = kept;
+    this.blobs = blobs;
+    this.checkpointer = new Checkpointer(host, diskId, ledger.log(), checkpoint, this::sweep);
+    this.images = new Images(host, blobs);
+    this.scrubber = new Scrubber(host, this::extents);
+  }
+
+  public Ledger ledger() {
+    return ledger;
+  }
+
+  /**
+   * Starts the work. A node that {@code leads} frees room by reclaiming, not by dropping states.
+   */
+  public void start(BooleanSupplier leads) {
+    sweep();
+    host.room().refresh(true);
+    scrubber.start();
+    host.jobs().after(TICK, () -> tick(leads));
+  }
+
+  /** The ledger has committed further records. */
+  public void onCommit() {
+    kept.oldest().ifPresent(oldest -> checkpointer.consider(oldest, false));
+  }
+
+  public void image(Consumer<Optional<Image>> done) {
+    images.make(ledger.committed(), done);
+  }
+
+  /** Ends all work on the ledger, because another replaces it or the store closes. */
+  public void stop() {
+    stopped = true;
+    checkpointer.stop();
+    images.stop();
+    scrubber.stop();
+    ledger.log().abandon();
+  }
+
+  private void tick(BooleanSupplier leads) {
+    if (stopped) {
+      return;
+    }
+    host.jobs().after(TICK, () -> tick(leads));
+    boolean settled = !checkpointer.isWriting() && !host.directory().isSweeping();
+    // Or the ballast could take back the room that it gave to the checkpoint.
+    host.room().refresh(!checkpointer.isWriting());
+    boolean wanted = settled && host.room().takeWanted();
+    if (wanted || ++ticks % TICKS_PER_SWEEP == 0) {
+      sweep();
+    }
+    if (wanted && !leads.getAsBoolean() && !host.directory().isSweeping()) {
+      dropOlderHalf();
+    }
+    kept.oldest().ifPresent(oldest -> checkpointer.consider(oldest, wanted));
+  }
+
+  /** The record that would free room may lie behind ones that need it, so replay makes its own. */
+  private void dropOlderHalf() {
+    if (kept.oldest().map(checkpointer::garbageBytes).orElse(1L) > 0) {
+      return;
+    }
+    long keptBytes = kept.pinnedBytes() / 2;
+    long newestBytes = ledger.committed().turnoverBytes();
+    kept.states().stream()
+        .map(State::manifest)
+        .filter(manifest -> newestBytes - manifest.turnoverBytes() <= keptBytes)
+        .findFirst()
+        .ifPresent(manifest -> kept.revokeBefore(manifest.position()));
+  }
+
+  private void sweep() {
+    Position oldest = kept.oldest().map(Manifest::position).orElse(Position.START);
+    Set<DataFile> needed = new HashSet<>(ledger.log().files());
+    Set<String> named = new HashSet<>(images.retainFrom(oldest));
+    for (DataFile file : checkpointer.durable().files()) {
+      needed.add(file);
+      named.add(file.name());
+    }
+    ledger.log().needs().forEach(blob -> named.add(blob.name()));
+    blobs.prune(named, needed);
+    needed.addAll(kept.filesOfRevoked());
+    host.directory().sweep(needed);
+  }
+
+  private List<Extent> extents() {
+    List<Extent> extents = new ArrayList<>(ledger.log().records());
+    Checkpoint checkpoint = checkpointer.durable();
+    checkpoint.file().ifPresent(extents::add);
+    for (Stored part : checkpoint.manifest().parts()) {
+      if (!part.hasOwnFile()) {
+        extents.add(part.extent());
+      }
+    }
+    extents.addAll(blobs.extents());
+    return extents;
+  }
+}

@@ -1,0 +1,203 @@
+package tessera.store.write;
+
+import static tessera.index.Refusal.Code.OVERLOADED;
+import static tessera.index.Refusal.Code.UNAVAILABLE;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import tessera.store.Blob;
+import tessera.store.blob.BlobStore;
+import tessera.store.env.DiskFullException;
+import tessera.store.file.Host;
+import tessera.store.log.Edit;
+import tessera.store.log.Position;
+import tessera.store.manifest.Tail;
+import tessera.store.merge.Merges;
+import tessera.store.read.KeptStates;
+
+/** Admits requests, and orders the flushes, merges and control records of one epoch. */
+public final class EpochWriter implements Writer {
+  private static final Duration TICK = Duration.ofMillis(250);
+  private static final Duration IDLE_AFTER = Duration.ofSeconds(2);
+
+  private enum Phase {
+    WAITING,
+    SERVING,
+    CLOSED
+  }
+
+  private final Host host;
+  private final Tail tail;
+  private final KeptStates kept;
+  private final Answers answers;
+  private final Flusher flusher;
+  private final Merges merges;
+  private Phase phase = Phase.WAITING;
+  private Edit.@Nullable Group unloggedGroup;
+  private long servedMillis;
+  private boolean committedSinceTick;
+  private long lastRequestNanos;
+
+  public EpochWriter(Host host, Tail tail, KeptStates kept, BlobStore blobs, long clusterId) {
+    this.host = host;
+    this.tail = tail;
+    this.kept = kept;
+    this.servedMillis = tail.staged().servedMillis();
+    this.answers = new Answers(host, tail, clusterId);
+    this.flusher = new Flusher(host, tail, answers, () -> servedMillis, this::advance);
+    this.merges = new Merges(host, tail, blobs, this::advance);
+    host.jobs().after(TICK, this::tick);
+  }
+
+  @Override
+  public void start() {
+    if (phase == Phase.WAITING) {
+      phase = Phase.SERVING;
+      lastRequestNanos = host.jobs().nanos();
+      planMerges();
+    }
+  }
+
+  @Override
+  public void submit(Batch batch, Consumer<WriteOutcome> done) {
+    Request request = new Request(batch, done);
+    if (phase == Phase.CLOSED) {
+      host.jobs()
+          .later(
+              () -> done.accept(new WriteOutcome.Refused(UNAVAILABLE, "the primary has changed")));
+    } else if (batch.schema.fingerprint() != tail.staged().schema().fingerprint()) {
+      throw new IllegalArgumentException("the batch was parsed for another schema");
+    } else if (phase == Phase.WAITING) {
+      answers.refuse(request, UNAVAILABLE, "the primary is still taking over");
+    } else if (host.room().isShort()) {
+      answers.refuse(request, UNAVAILABLE, "the primary's disk is nearly full");
+    } else if (tail.isFull()) {
+      answers.refuse(request, OVERLOADED, "the standbys are behind");
+    } else if (merges.isBehind()) {
+      answers.refuse(request, OVERLOADED, "merges are behind");
+    } else if (flusher.isFull()) {
+      answers.refuse(request, OVERLOADED, "too many writes are queued");
+    } else {
+      lastRequestNanos = host.jobs().nanos();
+      flusher.add(request);
+      advance();
+    }
+  }
+
+  @Override
+  public boolean isDrained() {
+    return phase == Phase.CLOSED
+        || (flusher.isEmpty() && tail.committed().seq() == tail.staged().seq());
+  }
+
+  @Override
+  public List<Blob> offers() {
+    return merges.offers();
+  }
+
+  @Override
+  public void logMerge(Blob offer) {
+    merges.approve(offer);
+    advance();
+  }
+
+  @Override
+  public void logGroup(byte[] group) {
+    unloggedGroup = new Edit.Group(group.clone());
+    logPendingGroup();
+  }
+
+  @Override
+  public void reclaim(Position unused) {
+    if (phase == Phase.CLOSED || !tail.committed().isReadable()) {
+      return;
+    }
+    reclaimPolicy()
+        .choose(kept.states(), tail.committed(), unused, host.jobs().nanos())
+        .filter(point -> point.position().isAfter(tail.staged().reclaimed().position()))
+        .ifPresent(point -> tryToLog(new Edit.Reclaim(point.position(), point.seq())));
+  }
+
+  @Override
+  public void close() {
+    if (phase != Phase.CLOSED) {
+      phase = Phase.CLOSED;
+      flusher.refuseAll("the primary has changed");
+      answers.close();
+      merges.close();
+      tail.close();
+    }
+  }
+
+  public boolean isOpen() {
+    return phase != Phase.CLOSED;
+  }
+
+  /** The store has committed further records. */
+  public void onCommit() {
+    committedSinceTick = true;
+    answers.release();
+    planMerges();
+    advance();
+  }
+
+  /** Merges are logged only between flushes, whose look-ups name positions in their inputs. */
+  private void advance() {
+    if (phase != Phase.SERVING || flusher.isFlushing()) {
+      return;
+    }
+    merges.logReady();
+    if (tail.isSound()) {
+      flusher.flushIfDue();
+    } else {
+      flusher.refuseAll("the primary found damaged data");
+    }
+  }
+
+  /**
+   * Served time is counted in ticks, and only while writes can commit. So neither a pause nor a
+   * lost standby nor a jump of the clock ages a key.
+   */
+  private void tick() {
+    if (phase == Phase.CLOSED) {
+      return;
+    }
+    if (phase == Phase.SERVING && (committedSinceTick || tail.isCommitted())) {
+      servedMillis += TICK.toMillis();
+    }
+    committedSinceTick = false;
+    logPendingGroup();
+    planMerges();
+    advance();
+    host.jobs().after(TICK, this::tick);
+  }
+
+  private void planMerges() {
+    if (phase == Phase.SERVING && tail.committed().isReadable()) {
+      boolean idle = host.jobs().nanos() - lastRequestNanos >= IDLE_AFTER.toNanos();
+      merges.plan(reclaimPolicy().maxPinnedBytes(), idle && isDrained());
+    }
+  }
+
+  private ReclaimPolicy reclaimPolicy() {
+    return ReclaimPolicy.of(
+        tail.committed().config().limits(), host.room().freeBytes(), kept.pinnedBytes());
+  }
+
+  private void logPendingGroup() {
+    if (phase != Phase.CLOSED && unloggedGroup != null && tryToLog(unloggedGroup)) {
+      unloggedGroup = null;
+    }
+  }
+
+  private boolean tryToLog(Edit edit) {
+    try {
+      tail.append(edit, List.of());
+      return true;
+    } catch (DiskFullException evenWithBallast) {
+      return false;
+    }
+  }
+}

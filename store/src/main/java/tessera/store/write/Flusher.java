@@ -1,0 +1,231 @@
+package tessera.store.write;
+
+import static tessera.index.Refusal.Code.UNAVAILABLE;
+
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+import tessera.index.Refusal;
+import tessera.store.env.DiskFullException;
+import tessera.store.env.Loop.Lane;
+import tessera.store.file.DataFile;
+import tessera.store.file.Host;
+import tessera.store.keys.Receipt;
+import tessera.store.manifest.Tail;
+import tessera.store.part.PartId;
+
+/** Group commit: queues requests, and runs one {@link Flush} at a time on the staged manifest. */
+final class Flusher {
+  private static final int MAX_QUEUED_LINES = 100_000;
+  private static final long MAX_QUEUED_BYTES = 64 << 20;
+
+  /** No further batch joins a flush of this many lines. */
+  private static final int FULL_LINES = 16_384;
+
+  /** Enough analysis to be worth a hand-over to another thread. */
+  private static final int PATCHES_PER_JOB = 256;
+
+  private final Host host;
+  private final Tail tail;
+  private final Answers answers;
+  private final LongSupplier servedMillis;
+  private final Runnable onGap;
+  private final Deque<Request> queue = new ArrayDeque<>();
+  private long queuedLines;
+  private long queuedBytes;
+  private @Nullable Run running;
+  private long dueNanos;
+  private boolean timerSet;
+  private boolean lastWasAlone = true;
+
+  /** {@code onGap} runs when a flush has ended, and when the next has come due. */
+  Flusher(Host host, Tail tail, Answers answers, LongSupplier servedMillis, Runnable onGap) {
+    this.host = host;
+    this.tail = tail;
+    this.answers = answers;
+    this.servedMillis = servedMillis;
+    this.onGap = onGap;
+    this.dueNanos = host.jobs().nanos();
+  }
+
+  boolean isFull() {
+    return queuedLines >= MAX_QUEUED_LINES || queuedBytes >= MAX_QUEUED_BYTES;
+  }
+
+  boolean isFlushing() {
+    return running != null;
+  }
+
+  boolean isEmpty() {
+    return running == null && queue.isEmpty();
+  }
+
+  void add(Request request) {
+    queue.addLast(request);
+    count(request, 1);
+  }
+
+  /**
+   * Starts a flush if one is due. A lone writer never waits; when there are several, waiting out
+   * the interval makes fewer and larger segments.
+   */
+  void flushIfDue() {
+    if (running != null || queue.isEmpty() || tail.isFull()) {
+      return;
+    }
+    long now = host.jobs().nanos();
+    boolean idle = lastWasAlone && answers.isEmpty();
+    if (idle || now - dueNanos >= 0 || queuedLines >= FULL_LINES) {
+      dueNanos = now + host.tuning().flushInterval().toNanos();
+      Run run = new Run(take());
+      running = run;
+      run.resolve();
+    } else if (!timerSet) {
+      timerSet = true;
+      host.jobs().after(Duration.ofNanos(dueNanos - now), this::onTimer);
+    }
+  }
+
+  /** Refuses all that is not yet logged. */
+  void refuseAll(String why) {
+    if (running != null) {
+      running.refuse(why);
+    }
+    while (!queue.isEmpty()) {
+      take().forEach(request -> answers.refuse(request, UNAVAILABLE, why));
+    }
+  }
+
+  private void onTimer() {
+    timerSet = false;
+    onGap.run();
+  }
+
+  private List<Request> take() {
+    List<Request> taken = new ArrayList<>();
+    for (int lines = 0; lines < FULL_LINES && !queue.isEmpty(); ) {
+      Request request = queue.removeFirst();
+      count(request, -1);
+      taken.add(request);
+      lines += request.batch().lines.size();
+    }
+    lastWasAlone = taken.size() == 1;
+    return taken;
+  }
+
+  private void count(Request request, long sign) {
+    queuedLines += sign * request.batch().lines.size();
+    queuedBytes += sign * request.batch().sizeBytes;
+  }
+
+  /** One flush on its way through the lanes. Once it is not the running one, it is ignored. */
+  private final class Run {
+    private final List<Request> requests;
+    private final List<DataFile> files = tail.staged().files();
+    private final Flush flush = new Flush(tail.staged());
+    private int analysing;
+
+    Run(List<Request> requests) {
+      this.requests = requests;
+    }
+
+    void resolve() {
+      List<Batch> batches = requests.stream().map(Request::batch).toList();
+      step(Lane.FLUSH, files, () -> flush.resolve(batches), _ -> analyse());
+    }
+
+    private void analyse() {
+      while (requests.size() > flush.verdicts().size()) {
+        Request untaken = requests.removeLast();
+        queue.addFirst(untaken);
+        count(untaken, 1);
+      }
+      int patched = flush.patchedCount();
+      int jobs = patched / PATCHES_PER_JOB;
+      if (!flush.hasCommit()) {
+        answer();
+      } else if (jobs < 2) {
+        build(patched);
+      } else {
+        analysing = jobs;
+        for (long job = 0; job < jobs; job++) {
+          int from = (int) (patched * job / jobs);
+          int to = (int) (patched * (job + 1) / jobs);
+          step(Lane.PARSE, List.of(), () -> flush.analyse(from, to), _ -> analysed());
+        }
+      }
+    }
+
+    private void analysed() {
+      if (--analysing == 0) {
+        build(0);
+      }
+    }
+
+    private void build(int unanalysed) {
+      PartId segment = tail.newPartId(PartId.Kind.SEGMENT);
+      PartId keys = tail.newPartId(PartId.Kind.KEYS);
+      long millis = servedMillis.getAsLong();
+      step(
+          Lane.FLUSH,
+          List.of(),
+          () -> flush.analyse(0, unanalysed).build(segment, keys, millis),
+          this::log);
+    }
+
+    private void log(Flush.Built built) {
+      try {
+        tail.append(built.edit(), built.parts());
+      } catch (DiskFullException full) {
+        refuse("the primary's disk is full");
+        onGap.run();
+        return;
+      }
+      answer();
+    }
+
+    private void answer() {
+      for (int i = 0; i < requests.size(); i++) {
+        Request request = requests.get(i);
+        switch (flush.verdicts().get(i)) {
+          case Flush.Verdict.Logged(Receipt receipt) -> answers.await(request, receipt);
+          case Flush.Verdict.Refused(Refusal refusal) ->
+              answers.refuse(request, refusal.code(), refusal.detail());
+        }
+      }
+      running = null;
+      onGap.run();
+    }
+
+    void refuse(String why) {
+      requests.forEach(request -> answers.refuse(request, UNAVAILABLE, why));
+      running = null;
+    }
+
+    private <T> void step(Lane lane, List<DataFile> uses, Callable<T> job, Consumer<T> next) {
+      host.jobs()
+          .run(
+              lane,
+              uses,
+              job,
+              result -> {
+                if (this.equals(running)) {
+                  next.accept(result);
+                }
+              },
+              failure -> {
+                if (this.equals(running)) {
+                  host.absorb(failure);
+                  refuse("the primary found damaged data");
+                  onGap.run();
+                }
+              });
+    }
+  }
+}

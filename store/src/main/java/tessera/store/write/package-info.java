@@ -1,0 +1,11 @@
+/**
+ * How do batches become records?
+ *
+ * <p>One flush runs at a time, against the staged manifest, and no merge is logged while it does. A
+ * batch is answered once, and as saved only when it is committed. Belongs to the loop, but for
+ * parsing a batch and the steps of a flush.
+ */
+@NullMarked
+package tessera.store.write;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,107 @@
+package tessera.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tessera.store.Rig.delete;
+import static tessera.store.Rig.patch;
+import static tessera.store.Rig.put;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tessera.store.write.WriteOutcome;
+
+class ReplicationTest {
+  private final SplittableRandom random = new SplittableRandom(1);
+  private final Map<String, Long> expected = new TreeMap<>();
+  private Rig primary;
+  private Rig replica;
+
+  @BeforeEach
+  void open(@TempDir Path directory) {
+    primary = new Rig(directory.resolve("primary")).lead();
+    replica = new Rig(directory.resolve("replica"));
+  }
+
+  @AfterEach
+  void close() {
+    assertThat(primary.damage).isEmpty();
+    assertThat(replica.damage).isEmpty();
+    primary.close();
+    replica.close();
+  }
+
+  @Test
+  void aReplicaAgreesThroughMergesCheckpointsAndRestarts() {
+    for (int round = 0; round < 300; round++) {
+      write(1);
+      replica.follow(primary);
+      assertThat(replica.stock()).isEqualTo(expected);
+      primary.writer.reclaim(primary.store.committed().position());
+      replica.loop.pass(Duration.ofMillis(100));
+      if (round % 41 == 0) {
+        replica.restart();
+      }
+      if (round % 67 == 0) {
+        primary.restart();
+        primary.lead();
+      }
+    }
+    assertThat(primary.stock()).isEqualTo(expected);
+    assertThat(primary.store.largeBlobs()).isNotEmpty();
+    assertThat(primary.store.stats().segments()).isLessThan(16);
+    assertThat(replica.files("checkpoint")).hasSize(1);
+  }
+
+  @Test
+  void anImageCarriesListingsAndKeysToANodeThatCanThenLead() {
+    WriteOutcome first = primary.write(delete("absent"), "first");
+    write(100);
+    long diskId = replica.store.diskId();
+
+    replica.copy(primary);
+    assertThat(replica.store.diskId()).isNotEqualTo(diskId);
+    assertThat(replica.stock()).isEqualTo(expected);
+    write(20);
+    replica.follow(primary);
+    replica.restart();
+    replica.lead();
+
+    assertThat(replica.stock()).isEqualTo(expected);
+    assertThat(replica.write(delete("absent"), "first")).isEqualTo(first);
+  }
+
+  private void write(int batches) {
+    for (int batch = 0; batch < batches; batch++) {
+      StringBuilder lines = new StringBuilder();
+      for (int line = 0; line < 20; line++) {
+        String id = "k" + random.nextInt(1000);
+        int stock = random.nextInt(100);
+        switch (random.nextInt(5)) {
+          case 0 -> {
+            lines.append(delete(id));
+            expected.remove(id);
+          }
+          case 1, 2 -> {
+            lines.append(patch(id, stock));
+            expected.replace(id, (long) stock);
+          }
+          default -> {
+            lines.append(put(id, stock));
+            expected.put(id, (long) stock);
+          }
+        }
+      }
+      assertThat(primary.write(lines.toString(), "key " + random.nextLong()))
+          .isInstanceOf(WriteOutcome.Saved.class);
+      if (random.nextInt(3) == 0) {
+        primary.logMerges();
+      }
+    }
+  }
+}

@@ -1,0 +1,214 @@
+package tessera.store;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.apache.lucene.util.BytesRefBuilder;
+import tessera.index.listing.Listing;
+import tessera.index.schema.Schema;
+import tessera.index.segment.CorruptDataException;
+import tessera.index.segment.LiveSegment;
+import tessera.store.env.FileDisk;
+import tessera.store.log.LogRecord;
+import tessera.store.read.Snapshot;
+import tessera.store.write.Batch;
+import tessera.store.write.WriteOutcome;
+import tessera.store.write.Writer;
+
+/** One store on real files, with a test standing in for its cluster. */
+final class Rig implements AutoCloseable {
+  static final long CLUSTER = 77;
+  static final Schema SCHEMA = Schema.listings();
+  static final Tuning SMALL = new Tuning(Duration.ofMillis(25), 32 << 10, 16 << 10, 4, 32 << 10);
+
+  final Path path;
+  final SteppedLoop loop = new SteppedLoop();
+  final List<CorruptDataException> damage = new ArrayList<>();
+  private final FileDisk disk;
+  private final SplittableRandom random;
+  Store store;
+  Writer writer;
+
+  /** Whether a standby answers, so that records commit as soon as they are synced. */
+  boolean commits = true;
+
+  Rig(Path path) {
+    this.path = path;
+    disk = FileDisk.open(path);
+    random = new SplittableRandom(path.getFileName().toString().hashCode());
+    open();
+    store.join(CLUSTER);
+  }
+
+  static String put(String id, int stock) {
+    return "{\"put\":{\"id\":\"%s\",\"title\":\"kettle %s\",\"stock\":%d}}\n"
+        .formatted(id, id, stock);
+  }
+
+  static String patch(String id, int stock) {
+    return "{\"patch\":{\"id\":\"%s\",\"stock\":%d}}\n".formatted(id, stock);
+  }
+
+  static String delete(String id) {
+    return "{\"delete\":{\"id\":\"%s\"}}\n".formatted(id);
+  }
+
+  /** Each live listing's stock, by id. Fails on a duplicate. */
+  static Map<String, Long> stock(Snapshot snapshot) {
+    Map<String, Long> stock = new TreeMap<>();
+    BytesRefBuilder stored = new BytesRefBuilder();
+    for (LiveSegment live : snapshot.index().segments()) {
+      for (int position = 0; position < live.segment().size(); position++) {
+        if (live.isLive(position)) {
+          live.segment().stored(position, stored);
+          Listing listing =
+              Listing.fromStored(Arrays.copyOf(stored.bytes(), stored.length()), SCHEMA);
+          long value = listing.number(SCHEMA.field("stock").orElseThrow()).orElseThrow();
+          assertThat(stock.put(new String(listing.id(), UTF_8), value)).isNull();
+        }
+      }
+    }
+    return stock;
+  }
+
+  Map<String, Long> stock() {
+    try (Snapshot newest = store.snapshots().newest()) {
+      return stock(newest);
+    }
+  }
+
+  Map<String, Long> stockAt(long seq) {
+    try (Snapshot snapshot = store.snapshots().at(seq)) {
+      return stock(snapshot);
+    }
+  }
+
+  void open() {
+    store = Store.open(disk, loop, random, SMALL, damage::add);
+  }
+
+  void restart() {
+    store.close();
+    open();
+  }
+
+  Rig lead() {
+    return lead(Limits.DEFAULT, false);
+  }
+
+  Rig lead(Limits limits, boolean forced) {
+    store.promise(store.promised().next());
+    if (!store.promised().isAfter(store.last().epoch())) {
+      store.promise(store.last().epoch().next());
+    }
+    writer = store.lead(new Config(SCHEMA.toJson(), limits), forced, this::commit);
+    commit();
+    loop.settle();
+    writer.start();
+    return this;
+  }
+
+  void commit() {
+    store.sync(
+        () -> {
+          if (commits) {
+            store.commit(store.durable());
+          }
+        });
+  }
+
+  CompletableFuture<WriteOutcome> submit(String ndjson, String key) {
+    CompletableFuture<WriteOutcome> outcome = new CompletableFuture<>();
+    writer.submit(
+        Batch.parse(ndjson.getBytes(UTF_8), key, SCHEMA),
+        done -> assertThat(outcome.complete(done)).isTrue());
+    assertThat(outcome).isNotDone();
+    return outcome;
+  }
+
+  /** Submits a batch and waits for one flush; gives null if it has no outcome by then. */
+  WriteOutcome write(String ndjson, String key) {
+    CompletableFuture<WriteOutcome> outcome = submit(ndjson, key);
+    loop.pass(SMALL.flushInterval());
+    return outcome.getNow(null);
+  }
+
+  Token save(String ndjson) {
+    Token token = ((WriteOutcome.Saved) write(ndjson, null)).token();
+    logMerges();
+    return token;
+  }
+
+  void logMerges() {
+    writer.offers().forEach(writer::logMerge);
+    loop.settle();
+  }
+
+  /** Lets time pass with nobody reading, so that merges end and all that can go is deleted. */
+  void rest() {
+    for (int second = 0; second < 10; second++) {
+      logMerges();
+      writer.reclaim(store.committed().position());
+      loop.pass(Duration.ofSeconds(1));
+    }
+  }
+
+  /** Appends the records that this lacks, and commits as far as the other has. */
+  void follow(Rig parent) {
+    while (parent.store.last().position().isAfter(store.last().position())) {
+      LogRecord record = parent.store.read(store.last().position().next());
+      record.needs().ifPresent(blob -> fetch(blob, parent));
+      store.append(LogRecord.decode(record.bytes().clone()));
+    }
+    store.commit(parent.store.committed().position());
+    loop.settle();
+  }
+
+  void copy(Rig parent) {
+    Image image = parent.image();
+    image.blobs().forEach(blob -> fetch(blob, parent));
+    store.install(image);
+  }
+
+  Image image() {
+    CompletableFuture<Optional<Image>> image = new CompletableFuture<>();
+    store.image(image::complete);
+    loop.settle();
+    return image.resultNow().orElseThrow();
+  }
+
+  byte[] read(Blob blob, long offset, int length) {
+    CompletableFuture<Optional<byte[]>> bytes = new CompletableFuture<>();
+    store.blobs().read(blob, offset, length, bytes::complete);
+    loop.settle();
+    return bytes.resultNow().orElseThrow();
+  }
+
+  void fetch(Blob blob, Rig parent) {
+    for (long at = store.blobs().received(blob); !store.blobs().holds(blob); at += 5000) {
+      assertThat(store.blobs().received(blob)).isEqualTo(at);
+      store.blobs().write(blob, parent.read(blob, at, 5000), () -> {});
+      loop.settle();
+    }
+  }
+
+  List<String> files(String prefix) {
+    return disk.list().stream().filter(name -> name.startsWith(prefix)).toList();
+  }
+
+  @Override
+  public void close() {
+    store.close();
+    disk.close();
+  }
+}
