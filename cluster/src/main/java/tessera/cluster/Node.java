@@ -272,8 +272,8 @@ public final class Node implements Network.Listener, AutoCloseable {
         post.close();
         post = primary;
         primary.tick();
-      } catch (DiskFullException full) {
-        stepDown("there is no room to open the epoch");
+      } catch (DiskFullException | CorruptDataException failure) {
+        stepDown("the epoch could not be opened: " + failure.getMessage());
       }
     }
 
