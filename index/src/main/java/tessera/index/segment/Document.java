@@ -1,9 +1,10 @@
 package tessera.index.segment;
 
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.Comparator;
+import java.util.Objects;
 import java.util.OptionalLong;
+import org.apache.lucene.util.BitUtil;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
 import tessera.index.listing.Listing;
@@ -16,31 +17,28 @@ import tessera.index.text.Analysis;
  * A listing, analysed and ready for a segment. Immutable, so many threads can prepare them at once.
  */
 public final class Document {
+  /** A u16: the length of the key that follows times two, plus its headline bit. */
+  static final int TERM_HEADER_BYTES = Character.BYTES;
+
   static final Comparator<Document> RANK_ORDER =
       (a, b) ->
-          a.rank != b.rank ? Long.compare(b.rank, a.rank) : Arrays.compareUnsigned(a.id, b.id);
-
-  private static final int USUAL_TERM_COUNT = 64;
+          a.rank != b.rank ? Long.compare(b.rank, a.rank) : Arrays.compareUnsigned(a.id(), b.id());
 
   private final Listing listing;
-  private final byte[] id;
   private final long rank;
   private final OptionalLong[] numbersByOrdinal;
-  private final TermTable terms = new TermTable(USUAL_TERM_COUNT);
-  private final BitSet headlineTerms = new BitSet();
+  private final BytesRefBuilder terms = new BytesRefBuilder();
+  private int termCount;
 
   private Document(Listing listing, Schema schema) {
     this.listing = listing;
-    id = listing.id();
     numbersByOrdinal = new OptionalLong[schema.fields().size()];
-    BytesRefBuilder key = new BytesRefBuilder();
+    terms.grow(listing.stored().length * 5 / 4); // Enough for most text.
     for (Field field : schema.fields()) {
       if (field.type().isNumeric()) {
         numbersByOrdinal[field.ordinal()] = listing.number(field);
       } else if (field.type() != FieldType.ID) {
-        for (String value : listing.strings(field)) {
-          addTerms(field, value, key);
-        }
+        listing.strings(field).forEach(value -> addTerms(field, value));
       }
     }
     rank = number(schema.rank()).orElseThrow();
@@ -55,37 +53,46 @@ public final class Document {
   }
 
   byte[] id() {
-    return id;
+    return listing.id();
   }
 
   OptionalLong number(Field field) {
     return numbersByOrdinal[field.ordinal()];
   }
 
-  TermTable terms() {
-    return terms;
+  /** Each term as a header and a {@link Term} key, repeats included. */
+  BytesRef terms() {
+    return terms.get();
   }
 
-  int headlineBit(int term) {
-    return headlineTerms.get(term) ? 1 : 0;
+  int termCount() {
+    return termCount;
   }
 
-  private void addTerms(Field field, String value, BytesRefBuilder key) {
+  static int keyLength(byte[] terms, int headerOffset) {
+    return Short.toUnsignedInt((short) BitUtil.VH_LE_SHORT.get(terms, headerOffset)) >>> 1;
+  }
+
+  static int headlineBit(byte[] terms, int headerOffset) {
+    return terms[headerOffset] & 1;
+  }
+
+  private void addTerms(Field field, String value) {
     if (field.type() == FieldType.KEYWORD) {
-      addTerm(field.ordinal(), new BytesRef(value), false, key);
+      addTerm(field.ordinal(), new BytesRef(value), false);
     }
     if (field.searched()) {
-      Analysis.indexWords(value, word -> addTerm(Term.WORD, word, field.headline(), key));
+      Analysis.indexWords(value, word -> addTerm(Term.WORD, word, field.headline()));
     }
   }
 
-  private void addTerm(int kind, BytesRef text, boolean headline, BytesRefBuilder key) {
-    key.clear();
-    key.append((byte) kind);
-    key.append(text);
-    int term = terms.add(key.get());
-    if (headline) {
-      headlineTerms.set(term);
-    }
+  private void addTerm(int kind, BytesRef text, boolean headline) {
+    int keyLength = Objects.checkIndex(Term.KIND_BYTES + text.length, Short.MAX_VALUE);
+    int header = (keyLength << 1) | (headline ? 1 : 0);
+    terms.append((byte) header);
+    terms.append((byte) (header >>> Byte.SIZE));
+    terms.append((byte) kind);
+    terms.append(text);
+    termCount++;
   }
 }

@@ -10,29 +10,14 @@ import tessera.index.schema.Field;
 /** A flush's documents, sorted and inverted on the heap. */
 final class FlushSource implements Source {
   private final Document[] documents;
-  private final TermTable terms;
-  private final int[] sortedTerms;
-
-  /** The postings of term t are entries [starts[t], starts[t + 1]). */
-  private final int[] starts;
-
-  private final int[] postings;
+  private final Occurrences occurrences;
   private final BytesRef key = new BytesRef();
-  private int termsRead;
+  private int nextOccurrence;
 
   FlushSource(List<Document> unsorted) {
     documents = unsorted.toArray(new Document[0]);
     Arrays.sort(documents, Document.RANK_ORDER);
-    int postingCount = 0;
-    for (Document document : documents) {
-      postingCount = Math.addExact(postingCount, document.terms().size());
-    }
-    terms = new TermTable(postingCount / 2);
-    int[] termOfPosting = numberTerms(postingCount);
-    starts = new int[terms.size() + 1];
-    postings = new int[postingCount];
-    groupByTerm(termOfPosting);
-    sortedTerms = terms.sorted();
+    occurrences = new Occurrences(documents);
   }
 
   @Override
@@ -56,46 +41,13 @@ final class FlushSource implements Source {
   }
 
   @Override
-  public @Nullable BytesRef nextTerm(PostingList list) {
-    if (termsRead == sortedTerms.length) {
+  public @Nullable BytesRef nextTerm(PostingList postings) {
+    if (nextOccurrence == occurrences.size()) {
       return null;
     }
-    int term = sortedTerms[termsRead++];
-    list.clear();
-    for (int i = starts[term]; i < starts[term + 1]; i++) {
-      list.add(postings[i]);
-    }
-    terms.get(term, key);
+    postings.clear();
+    occurrences.key(nextOccurrence, key);
+    nextOccurrence = occurrences.addPostings(nextOccurrence, postings);
     return key;
-  }
-
-  /** Returns each document's terms in turn, by their numbers in the whole flush. */
-  private int[] numberTerms(int postingCount) {
-    int[] numbers = new int[postingCount];
-    int next = 0;
-    for (Document document : documents) {
-      for (int term = 0; term < document.terms().size(); term++) {
-        numbers[next++] = terms.add(document.terms(), term);
-      }
-    }
-    return numbers;
-  }
-
-  /** A counting sort. Each term's range fills from its end, which leaves its start behind. */
-  private void groupByTerm(int[] termOfPosting) {
-    for (int term : termOfPosting) {
-      starts[term]++;
-    }
-    for (int term = 1; term < starts.length; term++) {
-      starts[term] += starts[term - 1];
-    }
-    int next = termOfPosting.length;
-    for (int position = documents.length - 1; position >= 0; position--) {
-      Document document = documents[position];
-      for (int term = document.terms().size() - 1; term >= 0; term--) {
-        postings[--starts[termOfPosting[--next]]] =
-            PostingList.posting(position, document.headlineBit(term));
-      }
-    }
   }
 }

@@ -86,7 +86,7 @@ public final class NumericColumn {
     for (int i = 0; i < count; i++) {
       int position = batch[i];
       long value = min + codes.getRequired(position) * step;
-      int outside = (int) (isLess(value, low) | isLess(high, value));
+      int outside = (int) isBelow(high - low, value - low);
       if (!complete) {
         outside |= (int) absent.getRequired(position);
       }
@@ -96,9 +96,8 @@ public final class NumericColumn {
     return kept;
   }
 
-  /** 1 if {@code a < b}, else 0, with no branch to mispredict and no overflow. */
-  private static long isLess(long a, long b) {
-    long difference = a - b;
-    return (difference ^ ((a ^ b) & (difference ^ a))) >>> (Long.SIZE - 1);
+  /** 1 if {@code a < b} as unsigned, else 0: the borrow of a subtraction, and so not a branch. */
+  private static long isBelow(long a, long b) {
+    return ((~a & b) | ((~a | b) & (a - b))) >>> (Long.SIZE - 1);
   }
 }

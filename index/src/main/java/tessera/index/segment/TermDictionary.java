@@ -1,5 +1,6 @@
 package tessera.index.segment;
 
+import org.apache.lucene.util.BitUtil;
 import org.apache.lucene.util.BytesRefBuilder;
 import org.jspecify.annotations.Nullable;
 
@@ -90,8 +91,13 @@ final class TermDictionary {
 
     /** Turns the key before this one into this one. */
     void updateKey(BytesRefBuilder key) {
-      key.setLength(sharedLength);
-      context.bytes().appendTo(key, restOffset, restLength);
+      // Whole words, since a call to copy so few bytes is slower than the copying.
+      key.grow(sharedLength + restLength + Long.BYTES);
+      for (int done = 0; done < restLength; done += Long.BYTES) {
+        long word = context.bytes().longAt(restOffset + done);
+        BitUtil.VH_LE_LONG.set(key.bytes(), sharedLength + done, word);
+      }
+      key.setLength(sharedLength + restLength);
     }
 
     Postings postings() {

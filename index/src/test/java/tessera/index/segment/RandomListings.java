@@ -37,6 +37,13 @@ final class RandomListings {
     Arrays.setAll(presence, _ -> new double[] {0, 0.01, 0.5, 0.99, 1, 1, 1}[random.nextInt(7)]);
   }
 
+  /** Listings that have every field. */
+  static RandomListings complete(Random random) {
+    RandomListings listings = new RandomListings(random);
+    Arrays.fill(listings.presence, 1);
+    return listings;
+  }
+
   static Listing parse(String json) {
     byte[] line = ("{\"put\":" + json + "}").getBytes(UTF_8);
     return ((Operation.Put) Operations.parse(line, SCHEMA).getFirst()).listing();

@@ -1,0 +1,116 @@
+package tessera.index.segment;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import org.apache.lucene.util.BytesRefBuilder;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tessera.index.listing.Listing;
+import tessera.index.schema.Schema;
+
+/** A damaged segment gives the right answer or {@link CorruptDataException}, and nothing else. */
+class DamageTest {
+  private static final Schema SCHEMA = RandomListings.SCHEMA;
+
+  @Test
+  void everyFlippedByteOfASmallSegmentIsFound() {
+    byte[] bytes = RandomListings.build(new RandomListings(new Random(1)).next(12));
+    for (int at = 0; at < bytes.length; at++) {
+      for (int bits : new int[] {0x01, 0x80, 0xFF}) {
+        byte[] damaged = bytes.clone();
+        damaged[at] ^= (byte) bits;
+        assertDamaged(() -> Segment.open("s", MemorySegment.ofArray(damaged), SCHEMA).verify());
+      }
+    }
+  }
+
+  @Test
+  void everyWrongLengthIsFound() {
+    byte[] bytes = RandomListings.build(new RandomListings(new Random(1)).next(12));
+    for (int length = 0; length < bytes.length + 100; length++) {
+      MemorySegment wrong = MemorySegment.ofArray(Arrays.copyOf(bytes, length));
+      if (length != bytes.length) {
+        assertDamaged(() -> Segment.open("s", wrong, SCHEMA));
+      }
+    }
+  }
+
+  /**
+   * Ruins each block whole, which no read that skipped its checksum could survive as it might one
+   * flipped byte. Each kind of read gets a reader of its own, so none shelters behind another.
+   */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void noReadTrustsADamagedBlock(int seed) {
+    Random random = new Random(seed);
+    List<Listing> listings = RandomListings.complete(random).next(3_000);
+    byte[] bytes = RandomListings.build(listings);
+    var checks = new SegmentModel(listings).checks(random);
+    int answered = 0;
+    for (int from = 0; from < bytes.length; from += SegmentOutput.BLOCK_BYTES) {
+      byte[] damaged = bytes.clone();
+      for (int at = from; at < Math.min(bytes.length, from + SegmentOutput.BLOCK_BYTES); at++) {
+        damaged[at] ^= at < SegmentOutput.HEADER_BYTES ? 0 : (byte) random.nextInt(1, 256);
+      }
+      boolean found = false;
+      for (var check : checks) {
+        try {
+          check.accept(Segment.open("s", MemorySegment.ofArray(damaged), SCHEMA));
+          answered++;
+        } catch (CorruptDataException expected) {
+          found = true;
+        }
+      }
+      assertThat(found).as("the block at %d", from).isTrue();
+    }
+    assertThat(answered).as("reads that had no need of the damaged block").isPositive();
+  }
+
+  @Test
+  void aMergeDoesNotTrustAnEarlierVerification() throws IOException {
+    Random random = new Random(3);
+    byte[] bytes = RandomListings.build(RandomListings.complete(random).next(1_500));
+    byte[] sound = bytes.clone();
+    Segment segment = Segment.open("s", MemorySegment.ofArray(bytes), SCHEMA);
+    segment.verify();
+    int refused = 0;
+    for (int i = 0; i < 200; i++) {
+      int at = random.nextInt(bytes.length);
+      bytes[at] ^= (byte) (1 << random.nextInt(8));
+      try (Arena arena = Arena.ofConfined()) {
+        LiveSegment input = new LiveSegment(segment, Deletes.allocate(segment.size(), arena), 0);
+        ByteArrayOutputStream out = new ByteArrayOutputStream();
+        SegmentMerger.merge(List.of(input), SCHEMA, out, arena);
+        assertThat(out.toByteArray()).isEqualTo(sound);
+      } catch (CorruptDataException expected) {
+        refused++;
+      }
+      bytes[at] = sound[at];
+    }
+    assertThat(refused).isPositive();
+  }
+
+  @Test
+  void damageThatAScrubFindsIsNoLongerServed() {
+    byte[] bytes = RandomListings.build(RandomListings.complete(new Random(4)).next(500));
+    Segment segment = Segment.open("s", MemorySegment.ofArray(bytes), SCHEMA);
+    segment.verify();
+    bytes[SegmentOutput.HEADER_BYTES] ^= 1;
+
+    assertDamaged(segment::verify);
+    assertDamaged(() -> segment.stored(0, new BytesRefBuilder()));
+  }
+
+  private static void assertDamaged(Runnable read) {
+    assertThatThrownBy(read::run).isInstanceOf(CorruptDataException.class);
+  }
+}

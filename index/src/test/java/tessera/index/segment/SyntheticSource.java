@@ -1,0 +1,75 @@
+package tessera.index.segment;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.lang.foreign.Arena;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.function.IntFunction;
+import org.apache.lucene.util.BytesRef;
+import tessera.index.schema.Field;
+
+/**
+ * Made-up postings and stored bytes, for segments larger than real listings could fill in a test.
+ */
+final class SyntheticSource implements Source {
+  private final int size;
+  private final List<PostingsModel> words;
+  private final IntFunction<BytesRef> stored;
+  private int wordsRead;
+
+  SyntheticSource(int size, List<PostingsModel> words, IntFunction<BytesRef> stored) {
+    this.size = size;
+    this.words = words;
+    this.stored = stored;
+  }
+
+  static Term word(int number) {
+    return Term.word(bigEndian(number));
+  }
+
+  static BytesRef bigEndian(int number) {
+    return new BytesRef(ByteBuffer.allocate(Integer.BYTES).putInt(number).array());
+  }
+
+  void writeTo(OutputStream out) throws IOException {
+    try (Arena scratch = Arena.ofConfined()) {
+      SegmentWriter.write(this, RandomListings.SCHEMA, out, scratch);
+    }
+  }
+
+  @Override
+  public int size() {
+    return size;
+  }
+
+  @Override
+  public BytesRef id(int position) {
+    return bigEndian(position);
+  }
+
+  @Override
+  public BytesRef stored(int position) {
+    return stored.apply(position);
+  }
+
+  @Override
+  public OptionalLong number(Field field, int position) {
+    return field.equals(RandomListings.SCHEMA.rank())
+        ? OptionalLong.of(-position)
+        : OptionalLong.empty();
+  }
+
+  @Override
+  public BytesRef nextTerm(PostingList postings) {
+    if (wordsRead == words.size()) {
+      return null;
+    }
+    PostingsModel model = words.get(wordsRead);
+    postings.clear();
+    model.members().stream()
+        .forEach(at -> postings.add(PostingList.posting(at, model.headline().get(at) ? 1 : 0)));
+    return new BytesRef(word(wordsRead++).key());
+  }
+}
