@@ -1,5 +1,6 @@
 package tessera.server;
 
+import tessera.index.Json;
 import static tessera.index.Refusal.Code.INVALID_REQUEST;
 import static tessera.index.Refusal.Code.LAGGING;
 
@@ -10,7 +11,6 @@ import tessera.cluster.Role;
 import tessera.cluster.Service;
 import tessera.server.http.Arguments;
 import tessera.server.http.Exchange;
-import tessera.server.http.Json;
 import tessera.server.http.Response;
 import tessera.store.StoreStats;
 import tools.jackson.databind.node.ArrayNode;
@@ -27,14 +27,14 @@ final class Administration {
   }
 
   void live(Exchange exchange) {
-    exchange.respond(Response.json(Json.object().put("live", true)));
+    exchange.respond(Response.json(Json.MAPPER.createObjectNode().put("live", true)));
   }
 
   void ready(Exchange exchange) {
     if (!service.isServing()) {
       throw LAGGING.because("this node is not serving reads");
     }
-    exchange.respond(Response.json(Json.object().put("ready", true)));
+    exchange.respond(Response.json(Json.MAPPER.createObjectNode().put("ready", true)));
   }
 
   void metrics(Exchange exchange) {
@@ -74,13 +74,13 @@ final class Administration {
   }
 
   private static Response namePrimary(String name) {
-    return Response.json(Json.object().put("primary", name));
+    return Response.json(Json.MAPPER.createObjectNode().put("primary", name));
   }
 
   private static Response describeNode(NodeStatus node) {
     StoreStats store = node.store();
     ObjectNode json =
-        Json.object()
+        Json.MAPPER.createObjectNode()
             .put("name", node.name())
             .put("role", nameOf(node.role()))
             .put("epoch", node.epoch().value())
@@ -99,7 +99,7 @@ final class Administration {
 
   private static Response describeCluster(ClusterStatus cluster) {
     ObjectNode json =
-        Json.object()
+        Json.MAPPER.createObjectNode()
             .put("epoch", cluster.epoch().value())
             .put("primary", cluster.primary())
             .put("can_fail_over", cluster.canFailOver());

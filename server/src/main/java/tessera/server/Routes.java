@@ -4,6 +4,7 @@ import static tessera.index.Refusal.Code.INVALID_REQUEST;
 import static tessera.index.Refusal.Code.NOT_FOUND;
 import static tessera.index.listing.Operations.MAX_BATCH_BYTES;
 
+import static tessera.index.listing.Operations.MAX_LISTING_BYTES;
 import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
@@ -28,9 +29,6 @@ final class Routes implements Application {
 
   private static final int MAX_JSON_BYTES = 1 << 20;
 
-  /** The listing's own limit is checked once it is parsed; this leaves room for indentation. */
-  private static final int MAX_SINGLE_BYTES = 2 * Operations.MAX_LISTING_BYTES;
-
   private final Map<String, Map<String, Endpoint>> byPathAndMethod = new HashMap<>();
   private final Metrics metrics = new Metrics();
 
@@ -46,7 +44,7 @@ final class Routes implements Application {
     for (String method : Set.of("PUT", "PATCH", "DELETE")) {
       String verb = method.toLowerCase(Locale.ROOT);
       Consumer<Exchange> single = exchange -> writes.single(exchange, verb, idOf(exchange));
-      change(method, LISTINGS, new Endpoint(verb, MAX_SINGLE_BYTES, single));
+      change(method, LISTINGS, new Endpoint(verb, MAX_LISTING_BYTES, single));
     }
 
     var admin = new Administration(service, metrics);

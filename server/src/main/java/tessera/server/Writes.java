@@ -1,5 +1,6 @@
 package tessera.server;
 
+import tessera.index.Json;
 import static tessera.index.Refusal.Code.INVALID_REQUEST;
 import static tessera.index.Refusal.Code.TOO_LARGE;
 
@@ -9,7 +10,6 @@ import tessera.cluster.Service;
 import tessera.index.listing.Operations;
 import tessera.server.http.Arguments;
 import tessera.server.http.Exchange;
-import tessera.server.http.Json;
 import tessera.server.http.Problem;
 import tessera.server.http.Response;
 import tessera.store.write.WriteOutcome;
@@ -57,7 +57,7 @@ final class Writes {
   private static Response answer(WriteOutcome outcome) {
     return switch (outcome) {
       case WriteOutcome.Saved(var token, var missing) -> {
-        ObjectNode json = Json.object().put("seq", token.seq()).put("token", token.encode());
+        ObjectNode json = Json.MAPPER.createObjectNode().put("seq", token.seq()).put("token", token.encode());
         missing.forEach(json.putArray("missing")::add);
         yield Response.json(json);
       }

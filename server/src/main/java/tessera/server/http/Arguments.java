@@ -1,5 +1,6 @@
 package tessera.server.http;
 
+import tessera.index.Json;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static tessera.index.Refusal.Code.INVALID_REQUEST;
 
@@ -10,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 import tessera.index.Refusal;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.MissingNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
@@ -25,19 +27,20 @@ public final class Arguments {
 
   /** Reads the body as JSON whatever its content type: curl calls every body a form by default. */
   public static Arguments of(Exchange exchange) {
-    JsonNode body = exchange.body().length == 0 ? null : Json.parse("the body", exchange.body());
-    if (body == null || body.isMissingNode()) {
-      return merge(Json.object(), exchange.target());
+    JsonNode body =
+ exchange.body().length == 0 ? MissingNode.getInstance() : parse("body", exchange.body());
+ if (body.isMissingNode()) {
+      return merge(Json.MAPPER.createObjectNode(), exchange.target());
     }
     if (body instanceof ObjectNode members) {
       return merge(members, exchange.target());
     }
-    throw INVALID_REQUEST.because("the body must be a JSON object");
+    throw INVALID_REQUEST.because("body: must be a JSON object");
   }
 
   /** The parameters alone, for a request whose body is something else. */
   public static Arguments ofQuery(Exchange exchange) {
-    return merge(Json.object(), exchange.target());
+    return merge(Json.MAPPER.createObjectNode(), exchange.target());
   }
 
   private static Arguments merge(ObjectNode members, Target target) {
@@ -64,7 +67,7 @@ public final class Arguments {
         if (text.equals("all")) {
           members.put(name, text);
         } else if (!text.isBlank()) {
-          members.set(name, Json.parse(name, text.getBytes(UTF_8)));
+          members.set(name, parse(name, text.getBytes(UTF_8)));
         }
       }
       case "fresh", "newest", "accept_data_loss" -> {
@@ -80,6 +83,14 @@ public final class Arguments {
         }
       }
       default -> members.put(name, text);
+    }
+  }
+
+  private static JsonNode parse(String place, byte[] json) {
+    try {
+      return Json.read(json);
+    } catch (Refusal refusal) {
+      throw refusal.at(place);
     }
   }
 

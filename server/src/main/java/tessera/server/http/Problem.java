@@ -1,5 +1,6 @@
 package tessera.server.http;
 
+import tessera.index.Json;
 import java.util.Map;
 import java.util.concurrent.CompletionException;
 import org.slf4j.Logger;
@@ -28,7 +29,7 @@ public record Problem(int status, String code, String detail, boolean retryable)
   }
 
   public ObjectNode toJson() {
-    return Json.object()
+    return Json.MAPPER.createObjectNode()
         .put("status", status)
         .put("code", code)
         .put("detail", detail)
@@ -36,12 +37,12 @@ public record Problem(int status, String code, String detail, boolean retryable)
   }
 
   public Response toResponse() {
-    return toResponse(Json.object());
+    return toResponse(Json.MAPPER.createObjectNode());
   }
 
   /** The response, with more members after the usual ones. */
   public Response toResponse(ObjectNode more) {
-    byte[] body = Json.bytes(toJson().setAll(more));
+    byte[] body = Json.MAPPER.writeValueAsBytes(toJson().setAll(more));
     Map<String, String> headers = retryable ? Map.of("Retry-After", "1") : Map.of();
     return new Response(status, code, "application/problem+json", headers, body, body.length);
   }

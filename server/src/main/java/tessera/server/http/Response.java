@@ -1,5 +1,6 @@
 package tessera.server.http;
 
+import tessera.index.Json;
 import java.util.HashMap;
 import java.util.Map;
 import tools.jackson.databind.JsonNode;
@@ -28,7 +29,7 @@ public record Response(
   }
 
   public static Response json(JsonNode value) {
-    byte[] bytes = Json.bytes(value);
+    byte[] bytes = Json.MAPPER.writeValueAsBytes(value);
     return json(bytes, bytes.length);
   }
 

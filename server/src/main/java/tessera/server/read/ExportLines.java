@@ -1,5 +1,7 @@
 package tessera.server.read;
 
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import tessera.index.search.Export;
 import tessera.store.Token;
 
@@ -11,14 +13,16 @@ final class ExportLines {
   /** Bounds a slice that finds few matches, so that exports take turns and notice revocation. */
   private static final long SLICE_NANOS = 2_000_000;
 
-  private final Export export;
+  private final Supplier<Export> planner;
   private final Token snapshot;
   private final Answer slice = new Answer();
-  private long count;
+  private @Nullable Export export;
+ private long count;
   private boolean done;
 
-  ExportLines(Export export, Token snapshot) {
-    this.export = export;
+  /** Planning can be slow, so it is left to the first slice. */
+  ExportLines(Supplier<Export> planner, Token snapshot) {
+    this.planner = planner;
     this.snapshot = snapshot;
   }
 
@@ -29,11 +33,14 @@ final class ExportLines {
 
   /** The next whole lines, if any were found in time. Valid until the next call. */
   Answer nextSlice() {
-    slice.clear();
+    if (export == null) {
+ export = planner.get();
+ }
+ slice.clear();
     long startNanos = System.nanoTime();
     while (!done && slice.length() < SLICE_BYTES && System.nanoTime() - startNanos < SLICE_NANOS) {
       switch (export.advance()) {
-        case LISTING -> appendListing();
+        case LISTING -> appendListing(export);
         case WORKING -> {}
         case DONE -> {
           slice.append("{\"done\":true,\"count\":" + count + "}\n");
@@ -49,7 +56,7 @@ final class ExportLines {
     return done;
   }
 
-  private void appendListing() {
+  private void appendListing(Export export) {
     slice.append("{\"listing\":");
     export.write(slice.json());
     slice.append("}\n");

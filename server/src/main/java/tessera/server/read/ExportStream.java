@@ -1,8 +1,8 @@
 package tessera.server.read;
 
+import tessera.index.Json;
 import java.time.Duration;
 import java.util.concurrent.Future;
-import tessera.server.http.Json;
 import tessera.server.http.Problem;
 import tessera.server.http.ResponseStream;
 
@@ -93,7 +93,7 @@ final class ExportStream {
     Problem problem = read.fail(failure);
     end();
     var line = new Answer();
-    byte[] error = Json.bytes(problem.toJson());
+    byte[] error = Json.MAPPER.writeValueAsBytes(problem.toJson());
     line.append("{\"error\":").json().append(error, 0, error.length);
     stream.send(line.append("}\n").json().bytes(), line.length());
     stream.cut(problem);

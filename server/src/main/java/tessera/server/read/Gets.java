@@ -1,5 +1,6 @@
 package tessera.server.read;
 
+import tessera.index.Json;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static tessera.index.Refusal.Code.NOT_FOUND;
 
@@ -11,7 +12,6 @@ import tessera.index.listing.Projection;
 import tessera.index.schema.Schema;
 import tessera.server.http.Arguments;
 import tessera.server.http.Exchange;
-import tessera.server.http.Json;
 import tessera.server.http.Problem;
 import tessera.server.http.Response;
 import tessera.store.Token;
@@ -46,6 +46,6 @@ public final class Gets {
   /** Absence is an answer too, so it names its snapshot. */
   private static Response notFound(String id, Token snapshot) {
     return Problem.of(NOT_FOUND, "no listing has the id " + id)
-        .toResponse(Json.object().put("snapshot", snapshot.seq()).put("token", snapshot.encode()));
+        .toResponse(Json.MAPPER.createObjectNode().put("snapshot", snapshot.seq()).put("token", snapshot.encode()));
   }
 }

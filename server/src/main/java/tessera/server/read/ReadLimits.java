@@ -10,21 +10,18 @@ import java.time.Duration;
  * @param threads of each pool
  * @param queuedSearches that may wait for each pool
  * @param exports that may run at once
- * @param answerBytes the most that one page may hold
  */
 public record ReadLimits(
     Duration loopSlice,
     Duration deadline,
     int threads,
     int queuedSearches,
-    int exports,
-    int answerBytes) {
+    int exports) {
   public static final ReadLimits DEFAULT =
       new ReadLimits(
           Duration.ofMillis(2),
           Duration.ofSeconds(10),
           Math.max(2, Runtime.getRuntime().availableProcessors() / 4),
           256,
-          64,
-          64 << 20);
+          64);
 }

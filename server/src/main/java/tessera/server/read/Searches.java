@@ -73,7 +73,6 @@ public final class Searches implements AutoCloseable {
       Runnable checkpoint =
           () -> {
             read.check();
-            requireFits(answer);
             if (System.nanoTime() - dueNanos > 0) {
               throw new OutOfTime();
             }
@@ -82,7 +81,6 @@ public final class Searches implements AutoCloseable {
           workspace
               .searcher()
               .search(read.index(), page.request(), page.after(), checkpoint, answer.json());
-      requireFits(answer);
       if (next.isPresent()) {
         String cursor = new Cursor(read.token(), next.get().encode()).encode();
         answer.append(",\"next\":\"").append(cursor).append("\"");
@@ -91,13 +89,6 @@ public final class Searches implements AutoCloseable {
       return true;
     } catch (OutOfTime e) {
       return false;
-    }
-  }
-
-  private void requireFits(Answer answer) {
-    if (answer.length() > limits.answerBytes()) {
-      throw TOO_LARGE.because(
-          "the page is over " + limits.answerBytes() + " bytes: lower limit, or name fewer fields");
     }
   }
 

@@ -1,0 +1,73 @@
+package tessera.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.util.OptionalLong;
+import org.junit.jupiter.api.Test;
+
+class AdministrationTest extends ServerFixture {
+  @Test
+  void statusHasEveryFigure() throws IOException {
+    String expected =
+        """
+        {"name":"n1","role":"standby","epoch":3,"serving":true,"snapshot":1042,
+         "oldest_snapshot":1000,"lag_ms":12,"listings":5,"segments":6,"merges":7,
+         "disk_bytes":8000,"pinned_bytes":900}
+        """;
+    assertThat(ok(client.status())).isEqualTo(json(expected));
+    service.lagMillis = OptionalLong.empty();
+    assertThat(ok(client.status()).get("lag_ms").isNull()).isTrue();
+  }
+
+  @Test
+  void theClusterListsItsNodes() throws IOException {
+    String expected =
+        """
+        {"epoch":3,"primary":"n0","can_fail_over":false,"waiting_for":["n2"],"nodes":[
+          {"name":"n0","role":"primary","http":"127.0.0.1:1","serving":true,"parent":null},
+          {"name":"n1","role":"replica","http":"127.0.0.1:2","serving":false,"parent":"n0"}]}
+        """;
+    assertThat(ok(client.cluster())).isEqualTo(json(expected));
+  }
+
+  @Test
+  void aNodeIsReadyOnlyWhileItServes() throws IOException {
+    ok(client.ready());
+    service.serving = false;
+    assertProblem(client.ready(), 503, "lagging", "");
+    ok(call("GET /health/live", ""));
+  }
+
+  @Test
+  void aHandoverMayNameItsSuccessor() throws IOException {
+    assertThat(ok(client.handOver("n2"))).isEqualTo(json("{\"primary\":\"n2\"}"));
+    assertThat(ok(client.handOver(null))).isEqualTo(json("{\"primary\":\"either\"}"));
+    assertInvalid(call("POST /v1/cluster/handover", "{\"to\":\"n2\"}"), "to");
+  }
+
+  @Test
+  void aRecoveryNeedsConsent() throws IOException {
+    assertInvalid(call("POST /v1/cluster/recover", ""), "accept_data_loss");
+    assertInvalid(call("POST /v1/cluster/recover", "{\"accept_data_loss\":\"true\"}"), "accept");
+    assertThat(ok(client.recover())).isEqualTo(json("{\"primary\":\"survivor\"}"));
+  }
+
+  @Test
+  void metricsCountRequestsAndShowTheStatus() throws IOException {
+    ok(client.search(""));
+    ok(client.search(""));
+    client.get("nothing");
+    call("GET /no/such/path", "");
+    assertThat(client.metrics().text().lines())
+        .contains(
+            "tessera_requests_total{code=\"ok\",route=\"search\"} 2.0",
+            "tessera_requests_total{code=\"not_found\",route=\"get\"} 1.0",
+            "tessera_requests_total{code=\"not_found\",route=\"unknown\"} 1.0",
+            "tessera_request_seconds_bucket{route=\"search\",le=\"+Inf\"} 2",
+            "tessera_role{role=\"standby\"} 1.0",
+            "tessera_lag_seconds 0.012",
+            "tessera_merges_total 7.0",
+            "tessera_pinned_bytes 900.0");
+  }
+}

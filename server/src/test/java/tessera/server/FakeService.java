@@ -1,0 +1,232 @@
+package tessera.server;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static tessera.index.Refusal.Code.INVALID_REQUEST;
+import static tessera.index.Refusal.Code.SNAPSHOT_EXPIRED;
+import static tessera.index.Refusal.Code.TOO_STALE;
+
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import tessera.cluster.ClusterStatus;
+import tessera.cluster.NodeStatus;
+import tessera.cluster.ReadTerms;
+import tessera.cluster.Role;
+import tessera.cluster.Service;
+import tessera.index.Refusal;
+import tessera.index.listing.Listing;
+import tessera.index.listing.Operation;
+import tessera.index.listing.Operations;
+import tessera.index.schema.Schema;
+import tessera.index.segment.CorruptDataException;
+import tessera.index.segment.Deletes;
+import tessera.index.segment.Document;
+import tessera.index.segment.IndexView;
+import tessera.index.segment.LiveSegment;
+import tessera.index.segment.Segment;
+import tessera.index.segment.SegmentBuilder;
+import tessera.store.StoreStats;
+import tessera.store.Token;
+import tessera.store.log.Epoch;
+import tessera.store.read.Snapshot;
+import tessera.store.write.WriteOutcome;
+
+/** A node with no cluster and no disk: each commit is one real segment. It counts its pins. */
+final class FakeService implements Service {
+  static final long CLUSTER_ID = 77;
+  private static final Schema SCHEMA = Schema.listings();
+  private static final Epoch EPOCH = new Epoch(3);
+
+  final Set<Snapshot> pins = ConcurrentHashMap.newKeySet();
+  final List<ReadTerms> reads = new CopyOnWriteArrayList<>();
+  final List<CorruptDataException> damage = new CopyOnWriteArrayList<>();
+
+  volatile boolean serving = true;
+  volatile OptionalLong lagMillis = OptionalLong.of(12);
+  volatile Function<ReadTerms, CompletableFuture<Snapshot>> onRead = this::pinWhenReached;
+  volatile BiFunction<byte[], String, CompletableFuture<WriteOutcome>> onWrite =
+      (ndjson, _) -> completedFuture(commit(ndjson));
+
+  /** Runs whenever a reader takes a snapshot's index, so that a test can act in mid-read. */
+  volatile Runnable onIndexUse = () -> {};
+
+  private final Map<String, Listing> listings = new HashMap<>();
+  private final List<IndexView> views = new ArrayList<>(List.of(new IndexView(SCHEMA, List.of())));
+  private CompletableFuture<Void> nextCommit = new CompletableFuture<>();
+  private MemorySegment newestBytes = MemorySegment.NULL;
+  private volatile long oldestSeq;
+
+  static Token token(long seq) {
+    return new Token(CLUSTER_ID, EPOCH, seq);
+  }
+
+  WriteOutcome commit(String ndjson) {
+    return commit(ndjson.getBytes(UTF_8));
+  }
+
+  synchronized WriteOutcome commit(byte[] ndjson) {
+    List<String> missing = new ArrayList<>();
+    try {
+      for (Operation operation : Operations.parse(ndjson, SCHEMA)) {
+        String id = new String(operation.id(), UTF_8);
+        if (!(operation instanceof Operation.Put) && !listings.containsKey(id)) {
+          missing.add(id);
+        }
+        switch (operation) {
+          case Operation.Put put -> listings.put(id, put.listing());
+          case Operation.Patch patch -> listings.computeIfPresent(id, (_, old) -> old.patched(patch));
+          case Operation.Delete _ -> listings.remove(id);
+        }
+      }
+    } catch (Refusal refusal) {
+      return new WriteOutcome.Refused(refusal.code(), refusal.detail());
+    }
+    views.add(new IndexView(SCHEMA, listings.isEmpty() ? List.of() : List.of(buildSegment())));
+    CompletableFuture<Void> reached = nextCommit;
+    nextCommit = new CompletableFuture<>();
+    reached.complete(null);
+    return new WriteOutcome.Saved(token(newestSeq()), missing);
+  }
+
+  private LiveSegment buildSegment() {
+    List<Document> documents = listings.values().stream().map(l -> Document.of(l, SCHEMA)).toList();
+    Arena arena = Arena.ofAuto();
+    newestBytes = arena.allocateFrom(ValueLayout.JAVA_BYTE, SegmentBuilder.build(documents, SCHEMA));
+    Segment segment = Segment.open("segment " + views.size(), newestBytes, SCHEMA);
+    return new LiveSegment(segment, Deletes.allocate(segment.size(), arena), 0);
+  }
+
+  /** Flips a bit in every 512 bytes of the newest segment's middle half. */
+  synchronized void damageNewest() {
+    for (long at = newestBytes.byteSize() / 4; at < newestBytes.byteSize() * 3 / 4; at += 512) {
+      newestBytes.set(
+          ValueLayout.JAVA_BYTE, at, (byte) (newestBytes.get(ValueLayout.JAVA_BYTE, at) ^ 1));
+    }
+  }
+
+  void reclaimBefore(long seq) {
+    oldestSeq = seq;
+  }
+
+  synchronized long newestSeq() {
+    return views.size() - 1;
+  }
+
+  synchronized Snapshot pin(long seq) {
+    var pin = new Pin(token(seq), views.get((int) seq));
+    pins.add(pin);
+    return pin;
+  }
+
+  private synchronized CompletableFuture<Snapshot> pinWhenReached(ReadTerms terms) {
+    if (terms.tokens().stream().anyMatch(token -> token.clusterId() != CLUSTER_ID)) {
+      return failedFuture(INVALID_REQUEST.because("token: from another cluster"));
+    }
+    long needed = terms.tokens().stream().mapToLong(Token::seq).reduce(terms.at().orElse(0), Math::max);
+    if (needed > newestSeq()) {
+      return nextCommit
+          .copy()
+          .orTimeout(terms.patience().toMillis(), MILLISECONDS)
+          .exceptionallyCompose(_ -> failedFuture(TOO_STALE.because("not yet at " + needed)))
+          .thenCompose(_ -> pinWhenReached(terms));
+    }
+    long seq = terms.at().orElse(newestSeq());
+    return seq < oldestSeq
+        ? failedFuture(SNAPSHOT_EXPIRED.because("reclaimed"))
+        : completedFuture(pin(seq));
+  }
+
+  @Override
+  public CompletableFuture<Snapshot> read(ReadTerms terms) {
+    reads.add(terms);
+    return onRead.apply(terms);
+  }
+
+  @Override
+  public CompletableFuture<WriteOutcome> write(byte[] ndjson, String idempotencyKey) {
+    return onWrite.apply(ndjson, idempotencyKey);
+  }
+
+  @Override
+  public boolean isServing() {
+    return serving;
+  }
+
+  @Override
+  public CompletableFuture<NodeStatus> status() {
+    var store = new StoreStats(1042, 1000, 5, 6, 7, 8000, 900);
+    return completedFuture(new NodeStatus("n1", Role.STANDBY, EPOCH, serving, lagMillis, store));
+  }
+
+  @Override
+  public CompletableFuture<ClusterStatus> cluster() {
+    var nodes =
+        List.of(
+            new ClusterStatus.Entry("n0", Role.PRIMARY, "127.0.0.1:1", true, null),
+            new ClusterStatus.Entry("n1", Role.REPLICA, "127.0.0.1:2", false, "n0"));
+    return completedFuture(new ClusterStatus(EPOCH, "n0", false, List.of("n2"), nodes));
+  }
+
+  @Override
+  public CompletableFuture<String> handOver(String successor) {
+    return completedFuture(successor == null ? "either" : successor);
+  }
+
+  @Override
+  public CompletableFuture<String> forceRecovery() {
+    return completedFuture("survivor");
+  }
+
+  @Override
+  public void reportDamage(CorruptDataException found) {
+    damage.add(found);
+  }
+
+  private final class Pin implements Snapshot {
+    private final Token token;
+    private final IndexView view;
+
+    Pin(Token token, IndexView view) {
+      this.token = token;
+      this.view = view;
+    }
+
+    @Override
+    public Token token() {
+      return token;
+    }
+
+    @Override
+    public IndexView index() {
+      if (!pins.contains(this)) {
+        throw new IllegalStateException("read through a closed pin");
+      }
+      onIndexUse.run();
+      return view;
+    }
+
+    @Override
+    public boolean isRevoked() {
+      return token.seq() < oldestSeq;
+    }
+
+    @Override
+    public void close() {
+      pins.remove(this);
+    }
+  }
+}

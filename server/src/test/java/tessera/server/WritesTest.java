@@ -1,0 +1,142 @@
+package tessera.server;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.net.URLEncoder;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import tessera.index.Refusal;
+import tessera.store.write.WriteOutcome;
+
+class WritesTest extends ServerFixture {
+  private static final String PUT = "{\"put\":{\"id\":\"a\"}}\n";
+
+  @Test
+  void aBatchIsAnsweredWithItsSeqTokenAndMissingIds() throws IOException {
+    String answer = "{\"seq\":%d,\"token\":\"%s\",\"missing\":%s}";
+    assertThat(ok(client.write(PUT)))
+        .isEqualTo(json(answer.formatted(1, FakeService.token(1).encode(), "[]")));
+    assertThat(ok(client.write("{\"delete\":{\"id\":\"z\\\"\"}}\n{\"patch\":{\"id\":\"é\"}}")))
+        .isEqualTo(json(answer.formatted(2, FakeService.token(2).encode(), "[\"z\\\"\",\"é\"]")));
+  }
+
+  @Test
+  void oneListingIsPutPatchedAndDeleted() throws IOException {
+    ok(call("PUT /v1/listings/a", "{\n\"title\": \"Kettle\",\n\"stock\": 3}"));
+    ok(call("PATCH /v1/listings/a", "{\"price\": 17.50, \"title\": null}"));
+    assertThat(ok(client.get("a")).get("listing"))
+        .isEqualTo(json("{\"id\":\"a\",\"price\":17.50,\"stock\":3}"));
+    assertThat(ok(call("DELETE /v1/listings/a", "")).get("missing")).isEmpty();
+    assertThat(ok(call("DELETE /v1/listings/a", "")).get("missing")).isEqualTo(json("[\"a\"]"));
+    assertInvalid(call("PUT /v1/listings/a", "{\"id\":\"b\"}"), "id");
+    assertInvalid(call("PUT /v1/listings/", "{}"), "id");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"a/b", "a+b", "a b", "100%", "%2F", "a?b#c", "..", "à やかん 🫖", "\"\\"})
+  void anyIdSurvivesThePath(String id) throws IOException {
+    ok(call("PUT /v1/listings/" + URLEncoder.encode(id, UTF_8).replace("+", "%20"), "{}"));
+    assertThat(ok(client.get(id)).at("/listing/id").stringValue()).isEqualTo(id);
+  }
+
+  @Test
+  void anUnencodedPathMeansWhatItSays() throws IOException {
+    ok(call("PUT /v1/listings/a+b/à…", "{}"));
+    ok(client.get("a+b/à…"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"%ff", "%c3", "%", "%2", "%zz", "%ed%a0%80"})
+  void aPathThatIsNotUtf8IsRefused(String id) throws IOException {
+    assertInvalid(call("PUT /v1/listings/" + id, "{}"), "UTF-8");
+  }
+
+  @Test
+  void theKeyIsPassedOnWithinItsLimit() throws IOException {
+    List<String> keys = new ArrayList<>();
+    service.onWrite =
+        (ndjson, key) -> {
+          keys.add(key);
+          return completedFuture(service.commit(ndjson));
+        };
+    ok(client.write(PUT));
+    ok(client.write(PUT.getBytes(UTF_8), "k".repeat(256)));
+    assertProblem(client.write(PUT.getBytes(UTF_8), "k".repeat(257)), 413, "too_large", "256");
+    assertInvalid(call("POST /v1/writes", PUT, "Idempotency-Key: "), "Idempotency-Key");
+    assertInvalid(call("POST /v1/writes", PUT, "Idempotency-Key: a", "Idempotency-Key: b"), "once");
+    assertThat(keys).containsExactly(null, "k".repeat(256));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "INVALID_REQUEST, 400, false",
+    "NOT_FOUND, 404, false",
+    "SNAPSHOT_EXPIRED, 410, false",
+    "WRITE_LOST, 410, false",
+    "TOO_LARGE, 413, false",
+    "KEY_REUSED, 422, false",
+    "OVERLOADED, 429, true",
+    "TOO_STALE, 503, true",
+    "LAGGING, 503, true",
+    "UNAVAILABLE, 503, true",
+    "OUTCOME_UNKNOWN, 504, true"
+  })
+  void everyRefusalHasItsStatus(Refusal.Code code, int status, boolean retryable)
+      throws IOException {
+    service.onWrite = (_, _) -> completedFuture(new WriteOutcome.Refused(code, "why"));
+    service.onRead = _ -> failedFuture(code.because("why"));
+    for (var answer : List.of(exchange("POST /v1/writes", PUT), exchange("POST /v1/export", ""))) {
+      assertProblem(answer.reply(), status, code.wireName(), "why");
+      assertThat(answer.reply().isRetryable()).isEqualTo(retryable);
+      assertThat(answer.headers()).containsEntry("Content-Type", "application/problem+json");
+      assertThat(answer.headers().containsKey("Retry-After")).isEqualTo(retryable);
+    }
+  }
+
+  @Test
+  void aBugIsAnsweredWithoutItsDetails() throws IOException {
+    service.onWrite = (_, _) -> failedFuture(new IllegalStateException("a planted bug"));
+    assertProblem(client.write(PUT), 500, "internal_error", "log");
+  }
+
+  @Test
+  void whatAWriteDoesNotUnderstandIsRefused() throws IOException {
+    assertInvalid(call("POST /v1/writes?refresh=true", PUT), "refresh");
+    assertInvalid(call("POST /v1/writes", PUT, "Content-Encoding: gzip"), "Content-Encoding");
+    assertThat(service.newestSeq()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"https://shop.example", "null", "http://127.0.0.1:81"})
+  void aWebPageChangesNothing(String origin) throws IOException {
+    for (String line :
+        List.of(
+            "POST /v1/writes",
+            "PUT /v1/listings/a",
+            "PATCH /v1/listings/a",
+            "DELETE /v1/listings/a",
+            "POST /v1/cluster/handover",
+            "POST /v1/cluster/recover")) {
+      assertProblem(call(line, PUT, "Origin: " + origin), 403, "forbidden", "Origin");
+    }
+    assertThat(service.newestSeq()).isZero();
+  }
+
+  @Test
+  void onlyAnAddressCanShowThatAPageIsTheNodesOwn() throws IOException {
+    ok(call("POST /v1/writes", PUT, "Origin: http://127.0.0.1:80"));
+    try (Wire wire = connect()) {
+      String request = Wire.request("POST /v1/writes", PUT, "Origin: http://127.0.0.1:80");
+      wire.send(request.replace("127.0.0.1", "shop.example"));
+      assertProblem(wire.reply(), 403, "forbidden", "Origin");
+    }
+  }
+}
