@@ -1,6 +1,5 @@
 package tessera.server;
 
-import tessera.index.Json;
 import static tessera.index.Refusal.Code.INVALID_REQUEST;
 import static tessera.index.Refusal.Code.LAGGING;
 
@@ -9,6 +8,7 @@ import tessera.cluster.ClusterStatus;
 import tessera.cluster.NodeStatus;
 import tessera.cluster.Role;
 import tessera.cluster.Service;
+import tessera.index.Json;
 import tessera.server.http.Arguments;
 import tessera.server.http.Exchange;
 import tessera.server.http.Response;
@@ -80,7 +80,8 @@ final class Administration {
   private static Response describeNode(NodeStatus node) {
     StoreStats store = node.store();
     ObjectNode json =
-        Json.MAPPER.createObjectNode()
+        Json.MAPPER
+            .createObjectNode()
             .put("name", node.name())
             .put("role", nameOf(node.role()))
             .put("epoch", node.epoch().value())
@@ -99,7 +100,8 @@ final class Administration {
 
   private static Response describeCluster(ClusterStatus cluster) {
     ObjectNode json =
-        Json.MAPPER.createObjectNode()
+        Json.MAPPER
+            .createObjectNode()
             .put("epoch", cluster.epoch().value())
             .put("primary", cluster.primary())
             .put("can_fail_over", cluster.canFailOver());

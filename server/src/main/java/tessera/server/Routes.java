@@ -3,8 +3,8 @@ package tessera.server;
 import static tessera.index.Refusal.Code.INVALID_REQUEST;
 import static tessera.index.Refusal.Code.NOT_FOUND;
 import static tessera.index.listing.Operations.MAX_BATCH_BYTES;
-
 import static tessera.index.listing.Operations.MAX_LISTING_BYTES;
+
 import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
@@ -12,7 +12,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import tessera.cluster.Service;
-import tessera.index.listing.Operations;
 import tessera.server.http.Application;
 import tessera.server.http.Endpoint;
 import tessera.server.http.Exchange;

@@ -1,12 +1,12 @@
 package tessera.server;
 
-import tessera.index.Json;
 import static tessera.index.Refusal.Code.INVALID_REQUEST;
 import static tessera.index.Refusal.Code.TOO_LARGE;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tessera.cluster.Service;
+import tessera.index.Json;
 import tessera.index.listing.Operations;
 import tessera.server.http.Arguments;
 import tessera.server.http.Exchange;
@@ -57,7 +57,8 @@ final class Writes {
   private static Response answer(WriteOutcome outcome) {
     return switch (outcome) {
       case WriteOutcome.Saved(var token, var missing) -> {
-        ObjectNode json = Json.MAPPER.createObjectNode().put("seq", token.seq()).put("token", token.encode());
+        ObjectNode json =
+            Json.MAPPER.createObjectNode().put("seq", token.seq()).put("token", token.encode());
         missing.forEach(json.putArray("missing")::add);
         yield Response.json(json);
       }

@@ -30,7 +30,8 @@ class ConnectionTest extends ServerFixture {
       requests.append(Wire.request("GET /v1/listings/" + id, ""));
     }
     try (Wire wire = connect()) {
-      wire.send(requests + Wire.request("POST /v1/writes", PUT) + Wire.request("GET /v1/search", ""));
+      wire.send(
+          requests + Wire.request("POST /v1/writes", PUT) + Wire.request("GET /v1/search", ""));
       await("the first to wait", () -> service.reads.size() == 1);
       service.commit(PUT);
       for (String id : ids(0, 500)) {

@@ -27,7 +27,8 @@ class ExportTest extends ServerFixture {
 
     assertThat(lines.getFirst())
         .isEqualTo(json("{\"snapshot\":1,\"token\":\"" + FakeService.token(1).encode() + "\"}"));
-    assertThat(lines.get(1)).isEqualTo(json("{\"listing\":{\"id\":\"k0\",\"title\":\"red kettle\"}}"));
+    assertThat(lines.get(1))
+        .isEqualTo(json("{\"listing\":{\"id\":\"k0\",\"title\":\"red kettle\"}}"));
     assertThat(listed(lines)).isEqualTo(ids(0, 3500));
     assertThat(List.of(lines.get(1001), lines.get(2002), lines.get(3003)))
         .allMatch(line -> line.has("cursor"));
@@ -76,7 +77,8 @@ class ExportTest extends ServerFixture {
       long startNanos = System.nanoTime();
       service.reclaimBefore(2);
       awaitNoPins();
-      assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isLessThan(Duration.ofSeconds(1));
+      assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+          .isLessThan(Duration.ofSeconds(1));
 
       String sent = blocked.rest();
       assertThat(sent.length()).as("bytes buffered ahead of the reader").isLessThan(1 << 20);

@@ -88,7 +88,8 @@ final class FakeService implements Service {
         }
         switch (operation) {
           case Operation.Put put -> listings.put(id, put.listing());
-          case Operation.Patch patch -> listings.computeIfPresent(id, (_, old) -> old.patched(patch));
+          case Operation.Patch patch ->
+              listings.computeIfPresent(id, (_, old) -> old.patched(patch));
           case Operation.Delete _ -> listings.remove(id);
         }
       }
@@ -105,7 +106,8 @@ final class FakeService implements Service {
   private LiveSegment buildSegment() {
     List<Document> documents = listings.values().stream().map(l -> Document.of(l, SCHEMA)).toList();
     Arena arena = Arena.ofAuto();
-    newestBytes = arena.allocateFrom(ValueLayout.JAVA_BYTE, SegmentBuilder.build(documents, SCHEMA));
+    newestBytes =
+        arena.allocateFrom(ValueLayout.JAVA_BYTE, SegmentBuilder.build(documents, SCHEMA));
     Segment segment = Segment.open("segment " + views.size(), newestBytes, SCHEMA);
     return new LiveSegment(segment, Deletes.allocate(segment.size(), arena), 0);
   }
@@ -136,7 +138,8 @@ final class FakeService implements Service {
     if (terms.tokens().stream().anyMatch(token -> token.clusterId() != CLUSTER_ID)) {
       return failedFuture(INVALID_REQUEST.because("token: from another cluster"));
     }
-    long needed = terms.tokens().stream().mapToLong(Token::seq).reduce(terms.at().orElse(0), Math::max);
+    long needed =
+        terms.tokens().stream().mapToLong(Token::seq).reduce(terms.at().orElse(0), Math::max);
     if (needed > newestSeq()) {
       return nextCommit
           .copy()

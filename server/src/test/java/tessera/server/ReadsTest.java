@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -42,7 +41,8 @@ class ReadsTest extends ServerFixture {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"GET /v1/listings/k1", "GET /v1/search", "POST /v1/search", "POST /v1/export"})
+  @ValueSource(
+      strings = {"GET /v1/listings/k1", "GET /v1/search", "POST /v1/search", "POST /v1/export"})
   void termsComeAsMembersOrAsParameters(String line) throws IOException {
     Token token = FakeService.token(1);
     var waiting = new ReadTerms(List.of(token), OptionalLong.empty(), true, Duration.ofMillis(9));

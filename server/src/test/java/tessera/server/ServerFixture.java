@@ -19,6 +19,7 @@ import tessera.client.Reply;
 import tessera.index.Json;
 import tessera.server.http.HttpLimits;
 import tessera.server.read.ReadLimits;
+import tessera.store.write.WriteOutcome;
 import tools.jackson.databind.JsonNode;
 
 /** A real server on a fake service. Every test ends by showing that it left no snapshot pinned. */
@@ -55,14 +56,15 @@ abstract class ServerFixture {
   }
 
   /** Commits listings whose rank order is {@link #ids}. */
-  void stock(int count, int descriptionBytes) {
-    String line =
-        """
-        {"put":{"id":"k%d","title":"red kettle","brand":"Acme","popularity":%d,"note":"%s"}}
-        """;
-    String note = "x".repeat(descriptionBytes);
-    service.commit(
-        IntStream.range(0, count).mapToObj(n -> line.formatted(n, -n, note)).collect(joining()));
+  void stock(int count, int paddingBytes) {
+    var batch = new StringBuilder();
+    for (int n = 0; n < count; n++) {
+      batch.append(
+          """
+          {"put":{"id":"k%d","title":"red kettle","brand":"Acme","popularity":%d,"note":"%s"}}
+          """.formatted(n, -n, "x".repeat(paddingBytes)));
+    }
+    assertThat(service.commit(batch.toString())).isInstanceOf(WriteOutcome.Saved.class);
   }
 
   static List<String> ids(int from, int to) {

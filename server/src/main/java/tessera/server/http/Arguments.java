@@ -1,6 +1,5 @@
 package tessera.server.http;
 
-import tessera.index.Json;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static tessera.index.Refusal.Code.INVALID_REQUEST;
 
@@ -8,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
+import tessera.index.Json;
 import tessera.index.Refusal;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
@@ -28,8 +28,8 @@ public final class Arguments {
   /** Reads the body as JSON whatever its content type: curl calls every body a form by default. */
   public static Arguments of(Exchange exchange) {
     JsonNode body =
- exchange.body().length == 0 ? MissingNode.getInstance() : parse("body", exchange.body());
- if (body.isMissingNode()) {
+        exchange.body().length == 0 ? MissingNode.getInstance() : parse("body", exchange.body());
+    if (body.isMissingNode()) {
       return merge(Json.MAPPER.createObjectNode(), exchange.target());
     }
     if (body instanceof ObjectNode members) {

@@ -1,10 +1,10 @@
 package tessera.server.http;
 
-import tessera.index.Json;
 import java.util.Map;
 import java.util.concurrent.CompletionException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tessera.index.Json;
 import tessera.index.Refusal;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -29,7 +29,8 @@ public record Problem(int status, String code, String detail, boolean retryable)
   }
 
   public ObjectNode toJson() {
-    return Json.MAPPER.createObjectNode()
+    return Json.MAPPER
+        .createObjectNode()
         .put("status", status)
         .put("code", code)
         .put("detail", detail)

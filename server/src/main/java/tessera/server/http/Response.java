@@ -1,8 +1,8 @@
 package tessera.server.http;
 
-import tessera.index.Json;
 import java.util.HashMap;
 import java.util.Map;
+import tessera.index.Json;
 import tools.jackson.databind.JsonNode;
 
 /**

@@ -17,7 +17,7 @@ final class ExportLines {
   private final Token snapshot;
   private final Answer slice = new Answer();
   private @Nullable Export export;
- private long count;
+  private long count;
   private boolean done;
 
   /** Planning can be slow, so it is left to the first slice. */
@@ -34,9 +34,9 @@ final class ExportLines {
   /** The next whole lines, if any were found in time. Valid until the next call. */
   Answer nextSlice() {
     if (export == null) {
- export = planner.get();
- }
- slice.clear();
+      export = planner.get();
+    }
+    slice.clear();
     long startNanos = System.nanoTime();
     while (!done && slice.length() < SLICE_BYTES && System.nanoTime() - startNanos < SLICE_NANOS) {
       switch (export.advance()) {

@@ -1,8 +1,8 @@
 package tessera.server.read;
 
-import tessera.index.Json;
 import java.time.Duration;
 import java.util.concurrent.Future;
+import tessera.index.Json;
 import tessera.server.http.Problem;
 import tessera.server.http.ResponseStream;
 

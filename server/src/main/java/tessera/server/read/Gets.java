@@ -1,6 +1,5 @@
 package tessera.server.read;
 
-import tessera.index.Json;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static tessera.index.Refusal.Code.NOT_FOUND;
 
@@ -8,6 +7,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tessera.cluster.ReadTerms;
 import tessera.cluster.Service;
+import tessera.index.Json;
 import tessera.index.listing.Projection;
 import tessera.index.schema.Schema;
 import tessera.server.http.Arguments;
@@ -46,6 +46,10 @@ public final class Gets {
   /** Absence is an answer too, so it names its snapshot. */
   private static Response notFound(String id, Token snapshot) {
     return Problem.of(NOT_FOUND, "no listing has the id " + id)
-        .toResponse(Json.MAPPER.createObjectNode().put("snapshot", snapshot.seq()).put("token", snapshot.encode()));
+        .toResponse(
+            Json.MAPPER
+                .createObjectNode()
+                .put("snapshot", snapshot.seq())
+                .put("token", snapshot.encode()));
   }
 }

@@ -12,11 +12,7 @@ import java.time.Duration;
  * @param exports that may run at once
  */
 public record ReadLimits(
-    Duration loopSlice,
-    Duration deadline,
-    int threads,
-    int queuedSearches,
-    int exports) {
+    Duration loopSlice, Duration deadline, int threads, int queuedSearches, int exports) {
   public static final ReadLimits DEFAULT =
       new ReadLimits(
           Duration.ofMillis(2),

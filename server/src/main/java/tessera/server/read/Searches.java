@@ -1,7 +1,6 @@
 package tessera.server.read;
 
 import static tessera.index.Refusal.Code.OVERLOADED;
-import static tessera.index.Refusal.Code.TOO_LARGE;
 
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
