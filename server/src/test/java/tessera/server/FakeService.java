@@ -125,7 +125,7 @@ final class FakeService implements Service {
   }
 
   synchronized long newestSeq() {
-    return views.size() - 1;
+    return views.size() - 1L;
   }
 
   synchronized Snapshot pin(long seq) {

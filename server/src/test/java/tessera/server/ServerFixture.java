@@ -1,6 +1,5 @@
 package tessera.server;
 
-import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -62,7 +61,8 @@ abstract class ServerFixture {
       batch.append(
           """
           {"put":{"id":"k%d","title":"red kettle","brand":"Acme","popularity":%d,"note":"%s"}}
-          """.formatted(n, -n, "x".repeat(paddingBytes)));
+          """
+              .formatted(n, -n, "x".repeat(paddingBytes)));
     }
     assertThat(service.commit(batch.toString())).isInstanceOf(WriteOutcome.Saved.class);
   }
