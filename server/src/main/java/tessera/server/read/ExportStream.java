@@ -83,6 +83,7 @@ final class ExportStream {
     }
     if (lines.isDone()) {
       end();
+      read.release();
       stream.finish();
     } else {
       proceed();
@@ -90,8 +91,8 @@ final class ExportStream {
   }
 
   private void cut(Throwable failure) {
-    Problem problem = read.fail(failure);
     end();
+    Problem problem = read.fail(failure);
     var line = new Answer();
     byte[] error = Json.MAPPER.writeValueAsBytes(problem.toJson());
     line.append("{\"error\":").json().append(error, 0, error.length);
@@ -102,7 +103,6 @@ final class ExportStream {
   private void end() {
     state = State.ENDED;
     watch.cancel(false);
-    read.release();
     onEnd.run();
   }
 }
