@@ -2,14 +2,12 @@ package tessera.index.search;
 
 import java.util.Arrays;
 import java.util.List;
-import java.util.Set;
 import java.util.function.IntPredicate;
-import org.apache.lucene.util.BytesRef;
-import org.apache.lucene.util.BytesRefBuilder;
 import org.apache.lucene.util.IntsRefBuilder;
 import tessera.index.segment.KeywordColumn;
 import tessera.index.segment.Postings;
 import tessera.index.segment.Segment;
+import tessera.index.segment.Term;
 
 /** The positions that have any of several values of a keyword field. */
 final class Union implements Clause {
@@ -27,7 +25,7 @@ final class Union implements Clause {
     this.lists = lists;
     size = (int) Math.min(segment.size(), lists.stream().mapToLong(Postings::size).sum());
     if (lists.size() > MAX_PROBED_LISTS) {
-      IntPredicate hasAny = hasAny(segment.keywords(condition.field()), condition.values());
+      IntPredicate hasAny = hasAny(segment.keywords(condition.field()), condition.terms());
       members = Sieve.where(hasAny);
       others = Sieve.where(hasAny.negate());
     } else {
@@ -85,16 +83,15 @@ final class Union implements Clause {
     return distinct;
   }
 
-  private static IntPredicate hasAny(KeywordColumn column, Set<BytesRef> values) {
+  private static IntPredicate hasAny(KeywordColumn column, List<Term> terms) {
+    int[] wanted = terms.stream().mapToInt(column::ordinal).sorted().toArray();
     int[] one = new int[1];
     IntsRefBuilder ordinals = new IntsRefBuilder();
-    BytesRefBuilder value = new BytesRefBuilder();
     return position -> {
       one[0] = position;
       column.gather(one, 1, ordinals);
       for (int i = 0; i < ordinals.length(); i++) {
-        column.value(ordinals.intAt(i), value);
-        if (values.contains(value.get())) {
+        if (Arrays.binarySearch(wanted, ordinals.intAt(i)) >= 0) {
           return true;
         }
       }
