@@ -8,8 +8,9 @@ import tessera.index.segment.Postings;
  * The positions in all of several dense lists, found 64 at a time.
  *
  * @param lists rarest first
+ * @param inHeadline those of the lists whose word must be in a headline field
  */
-record Bitmaps(List<Postings> lists, int segmentSize) implements Clause {
+record Bitmaps(List<Postings> lists, List<Postings> inHeadline, int segmentSize) implements Clause {
   @Override
   public int size() {
     return lists.getFirst().size();
@@ -28,6 +29,9 @@ record Bitmaps(List<Postings> lists, int segmentSize) implements Clause {
     for (Postings list : lists) {
       list.andWords(firstWord, bits, wordCount);
     }
+    for (Postings list : inHeadline) {
+      list.andHeadlineWords(firstWord, bits, wordCount);
+    }
     int count = 0;
     for (int i = 0; i < wordCount; i++) {
       for (long word = bits[i]; word != 0; word &= word - 1) {
@@ -43,6 +47,9 @@ record Bitmaps(List<Postings> lists, int segmentSize) implements Clause {
     int kept = count;
     for (Postings list : lists) {
       kept = list.keep(positions, kept);
+    }
+    for (Postings list : inHeadline) {
+      kept = list.keepHeadline(positions, kept);
     }
     return kept;
   }

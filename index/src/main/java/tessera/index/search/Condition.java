@@ -1,10 +1,13 @@
 package tessera.index.search;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import org.apache.lucene.util.BytesRef;
 import tessera.index.schema.Field;
+import tessera.index.segment.Postings;
+import tessera.index.segment.Segment;
 import tessera.index.segment.Term;
 
 /** One entry of {@code filter} or {@code exclude}. It holds if a listing has any of its values. */
@@ -40,6 +43,18 @@ sealed interface Condition {
     @Override
     public void addTo(Fingerprint fingerprint) {
       fingerprint.add(values);
+    }
+
+    /** The lists of those values that the segment has. */
+    List<Postings> listsIn(Segment segment) {
+      List<Postings> lists = new ArrayList<>(1);
+      for (Term term : terms) {
+        Postings postings = segment.postings(term);
+        if (postings != null) {
+          lists.add(postings);
+        }
+      }
+      return lists;
     }
   }
 

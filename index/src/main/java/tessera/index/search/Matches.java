@@ -57,6 +57,29 @@ final class Matches {
     return next;
   }
 
+  /** As {@link #read}, for the matches that have every word in their headline. */
+  int readHeadline(int from, int to, int want, Batch batch) {
+    if (!plan.mayHaveHeadline()) {
+      batch.count = 0;
+      return to;
+    }
+    Plan narrowed = from < frontier ? null : plan.inHeadline();
+    if (narrowed != null) {
+      checkpoint.run();
+      return narrowed.read(from, to, want, batch);
+    }
+    int next = read(from, to, want, batch);
+    batch.count = plan.keepHeadline(batch.positions, batch.count);
+    return next;
+  }
+
+  /** As {@link #read}, for the matches that {@link #readHeadline} leaves out. */
+  int readOthers(int from, int to, int want, Batch batch) {
+    int next = read(from, to, want, batch);
+    batch.count = batch.keepRejected(plan::keepHeadline, batch.positions, batch.count);
+    return next;
+  }
+
   /** The number of matches, or any number past the budget if there are more than that. */
   long count(long budget, Batch batch) {
     if (plan.matchesAllLive()) {

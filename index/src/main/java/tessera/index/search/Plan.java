@@ -49,6 +49,18 @@ record Plan(
     return true;
   }
 
+  /**
+   * A quicker plan for just the matches that have every word in their headline, if there is one.
+   * Bitmaps pass over words that are common, but seldom in headlines, 64 positions at a time.
+   */
+  @Nullable Plan inHeadline() {
+    if (lead instanceof Bitmaps bitmaps) {
+      Clause narrowed = new Bitmaps(bitmaps.lists(), words, segment().size());
+      return new Plan(live, start, end, narrowed, sieves, words, rarest);
+    }
+    return null;
+  }
+
   int keepHeadline(int[] positions, int count) {
     int kept = count;
     for (int i = 0; i < words.size() && kept > 0; i++) {

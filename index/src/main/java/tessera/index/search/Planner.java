@@ -85,16 +85,9 @@ final class Planner {
   }
 
   private void addListClauses() {
-    if (lists.size() > 1 && lists.getFirst().isDense()) {
-      List<Postings> dense = new ArrayList<>(lists.size());
-      for (Postings list : lists) {
-        if (list.isDense()) {
-          dense.add(list);
-        } else {
-          clauses.add(new Clause.Listed(list));
-        }
-      }
-      clauses.addFirst(new Bitmaps(dense, segment.size()));
+    if (!lists.isEmpty() && lists.getFirst().isDense()) {
+      // Density goes by size, so if the rarest list is a bitmap then they all are.
+      clauses.add(new Bitmaps(lists, List.of(), segment.size()));
     } else {
       lists.forEach(list -> clauses.add(new Clause.Listed(list)));
     }
@@ -109,7 +102,7 @@ final class Planner {
         yield chosen.size() > 0;
       }
       case Condition.Keywords keywords -> {
-        List<Postings> found = find(keywords);
+        List<Postings> found = keywords.listsIn(segment);
         if (found.size() == 1) {
           lists.add(found.getFirst());
         } else if (found.size() > 1) {
@@ -149,12 +142,7 @@ final class Planner {
           sieves.add(Sieve.where(chosen.negate()));
         }
       }
-      case Condition.Keywords keywords -> {
-        List<Postings> found = find(keywords);
-        if (!found.isEmpty()) {
-          sieves.add(new Union(keywords, found, segment, batch).complement());
-        }
-      }
+      case Condition.Keywords keywords -> sieves.add(Union.noneOf(keywords, segment));
       case Condition.Ranges ranges -> {
         NumericColumn column = segment.numbers(ranges.field());
         if (overlap(ranges, column)) {
@@ -187,17 +175,6 @@ final class Planner {
             .filter(position -> position >= 0)
             .sorted()
             .toArray());
-  }
-
-  private List<Postings> find(Condition.Keywords condition) {
-    List<Postings> found = new ArrayList<>(1);
-    for (Term term : condition.terms()) {
-      Postings postings = segment.postings(term);
-      if (postings != null) {
-        found.add(postings);
-      }
-    }
-    return found;
   }
 
   private static boolean overlap(Condition.Ranges ranges, NumericColumn column) {

@@ -26,10 +26,10 @@ final class RankedPage {
   List<Hit> headlineFirst(@Nullable Place after) {
     boolean resumesLower = after != null && after.lowerTier();
     if (!resumesLower) {
-      fill(false, after, RankedPage::headline);
+      fill(false, after, matches -> matches::readHeadline);
     }
     if (hits.size() < limit) {
-      fill(true, resumesLower ? after : null, RankedPage::others);
+      fill(true, resumesLower ? after : null, matches -> matches::readOthers);
     }
     return hits;
   }
@@ -47,25 +47,5 @@ final class RankedPage {
         hits.add(hit);
       }
     }
-  }
-
-  private static RankMerge.Source headline(Matches matches) {
-    return (from, to, want, batch) -> {
-      if (!matches.plan.mayHaveHeadline()) {
-        batch.count = 0;
-        return to;
-      }
-      int next = matches.read(from, to, want, batch);
-      batch.count = matches.plan.keepHeadline(batch.positions, batch.count);
-      return next;
-    };
-  }
-
-  private static RankMerge.Source others(Matches matches) {
-    return (from, to, want, batch) -> {
-      int next = matches.read(from, to, want, batch);
-      batch.count = batch.keepRejected(matches.plan::keepHeadline, batch.positions, batch.count);
-      return next;
-    };
   }
 }

@@ -1,39 +1,47 @@
 package tessera.index.search;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntPredicate;
 import org.apache.lucene.util.IntsRefBuilder;
+import org.jspecify.annotations.Nullable;
 import tessera.index.segment.KeywordColumn;
 import tessera.index.segment.Postings;
 import tessera.index.segment.Segment;
-import tessera.index.segment.Term;
 
 /** The positions that have any of several values of a keyword field. */
 final class Union implements Clause {
-  /** With more lists than this, reading a listing's own values beats probing each list for it. */
+  /** With more values than this, reading a listing's own beats probing each value's list for it. */
   private static final int MAX_PROBED_LISTS = 16;
 
-  private final Segment segment;
+  private final Condition.Keywords condition;
   private final List<Postings> lists;
+  private final Segment segment;
+  private final Batch batch;
   private final int size;
-  private final Sieve members;
-  private final Sieve others;
+
+  /** Made on first use, since it looks every value up again and a lead seldom needs it. */
+  private @Nullable Sieve outsiders;
 
   Union(Condition.Keywords condition, List<Postings> lists, Segment segment, Batch batch) {
-    this.segment = segment;
+    this.condition = condition;
     this.lists = lists;
+    this.segment = segment;
+    this.batch = batch;
     size = (int) Math.min(segment.size(), lists.stream().mapToLong(Postings::size).sum());
-    if (lists.size() > MAX_PROBED_LISTS) {
-      IntPredicate hasAny = hasAny(segment.keywords(condition.field()), condition.terms());
-      members = Sieve.where(hasAny);
-      others = Sieve.where(hasAny.negate());
-    } else {
-      List<Sieve> removals = lists.stream().<Sieve>map(list -> list::remove).toList();
-      Sieve inNone = (positions, count) -> Sieve.keepAll(removals, positions, count);
-      members = (positions, count) -> batch.keepRejected(inNone, positions, count);
-      others = inNone;
+  }
+
+  /** Keeps the positions that have none of the values. */
+  static Sieve noneOf(Condition.Keywords condition, Segment segment) {
+    if (condition.valueCount() > MAX_PROBED_LISTS) {
+      return Sieve.where(hasAny(condition, segment).negate());
     }
+    List<Sieve> removals = new ArrayList<>();
+    for (Postings list : condition.listsIn(segment)) {
+      removals.add(list::remove);
+    }
+    return (positions, count) -> Sieve.keepAll(removals, positions, count);
   }
 
   @Override
@@ -43,11 +51,10 @@ final class Union implements Clause {
 
   @Override
   public int keep(int[] positions, int count) {
-    return members.keep(positions, count);
-  }
-
-  Sieve complement() {
-    return others;
+    if (outsiders == null) {
+      outsiders = noneOf(condition, segment);
+    }
+    return batch.keepRejected(outsiders, positions, count);
   }
 
   /** Reads every list up to one horizon, which is drawn in whenever more turn up than fit. */
@@ -83,8 +90,9 @@ final class Union implements Clause {
     return distinct;
   }
 
-  private static IntPredicate hasAny(KeywordColumn column, List<Term> terms) {
-    int[] wanted = terms.stream().mapToInt(column::ordinal).sorted().toArray();
+  private static IntPredicate hasAny(Condition.Keywords condition, Segment segment) {
+    KeywordColumn column = segment.keywords(condition.field());
+    int[] wanted = condition.terms().stream().mapToInt(column::ordinal).sorted().toArray();
     int[] one = new int[1];
     IntsRefBuilder ordinals = new IntsRefBuilder();
     return position -> {
