@@ -97,13 +97,17 @@ final class MergeSource implements Source {
     int next = 0;
     for (int left = from.size(); left > 0; ) {
       int count = from.decodePostings(next, batch);
+      next = PostingList.positionOf(batch[count - 1]) + 1;
+      // Looking up apart from adding lets the cache misses overlap. A deleted one turns negative.
       for (int i = 0; i < count; i++) {
         int position = order.moved(input, PostingList.positionOf(batch[i]));
-        if (position >= 0) {
-          to.add(PostingList.posting(position, PostingList.headlineBitOf(batch[i])));
+        batch[i] = PostingList.posting(position, PostingList.headlineBitOf(batch[i]));
+      }
+      for (int i = 0; i < count; i++) {
+        if (batch[i] >= 0) {
+          to.add(batch[i]);
         }
       }
-      next = PostingList.positionOf(batch[count - 1]) + 1;
       left -= count;
     }
   }

@@ -3,31 +3,51 @@ package tessera.index.segment;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.util.OptionalLong;
+import java.util.List;
 import tessera.index.schema.Field;
+import tessera.index.schema.Schema;
 
 /** One numeric field of a segment that is being written, off the heap. */
 final class NumericValues {
-  private final Longs values;
+  /** All numeric fields share one array, a row for each position, so one cache miss serves them. */
+  private final Longs rows;
+
+  private final int rowLength;
+  private final int column;
   private final Longs present;
   private final int size;
   private int presentCount;
   private long min = Long.MAX_VALUE;
   private long max = Long.MIN_VALUE;
 
-  NumericValues(Source source, Field field, Arena scratch) {
+  private NumericValues(Source source, Field field, Longs rows, int column, Arena scratch) {
+    this.rows = rows;
+    this.column = column;
     size = source.size();
-    values = Longs.allocate(size, scratch);
+    rowLength = (int) (rows.memory().byteSize() / Long.BYTES / size);
     present = Longs.allocateBits(size, scratch);
     for (int position = 0; position < size; position++) {
       OptionalLong number = source.number(field, position);
       if (number.isPresent()) {
-        values.set(position, number.getAsLong());
+        rows.set((long) position * rowLength + column, number.getAsLong());
         present.setBit(position);
         presentCount++;
         min = Math.min(min, number.getAsLong());
         max = Math.max(max, number.getAsLong());
       }
     }
+  }
+
+  /** Reads every numeric field, and returns them by field ordinal. */
+  static NumericValues[] readAll(Source source, Schema schema, Arena scratch) {
+    List<Field> fields = schema.fields().stream().filter(f -> f.type().isNumeric()).toList();
+    Longs rows = Longs.allocate((long) source.size() * fields.size(), scratch);
+    NumericValues[] byOrdinal = new NumericValues[schema.fields().size()];
+    for (int column = 0; column < fields.size(); column++) {
+      Field field = fields.get(column);
+      byOrdinal[field.ordinal()] = new NumericValues(source, field, rows, column, scratch);
+    }
+    return byOrdinal;
   }
 
   int presentCount() {
@@ -39,7 +59,7 @@ final class NumericValues {
   }
 
   long get(int position) {
-    return values.get(position);
+    return rows.get((long) position * rowLength + column);
   }
 
   /**

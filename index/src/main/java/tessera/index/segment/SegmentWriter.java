@@ -97,10 +97,9 @@ final class SegmentWriter {
 
   /** Returns the values by field ordinal. */
   private NumericValues[] writeNumbers() throws IOException {
-    NumericValues[] numbers = new NumericValues[schema.fields().size()];
+    NumericValues[] numbers = NumericValues.readAll(source, schema, scratch);
     for (Field field : schema.fields()) {
       if (field.type().isNumeric()) {
-        numbers[field.ordinal()] = new NumericValues(source, field, scratch);
         numbers[field.ordinal()].write(out);
       }
     }

@@ -1,7 +1,8 @@
 package tessera.index.segment;
 
 import java.io.IOException;
-import tessera.index.schema.Field;
+import java.util.ArrayList;
+import java.util.List;
 import tessera.index.schema.Schema;
 
 /**
@@ -11,20 +12,24 @@ import tessera.index.schema.Schema;
 final class SortedPrefixWriter {
   private static final int CHUNK = 256;
 
-  private final SortOrders orders;
-  private final NumericValues[] valuesByOrdinal;
-  private final Field rank;
+  private final List<Selection> selections = new ArrayList<>();
+  private final NumericValues ranks;
   private final int width;
-  private final Best best;
   private final int[] positions = new int[CHUNK];
   private final long[] keys = new long[CHUNK];
 
+  /** The state of one order. A key is a value, with its bits flipped if the order descends. */
+  private record Selection(NumericValues values, long flip, Best best) {}
+
   SortedPrefixWriter(Schema schema, NumericValues[] valuesByOrdinal, int segmentSize) {
-    this.orders = new SortOrders(schema, ordinal -> valuesByOrdinal[ordinal].presentCount() > 0);
-    this.valuesByOrdinal = valuesByOrdinal;
-    this.rank = schema.rank();
-    this.width = Packed.widthFor(segmentSize - 1);
-    this.best = new Best(SortedPrefix.sizeFor(segmentSize));
+    SortOrders orders = new SortOrders(schema, field -> valuesByOrdinal[field].presentCount() > 0);
+    for (SortOrders.Order order : orders.all()) {
+      NumericValues values = valuesByOrdinal[order.field().ordinal()];
+      Best best = new Best(SortedPrefix.sizeFor(segmentSize));
+      selections.add(new Selection(values, order.descending() ? -1 : 0, best));
+    }
+    ranks = valuesByOrdinal[schema.rank().ordinal()];
+    width = Packed.widthFor(segmentSize - 1);
   }
 
   void write(SegmentOutput out, PostingList list) throws IOException {
@@ -32,41 +37,50 @@ final class SortedPrefixWriter {
     if (size == 0) {
       return;
     }
-    for (SortOrders.Order order : orders.all()) {
-      NumericValues values = valuesByOrdinal[order.field().ordinal()];
-      best.reset(size);
-      offerAll(list, values, order);
-      int written = best.sort();
-      for (int i = 0; i < written; i++) {
-        out.writeBits(best.positions[i], width);
-      }
-      for (int i = 0; written < size; i++) {
-        if (!values.has(list.position(i))) {
-          out.writeBits(list.position(i), width);
-          written++;
+    selections.forEach(selection -> selection.best().reset(size));
+    // Ranks fall along a list, so each would displace the one before: offer only those that stay.
+    long highestKeptRank = ranks.get(list.position(list.size() - size));
+    for (int from = 0; from < list.size(); from += CHUNK) {
+      int to = Math.min(list.size(), from + CHUNK);
+      boolean hasKeptRank = ranks.get(list.position(to - 1)) <= highestKeptRank;
+      for (Selection selection : selections) {
+        if (hasKeptRank || !selection.values().equals(ranks)) {
+          offer(list, from, to, selection);
         }
       }
-      out.endBits();
+    }
+    for (Selection selection : selections) {
+      writePrefix(out, list, size, selection);
     }
   }
 
-  private void offerAll(PostingList list, NumericValues values, SortOrders.Order order) {
-    long flip = order.descending() ? -1 : 0;
-    // The lowest ranks stand last. Met last, each would displace the one before it.
-    boolean backwards = order.field().equals(rank);
-    for (int from = 0; from < list.size(); from += CHUNK) {
-      // Gathering apart from offering lets the cache misses overlap.
-      int count = 0;
-      for (int i = from; i < Math.min(list.size(), from + CHUNK); i++) {
-        int position = list.position(backwards ? list.size() - 1 - i : i);
-        positions[count] = position;
-        keys[count] = values.get(position) ^ flip;
-        count += values.has(position) ? 1 : 0;
-      }
-      for (int i = 0; i < count; i++) {
-        best.offer(keys[i], positions[i]);
+  private void offer(PostingList list, int from, int to, Selection selection) {
+    // Gathering apart from offering lets the cache misses overlap.
+    int count = 0;
+    for (int i = from; i < to; i++) {
+      int position = list.position(i);
+      positions[count] = position;
+      keys[count] = selection.values().get(position) ^ selection.flip();
+      count += selection.values().has(position) ? 1 : 0;
+    }
+    for (int i = 0; i < count; i++) {
+      selection.best().offer(keys[i], positions[i]);
+    }
+  }
+
+  private void writePrefix(SegmentOutput out, PostingList list, int size, Selection selection)
+      throws IOException {
+    int written = selection.best().sort();
+    for (int i = 0; i < written; i++) {
+      out.writeBits(selection.best().positions[i], width);
+    }
+    for (int i = 0; written < size; i++) {
+      if (!selection.values().has(list.position(i))) {
+        out.writeBits(list.position(i), width);
+        written++;
       }
     }
+    out.endBits();
   }
 
   /** The least (key, position) pairs offered: once full, a binary heap with the worst on top. */
@@ -122,8 +136,8 @@ final class SortedPrefixWriter {
     private void sink(int from, int end, long key, int position) {
       int hole = from;
       for (int child = 2 * hole + 1; child < end; child = 2 * hole + 1) {
-        if (child + 1 < end && isBefore(keys[child], positions[child], child + 1)) {
-          child++;
+        if (child + 1 < end) {
+          child += isBefore(keys[child], positions[child], child + 1) ? 1 : 0;
         }
         if (!isBefore(key, position, child)) {
           break;
@@ -137,7 +151,7 @@ final class SortedPrefixWriter {
     }
 
     private boolean isBefore(long key, int position, int node) {
-      return key < keys[node] || (key == keys[node] && position < positions[node]);
+      return key == keys[node] ? position < positions[node] : key < keys[node];
     }
   }
 }
