@@ -42,6 +42,10 @@ final class BytesColumn {
     bytes.appendTo(into, offset + start, requireFrom(start, position));
   }
 
+  long offsetOf(int position) {
+    return offset + starts.get(position);
+  }
+
   /** Compares a position's string with a key, by unsigned bytes. */
   int compare(int position, byte[] key, int keyFrom, int keyLength) {
     long start = starts.get(position);

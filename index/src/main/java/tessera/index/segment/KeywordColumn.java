@@ -54,7 +54,7 @@ public final class KeywordColumn {
 
   /** Replaces the builder's content with an ordinal's value, as UTF-8. */
   public void value(int ordinal, BytesRefBuilder into) {
-    dictionary.key(layout.firstTerm() + Objects.checkIndex(ordinal, valueCount()), into);
+    dictionary.key(termNumber(ordinal), into);
     into.setLength(into.length() - Term.KIND_BYTES);
     System.arraycopy(into.bytes(), Term.KIND_BYTES, into.bytes(), 0, into.length());
   }
@@ -63,6 +63,10 @@ public final class KeywordColumn {
   public int ordinal(Term term) {
     int ordinal = dictionary.number(term) - layout.firstTerm();
     return ordinal >= 0 && ordinal < valueCount() ? ordinal : -1;
+  }
+
+  int termNumber(int ordinal) {
+    return layout.firstTerm() + Objects.checkIndex(ordinal, valueCount());
   }
 
   private void gatherSingle(int[] batch, int count, IntsRefBuilder ordinals) {

@@ -2,8 +2,8 @@ package tessera.index.segment;
 
 import java.io.IOException;
 import java.lang.foreign.Arena;
-import java.util.OptionalLong;
 import java.util.List;
+import java.util.OptionalLong;
 import tessera.index.schema.Field;
 import tessera.index.schema.Schema;
 

@@ -9,7 +9,7 @@ import org.apache.lucene.util.BytesRefBuilder;
  * <pre>
  * list     members: {@link DensePostings} or {@link SparsePostings}, as the two sizes decide;
  *          headline bits, if only some members have one; then {@link SortedPrefixWriter prefixes}
- * address  varint size * 4 + {@link ListedPostings.Headline} ordinal, varint offset
+ * address  varint size * 4 + {@link ListedPostings.Headline} code, varint offset
  * </pre>
  */
 final class PostingsWriter {

@@ -160,6 +160,18 @@ public final class Segment {
     return new Segment(bytes.unverified(), expected);
   }
 
+  CheckedBytes bytes() {
+    return bytes;
+  }
+
+  TermDictionary dictionary() {
+    return dictionary;
+  }
+
+  long storedOffset(int position) {
+    return stored.offsetOf(position);
+  }
+
   TermDictionary.Cursor terms() {
     return dictionary.cursor();
   }

@@ -39,6 +39,14 @@ final class TermDictionary {
     }
   }
 
+  HashIndex index() {
+    return index;
+  }
+
+  long blockOffset(int block) {
+    return blocksOffset + blockStarts.get(block);
+  }
+
   /** A cursor before the first term. */
   Cursor cursor() {
     return new Cursor(0);

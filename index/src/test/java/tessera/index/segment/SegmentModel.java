@@ -71,6 +71,7 @@ final class SegmentModel {
     List<Consumer<Segment>> checks = new ArrayList<>();
     checks.add(this::checkStored);
     checks.add(this::checkIds);
+    checks.add(this::prefetchTheEdges);
     checks.add(segment -> checkRankOrder(segment, random));
     checks.add(segment -> checkTerms(segment, words, Term::word, random));
     for (Field field : SCHEMA.fields()) {
@@ -123,6 +124,16 @@ final class SegmentModel {
       segment.stored(position, stored);
       assertThat(stored.get()).isEqualTo(new BytesRef(listings.get(position).stored()));
     }
+  }
+
+  /** Prefetching has no answer. It must only stay inside the segment, even with no terms there. */
+  private void prefetchTheEdges(Segment segment) {
+    Prefetcher prefetcher = new Prefetcher();
+    prefetcher.term(List.of(segment), Term.word(new BytesRef("b")));
+    prefetcher.stored(List.of(segment, segment), new int[] {0, size() - 1});
+    KeywordColumn tags = segment.keywords(SCHEMA.field("tags").orElseThrow());
+    int[] ordinals = IntStream.range(0, tags.valueCount()).toArray();
+    prefetcher.values(segment, tags, ordinals, ordinals.length);
   }
 
   private void checkIds(Segment segment) {

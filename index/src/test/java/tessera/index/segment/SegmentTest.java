@@ -80,6 +80,14 @@ class SegmentTest {
   }
 
   @Test
+  void holdsAListingOfNothingButAnId() {
+    List<Listing> bare = List.of(RandomListings.parse("{\"id\":\"a\"}"));
+    try (Arena arena = Arena.ofConfined()) {
+      new SegmentModel(bare).check(whole(bare, arena).segment(), new Random(1));
+    }
+  }
+
+  @Test
   void holdsListingsOfTheLargestSize() throws IOException {
     List<Listing> listings = new ArrayList<>();
     for (int n = 0; n < 3; n++) {

@@ -1,0 +1,75 @@
+package tessera.index.segment;
+
+import java.util.List;
+import org.apache.lucene.util.ArrayUtil;
+
+/**
+ * Brings into the cache what several look-ups are about to read. One thread uses it.
+ *
+ * <p>A look-up is a chain of cache misses, each of which gives the address of the next. Taking one
+ * link of every chain in a loop lets those misses overlap. Java has no prefetch instruction, so the
+ * last link is a load that nothing waits for.
+ */
+public final class Prefetcher {
+  private static final int LINE_BYTES = 64;
+
+  // How many cache lines are loaded of a dictionary block, and of a stored listing.
+  private static final int BLOCK_LINES = 2;
+  private static final int LISTING_LINES = 4;
+
+  private long[] links = {};
+
+  /** The sum of what was loaded, kept so that the compiler cannot drop the loads. */
+  int loaded;
+
+  /** For {@link Segment#postings} of a term in each segment. */
+  public void term(List<Segment> segments, Term term) {
+    int count = segments.size();
+    links = ArrayUtil.growNoCopy(links, count);
+    for (int i = 0; i < count; i++) {
+      links[i] = segments.get(i).dictionary().index().nextSlot(term.hash(), HashIndex.NONE);
+    }
+    for (int i = 0; i < count; i++) {
+      HashIndex index = segments.get(i).dictionary().index();
+      links[i] = links[i] == HashIndex.NONE ? 0 : index.place((int) links[i]);
+    }
+    for (int i = 0; i < count; i++) {
+      links[i] = segments.get(i).dictionary().blockOffset((int) links[i]);
+    }
+    for (int i = 0; i < count; i++) {
+      load(segments.get(i).bytes(), links[i], BLOCK_LINES);
+    }
+  }
+
+  /** For {@link KeywordColumn#value} of each ordinal. */
+  public void values(Segment segment, KeywordColumn column, int[] ordinals, int count) {
+    links = ArrayUtil.growNoCopy(links, count);
+    for (int i = 0; i < count; i++) {
+      int block = column.termNumber(ordinals[i]) >>> TermDictionaryWriter.BLOCK_SHIFT;
+      links[i] = segment.dictionary().blockOffset(block);
+    }
+    for (int i = 0; i < count; i++) {
+      load(segment.bytes(), links[i], BLOCK_LINES);
+    }
+  }
+
+  /** For {@link Segment#stored} of each position, in the segment at the same index. */
+  public void stored(List<Segment> segments, int[] positions) {
+    int count = segments.size();
+    links = ArrayUtil.growNoCopy(links, count);
+    for (int i = 0; i < count; i++) {
+      links[i] = segments.get(i).storedOffset(positions[i]);
+    }
+    for (int i = 0; i < count; i++) {
+      load(segments.get(i).bytes(), links[i], LISTING_LINES);
+    }
+  }
+
+  /** The bytes affect no answer, so they need no verifying. */
+  private void load(CheckedBytes bytes, long offset, int cacheLines) {
+    long last = bytes.memory().byteSize() - 1;
+    for (int line = 0; line < cacheLines; line++) {
+      loaded += bytes.byteAt(Math.min(last, offset + (long) line * LINE_BYTES));
+    }
+  }
+}
