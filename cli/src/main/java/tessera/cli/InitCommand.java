@@ -76,7 +76,7 @@ final class InitCommand implements Callable<Integer> {
       } catch (InterruptedIOException e) {
         throw e;
       } catch (IOException e) {
-        // They may be starting, or voting. Each try takes at least half a second.
+        // They may be starting, or voting. Each try takes a second.
       }
     } while (System.nanoTime() - deadlineNanos < 0);
     throw new Failure(

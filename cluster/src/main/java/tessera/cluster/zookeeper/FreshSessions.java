@@ -4,7 +4,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.io.IOException;
 import java.io.InterruptedIOException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
@@ -15,6 +14,8 @@ import java.util.concurrent.TimeoutException;
 import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.ZooKeeper;
 import org.apache.zookeeper.client.ZKClientConfig;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import tessera.cluster.net.Address;
 
 /**
@@ -25,12 +26,13 @@ import tessera.cluster.net.Address;
  * without knowing it cannot answer.
  */
 final class FreshSessions {
-  private static final long ATTEMPT_MILLIS = 500;
-  private static final long DEADLINE_MILLIS = 1200;
+  private static final Logger LOG = LoggerFactory.getLogger(FreshSessions.class);
+  private static final long PAUSE_MILLIS = 50;
+  private static final long DEADLINE_MILLIS = 1000;
   private static final int SESSION_MILLIS = 2000;
   private static final int MAX_OPEN_PER_SERVER = 16;
 
-  /** Must be safe to run several times at once. It throws when it has learnt nothing. */
+  /** Must be safe to run several times, even at once. It throws when it has learnt nothing. */
   interface Call<T> {
     T run(ZooKeeper session) throws KeeperException, InterruptedException;
   }
@@ -54,27 +56,36 @@ final class FreshSessions {
     return config;
   }
 
-  /** A second round starts beside the first, which may be slow only because a disk is. */
   <T> T race(Call<T> call) throws IOException {
-    List<Callable<T>> attempts = new ArrayList<>();
-    for (long delayMillis : List.of(0L, ATTEMPT_MILLIS)) {
-      for (Server server : servers) {
-        attempts.add(() -> attempt(server, delayMillis, call));
-      }
-    }
+    List<Callable<T>> runners =
+        servers.stream().<Callable<T>>map(server -> () -> persist(server, call)).toList();
     try {
-      return threads.invokeAny(attempts, DEADLINE_MILLIS, MILLISECONDS);
-    } catch (ExecutionException | TimeoutException e) {
-      throw new IOException("no quorum of the coordinators answered", e);
+      return threads.invokeAny(runners, DEADLINE_MILLIS, MILLISECONDS);
+    } catch (TimeoutException e) {
+      throw new IOException("no quorum of the coordinators answered");
+    } catch (ExecutionException e) {
+      throw new IllegalStateException("the coordinators' answer is unusable", e.getCause());
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new InterruptedIOException("interrupted while waiting for the coordinators");
     }
   }
 
-  private <T> T attempt(Server server, long delayMillis, Call<T> call)
+  /** A server drops its clients while it votes. The end of the race interrupts this. */
+  private <T> T persist(Server server, Call<T> call) throws InterruptedException {
+    while (true) {
+      try {
+        return attempt(server, call);
+      } catch (KeeperException | IOException e) {
+        LOG.debug("No answer from {}: {}", server.address, e.toString());
+        Thread.sleep(PAUSE_MILLIS);
+      }
+    }
+  }
+
+  private <T> T attempt(Server server, Call<T> call)
       throws IOException, KeeperException, InterruptedException {
-    Thread.sleep(delayMillis);
+
     server.openSessions.acquire();
     ZooKeeper session;
     try {

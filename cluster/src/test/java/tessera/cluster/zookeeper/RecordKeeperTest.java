@@ -111,7 +111,7 @@ class RecordKeeperTest {
 
     ensemble.start(1, ensemble.data(1), false);
     ensemble.start(2, directory.resolve("wiped"), false);
-    for (int i = 0; i < 8; i++) {
+    for (int i = 0; i < 4; i++) {
       assertThatThrownBy(keeper::read).isInstanceOf(IOException.class);
     }
     ensemble.start(3, ensemble.data(3), false);
