@@ -9,6 +9,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tessera.cluster.env.Coordinator;
 import tessera.cluster.env.Coordinator.Versioned;
@@ -56,15 +57,16 @@ public final class SimulatedCoordinator {
 
   private final World world;
   private final Dice dice;
-  private final List<Versioned> history = new ArrayList<>();
+  private final List<Roster> proposed = new ArrayList<>();
   private final Map<String, Registration> registry = new TreeMap<>();
   private final List<Rule> rules = new ArrayList<>();
   private Consumer<Roster> observer = _ -> {};
+  private Versioned current;
 
   public SimulatedCoordinator(World world, ClusterRecord initial) {
     this.world = world;
     this.dice = world.dice().fork();
-    history.add(new Versioned(initial, 0));
+    current = new Versioned(initial, 0);
   }
 
   /** The coordinator as one process sees it. */
@@ -73,11 +75,16 @@ public final class SimulatedCoordinator {
   }
 
   public Versioned current() {
-    return history.getLast();
+    return current;
   }
 
   public Roster roster() {
     return current().record().roster();
+  }
+
+  /** The roster, and each that a call already made may yet put in its place. */
+  public List<Roster> possibleRosters() {
+    return Stream.concat(Stream.of(roster()), proposed.stream()).toList();
   }
 
   /** Shows the observer every roster as it is recorded. */
@@ -88,7 +95,7 @@ public final class SimulatedCoordinator {
   /** Returns to an earlier record, as an ensemble restored from a backup would. */
   public void rollBackTo(Versioned earlier) {
     world.note(() -> "the coordinator rolls back to " + describe(earlier.record().roster()));
-    history.add(earlier);
+    current = earlier;
   }
 
   public Rule impose(Fate fate, Predicate<Call> chosen) {
@@ -99,21 +106,27 @@ public final class SimulatedCoordinator {
     List.copyOf(rules).forEach(Rule::lift);
   }
 
+  @Override
+  public String toString() {
+    return describe(roster());
+  }
+
   private Optional<Versioned> replace(Versioned expected, ClusterRecord next) {
     if (!current().equals(expected)) {
       return Optional.empty();
     }
-    history.add(new Versioned(next, expected.version() + 1));
+    current = new Versioned(next, expected.version() + 1);
+    proposed.clear();
     world.note(() -> "the coordinator records " + describe(next.roster()));
     observer.accept(next.roster());
     return Optional.of(current());
   }
 
   private static String describe(Roster roster) {
-    return "epoch %s, claimed by %s, group %s"
+    return "epoch %s%s, group %s"
         .formatted(
             roster.epoch(),
-            roster.owner() == null ? "nobody" : roster.owner().name(),
+            roster.claimant() == null ? "" : " claimed by " + roster.claimant().name(),
             roster.members().stream().map(Member::name).toList());
   }
 
@@ -195,6 +208,9 @@ public final class SimulatedCoordinator {
     @Override
     public void compareAndSet(
         Versioned expected, ClusterRecord next, Consumer<Optional<Versioned>> done) {
+      if (expected.equals(current())) {
+        proposed.add(next.roster());
+      }
       Call call = new Call(node, Kind.COMPARE_AND_SET, next.roster());
       call(call, () -> replace(expected, next), done);
     }

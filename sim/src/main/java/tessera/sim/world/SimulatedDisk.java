@@ -121,11 +121,20 @@ public final class SimulatedDisk implements Disk {
   }
 
   public long usedBytes() {
-    orphans.removeIf(
-        inode -> !inode.isMapped() && handles.stream().noneMatch(open -> open.inode == inode));
+    releaseOrphans();
     return Stream.concat(visible.values().stream(), orphans.stream())
         .mapToLong(inode -> inode.content().allocatedBytes())
         .sum();
+  }
+
+  /** How many deleted files still take room. */
+  public int orphanCount() {
+    releaseOrphans();
+    return orphans.size();
+  }
+
+  public boolean isFilled() {
+    return capacityBytes != ROOMY_BYTES;
   }
 
   /** Lets something else take all the room but this much. */
@@ -209,6 +218,11 @@ public final class SimulatedDisk implements Disk {
     return names;
   }
 
+  private void releaseOrphans() {
+    orphans.removeIf(
+        inode -> !inode.isMapped() && handles.stream().noneMatch(open -> open.inode == inode));
+  }
+
   private void name(Naming naming) {
     if (naming.to() != null && visible.containsKey(naming.to())) {
       orphans.add(visible.get(naming.to()));
@@ -262,9 +276,7 @@ public final class SimulatedDisk implements Disk {
       byte[] bytes = source.toArray(ValueLayout.JAVA_BYTE);
       int at = Math.toIntExact(offset);
       int fitting =
-          capacityBytes == ROOMY_BYTES
-              ? bytes.length
-              : inode.content().fitting(at, bytes.length, freeBytes());
+          isFilled() ? inode.content().fitting(at, bytes.length, freeBytes()) : bytes.length;
       world.witness(Arrays.hashCode(bytes));
       if (fitting > 0) {
         inode.write(at, fitting == bytes.length ? bytes : Arrays.copyOf(bytes, fitting));

@@ -86,6 +86,7 @@ public final class SimulatedLoop implements Loop {
   }
 
   /** Confined, since closing a shared arena would stop every other world's thread too. */
+  @Override
   public Arena newArena() {
     arenas.removeIf(arena -> !arena.scope().isAlive());
     arenas.add(Arena.ofConfined());

@@ -1,5 +1,7 @@
 package tessera.sim.world;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * The system broke a promise or an invariant. An error, so that no handler in the code under test
  * can swallow it.
@@ -8,7 +10,7 @@ public final class Violation extends AssertionError {
   private static final long serialVersionUID = 1;
 
   @SuppressWarnings("AnnotateFormatMethod") // The annotation's library is not a dependency.
-  public Violation(String format, Object... arguments) {
+  public Violation(String format, @Nullable Object... arguments) {
     super(format.formatted(arguments));
   }
 

@@ -3,6 +3,7 @@ package tessera.sim.world;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.PriorityQueue;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -114,7 +115,7 @@ public final class World implements AutoCloseable {
   /** Adds a line to the trace, under the name of the process that is running, if one is. */
   public void note(Supplier<String> line) {
     if (trace != null) {
-      trace.accept("%11.6f %-6s %s".formatted(nowNanos / 1e9, actor, line.get()));
+      trace.accept(String.format(Locale.ROOT, "%11.6f %-6s %s", nowNanos / 1e9, actor, line.get()));
     }
   }
 

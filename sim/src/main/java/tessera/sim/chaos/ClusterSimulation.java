@@ -1,0 +1,108 @@
+package tessera.sim.chaos;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+import tessera.sim.client.Clients;
+import tessera.sim.cluster.Cluster;
+import tessera.sim.cluster.Layout;
+import tessera.sim.cluster.Machine;
+import tessera.sim.world.Dice;
+import tessera.sim.world.World;
+
+/** One seed: clients on a cluster through a storm, and then the calm in which it must recover. */
+public final class ClusterSimulation {
+  public static final List<String> REQUIRED_COVERAGE =
+      Stream.concat(
+              Stream.of(
+                  "takeovers",
+                  "changes of standbys",
+                  "handovers done",
+                  "merges replayed",
+                  "images installed",
+                  "truncations",
+                  "exports resumed",
+                  "exports cut: snapshot_expired",
+                  "reads: lagging",
+                  "writes: outcome_unknown"),
+              Stream.of(Fault.values()).map(fault -> "faults: " + fault.label()))
+          .toList();
+
+  private static final Duration POLL = Duration.ofMillis(100);
+
+  /** Long enough for any takeover that could happen. */
+  private static final Duration WAITING = Duration.ofSeconds(8);
+
+  private final World world;
+  private final Dice dice;
+  private final Cluster cluster;
+  private final FaultModel model;
+
+  private ClusterSimulation(World world) {
+    this.world = world;
+    dice = world.dice().fork();
+    cluster = new Cluster(world, Layout.draw(dice));
+    model = new FaultModel(cluster);
+  }
+
+  public static void run(World world) {
+    new ClusterSimulation(world).run();
+  }
+
+  private void run() {
+    world.note(cluster.layout()::toString);
+    cluster.network().setLatency(Duration.ofNanos(dice.spread(50_000, 2_000_000)));
+    for (Machine machine : cluster.machines()) {
+      machine.setJobTime(Duration.ofNanos(dice.spread(100_000, 3_000_000)));
+      world.after(dice.millis(1, 1_000), machine::start);
+    }
+    Clients clients = new Clients(cluster);
+    Storm storm = new Storm(cluster, clients);
+    storm.start();
+    world.runFor(Duration.ofSeconds(dice.between(8, 25)));
+    storm.stop();
+    clients.stop();
+    if (cluster.machines().size() >= 3 && dice.chance(0.2)) {
+      loseMachineForGood(clients);
+    }
+    if (recoversByItself()) {
+      clients.finish();
+      new Tidiness(cluster).require(dice.chance(0.01));
+    } else {
+      clients.checkUnfinished();
+      ForcedRecovery operator = new ForcedRecovery(cluster);
+      operator.requireWaiting();
+      operator.force(clients.acknowledged());
+    }
+  }
+
+  private void loseMachineForGood(Clients clients) {
+    // Machines that a blackout stopped come back one by one, and this one must not be among them.
+    world.runFor(Duration.ofSeconds(2));
+    clients.expectTrouble(Cluster.PATIENCE);
+    dice.pick(cluster.machines()).cutPower();
+    world.coverage().count("machines lost for good");
+  }
+
+  /** False once evidence has been out of reach for a while. Fails if it is at hand and unused. */
+  private boolean recoversByItself() {
+    long startNanos = world.nanos();
+    long evidenceNanos = startNanos;
+    while (!cluster.isHealthy()) {
+      if (model.canHaveEvidence()) {
+        evidenceNanos = world.nanos();
+      } else if (world.nanos() - evidenceNanos > WAITING.toNanos()) {
+        return false;
+      }
+      if (world.nanos() - startNanos > Cluster.PATIENCE.toNanos()) {
+        throw cluster.stuck("the faults have stopped, and the cluster has not recovered");
+      }
+      world.runFor(POLL);
+    }
+    long seconds = (world.nanos() - startNanos) / 1_000_000_000;
+    world
+        .coverage()
+        .count("recovered within " + (seconds < 5 ? " 5" : seconds < 20 ? "20" : "60") + " s");
+    return true;
+  }
+}

@@ -1,0 +1,41 @@
+package tessera.sim.chaos;
+
+import java.util.Locale;
+
+/** The kinds of thing that a {@link Storm} does. */
+enum Fault {
+  KILL,
+  POWER_CUT,
+  /** The power fails in the middle of some later write, sync or rename, perhaps of recovery. */
+  POWER_CUT_AT_OPERATION,
+  /** Several machines lose power at once, often all. */
+  BLACKOUT,
+  PAUSE,
+  /** A pause that the monotonic clock misses. */
+  SUSPEND,
+  CLOCK_JUMP,
+  /** One kind of job, such as syncing, makes no progress. */
+  STALL,
+  FULL_DISK,
+  EMPTY_DISK,
+  OLD_DISK,
+  FLIPPED_BYTE,
+  ISOLATION,
+  PARTITION,
+  ONE_WAY_PARTITION,
+  /** Two nodes cannot talk, perhaps on one channel only, while both reach all others. */
+  BROKEN_LINK,
+  SLOW_LINK,
+  LOSS,
+  REORDERING,
+  FALSE_DISCONNECT,
+  COORDINATOR_DOWN,
+  COORDINATOR_CUT_OFF,
+  /** Calls fail, land late or land without an answer. */
+  COORDINATOR_UNRELIABLE,
+  HANDOVER;
+
+  String label() {
+    return name().toLowerCase(Locale.ROOT).replace('_', ' ');
+  }
+}

@@ -1,0 +1,83 @@
+package tessera.sim.chaos;
+
+import java.time.Duration;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.OptionalLong;
+import tessera.cluster.ClusterStatus;
+import tessera.cluster.ReadTerms;
+import tessera.cluster.Service;
+import tessera.index.Refusal;
+import tessera.sim.cluster.Cluster;
+import tessera.sim.cluster.Machine;
+import tessera.store.Token;
+
+/** What an operator does for a cluster that cannot have evidence, and what must come of it. */
+record ForcedRecovery(Cluster cluster) {
+  private static final long SEQ_JUMP = 1L << 40;
+
+  /** The cluster must wait, and say for whom. */
+  void requireWaiting() {
+    ClusterStatus status = cluster.await(anyRunning().call(Service::cluster));
+    if (status.waitingFor().isEmpty()) {
+      throw cluster.stuck("there can be no evidence, but the cluster waits for nobody: " + status);
+    }
+  }
+
+  /** Every earlier token must then be honoured, or be reported as lost, alike on every node. */
+  void force(List<Token> acknowledged) {
+    try {
+      forceThrough(anyRunning());
+    } catch (Refusal refusal) {
+      if (!refusal.detail().contains("too far behind")) {
+        throw cluster.stuck("a forced recovery was refused: " + refusal.detail());
+      }
+      forceThrough(Collections.max(running(), Comparator.comparing(each -> each.store().last())));
+    }
+    cluster.awaitHealthy();
+    Token next = cluster.save("after-recovery").token();
+    if (next.seq() < SEQ_JUMP) {
+      throw cluster.stuck("seq %d may repeat one that was given up".formatted(next.seq()));
+    }
+    cluster.awaitHealthy();
+    for (Token token : acknowledged) {
+      boolean kept =
+          !cluster.wasGivenUp(token).orElseGet(() -> !isHonoured(cluster.primary(), token));
+      cluster.world().coverage().add("writes reported as lost", kept ? 0 : 1);
+      for (Machine machine : cluster.machines()) {
+        if (machine.isServing() && isHonoured(machine, token) != kept) {
+          throw cluster.stuck(
+              "%s wrongly %s %s".formatted(machine, kept ? "denies" : "honours", token));
+        }
+      }
+    }
+  }
+
+  private void forceThrough(Machine machine) {
+    cluster.world().note(() -> "*** an operator forces a recovery through " + machine);
+    cluster.await(machine.call(Service::forceRecovery));
+  }
+
+  private boolean isHonoured(Machine machine, Token token) {
+    try {
+      cluster
+          .read(machine, new ReadTerms(List.of(token), OptionalLong.empty(), false, Duration.ZERO))
+          .close();
+      return true;
+    } catch (Refusal refusal) {
+      if (refusal.code() != Refusal.Code.WRITE_LOST) {
+        throw cluster.stuck("%s refuses %s with %s".formatted(machine, token, refusal.code()));
+      }
+      return false;
+    }
+  }
+
+  private Machine anyRunning() {
+    return cluster.world().dice().pick(running());
+  }
+
+  private List<Machine> running() {
+    return cluster.machines().stream().filter(Machine::isRunning).toList();
+  }
+}

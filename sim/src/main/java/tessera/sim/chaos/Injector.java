@@ -1,0 +1,195 @@
+package tessera.sim.chaos;
+
+import static tessera.sim.cluster.Cluster.around;
+import static tessera.sim.cluster.Cluster.onChannel;
+import static tessera.sim.cluster.Cluster.sentBy;
+import static tessera.sim.cluster.Cluster.sentTo;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import tessera.cluster.env.Message.Channel;
+import tessera.sim.cluster.Cluster;
+import tessera.sim.cluster.Machine;
+import tessera.sim.cluster.Machine.Loss;
+import tessera.sim.world.Dice;
+import tessera.sim.world.SimulatedCoordinator.Call;
+import tessera.sim.world.SimulatedCoordinator.Fate;
+import tessera.sim.world.SimulatedCoordinator.Kind;
+import tessera.sim.world.SimulatedDisk.Backup;
+import tessera.sim.world.SimulatedLoop;
+import tessera.sim.world.SimulatedNetwork;
+import tessera.sim.world.SimulatedNetwork.Packet;
+import tessera.sim.world.Tear;
+import tessera.store.env.Loop.Lane;
+
+/** Carries out each kind of fault. Each method returns what ends the fault. */
+final class Injector {
+
+  private final Cluster cluster;
+  private final SimulatedNetwork network;
+  private final Dice dice;
+  private final FaultModel model;
+  private final Map<Machine, List<Backup>> backups = new HashMap<>();
+
+  Injector(Cluster cluster, Dice dice) {
+    this.cluster = cluster;
+    this.network = cluster.network();
+    this.dice = dice;
+    this.model = new FaultModel(cluster);
+  }
+
+  /** Keeps a copy of some disk, to come back later as an old one. */
+  void takeBackup() {
+    Machine machine = dice.pick(cluster.machines());
+    backupsOf(machine).add(machine.disk().backup(Tear.any(dice)));
+  }
+
+  /** Empty if the fault cannot strike this machine now, or would leave the fault model. */
+  Optional<Runnable> inject(Fault fault, Machine victim) {
+    boolean possible =
+        switch (fault) {
+          case PAUSE, SUSPEND, CLOCK_JUMP, STALL, HANDOVER -> victim.isRunning();
+          case EMPTY_DISK -> model.allows(victim, Loss.EMPTY);
+          case OLD_DISK, FLIPPED_BYTE -> model.allows(victim, Loss.OLD);
+          default -> true;
+        };
+    return possible ? Optional.of(strike(fault, victim)) : Optional.empty();
+  }
+
+  private Runnable strike(Fault fault, Machine victim) {
+    Machine other = dice.pick(cluster.machines());
+    return switch (fault) {
+      case KILL -> stop(victim, victim::kill);
+      case POWER_CUT -> stop(victim, () -> victim.cutPower(Tear.any(dice)));
+      case POWER_CUT_AT_OPERATION -> cutPowerAtOperation(victim);
+      case BLACKOUT -> blackOut(dice.chance(0.5) ? cluster.machines() : List.of(side(victim)));
+      case PAUSE -> pause(victim.loop(), false);
+      case SUSPEND -> pause(victim.loop(), true);
+      case CLOCK_JUMP -> once(() -> victim.loop().jumpWallClock(dice.millis(100, 10_000_000)));
+      case STALL -> stall(victim.loop(), dice.pick(List.of(Lane.values())));
+      case FULL_DISK -> fill(victim);
+      case EMPTY_DISK -> stop(victim, victim::wipe);
+      case OLD_DISK -> stop(victim, () -> victim.rollBack(oldDisk(victim)));
+      case FLIPPED_BYTE -> stop(victim, victim::flipByte);
+      case ISOLATION -> cut(around(victim));
+      case PARTITION -> cut(around(side(victim)));
+      case ONE_WAY_PARTITION -> cutOneWay(dice.chance(0.5) ? side(victim) : new Machine[] {victim});
+      case BROKEN_LINK -> cut(around(victim).and(around(other)).and(someChannels()));
+      case SLOW_LINK -> network.slow(around(victim), dice.millis(20, 3_000))::lift;
+      case LOSS -> network.drop(somePackets(victim))::lift;
+      case REORDERING -> network.reorder(somePackets(victim), dice.millis(2, 5_000))::lift;
+      case FALSE_DISCONNECT -> once(() -> network.hintDisconnected(other.name(), victim.name()));
+      case COORDINATOR_DOWN -> failCalls(_ -> true);
+      case COORDINATOR_CUT_OFF -> failCalls(call -> call.node().equals(victim.name()));
+      case COORDINATOR_UNRELIABLE -> garbleCalls();
+      case HANDOVER -> once(() -> handOver(victim, other));
+    };
+  }
+
+  private static Runnable once(Runnable action) {
+    action.run();
+    return () -> {};
+  }
+
+  private static Runnable stop(Machine victim, Runnable how) {
+    how.run();
+    return victim::start;
+  }
+
+  private Runnable cutPowerAtOperation(Machine victim) {
+    boolean duringRecovery = dice.chance(0.3);
+    if (duringRecovery) {
+      victim.cutPower(Tear.any(dice));
+    }
+    victim.disk().failAtOperation(dice.spread(1, 60));
+    victim.start();
+    return () -> {
+      victim.disk().keepPower();
+      victim.start();
+    };
+  }
+
+  private Runnable blackOut(List<Machine> victims) {
+    victims.forEach(machine -> machine.cutPower(Tear.any(dice)));
+    return () ->
+        victims.forEach(machine -> cluster.world().after(dice.millis(1, 2_000), machine::start));
+  }
+
+  private Runnable pause(SimulatedLoop process, boolean asleep) {
+    long fromNanos = cluster.world().nanos();
+    process.pause();
+    return asleep
+        ? () -> process.resumeAfterSleep(Duration.ofNanos(cluster.world().nanos() - fromNanos))
+        : process::resume;
+  }
+
+  private static Runnable stall(SimulatedLoop process, Lane lane) {
+    process.stall(lane);
+    return () -> process.unstall(lane);
+  }
+
+  private Runnable fill(Machine victim) {
+    victim.disk().fill(dice.chance(0.3) ? 0 : dice.spread(512, 256 << 10));
+    return victim.disk()::makeRoom;
+  }
+
+  /** One from long ago, or only without what it had not synced. */
+  private Backup oldDisk(Machine victim) {
+    return dice.pick(
+        Stream.concat(backupsOf(victim).stream(), Stream.of(victim.backup())).toList());
+  }
+
+  private List<Backup> backupsOf(Machine machine) {
+    return backups.computeIfAbsent(machine, _ -> new ArrayList<>());
+  }
+
+  /** A real cut loses packets, or delivers them all when it ends. */
+  private Runnable cut(Predicate<Packet> packets) {
+    return dice.chance(0.5) ? network.drop(packets)::lift : network.hold(packets)::lift;
+  }
+
+  private Runnable cutOneWay(Machine[] side) {
+    return cut(around(side).and(dice.chance(0.5) ? sentBy(side) : sentTo(side)));
+  }
+
+  private Machine[] side(Machine victim) {
+    return cluster.machines().stream()
+        .filter(machine -> machine.equals(victim) || dice.chance(0.4))
+        .toArray(Machine[]::new);
+  }
+
+  private Predicate<Packet> someChannels() {
+    return dice.chance(0.5) ? _ -> true : onChannel(dice.pick(List.of(Channel.values())));
+  }
+
+  private Predicate<Packet> somePackets(Machine victim) {
+    double share = dice.pick(List.of(0.02, 0.1, 0.3, 0.6));
+    Predicate<Packet> where = dice.chance(0.5) ? _ -> true : around(victim);
+    return where.and(_ -> dice.chance(share));
+  }
+
+  private Runnable failCalls(Predicate<Call> calls) {
+    return cluster.coordinator().impose(dice.chance(0.5) ? Fate.LOST : Fate.REFUSED, calls)::lift;
+  }
+
+  private Runnable garbleCalls() {
+    boolean changesOnly = dice.chance(0.7);
+    Predicate<Call> calls =
+        call -> (!changesOnly || call.kind() == Kind.COMPARE_AND_SET) && dice.chance(0.6);
+    return cluster.coordinator().impose(dice.pick(List.of(Fate.values())), calls)::lift;
+  }
+
+  private void handOver(Machine through, Machine successor) {
+    String name = dice.chance(0.5) ? successor.name() : null;
+    var _ =
+        through
+            .call(service -> service.handOver(name))
+            .thenRun(() -> cluster.world().coverage().count("handovers done"));
+  }
+}

@@ -1,0 +1,132 @@
+package tessera.sim.chaos;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import tessera.cluster.env.Message.Channel;
+import tessera.cluster.group.Member;
+import tessera.cluster.group.Roster;
+import tessera.sim.client.Clients;
+import tessera.sim.cluster.Cluster;
+import tessera.sim.cluster.Machine;
+import tessera.sim.world.Dice;
+import tessera.sim.world.World;
+
+/** Decides when faults strike, whom, and for how long. */
+final class Storm {
+  private static final Duration AFTERMATH = Duration.ofSeconds(10);
+  private static final int LONGEST_FAULT_MILLIS = 12_000;
+
+  private final Cluster cluster;
+  private final Clients clients;
+  private final World world;
+  private final Dice dice;
+  private final Injector injector;
+  private final List<Fault> kinds;
+  private final int maxGapMillis;
+  private final List<Runnable> repairs = new ArrayList<>();
+  private boolean over;
+
+  Storm(Cluster cluster, Clients clients) {
+    this.cluster = cluster;
+    this.clients = clients;
+    world = cluster.world();
+    dice = world.dice().fork();
+    injector = new Injector(cluster, dice);
+    double share = dice.pick(List.of(0.05, 0.1, 0.2, 0.2, 0.4, 1.0));
+    kinds = Stream.of(Fault.values()).filter(_ -> dice.chance(share)).toList();
+    maxGapMillis = (int) dice.spread(1_000, 10_000);
+    world.note(() -> "faults up to %d ms apart: %s".formatted(maxGapMillis, kinds));
+  }
+
+  void start() {
+    if (kinds.isEmpty()) {
+      world.coverage().count("runs without faults");
+      return;
+    }
+    strikeAtIntervals();
+    // The narrow windows, which faults at random times would seldom hit.
+    double duringChanges = dice.pick(List.of(0.0, 0.2, 0.5));
+    cluster.coordinator().observe(_ -> strikeSoon(duringChanges));
+    double duringCopies = dice.pick(List.of(0.0, 0.0, 0.005));
+    cluster
+        .network()
+        .observe(
+            packet -> strikeSoon(packet.message().channel() == Channel.BULK ? duringCopies : 0));
+  }
+
+  /** Ends every fault, and starts every machine. */
+  void stop() {
+    over = true;
+    List.copyOf(repairs).forEach(this::repair);
+    cluster.heal();
+    cluster.machines().forEach(machine -> machine.disk().keepPower());
+    cluster.machines().forEach(Machine::start);
+  }
+
+  private void strikeAtIntervals() {
+    world.after(
+        Duration.ofMillis(dice.between(1, maxGapMillis)),
+        () -> {
+          if (!over) {
+            injector.takeBackup();
+            strike();
+            strikeAtIntervals();
+          }
+        });
+  }
+
+  private void strikeSoon(double probability) {
+    if (dice.chance(probability)) {
+      world.afterNanos(dice.spread(100_000, 100_000_000), this::strike);
+    }
+  }
+
+  private void strike() {
+    if (over) {
+      return;
+    }
+    Fault fault = dice.pick(kinds);
+    Machine victim = chooseVictim();
+    Duration time = dice.millis(dice.chance(0.5) ? 10 : 1_000, LONGEST_FAULT_MILLIS);
+    world.note(() -> "*** %s, aimed at %s, for %d ms".formatted(fault, victim, time.toMillis()));
+    Optional<Runnable> repair = injector.inject(fault, victim);
+    if (repair.isEmpty()) {
+      world.note(() -> "*** (left out)");
+      return;
+    }
+    world.coverage().count("faults: " + fault.label());
+    clients.expectTrouble(time.plus(AFTERMATH));
+    if (fault == Fault.FULL_DISK) {
+      clients.expectEarlyExpiry();
+    }
+    Runnable noted =
+        () -> {
+          world.note(() -> "*** %s of %s ends".formatted(fault, victim));
+          repair.get().run();
+        };
+    repairs.add(noted);
+    world.after(time, () -> repair(noted));
+  }
+
+  private void repair(Runnable repair) {
+    if (repairs.remove(repair)) {
+      repair.run();
+    }
+  }
+
+  /** Mostly the primary or claimant, and the group: faults elsewhere decide little. */
+  private Machine chooseVictim() {
+    Roster roster = cluster.coordinator().roster();
+    Member owner = roster.primary().orElse(roster.claimant());
+    List<Member> group = roster.members();
+    if (owner != null && dice.chance(0.35)) {
+      return cluster.machine(owner);
+    }
+    return !group.isEmpty() && dice.chance(0.5)
+        ? cluster.machine(dice.pick(group))
+        : dice.pick(cluster.machines());
+  }
+}

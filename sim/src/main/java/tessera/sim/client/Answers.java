@@ -1,0 +1,66 @@
+package tessera.sim.client;
+
+import java.util.Optional;
+import tessera.index.Refusal;
+import tessera.store.Token;
+import tessera.store.write.WriteOutcome;
+import tessera.verify.history.Answer;
+import tessera.verify.oracle.Json;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Puts what a service said into the form in which a client would receive it. */
+final class Answers {
+  private Answers() {}
+
+  static Answer of(WriteOutcome outcome) {
+    return switch (outcome) {
+      case WriteOutcome.Refused refused -> of(refused.code().because(refused.detail()));
+      case WriteOutcome.Saved saved -> {
+        ObjectNode body = Json.object().put("seq", saved.token().seq());
+        saved.missing().forEach(body.putArray("missing")::add);
+        yield Answer.of(200, Json.bytes(body.put("token", saved.token().encode())));
+      }
+    };
+  }
+
+  static Answer of(Refusal refusal) {
+    return Answer.of(status(refusal.code()), Json.bytes(problem(refusal)));
+  }
+
+  static Answer ofSearch(Token snapshot, ObjectNode page) {
+    return Answer.of(200, Json.bytes(opening(snapshot).setAll(page)));
+  }
+
+  static Answer ofGet(Token snapshot, Optional<JsonNode> listing) {
+    ObjectNode body = opening(snapshot);
+    return listing.isPresent()
+        ? Answer.of(200, Json.bytes(body.set("listing", listing.get())))
+        : Answer.of(404, Json.bytes(body.setAll(problem(Refusal.Code.NOT_FOUND.because("")))));
+  }
+
+  static ObjectNode opening(Token snapshot) {
+    return Json.object().put("snapshot", snapshot.seq()).put("token", snapshot.encode());
+  }
+
+  static ObjectNode problem(Refusal refusal) {
+    return Json.object()
+        .put("status", status(refusal.code()))
+        .put("code", refusal.code().wireName())
+        .put("detail", refusal.detail())
+        .put("retryable", refusal.code().retryable());
+  }
+
+  private static int status(Refusal.Code code) {
+    return switch (code) {
+      case INVALID_REQUEST -> 400;
+      case NOT_FOUND -> 404;
+      case SNAPSHOT_EXPIRED, WRITE_LOST -> 410;
+      case TOO_LARGE -> 413;
+      case KEY_REUSED -> 422;
+      case OVERLOADED -> 429;
+      case TOO_STALE, LAGGING, UNAVAILABLE -> 503;
+      case OUTCOME_UNKNOWN -> 504;
+    };
+  }
+}

@@ -1,0 +1,135 @@
+package tessera.sim.client;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import tessera.sim.cluster.Cluster;
+import tessera.sim.cluster.Machine;
+import tessera.sim.world.Violation;
+import tessera.store.Limits;
+import tessera.store.Token;
+import tessera.verify.check.Checker;
+import tessera.verify.check.Promise;
+import tessera.verify.check.Rules;
+import tessera.verify.check.Verdict;
+import tessera.verify.history.History;
+
+/**
+ * A random crowd of clients. Nothing else may write to a cluster whose clients are to be checked.
+ */
+public final class Clients {
+  private final Cluster cluster;
+  private final Market market;
+  private final List<Seller> sellers = new ArrayList<>();
+  private final List<Exporter> exporters = new ArrayList<>();
+  private boolean diskLimitReachable;
+
+  /** They start at once. */
+  public Clients(Cluster cluster) {
+    this.cluster = cluster;
+    market = new Market(cluster);
+    diskLimitReachable = cluster.layout().limits().maxPinnedBytes() > 0;
+    int sellerCount = market.dice.between(1, 4);
+    int maxPauseMillis = sellerCount * (int) market.dice.spread(100, 1_500);
+    for (int i = 0; i < sellerCount; i++) {
+      sellers.add(new Seller(market, "seller" + i, maxPauseMillis));
+    }
+    for (int i = market.dice.between(1, 2); i > 0; i--) {
+      exporters.add(new Exporter(market));
+    }
+    new Shopper(market).start();
+  }
+
+  /** They begin nothing new, and go on repeating the batches whose outcome they do not know. */
+  public void stop() {
+    market.open = false;
+  }
+
+  /** The tokens of all acknowledged writes. */
+  public List<Token> acknowledged() {
+    return List.copyOf(market.acknowledged);
+  }
+
+  /** Says that the primary may not hear of pins during this time from now. */
+  public void expectTrouble(Duration time) {
+    long nowNanos = cluster.world().nanos();
+    market.history.add(new History.Fault(nowNanos, nowNanos + time.toNanos()));
+  }
+
+  /** Says that pins may expire at any time, for lack of room or because a clock has jumped. */
+  public void expectEarlyExpiry() {
+    diskLimitReachable = true;
+  }
+
+  /**
+   * Once no fault is left: learns the outcome of every batch, exports everything from every node,
+   * and checks all that any client was ever told.
+   */
+  public void finish() {
+    stop();
+    cluster.await(
+        "every batch is saved and every export ends",
+        () ->
+            sellers.stream().allMatch(Seller::isDone)
+                && exporters.stream().allMatch(Exporter::isDone));
+    cluster.await("every request is answered", () -> !isAnswerOwed());
+    cluster.awaitHealthy();
+    for (Machine machine : cluster.machines()) {
+      if (machine.isRunning()) {
+        exportEverything(machine);
+      }
+    }
+    Verdict verdict = check();
+    if (!verdict.isClean() || !verdict.coverage().endStateCompared()) {
+      throw new Violation(
+          "the checker found %s; it compared %s", verdict.violations(), verdict.coverage());
+    }
+  }
+
+  /** Checks what clients were told so far, when the outcome of some batches cannot be learned. */
+  public void checkUnfinished() {
+    stop();
+    cluster.await("every export ends", () -> exporters.stream().allMatch(Exporter::isDone));
+    var broken =
+        check().violations().stream().filter(each -> each.promise() != Promise.RESOLVED).toList();
+    if (!broken.isEmpty()) {
+      throw new Violation("the checker found %s", broken);
+    }
+  }
+
+  private boolean isAnswerOwed() {
+    market.visits.removeIf(visit -> !visit.isOwedAnAnswer());
+    return !market.visits.isEmpty();
+  }
+
+  /** Tries again if it is refused, as it is when it comes upon damage that nobody had found. */
+  private void exportEverything(Machine machine) {
+    for (int tries = 0; tries < 5; tries++) {
+      SlowExport export = SlowExport.complete(market, market.visit(machine));
+      cluster.await("the last export ends on " + machine, export::isOver);
+      if (export.isDone()) {
+        return;
+      }
+      cluster.runFor(Duration.ofSeconds(1));
+      cluster.awaitHealthy();
+    }
+    throw cluster.stuck(machine + " serves no fresh export");
+  }
+
+  private Verdict check() {
+    for (Machine machine : cluster.machines()) {
+      machine
+          .startsNanos()
+          .forEach(at -> market.history.add(new History.Restart(machine.name(), at)));
+    }
+    Limits limits = cluster.layout().limits();
+    return Checker.check(
+        market.history,
+        new Rules(
+            Cluster.SCHEMA,
+            limits.maxLag(),
+            limits.pinLease(),
+            limits.maxPinAge(),
+            diskLimitReachable));
+  }
+}

@@ -1,0 +1,92 @@
+package tessera.sim.client;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import tessera.cluster.ReadTerms;
+import tessera.sim.cluster.Cluster;
+import tessera.sim.cluster.Machine;
+import tessera.sim.world.Dice;
+import tessera.sim.world.World;
+import tessera.store.Token;
+import tessera.verify.history.History;
+import tessera.verify.random.RandomBatches;
+import tessera.verify.random.RandomRequests;
+import tools.jackson.databind.node.ObjectNode;
+
+/** What all clients share: the listings that they draw on, and the tokens that they were given. */
+final class Market {
+  private static final Duration READ_PATIENCE = Duration.ofMillis(250);
+
+  final Cluster cluster;
+  final World world;
+  final Dice dice;
+  final History history = new History();
+  final RandomBatches batches;
+  final RandomRequests requests;
+  final List<Token> acknowledged = new ArrayList<>();
+  final List<Token> snapshotsRead = new ArrayList<>();
+  final List<Visit> visits = new ArrayList<>();
+
+  /** Whether clients start new work. */
+  boolean open = true;
+
+  Market(Cluster cluster) {
+    this.cluster = cluster;
+    world = cluster.world();
+    dice = world.dice().fork();
+    int idCount = (int) dice.spread(4, 60);
+    batches = new RandomBatches(dice.nextLong(), idCount);
+    requests = new RandomRequests(dice.nextLong(), idCount);
+  }
+
+  /** Connects to any machine that has a process, even a paused or deposed one. */
+  Optional<Visit> visitAny() {
+    List<Machine> up = cluster.machines().stream().filter(Machine::isUp).toList();
+    return up.isEmpty() ? Optional.empty() : Optional.of(visit(dice.pick(up)));
+  }
+
+  Visit visit(Machine machine) {
+    visits.add(new Visit(world, machine));
+    return visits.getLast();
+  }
+
+  /** Chooses which snapshot to ask for, and says so in the request too. */
+  ReadTerms drawTerms(ObjectNode request) {
+    return switch (dice.nextInt(5)) {
+      case 0 -> fresh(request);
+      case 1 ->
+          recent(acknowledged, 3).map(token -> after(token, request)).orElse(ReadTerms.NEWEST);
+      case 2 ->
+          recent(snapshotsRead, 200).map(token -> at(token, request)).orElse(ReadTerms.NEWEST);
+      default -> ReadTerms.NEWEST;
+    };
+  }
+
+  static ReadTerms fresh(ObjectNode request) {
+    request.put("fresh", true);
+    return new ReadTerms(List.of(), OptionalLong.empty(), true, READ_PATIENCE);
+  }
+
+  /** The terms of a cursor into this snapshot. */
+  static ReadTerms within(Token snapshot) {
+    return new ReadTerms(List.of(snapshot), OptionalLong.of(snapshot.seq()), false, READ_PATIENCE);
+  }
+
+  private static ReadTerms after(Token token, ObjectNode request) {
+    request.put("token", token.encode());
+    return new ReadTerms(List.of(token), OptionalLong.empty(), false, READ_PATIENCE);
+  }
+
+  private static ReadTerms at(Token snapshot, ObjectNode request) {
+    request.put("at", snapshot.seq());
+    return new ReadTerms(List.of(), OptionalLong.of(snapshot.seq()), false, READ_PATIENCE);
+  }
+
+  private Optional<Token> recent(List<Token> tokens, int most) {
+    int back = (int) dice.spread(1, most);
+    return back > tokens.size() ? Optional.empty() : Optional.of(tokens.get(tokens.size() - back));
+  }
+}

@@ -1,0 +1,107 @@
+package tessera.sim.client;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import tessera.store.write.WriteOutcome;
+import tessera.verify.history.Answer;
+import tessera.verify.history.SentBatch;
+import tessera.verify.history.Write;
+
+/**
+ * Writes one batch at a time, and repeats it with its key until its outcome is known. It abandons
+ * some that were refused, so that one that was applied all the same leaves a gap in the seqs.
+ */
+final class Seller {
+  private final Market market;
+  private final String name;
+  private final int maxPauseMillis;
+  private final Duration patience;
+  private final List<SentBatch> saved = new ArrayList<>();
+  private int batchCount;
+  private @Nullable SentBatch batch;
+  private boolean mayBeApplied;
+
+  /** The try whose answer decides what happens next. Those given up on are only recorded. */
+  private @Nullable Visit awaited;
+
+  Seller(Market market, String name, int maxPauseMillis) {
+    this.market = market;
+    this.name = name;
+    this.maxPauseMillis = maxPauseMillis;
+    this.patience = market.dice.millis(100, 3_000);
+    goOn();
+  }
+
+  boolean isDone() {
+    return batch == null;
+  }
+
+  private void goOn() {
+    awaited = null;
+    market.world.after(market.dice.millis(maxPauseMillis / 10, maxPauseMillis), this::send);
+  }
+
+  private void send() {
+    if (batch == null && market.open) {
+      batch = draw();
+      mayBeApplied = false;
+    }
+    SentBatch sent = batch;
+    Optional<Visit> visit = sent == null ? Optional.empty() : market.visitAny();
+    if (sent != null && visit.isPresent()) {
+      send(sent, visit.get());
+    } else {
+      goOn();
+    }
+  }
+
+  private void send(SentBatch sent, Visit visit) {
+    awaited = visit;
+    visit.ask(
+        service -> service.write(sent.body(), sent.key()),
+        outcome -> {
+          if (outcome instanceof WriteOutcome.Saved acknowledged) {
+            market.acknowledged.add(acknowledged.token());
+          }
+          answered(sent, visit, Answers.of(outcome));
+        },
+        refusal -> answered(sent, visit, Answers.of(refusal)));
+    market.world.after(
+        patience,
+        () -> {
+          if (visit.equals(awaited)) {
+            answered(sent, visit, Answer.NONE);
+          }
+        });
+  }
+
+  private SentBatch draw() {
+    String key = name + "-" + ++batchCount;
+    if (!saved.isEmpty() && market.dice.chance(0.04)) {
+      return market.dice.pick(saved);
+    }
+    return market.dice.chance(0.03)
+        ? SentBatch.invalid(key, market.batches.invalidBatch())
+        : SentBatch.of(key, market.batches.batch(4));
+  }
+
+  private void answered(SentBatch sent, Visit visit, Answer answer) {
+    market.history.add(new Write(visit.call(), sent, answer));
+    market.world.note(() -> "  %s on %s: %s".formatted(sent, visit.call().node(), answer));
+    market.world.coverage().count("writes: " + (answer.isOk() ? "saved" : answer.code()));
+    if (!visit.equals(awaited)) {
+      return;
+    }
+    mayBeApplied |= answer.leavesOutcomeUnknown();
+    if (answer.isOk()) {
+      saved.add(sent);
+    }
+    if (!answer.retryable() || (!mayBeApplied && market.dice.chance(0.3))) {
+      batch = null;
+    }
+    goOn();
+  }
+}

@@ -1,0 +1,74 @@
+package tessera.sim.client;
+
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import tessera.cluster.ReadTerms;
+import tessera.index.Refusal;
+import tessera.sim.probe.Reader;
+import tessera.store.read.Snapshot;
+import tessera.verify.history.Answer;
+import tessera.verify.history.Call;
+import tessera.verify.history.Read;
+import tessera.verify.oracle.Json;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Gets and searches on any node, on any terms, without waiting for earlier answers. */
+final class Shopper {
+  private final Market market;
+  private final Reader reader = new Reader();
+
+  Shopper(Market market) {
+    this.market = market;
+  }
+
+  void start() {
+    if (market.open) {
+      market.visitAny().ifPresent(market.dice.chance(0.5) ? this::get : this::search);
+      market.world.after(market.dice.millis(10, 200), this::start);
+    }
+  }
+
+  private void get(Visit visit) {
+    String id = market.requests.id();
+    ObjectNode request = Json.object();
+    read(
+        visit,
+        market.drawTerms(request),
+        snapshot -> Answers.ofGet(snapshot.token(), reader.get(snapshot.index(), id)),
+        (call, answer) -> new Read.Get(call, id, request.toString(), answer));
+  }
+
+  private void search(Visit visit) {
+    ObjectNode query = market.requests.search();
+    ObjectNode request = query.deepCopy();
+    read(
+        visit,
+        market.drawTerms(request),
+        snapshot -> Answers.ofSearch(snapshot.token(), reader.search(snapshot.index(), query)),
+        (call, answer) -> new Read.Search(call, request.toString(), answer));
+  }
+
+  private void read(
+      Visit visit,
+      ReadTerms terms,
+      Function<Snapshot, Answer> work,
+      BiFunction<Call, Answer, Read> entry) {
+    Consumer<Answer> record =
+        answer -> {
+          market.history.add(entry.apply(visit.call(), answer));
+          market.world.coverage().count("reads: " + (answer.isServed() ? "served" : answer.code()));
+        };
+    visit.ask(
+        service -> service.read(terms),
+        snapshot -> {
+          try (snapshot) {
+            record.accept(visit.guarded(snapshot, () -> work.apply(snapshot)));
+            market.snapshotsRead.add(snapshot.token());
+          } catch (Refusal refusal) {
+            record.accept(Answers.of(refusal));
+          }
+        },
+        refusal -> record.accept(Answers.of(refusal)));
+  }
+}

@@ -1,0 +1,100 @@
+package tessera.sim.client;
+
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import tessera.cluster.Service;
+import tessera.index.Refusal;
+import tessera.index.segment.CorruptDataException;
+import tessera.sim.cluster.Machine;
+import tessera.sim.world.SimulatedLoop;
+import tessera.sim.world.Violation;
+import tessera.sim.world.World;
+import tessera.store.read.Snapshot;
+import tessera.verify.history.Call;
+
+/** One request to one process, which may end before it answers. */
+final class Visit {
+  private final World world;
+  private final Machine machine;
+  private final SimulatedLoop process;
+  private final Service service;
+  private final long sentNanos;
+  private boolean answered;
+
+  Visit(World world, Machine machine) {
+    this.world = world;
+    this.machine = machine;
+    this.process = machine.loop();
+    this.service = machine.service();
+    this.sentNanos = world.nanos();
+  }
+
+  /** Either callback runs as the process, in a task of its own. */
+  <T> void ask(
+      Function<Service, CompletableFuture<T>> request,
+      Consumer<T> done,
+      Consumer<Refusal> refused) {
+    process.execute(
+        () -> {
+          var _ =
+              request
+                  .apply(service)
+                  .whenComplete(
+                      (value, failure) -> {
+                        answered = true;
+                        process.execute(
+                            failure == null
+                                ? () -> done.accept(value)
+                                : () -> refused.accept(asRefusal(failure)));
+                      });
+        });
+  }
+
+  /** Reads from a snapshot as a server does. Throws the refusal that the client would get. */
+  <T> T guarded(Snapshot snapshot, Supplier<T> read) {
+    if (snapshot.isRevoked()) {
+      throw Refusal.Code.SNAPSHOT_EXPIRED.because("revoked during the read");
+    }
+    try {
+      return read.get();
+    } catch (CorruptDataException damage) {
+      if (!machine.wasEverDamaged()) {
+        throw new Violation(
+            damage, "a reader found damage on " + machine + ", whose disk is sound");
+      }
+      world.coverage().count("damage found by readers");
+      service.reportDamage(damage);
+      throw Refusal.Code.LAGGING.because("found damage");
+    }
+  }
+
+  /** Runs a task as the process, unless it has ended by then. */
+  void later(Duration delay, Runnable task) {
+    process.schedule(delay, task);
+  }
+
+  /** The call, as ending now. */
+  Call call() {
+    return new Call(machine.name(), sentNanos, world.nanos());
+  }
+
+  boolean isBroken() {
+    return process.hasEnded();
+  }
+
+  boolean isOwedAnAnswer() {
+    return !answered && !isBroken();
+  }
+
+  private Refusal asRefusal(Throwable failure) {
+    Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
+    if (cause instanceof Refusal refusal) {
+      return refusal;
+    }
+    throw new Violation(failure, machine + " failed a request with " + failure);
+  }
+}

@@ -1,0 +1,276 @@
+package tessera.sim.cluster;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import tessera.cluster.NodeSettings;
+import tessera.cluster.ReadTerms;
+import tessera.cluster.env.Message;
+import tessera.cluster.group.ClusterRecord;
+import tessera.cluster.group.Group;
+import tessera.cluster.group.Member;
+import tessera.cluster.group.Roster;
+import tessera.index.Refusal;
+import tessera.index.schema.Schema;
+import tessera.sim.probe.Reader;
+import tessera.sim.world.SimulatedCoordinator;
+import tessera.sim.world.SimulatedNetwork;
+import tessera.sim.world.SimulatedNetwork.Packet;
+import tessera.sim.world.Violation;
+import tessera.sim.world.World;
+import tessera.store.Config;
+import tessera.store.Token;
+import tessera.store.read.Snapshot;
+import tessera.store.write.WriteOutcome;
+import tessera.store.write.WriteOutcome.Saved;
+
+/**
+ * Machines named n1, n2, ..., their network and their coordinator. A scenario reads:
+ *
+ * <pre>{@code
+ * Cluster cluster = Cluster.running(world, Layout.of(4));
+ * Machine primary = cluster.primary();
+ * Machine behind = cluster.standbys().getFirst();
+ * cluster.network().drop(sentBy(primary).and(sentTo(behind)));
+ * cluster.save("kettle");
+ * primary.cutPower();
+ * cluster.awaitPrimaryOtherThan(primary);
+ * assertThat(cluster.holds(cluster.primary(), "kettle")).isTrue();
+ * }</pre>
+ */
+public final class Cluster {
+  public static final Schema SCHEMA = Schema.listings();
+
+  /** How long anything that should happen may take. */
+  public static final Duration PATIENCE = Duration.ofSeconds(60);
+
+  private static final long CLUSTER_ID = 7;
+  private static final Duration POLL = Duration.ofMillis(50);
+
+  private final World world;
+  private final Layout layout;
+  private final SimulatedNetwork network;
+  private final SimulatedCoordinator coordinator;
+  private final OneHistory history;
+  private final List<Machine> machines = new ArrayList<>();
+  private final List<Invariant> invariants = new ArrayList<>();
+
+  /** A cluster just after {@code init}, with no node started. */
+  public Cluster(World world, Layout layout) {
+    this.world = world;
+    this.layout = layout;
+    Config config = new Config(SCHEMA.toJson(), layout.limits());
+    network = new SimulatedNetwork(world);
+    coordinator =
+        new SimulatedCoordinator(world, new ClusterRecord(CLUSTER_ID, config, Roster.INITIAL));
+    for (int i = 1; i <= layout.nodes(); i++) {
+      String name = "n" + i;
+      String zone = layout.zones() == 1 ? "" : "zone" + i % layout.zones();
+      machines.add(new Machine(this, new NodeSettings(name, name, name, zone, layout.tuning())));
+    }
+    history = new OneHistory(this);
+    invariants.add(history);
+    invariants.add(new CommittedIsDurable(this, history));
+    invariants.add(new SyncedIsKept(this, history));
+    invariants.add(new ServesWithinLag(this));
+    invariants.add(new PinsExpire(this));
+    invariants.add(new Milestones(this));
+    coordinator.observe(roster -> invariants.forEach(each -> each.afterRoster(roster)));
+  }
+
+  /** Starts every node, and returns once the cluster {@linkplain #isHealthy is healthy}. */
+  public static Cluster running(World world, Layout layout) {
+    Cluster cluster = new Cluster(world, layout);
+    cluster.machines.forEach(Machine::start);
+    cluster.awaitHealthy();
+    return cluster;
+  }
+
+  public World world() {
+    return world;
+  }
+
+  public Layout layout() {
+    return layout;
+  }
+
+  public SimulatedNetwork network() {
+    return network;
+  }
+
+  public SimulatedCoordinator coordinator() {
+    return coordinator;
+  }
+
+  public List<Machine> machines() {
+    return List.copyOf(machines);
+  }
+
+  public Machine machine(String name) {
+    return machines.stream().filter(each -> each.name().equals(name)).findFirst().orElseThrow();
+  }
+
+  public Machine machine(Member member) {
+    return machine(member.name());
+  }
+
+  /** The group in the coordinator's record. */
+  public Optional<Group> group() {
+    return Optional.ofNullable(coordinator.roster().group());
+  }
+
+  /** The primary in the coordinator's record, whether or not it lives. */
+  public Machine primary() {
+    return machine(group().orElseThrow().primary());
+  }
+
+  /** The standbys in the coordinator's record. */
+  public List<Machine> standbys() {
+    return group().orElseThrow().standbys().stream().map(this::machine).toList();
+  }
+
+  /** The machines outside the group. */
+  public List<Machine> replicas() {
+    List<Machine> listed = coordinator.roster().members().stream().map(this::machine).toList();
+    return machines.stream().filter(each -> !listed.contains(each)).toList();
+  }
+
+  public static Predicate<Packet> sentBy(Machine... senders) {
+    List<String> names = List.of(senders).stream().map(Machine::name).toList();
+    return packet -> names.contains(packet.from());
+  }
+
+  public static Predicate<Packet> sentTo(Machine... receivers) {
+    List<String> names = List.of(receivers).stream().map(Machine::name).toList();
+    return packet -> names.contains(packet.to());
+  }
+
+  /** Packets between these machines and the others, either way. */
+  public static Predicate<Packet> around(Machine... side) {
+    Predicate<Packet> leaves = sentBy(side);
+    Predicate<Packet> enters = sentTo(side);
+    return packet -> leaves.test(packet) != enters.test(packet);
+  }
+
+  public static Predicate<Packet> carrying(Class<? extends Message> kind) {
+    return packet -> kind.isInstance(packet.message());
+  }
+
+  public static Predicate<Packet> onChannel(Message.Channel channel) {
+    return packet -> packet.message().channel() == channel;
+  }
+
+  /** Ends every fault of the network and the coordinator. */
+  public void heal() {
+    world.note(() -> "*** the network and the coordinator heal");
+    network.liftAll();
+    coordinator.liftAll();
+  }
+
+  public void runFor(Duration time) {
+    world.runFor(time);
+  }
+
+  /** Stops at the very event that makes the condition hold. Fails if none does. */
+  public void await(String what, BooleanSupplier condition) {
+    if (!world.runUntil(condition, PATIENCE)) {
+      throw stuck("waited in vain until " + what);
+    }
+  }
+
+  /** Gives the answer, or throws the {@link Refusal} that came in its place. */
+  public <T> T await(CompletableFuture<T> answer) {
+    await("a node answers", answer::isDone);
+    try {
+      return answer.join();
+    } catch (CompletionException e) {
+      throw e.getCause() instanceof Refusal refusal ? refusal : e;
+    }
+  }
+
+  public void awaitPrimaryOtherThan(Machine former) {
+    await(
+        "a primary other than " + former + " serves",
+        () -> !primary().equals(former) && primary().isServing());
+  }
+
+  public void awaitHealthy() {
+    for (long waited = 0; !isHealthy(); waited += POLL.toNanos()) {
+      if (waited > PATIENCE.toNanos()) {
+        throw stuck("the cluster did not become healthy");
+      }
+      world.runFor(POLL);
+    }
+  }
+
+  /**
+   * Whether the group is as full as the running nodes can make it and all its members live, and
+   * every running node serves all that the primary has logged.
+   */
+  public boolean isHealthy() {
+    Roster roster = coordinator.roster();
+    List<Machine> running = machines.stream().filter(Machine::isRunning).toList();
+    return roster.members().size() == Math.min(3, running.size())
+        && roster.members().stream().allMatch(member -> machine(member).is(member))
+        && roster.primary().isPresent()
+        && running.stream()
+            .allMatch(
+                each ->
+                    each.isServing() && each.store().committed().equals(primary().store().last()));
+  }
+
+  /** Starts to put a listing with this id, through this machine, with the id as its key. */
+  public CompletableFuture<WriteOutcome> put(Machine through, String id) {
+    byte[] body = "{\"put\":{\"id\":\"%s\"}}".formatted(id).getBytes(UTF_8);
+    return through.call(service -> service.write(body, id));
+  }
+
+  /** Puts a listing through the primary, and fails unless the first try is acknowledged. */
+  public Saved save(String id) {
+    WriteOutcome outcome = await(put(primary(), id));
+    if (outcome instanceof Saved saved) {
+      return saved;
+    }
+    throw stuck("the write of " + id + " got " + outcome);
+  }
+
+  /** Pins a snapshot, which the caller closes, or throws the {@link Refusal}. */
+  public Snapshot read(Machine machine, ReadTerms terms) {
+    return await(machine.call(service -> service.read(terms)));
+  }
+
+  /** Whether the machine's newest snapshot has this listing, even if it would not serve it. */
+  public boolean holds(Machine machine, String id) {
+    try (Snapshot snapshot = machine.store().snapshots().newest()) {
+      return new Reader().get(snapshot.index(), id).isPresent();
+    }
+  }
+
+  /** Whether a forced recovery gave this write up; empty in the few cases that are not known. */
+  public Optional<Boolean> wasGivenUp(Token token) {
+    return history.wasGivenUp(token);
+  }
+
+  /** A failure that shows where every node stands. */
+  public Violation stuck(String problem) {
+    return new Violation(
+        "%s%n  %s%n%s",
+        problem,
+        coordinator,
+        machines.stream().map(each -> "  " + each.describe()).collect(Collectors.joining("\n")));
+  }
+
+  void afterTask(Machine machine) {
+    for (Invariant invariant : invariants) {
+      invariant.afterTask(machine);
+    }
+  }
+}

@@ -1,0 +1,68 @@
+package tessera.sim.cluster;
+
+import java.util.HashMap;
+import java.util.Map;
+import tessera.cluster.group.Group;
+import tessera.cluster.group.Member;
+import tessera.cluster.group.Roster;
+import tessera.store.Store;
+import tessera.store.log.LogId;
+
+/**
+ * Every committed record has been synced by the listed primary and by a listed standby: by those
+ * very runs of the nodes, and whenever the record or the list changes.
+ */
+final class CommittedIsDurable implements Invariant {
+  private final Cluster cluster;
+  private final OneHistory history;
+  private final Map<Long, LogId> syncedByIncarnation = new HashMap<>();
+  private LogId checked = LogId.START;
+
+  CommittedIsDurable(Cluster cluster, OneHistory history) {
+    this.cluster = cluster;
+    this.history = history;
+  }
+
+  static LogId lastSynced(Store store) {
+    return store.durable().value() == 0
+        ? LogId.START
+        : new LogId(store.epochAt(store.durable()), store.durable());
+  }
+
+  @Override
+  public void afterTask(Machine machine) {
+    LogId synced = lastSynced(machine.store());
+    machine
+        .self()
+        .ifPresent(
+            self ->
+                syncedByIncarnation.merge(
+                    self.incarnation(), synced, (a, b) -> a.compareTo(b) > 0 ? a : b));
+    if (!history.last().equals(checked)) {
+      check();
+    }
+  }
+
+  @Override
+  public void afterRoster(Roster roster) {
+    check();
+  }
+
+  private void check() {
+    checked = history.last();
+    if (!checked.equals(LogId.START) && cluster.group().filter(this::hasSynced).isEmpty()) {
+      throw cluster.stuck(
+          checked + " is committed, but not synced by the listed primary and a listed standby");
+    }
+  }
+
+  private boolean hasSynced(Group group) {
+    return hasSynced(group.primary()) && group.standbys().stream().anyMatch(this::hasSynced);
+  }
+
+  /** A log that ends in a later epoch holds all that was committed, or {@link OneHistory} fails. */
+  private boolean hasSynced(Member member) {
+    return syncedByIncarnation.getOrDefault(member.incarnation(), LogId.START).compareTo(checked)
+        >= 0;
+  }
+}

@@ -1,0 +1,12 @@
+package tessera.sim.cluster;
+
+import tessera.cluster.group.Roster;
+
+/** Something that holds at every moment. It throws a violation at the event that breaks it. */
+interface Invariant {
+  /** The machine is up, and has just run a task or a job. */
+  void afterTask(Machine machine);
+
+  /** The coordinator has just recorded this. */
+  default void afterRoster(Roster roster) {}
+}

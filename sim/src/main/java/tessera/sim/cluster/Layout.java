@@ -1,0 +1,39 @@
+package tessera.sim.cluster;
+
+import java.time.Duration;
+import java.util.List;
+import tessera.sim.world.Dice;
+import tessera.sim.world.Tunings;
+import tessera.store.Limits;
+import tessera.store.Tuning;
+
+/** What a simulated cluster is made of. The nodes are dealt out over the zones in turn. */
+public record Layout(int nodes, int zones, Limits limits, Tuning tuning) {
+  private static final Limits SHORT =
+      new Limits(Duration.ofSeconds(5), Duration.ofSeconds(3), Duration.ofSeconds(20), 0, 1);
+
+  /** So many nodes in one zone, with short pins and tiny files. */
+  public static Layout of(int nodes) {
+    return new Layout(nodes, 1, SHORT, Tunings.SMALL);
+  }
+
+  public static Layout draw(Dice dice) {
+    Limits limits =
+        new Limits(
+            dice.millis(2_000, 5_000),
+            dice.millis(1_000, 4_000),
+            dice.millis(4_000, 12_000),
+            dice.chance(0.5) ? 0 : dice.spread(128 << 10, 1 << 20),
+            1);
+    int nodes = dice.pick(List.of(2, 3, 3, 3, 4, 4, 4, 5, 5, 6, 7, 8));
+    return new Layout(nodes, dice.between(1, 3), limits, Tunings.draw(dice, List.of(2, 3, 4, 8)));
+  }
+
+  public Layout with(Limits other) {
+    return new Layout(nodes, zones, other, tuning);
+  }
+
+  public Layout with(Tuning other) {
+    return new Layout(nodes, zones, limits, other);
+  }
+}

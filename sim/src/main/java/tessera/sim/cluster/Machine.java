@@ -1,0 +1,280 @@
+package tessera.sim.cluster;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import tessera.cluster.Environment;
+import tessera.cluster.Node;
+import tessera.cluster.NodeSettings;
+import tessera.cluster.Service;
+import tessera.cluster.env.Coordinator;
+import tessera.cluster.group.Member;
+import tessera.sim.world.SimulatedDisk;
+import tessera.sim.world.SimulatedDisk.Backup;
+import tessera.sim.world.SimulatedLoop;
+import tessera.sim.world.Tear;
+import tessera.sim.world.World;
+import tessera.store.Store;
+import tessera.store.env.DiskFullException;
+
+/** A disk and the node that runs on it, if one does. Its name is also its address. */
+public final class Machine {
+  /** What a fault has done to a disk, in the terms of the fault model. */
+  public enum Loss {
+    NONE,
+    EMPTY,
+    /** Rolled back, or damaged in a way that may look like that. */
+    OLD
+  }
+
+  private final Cluster cluster;
+  private final World world;
+  private final NodeSettings settings;
+  private final SimulatedDisk disk;
+  private final Map<Long, Loss> lossByIncarnation = new HashMap<>();
+  private final List<Long> startsNanos = new ArrayList<>();
+  private @Nullable SimulatedLoop loop;
+  private @Nullable Node node;
+  private Duration jobTime = Duration.ofNanos(500_000);
+  private boolean everDamaged;
+
+  /** Whether a node has started on this disk. From then on, one must even if it is full. */
+  private boolean hasStore;
+
+  Machine(Cluster cluster, NodeSettings settings) {
+    this.cluster = cluster;
+    this.world = cluster.world();
+    this.settings = settings;
+    this.disk = new SimulatedDisk(world);
+  }
+
+  public String name() {
+    return settings.name();
+  }
+
+  public SimulatedDisk disk() {
+    return disk;
+  }
+
+  /** Whether it has a process, which may be paused. */
+  public boolean isUp() {
+    return node != null;
+  }
+
+  public boolean isRunning() {
+    return isUp() && loop().isRunning();
+  }
+
+  public boolean isServing() {
+    return isUp() && service().isServing();
+  }
+
+  /** The loop of its latest process. */
+  public SimulatedLoop loop() {
+    return Objects.requireNonNull(loop, "never started");
+  }
+
+  public Store store() {
+    return node().store();
+  }
+
+  public Service service() {
+    return node().service();
+  }
+
+  /** When each of its processes started. */
+  public List<Long> startsNanos() {
+    return List.copyOf(startsNanos);
+  }
+
+  /** Who its process says it is. */
+  public Optional<Member> self() {
+    return Optional.ofNullable(node).map(Node::member);
+  }
+
+  /** Whether it still is this very run of the node. */
+  public boolean is(Member member) {
+    return self().filter(self -> self.incarnation() == member.incarnation()).isPresent();
+  }
+
+  /** Calls its service as a client would. There is no answer if the process ends first. */
+  public <T> CompletableFuture<T> call(Function<Service, CompletableFuture<T>> request) {
+    CompletableFuture<CompletableFuture<T>> accepted = new CompletableFuture<>();
+    loop().execute(() -> accepted.complete(request.apply(service())));
+    return accepted.thenCompose(answer -> answer);
+  }
+
+  /** Starts a process, unless one is up. */
+  public void start() {
+    if (isUp()) {
+      return;
+    }
+    note("starts");
+    startsNanos.add(world.nanos());
+    SimulatedLoop next = new SimulatedLoop(world, name());
+    Coordinator coordinator = cluster.coordinator().connect(name(), next);
+    loop = next;
+    next.setJobTime(jobTime);
+    next.onPowerCut(() -> cutPower(Tear.any(world.dice())));
+    next.afterEachTask(this::afterTask);
+    Environment environment =
+        new Environment(
+            next, disk, cluster.network().from(name()), coordinator, world.dice().fork());
+    next.runNow(() -> startNode(environment));
+  }
+
+  /** Ends the process. What it had not synced stays in the machine's cache. */
+  public void kill() {
+    if (isUp()) {
+      end("is killed");
+      disk.processEnded();
+      cluster.network().refuse(name());
+    }
+  }
+
+  public void restart() {
+    kill();
+    start();
+  }
+
+  /** Cuts the power, and loses all that was not synced. */
+  public void cutPower() {
+    cutPower(Tear.NOTHING_KEPT);
+  }
+
+  public void cutPower(Tear tear) {
+    end("loses power, " + tear);
+    disk.cutPower(tear);
+    cluster.network().unplug(name());
+    world.coverage().count("power cuts");
+  }
+
+  public void pause() {
+    note("pauses");
+    loop().pause();
+  }
+
+  public void resume() {
+    note("resumes");
+    loop().resume();
+  }
+
+  /** Sets the usual time of its jobs, from now on and after restarts. */
+  public void setJobTime(Duration usual) {
+    jobTime = usual;
+    if (loop != null) {
+      loop.setJobTime(usual);
+    }
+  }
+
+  /** What a power cut would leave on its disk now. */
+  public Backup backup() {
+    return disk.backup(Tear.NOTHING_KEPT);
+  }
+
+  /** Kills the process and puts an old disk in. */
+  public void rollBack(Backup backup) {
+    replaceDisk(backup, Loss.OLD);
+  }
+
+  /** Kills the process and puts an empty disk in. */
+  public void wipe() {
+    replaceDisk(Backup.EMPTY, Loss.EMPTY);
+  }
+
+  /** Kills the process and damages one byte on its disk. */
+  public void flipByte() {
+    kill();
+    disk.flipByte()
+        .ifPresent(
+            file -> {
+              note("has a byte flipped in " + file);
+              everDamaged = true;
+            });
+  }
+
+  /** What faults have done to the disk since it belonged to this run of the node. */
+  public Loss lossSince(Member member) {
+    // Damage may be found at any later time, so it never stops counting.
+    return everDamaged ? Loss.OLD : lossByIncarnation.getOrDefault(member.incarnation(), Loss.NONE);
+  }
+
+  public boolean wasEverDamaged() {
+    return everDamaged;
+  }
+
+  private void startNode(Environment environment) {
+    try {
+      Node started = Node.start(settings, environment);
+      node = started;
+      hasStore = true;
+      cluster.network().listen(name(), environment.loop(), started);
+    } catch (DiskFullException full) {
+      if (hasStore) {
+        throw full;
+      }
+      end("has no room for a new store, and does not start");
+      disk.processEnded();
+    }
+  }
+
+  private void replaceDisk(Backup backup, Loss loss) {
+    kill();
+    note("gets a disk that is " + loss);
+    disk.restore(backup);
+    hasStore = false;
+    lossByIncarnation.replaceAll((_, _) -> loss);
+  }
+
+  private void afterTask() {
+    self().ifPresent(self -> lossByIncarnation.putIfAbsent(self.incarnation(), Loss.NONE));
+    cluster.afterTask(this);
+  }
+
+  private void end(String how) {
+    note(how);
+    node = null;
+    if (loop != null) {
+      loop.end();
+      loop.freeMemory();
+    }
+  }
+
+  private Node node() {
+    return Objects.requireNonNull(node, () -> name() + " is down");
+  }
+
+  private void note(String event) {
+    world.note(() -> "*** " + name() + " " + event);
+  }
+
+  @Override
+  public String toString() {
+    return name();
+  }
+
+  /** One line on where it stands. */
+  String describe() {
+    if (!isUp()) {
+      return name() + ": down";
+    }
+    Store store = store();
+    return "%s: %s, promised %s, last %s, durable %s, committed %s, retained after %s, %s"
+        .formatted(
+            name(),
+            !isRunning() ? "paused" : isServing() ? "serving" : "not serving",
+            store.promised(),
+            store.last(),
+            store.durable(),
+            store.committed(),
+            store.retainedAfter(),
+            disk.list());
+  }
+}

@@ -1,0 +1,57 @@
+package tessera.sim.cluster;
+
+import java.util.HashMap;
+import java.util.Map;
+import tessera.cluster.group.Roster;
+import tessera.sim.world.Coverage;
+import tessera.sim.world.SimulatedLoop;
+import tessera.store.Store;
+import tessera.store.log.LogId;
+
+/** Counts what the cluster has been through, from how its stores and its roster change. */
+final class Milestones implements Invariant {
+  private record Seen(SimulatedLoop process, long diskId, LogId last, LogId committed) {}
+
+  private final Coverage coverage;
+  private final Map<Machine, Seen> seen = new HashMap<>();
+  private final Map<SimulatedLoop, Long> mergesByProcess = new HashMap<>();
+  private Roster roster = Roster.INITIAL;
+
+  Milestones(Cluster cluster) {
+    this.coverage = cluster.world().coverage();
+  }
+
+  @Override
+  public void afterTask(Machine machine) {
+    Store store = machine.store();
+    Seen now = new Seen(machine.loop(), store.diskId(), store.last(), store.committed());
+    Seen before = seen.put(machine, now);
+    if (before == null || !before.process().equals(now.process()) || before.equals(now)) {
+      return;
+    }
+    long merges = store.stats().merges();
+    coverage.add("merges replayed", merges - mergesByProcess.getOrDefault(now.process(), 0L));
+    mergesByProcess.put(now.process(), merges);
+    if (before.diskId() != now.diskId()) {
+      coverage.count(now.last().equals(LogId.START) ? "stores reset" : "images installed");
+    } else if (before.last().position().isAfter(now.last().position())
+        || (before.last().position().isAfter(store.retainedAfter())
+            && !store.epochAt(before.last().position()).equals(before.last().epoch()))) {
+      coverage.count("truncations");
+    }
+  }
+
+  @Override
+  public void afterRoster(Roster next) {
+    if (next.epoch().isAfter(roster.epoch())) {
+      coverage.count("claims");
+    } else if (roster.group() == null) {
+      coverage.count("first elections");
+    } else if (roster.claimant() == null) {
+      coverage.count("changes of standbys");
+    } else {
+      coverage.count(next.forcedIn().equals(next.epoch()) ? "forced recoveries" : "takeovers");
+    }
+    roster = next;
+  }
+}

@@ -1,0 +1,129 @@
+package tessera.sim.cluster;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import tessera.cluster.group.Roster;
+import tessera.index.segment.CorruptDataException;
+import tessera.store.Store;
+import tessera.store.Token;
+import tessera.store.log.Epoch;
+import tessera.store.log.LogId;
+import tessera.store.log.Position;
+
+/**
+ * No two nodes ever commit different records at one position. Only a forced recovery gives records
+ * up, and then only those that its primary lacks.
+ */
+final class OneHistory implements Invariant {
+  private record Entry(LogId id, String firstOn) {}
+
+  private final Cluster cluster;
+  private final List<Entry> entries = new ArrayList<>();
+  private final Map<LogId, Integer> checksums = new HashMap<>();
+  private final Map<Machine, LogId> checked = new HashMap<>();
+
+  /** The newest seq after each position at which some node's commit point has stood. */
+  private final NavigableMap<Position, Long> seqs = new TreeMap<>();
+
+  private Epoch forcedIn = Epoch.NONE;
+  private long surelyKeptSeq;
+  private long maybeKeptSeq;
+
+  OneHistory(Cluster cluster) {
+    this.cluster = cluster;
+    seqs.put(Position.START, 0L);
+  }
+
+  /** The last record that any node has committed. */
+  LogId last() {
+    return entries.isEmpty() ? LogId.START : entries.getLast().id();
+  }
+
+  boolean contains(LogId id) {
+    return !id.position().isAfter(last().position())
+        && (id.equals(LogId.START) || entry(id.position()).id().equals(id));
+  }
+
+  Optional<Boolean> wasGivenUp(Token token) {
+    if (!forcedIn.isAfter(token.epoch()) || token.seq() <= surelyKeptSeq) {
+      return Optional.of(false);
+    }
+    return token.seq() > maybeKeptSeq ? Optional.of(true) : Optional.empty();
+  }
+
+  @Override
+  public void afterTask(Machine machine) {
+    Store store = machine.store();
+    LogId committed = store.committed();
+    LogId before = checked.getOrDefault(machine, LogId.START);
+    if (committed.equals(before)) {
+      return;
+    }
+    checked.put(machine, committed);
+    // After a restart on an old disk the last record is enough: it names all before it.
+    long first = Math.min(before.position().value() + 1, committed.position().value());
+    for (long at = Math.max(1, first); at <= committed.position().value(); at++) {
+      Position position = new Position(at);
+      LogId id = new LogId(store.epochAt(position), position);
+      checkPlace(machine, id);
+      if (position.isAfter(store.retainedAfter()) && !machine.wasEverDamaged()) {
+        checkBytes(machine, id);
+      }
+    }
+    seqs.putIfAbsent(committed.position(), store.snapshots().newestSeq());
+  }
+
+  @Override
+  public void afterRoster(Roster roster) {
+    if (roster.claimant() == null && roster.forcedIn().isAfter(forcedIn)) {
+      forcedIn = roster.forcedIn();
+      Store kept = cluster.primary().store();
+      entries.removeIf(
+          entry ->
+              entry.id().position().isAfter(kept.last().position())
+                  || !kept.epochAt(entry.id().position()).equals(entry.id().epoch()));
+      surelyKeptSeq = seqOf(seqs.floorEntry(last().position()));
+      maybeKeptSeq = seqOf(seqs.ceilingEntry(last().position()));
+    }
+  }
+
+  private static long seqOf(Map.@Nullable Entry<Position, Long> entry) {
+    return entry == null ? 0 : entry.getValue();
+  }
+
+  private void checkPlace(Machine machine, LogId id) {
+    if (contains(id) || forcedIn.isAfter(machine.store().committed().epoch())) {
+      return;
+    }
+    if (!id.position().equals(last().position().next())) {
+      Entry other = entry(id.position().min(last().position()));
+      throw cluster.stuck(
+          "%s committed %s, but %s committed %s"
+              .formatted(machine, id, other.firstOn(), other.id()));
+    }
+    entries.add(new Entry(id, machine.name()));
+    cluster.world().note(() -> "commits " + id + " as the first to do so");
+  }
+
+  private void checkBytes(Machine machine, LogId id) {
+    try {
+      int checksum = Arrays.hashCode(machine.store().read(id.position()).bytes());
+      if (checksums.computeIfAbsent(id, _ -> checksum) != checksum) {
+        throw cluster.stuck("%s committed other bytes as %s".formatted(machine, id));
+      }
+    } catch (CorruptDataException e) {
+      throw cluster.stuck("%s cannot read %s from a sound disk: %s".formatted(machine, id, e));
+    }
+  }
+
+  private Entry entry(Position position) {
+    return entries.get((int) position.value() - 1);
+  }
+}

@@ -1,0 +1,66 @@
+package tessera.sim.cluster;
+
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+import tessera.cluster.group.Member;
+import tessera.store.Store;
+import tessera.store.log.Position;
+
+/**
+ * Disk is bounded: whatever its readers and replicas do, a primary that has run for the age limit
+ * has reclaimed every snapshot that was already superseded when that time began.
+ */
+final class PinsExpire implements Invariant {
+  private static final Duration SLACK = Duration.ofSeconds(1);
+
+  /** A longer time without a task means that the primary stood still. */
+  private static final long STALL_NANOS = Duration.ofMillis(200).toNanos();
+
+  private final Cluster cluster;
+  private final long limitNanos;
+  private @Nullable Member watched;
+  private long sinceNanos;
+  private long seenNanos;
+  private long newestSeqThen;
+
+  /** Once the limit has passed: the record by which the reclaim must have been logged. */
+  private @Nullable Position due;
+
+  PinsExpire(Cluster cluster) {
+    this.cluster = cluster;
+    this.limitNanos = cluster.layout().limits().maxPinAge().plus(SLACK).toNanos();
+  }
+
+  @Override
+  public void afterTask(Machine machine) {
+    Member primary = cluster.coordinator().roster().primary().orElse(null);
+    if (primary == null || !machine.is(primary)) {
+      return;
+    }
+    Store store = machine.store();
+    long nowNanos = cluster.world().nanos();
+    if (!primary.equals(watched)
+        || nowNanos - seenNanos > STALL_NANOS
+        || machine.disk().isFilled()
+        || !store.committed().epoch().equals(store.promised())) {
+      watch(primary, store);
+    } else if (due == null && nowNanos - sinceNanos > limitNanos) {
+      due = store.last().position();
+    } else if (due != null && !due.isAfter(store.committed().position())) {
+      if (store.stats().oldestSnapshot() < newestSeqThen) {
+        throw cluster.stuck(
+            "%s keeps snapshot %d past the age limit"
+                .formatted(machine, store.stats().oldestSnapshot()));
+      }
+      watch(primary, store);
+    }
+    seenNanos = nowNanos;
+  }
+
+  private void watch(Member primary, Store store) {
+    watched = primary;
+    sinceNanos = cluster.world().nanos();
+    newestSeqThen = store.snapshots().newestSeq();
+    due = null;
+  }
+}

@@ -1,0 +1,66 @@
+package tessera.sim.probe;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import tessera.sim.world.SimulatedDisk;
+import tessera.store.Blob;
+import tessera.store.Image;
+import tessera.store.Store;
+
+/** Finds what a store at rest, with every old snapshot reclaimed, has no reason to keep. */
+public final class Leftovers {
+  /** A file that no record ever named may be wanted by a copy, so it is kept for less than this. */
+  public static final Duration SPARE_LIFETIME = Duration.ofMinutes(11);
+
+  /** The one being written, and the one in which the checkpoint falls. */
+  private static final int LOG_FILES_IN_USE = 2;
+
+  private Leftovers() {}
+
+  /**
+   * Describes each leftover.
+   *
+   * @param state an image of the store's newest state, which names all its parts
+   * @param sparesGone whether {@link #SPARE_LIFETIME} has passed
+   */
+  public static List<String> find(
+      Store store, SimulatedDisk disk, Image state, boolean sparesGone) {
+    Set<String> parts = state.blobs().stream().map(Blob::name).collect(Collectors.toSet());
+    List<String> others = new ArrayList<>(disk.list());
+    others.removeIf(name -> parts.contains(name) || Set.of("identity", "ballast").contains(name));
+    List<String> logs = take(others, "log-");
+    others.removeIf(name -> name.startsWith("image-") && isOfKeptState(name, store));
+    List<String> checkpoints = take(others, "checkpoint-");
+
+    List<String> leftovers = new ArrayList<>(sparesGone ? others : List.of());
+    if (store.stats().pinnedBytes() > 0
+        && store.stats().oldestSnapshot() < store.stats().snapshot()) {
+      leftovers.add("old snapshots: " + store.stats());
+    }
+    // A small part stays in the log file in which it arrived.
+    if (logs.size() > parts.size() - store.largeBlobs().size() + LOG_FILES_IN_USE) {
+      leftovers.addAll(logs);
+    }
+    if (checkpoints.size() > 1) {
+      leftovers.addAll(checkpoints);
+    }
+    if (disk.orphanCount() > 0) {
+      leftovers.add("deleted files that are still open or mapped");
+    }
+    return leftovers;
+  }
+
+  private static boolean isOfKeptState(String image, Store store) {
+    return Long.parseLong(image.substring(image.lastIndexOf('-') + 1))
+        >= store.retainedAfter().value();
+  }
+
+  private static List<String> take(List<String> names, String prefix) {
+    List<String> taken = names.stream().filter(name -> name.startsWith(prefix)).toList();
+    names.removeAll(taken);
+    return taken;
+  }
+}

@@ -1,0 +1,67 @@
+package tessera.sim.probe;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.apache.lucene.util.BytesRefBuilder;
+import org.jspecify.annotations.Nullable;
+import tessera.index.listing.Projection;
+import tessera.index.search.Export;
+import tessera.index.search.ExportRequest;
+import tessera.index.search.Place;
+import tessera.index.search.SearchRequest;
+import tessera.index.search.Searcher;
+import tessera.index.segment.IndexView;
+import tessera.verify.oracle.Json;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Answers requests from a view of the index, as JSON. */
+public final class Reader {
+  private final Searcher searcher = new Searcher();
+
+  /**
+   * The answer's {@code hits}, {@code total} and {@code facets}, and a {@code next} if it has one.
+   */
+  public ObjectNode search(IndexView view, JsonNode request) {
+    BytesRefBuilder json = new BytesRefBuilder();
+    json.append((byte) '{');
+    Optional<Place> next =
+        searcher.search(view, SearchRequest.parse(request, view.schema()), null, () -> {}, json);
+    json.append((byte) '}');
+    ObjectNode answer = (ObjectNode) parse(json);
+    next.ifPresent(place -> answer.put("next", place.encode()));
+    return answer;
+  }
+
+  public Optional<JsonNode> get(IndexView view, String id) {
+    BytesRefBuilder json = new BytesRefBuilder();
+    return searcher.get(view, id.getBytes(UTF_8), Projection.all(view.schema()), json)
+        ? Optional.of(parse(json))
+        : Optional.empty();
+  }
+
+  public static Export export(IndexView view, JsonNode request, @Nullable Place after) {
+    return new Export(view, ExportRequest.parse(request, view.schema()), after);
+  }
+
+  /** The export's next listings: fewer than {@code most} only at its end. */
+  public static List<JsonNode> take(Export export, int most) {
+    List<JsonNode> listings = new ArrayList<>();
+    for (Export.Step step;
+        listings.size() < most && (step = export.advance()) != Export.Step.DONE; ) {
+      if (step == Export.Step.LISTING) {
+        BytesRefBuilder json = new BytesRefBuilder();
+        export.write(json);
+        listings.add(parse(json));
+      }
+    }
+    return listings;
+  }
+
+  private static JsonNode parse(BytesRefBuilder json) {
+    return Json.parse(json.get().utf8ToString());
+  }
+}

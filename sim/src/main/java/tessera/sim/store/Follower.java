@@ -1,0 +1,142 @@
+package tessera.sim.store;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import tessera.sim.world.World;
+import tessera.store.Blob;
+import tessera.store.Image;
+import tessera.store.Store;
+import tessera.store.log.LogRecord;
+import tessera.store.log.Position;
+
+/**
+ * Keeps a store in step with the leader's, as a standby does: it takes records before they commit,
+ * drops those that the leader lost, and copies an image when it is too far behind.
+ */
+final class Follower {
+  private static final Duration POLL = Duration.ofMillis(5);
+
+  private final World world;
+  private final StoreProcess process;
+  private final Supplier<Leader> leader;
+
+  /** The process whose callback must come before anything else is done. */
+  private @Nullable StoreProcess awaited;
+
+  private @Nullable Image image;
+
+  Follower(World world, StoreProcess process, Supplier<Leader> leader) {
+    this.world = world;
+    this.process = process;
+    this.leader = leader;
+    process.loop().execute(this::poll);
+  }
+
+  StoreProcess process() {
+    return process;
+  }
+
+  private void poll() {
+    Leader current = leader.get();
+    if (current.isLeading() && (awaited == null || !awaited.isUp())) {
+      awaited = null;
+      step(current);
+    }
+    process.loop().schedule(POLL, this::poll);
+  }
+
+  private void step(Leader current) {
+    Store store = process.store();
+    Store source = current.process().store();
+    if (source.promised().isAfter(store.promised())) {
+      store.promise(source.promised());
+      image = null;
+    }
+    dropConflicts(store, source);
+    if (source.retainedAfter().isAfter(store.last().position())) {
+      copyImage(current.process());
+      return;
+    }
+    for (int i = world.dice().between(1, 8); i > 0 && !store.last().equals(source.last()); i--) {
+      LogRecord record = source.read(store.last().position().next());
+      if (!holdsAll(record.needs().stream().toList(), current.process())) {
+        break;
+      }
+      store.append(record);
+      if (world.dice().chance(0.5)) {
+        store.sync(() -> {});
+      }
+    }
+    store.commit(source.committed().position().min(store.last().position()));
+    if (awaited == null) {
+      holdsAll(current.writer().offers(), current.process());
+    }
+  }
+
+  private void dropConflicts(Store store, Store source) {
+    Position shared = store.last().position().min(source.last().position());
+    while (shared.value() > 0 && !store.epochAt(shared).equals(source.epochAt(shared))) {
+      shared = new Position(shared.value() - 1);
+    }
+    if (store.last().position().isAfter(shared)) {
+      store.truncateAfter(shared);
+      world.coverage().count("truncations");
+    }
+  }
+
+  private void copyImage(StoreProcess source) {
+    Image wanted = image;
+    if (wanted == null) {
+      awaited = source;
+      source.loop().execute(() -> source.store().image(this::imageMade));
+    } else if (holdsAll(wanted.blobs(), source)) {
+      world.note(() -> "installs " + wanted);
+      process.store().install(wanted);
+      image = null;
+      world.coverage().count("images installed");
+    }
+  }
+
+  private void imageMade(Optional<Image> made) {
+    image = made.orElse(null);
+    awaited = null;
+  }
+
+  /** If not, asks for a piece of the first blob that is missing. */
+  private boolean holdsAll(List<Blob> blobs, StoreProcess source) {
+    Optional<Blob> missing =
+        blobs.stream().filter(blob -> !process.store().blobs().holds(blob)).findFirst();
+    missing.ifPresent(blob -> fetch(blob, source));
+    return missing.isEmpty();
+  }
+
+  private void fetch(Blob blob, StoreProcess source) {
+    long offset = process.store().blobs().received(blob);
+    int length = (int) Math.min(blob.lengthBytes() - offset, world.dice().spread(2_000, 100_000));
+    awaited = source;
+    source
+        .store()
+        .blobs()
+        .read(
+            blob,
+            offset,
+            length,
+            bytes -> {
+              awaited = process;
+              process.loop().execute(() -> accept(blob, offset, bytes));
+            });
+  }
+
+  private void accept(Blob blob, long offset, Optional<byte[]> bytes) {
+    if (bytes.isPresent() && process.store().blobs().received(blob) == offset) {
+      world.coverage().count("pieces of blobs copied");
+      process.store().blobs().write(blob, bytes.get(), () -> awaited = null);
+    } else {
+      image = null;
+      awaited = null;
+    }
+  }
+}

@@ -1,0 +1,51 @@
+package tessera.sim.store;
+
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import tessera.sim.world.Dice;
+import tessera.store.Config;
+import tessera.store.Store;
+import tessera.store.log.Epoch;
+import tessera.store.log.Position;
+import tessera.store.write.Writer;
+
+/** Leads a store in a new epoch, and commits each record some time after it is durable there. */
+final class Leader {
+  private final StoreProcess process;
+  private final Dice dice;
+  private @Nullable Writer writer;
+
+  Leader(StoreProcess process, Config config, Epoch epoch, Dice dice) {
+    this.process = process;
+    this.dice = dice;
+    process.loop().execute(() -> lead(config, epoch));
+  }
+
+  StoreProcess process() {
+    return process;
+  }
+
+  boolean isLeading() {
+    return process.isUp() && writer != null;
+  }
+
+  Writer writer() {
+    return Objects.requireNonNull(writer);
+  }
+
+  private void lead(Config config, Epoch epoch) {
+    Store store = process.store();
+    store.promise(epoch);
+    Writer next = store.lead(config, false, this::commitSoon);
+    store.syncNow();
+    store.commit(store.last().position());
+    next.start();
+    writer = next;
+  }
+
+  private void commitSoon() {
+    Store store = process.store();
+    Position appended = store.last().position();
+    store.sync(() -> process.loop().schedule(dice.millis(1, 20), () -> store.commit(appended)));
+  }
+}
