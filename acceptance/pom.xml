@@ -43,6 +43,9 @@
         <version>3.6.1</version>
         <configuration>
           <argLine>${test.jvm}</argLine>
+          <systemPropertyVariables>
+            <tessera.home>${project.basedir}/..</tessera.home>
+          </systemPropertyVariables>
         </configuration>
         <executions>
           <execution>

@@ -1,0 +1,70 @@
+package tessera.acceptance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.io.CleanupMode.ON_SUCCESS;
+import static tessera.bench.traffic.Driver.anyOf;
+
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tessera.bench.traffic.Driver;
+import tessera.verify.history.Answer;
+import tessera.verify.history.SentBatch;
+import tessera.verify.oracle.Json;
+import tessera.verify.random.RandomBatches;
+import tessera.verify.random.RandomRequests;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Every feature and edge of the contract, through HTTP, forwarding and replication. */
+class RandomRequestsIT {
+  private static final int IDS = 300;
+  private static final int ROUNDS = 150;
+
+  private final RandomBatches batches = new RandomBatches(1, IDS);
+  private final RandomRequests requests = new RandomRequests(2, IDS);
+
+  @Test
+  void everyNodeGivesTheOraclesAnswers(@TempDir(cleanup = ON_SUCCESS) Path directory)
+      throws Exception {
+    try (Testbed bed = new Testbed(directory, 2, Testbed.limits(15, 300, 0))) {
+      Driver driver = bed.driver;
+      List<String> nodes = driver.nodes();
+      for (int round = 0; round < ROUNDS; round++) {
+        String token = write(driver, "key-" + round).token();
+        ObjectNode terms = Json.object().put("token", token).put("wait_ms", 5000);
+        assertThat(driver.get(anyOf(nodes), requests.id(), terms).isServed()).isTrue();
+        ObjectNode export = requests.export().setAll(terms);
+        assertThat(driver.export(anyOf(nodes), export, Driver.Pace.FLAT_OUT).isDone()).isTrue();
+        for (int i = 0; i < 5; i++) {
+          turnPages(driver, requests.search().setAll(terms), i == 0);
+        }
+      }
+      bed.assertPromisesKept();
+    }
+  }
+
+  /** Commits one batch, among tries that must change nothing. */
+  private Answer write(Driver driver, String key) throws InterruptedException {
+    SentBatch batch = SentBatch.of(key, batches.batch(20));
+    driver.write(anyOf(driver.nodes()), SentBatch.invalid(key, batches.invalidBatch()));
+    driver.commit(batch);
+    driver.write(anyOf(driver.nodes()), SentBatch.of(key, batches.batch(20)));
+    return driver.commit(batch);
+  }
+
+  private void turnPages(Driver driver, ObjectNode request, boolean inTheNewest)
+      throws InterruptedException {
+    for (int page = 0; page < 3; page++) {
+      Answer answer = driver.search(anyOf(driver.nodes()), request);
+      assertThat(answer.isOk()).as("%s got %s", request, answer).isTrue();
+      if (answer.next() == null) {
+        return;
+      }
+      request.put("after", answer.next()).put("newest", inTheNewest);
+      if (page == 0) {
+        driver.commit(SentBatch.of("between-" + driver.nowNanos(), batches.batch(5)));
+      }
+    }
+  }
+}
