@@ -18,18 +18,19 @@ public sealed interface Edit {
    * The batches of one flush.
    *
    * @param servedMillis for how long primaries have served, by which keys age
+   * @param segments the listings that it leaves live, split so that they were built in parallel
    */
   record Commit(
       long firstSeq,
       long lastSeq,
       long servedMillis,
-      Optional<Part> segment,
+      List<Part> segments,
       Optional<Part> keys,
       List<Removal> removals)
       implements Edit {
     @Override
     public List<Part> parts() {
-      return Stream.concat(segment.stream(), keys.stream()).toList();
+      return Stream.concat(segments.stream(), keys.stream()).toList();
     }
   }
 

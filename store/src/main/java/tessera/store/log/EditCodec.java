@@ -16,7 +16,7 @@ import tessera.store.part.PartId;
  * The encoding of edits. Numbers are variable-length; lists and strings follow their length.
  *
  * <pre>
- * COMMIT  = 1 firstSeq lastSeq servedMillis part? part? (partId positions)...
+ * COMMIT  = 1 firstSeq lastSeq servedMillis part... part? (partId positions)...
  * MERGE   = 2 partId... part? positions
  * RECLAIM = 3 position seq
  * CONFIG  = 4 schema maxLag pinLease maxPinAge maxPinnedBytes nodesPerDisk    times in ns
@@ -82,7 +82,10 @@ public final class EditCodec {
     out.writeVLong(commit.firstSeq());
     out.writeVLong(commit.lastSeq());
     out.writeVLong(commit.servedMillis());
-    writePart(out, commit.segment());
+    out.writeVInt(commit.segments().size());
+    for (Part segment : commit.segments()) {
+      segment.write(out);
+    }
     writePart(out, commit.keys());
     out.writeVInt(commit.removals().size());
     for (Edit.Removal removal : commit.removals()) {
@@ -95,13 +98,16 @@ public final class EditCodec {
     long firstSeq = in.readVLong();
     long lastSeq = in.readVLong();
     long servedMillis = in.readVLong();
-    Optional<Part> segment = readPart(in);
+    List<Part> segments = new ArrayList<>();
+    for (int left = in.readVInt(); left > 0; left--) {
+      segments.add(Part.read(in));
+    }
     Optional<Part> keys = readPart(in);
     List<Edit.Removal> removals = new ArrayList<>();
     for (int left = in.readVInt(); left > 0; left--) {
       removals.add(new Edit.Removal(PartId.read(in), readPositions(in)));
     }
-    return new Edit.Commit(firstSeq, lastSeq, servedMillis, segment, keys, removals);
+    return new Edit.Commit(firstSeq, lastSeq, servedMillis, segments, keys, removals);
   }
 
   private static void writeMerge(DataOutput out, Edit.Merge merge) throws IOException {

@@ -92,7 +92,7 @@ final class Replay {
 
   private void commit(Edit.Commit commit) {
     require(commit.firstSeq() == seq + 1, "leaves a gap in the seqs");
-    commit.segment().ifPresent(part -> segments.add(openSegment(part)));
+    commit.segments().forEach(part -> segments.add(openSegment(part)));
     commit.keys().ifPresent(part -> keyRuns.add(openKeys(part)));
     for (Edit.Removal removal : commit.removals()) {
       int index = indexOf(removal.segment());

@@ -13,8 +13,9 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.Callable;
+import java.util.function.Function;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
 import org.jspecify.annotations.Nullable;
@@ -33,8 +34,8 @@ import tessera.store.part.PartId;
 import tessera.store.part.StoredSegment;
 
 /**
- * Turns batches into one commit on top of a manifest, in three steps that jobs take in turn: {@link
- * #resolve}, {@link #analyse} and {@link #build}. It changes nothing outside itself.
+ * Turns batches into one commit on top of a manifest. One job resolves them, and then several build
+ * its parts at once. It changes nothing outside itself.
  */
 final class Flush {
   /** Short patches can rewrite long listings, so a body's size does not bound its record's. */
@@ -43,6 +44,10 @@ final class Flush {
   /** No further batch joins a flush that has this much to index. */
   private static final long FULL_BYTES = 16 << 20;
 
+  /** Building is most of a flush. Beyond this many listings, about 15 ms of it, it is split. */
+  private static final int LISTINGS_PER_SEGMENT = 1024;
+
+  private static final int MAX_SEGMENTS = 8;
   private static final int NOWHERE = -1;
 
   /** What became of a batch. */
@@ -53,14 +58,18 @@ final class Flush {
     record Refused(Refusal refusal) implements Verdict {}
   }
 
-  /** The commit, and the bytes of its parts. */
-  record Built(Edit.Commit edit, List<byte[]> parts) {}
+  /** An inline part, with its bytes. */
+  record Built(Part part, byte[] bytes) {
+    Built(PartId id, byte[] bytes) {
+      this(Part.inline(id, bytes), bytes);
+    }
+  }
 
   /**
    * Where an id is live in the base manifest, and what the flush has made of it.
    *
    * @param listing null if it is deleted
-   * @param document null if it is deleted, or patched and not yet analysed
+   * @param document null if it is deleted, or patched and so not yet analysed
    */
   private record Change(
       int segment, int position, @Nullable Listing listing, @Nullable Document document) {
@@ -73,9 +82,9 @@ final class Flush {
   private final Map<BytesRef, Change> changes = new LinkedHashMap<>();
   private final SortedMap<RequestKey, Receipt> receipts = new TreeMap<>();
   private final List<Verdict> verdicts = new ArrayList<>();
-  private final List<Listing> patched = new ArrayList<>();
   private final BytesRefBuilder stored = new BytesRefBuilder();
-  private Document[] analysed = new Document[0];
+  private List<Change> live = List.of();
+  private List<Edit.Removal> removals = List.of();
   private long seq;
   private long sizeBytes;
 
@@ -89,12 +98,8 @@ final class Flush {
     for (int i = 0; i < batches.size() && sizeBytes < FULL_BYTES; i++) {
       verdicts.add(judge(batches.get(i)));
     }
-    for (Change change : changes.values()) {
-      if (change.listing != null && change.document == null) {
-        patched.add(change.listing);
-      }
-    }
-    analysed = new Document[patched.size()];
+    live = changes.values().stream().filter(change -> change.listing != null).toList();
+    removals = findRemovals();
     return this;
   }
 
@@ -107,32 +112,29 @@ final class Flush {
     return seq > base.seq();
   }
 
-  /** How many listings {@link #analyse} must be given. */
-  int patchedCount() {
-    return patched.size();
-  }
-
-  /** Analyses a range of the patched listings. Jobs with disjoint ranges may overlap. */
-  Flush analyse(int from, int to) {
-    for (int i = from; i < to; i++) {
-      analysed[i] = Document.of(patched.get(i), base.schema());
+  /** The jobs that build its parts, which may overlap. */
+  List<Callable<Built>> builds(Function<PartId.Kind, PartId> newId, long servedMillis) {
+    List<Callable<Built>> builds = new ArrayList<>();
+    int segments = Math.min(MAX_SEGMENTS, Math.ceilDiv(live.size(), LISTINGS_PER_SEGMENT));
+    for (int i = 0; i < segments; i++) {
+      List<Change> share =
+          live.subList(live.size() * i / segments, live.size() * (i + 1) / segments);
+      PartId id = newId.apply(PartId.Kind.SEGMENT);
+      builds.add(() -> new Built(id, buildSegment(share)));
     }
-    return this;
+    if (!receipts.isEmpty()) {
+      PartId id = newId.apply(PartId.Kind.KEYS);
+      builds.add(() -> new Built(id, KeyRuns.build(receipts, servedMillis)));
+    }
+    return builds;
   }
 
-  Built build(PartId segmentId, PartId keysId, long servedMillis) throws IOException {
-    Optional<byte[]> segment = buildSegment();
-    Optional<byte[]> keys =
-        receipts.isEmpty() ? Optional.empty() : Optional.of(KeyRuns.build(receipts, servedMillis));
-    Edit.Commit edit =
-        new Edit.Commit(
-            base.seq() + 1,
-            seq,
-            servedMillis,
-            segment.map(bytes -> Part.inline(segmentId, bytes)),
-            keys.map(bytes -> Part.inline(keysId, bytes)),
-            removals());
-    return new Built(edit, Stream.concat(segment.stream(), keys.stream()).toList());
+  /** The commit, given what {@link #builds} made, in their order. */
+  Edit.Commit commit(List<Built> built, long servedMillis) {
+    List<Part> parts = built.stream().map(Built::part).toList();
+    Optional<Part> keys = receipts.isEmpty() ? Optional.empty() : Optional.of(parts.getLast());
+    List<Part> segments = keys.isEmpty() ? parts : parts.subList(0, parts.size() - 1);
+    return new Edit.Commit(base.seq() + 1, seq, servedMillis, segments, keys, removals);
   }
 
   private Verdict judge(Batch batch) {
@@ -158,36 +160,35 @@ final class Flush {
     return new Verdict.Logged(receipt);
   }
 
-  private Optional<byte[]> buildSegment() throws IOException {
-    List<Document> documents = new ArrayList<>(List.of(analysed));
-    changes.values().stream()
-        .map(Change::document)
-        .filter(Objects::nonNull)
-        .forEach(documents::add);
-    if (documents.isEmpty()) {
-      return Optional.empty();
-    }
+  private byte[] buildSegment(List<Change> share) throws IOException {
+    List<Document> documents = share.stream().map(this::documentOf).toList();
     byte[] segment = SegmentBuilder.build(documents, base.schema());
     ByteArrayOutputStream part = new ByteArrayOutputStream(segment.length + 64);
     part.write(segment);
     StoredSegment.writeTrailer(part, documents.size(), IntStream.empty());
-    return Optional.of(part.toByteArray());
+    return part.toByteArray();
   }
 
-  private List<Edit.Removal> removals() {
+  private Document documentOf(Change change) {
+    return change.document != null
+        ? change.document
+        : Document.of(Objects.requireNonNull(change.listing), base.schema());
+  }
+
+  private List<Edit.Removal> findRemovals() {
     Map<Integer, IntStream.Builder> bySegment = new TreeMap<>();
     for (Change change : changes.values()) {
       if (change.segment != NOWHERE) {
         bySegment.computeIfAbsent(change.segment, _ -> IntStream.builder()).add(change.position);
       }
     }
-    List<Edit.Removal> removals = new ArrayList<>();
+    List<Edit.Removal> found = new ArrayList<>();
     bySegment.forEach(
         (segment, positions) ->
-            removals.add(
+            found.add(
                 new Edit.Removal(
                     base.segments().get(segment).id(), positions.build().sorted().toArray())));
-    return removals;
+    return found;
   }
 
   /** One batch's changes, kept apart until all its lines have succeeded. */

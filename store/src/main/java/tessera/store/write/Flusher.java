@@ -7,6 +7,8 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -18,7 +20,6 @@ import tessera.store.file.DataFile;
 import tessera.store.file.Host;
 import tessera.store.keys.Receipt;
 import tessera.store.manifest.Tail;
-import tessera.store.part.PartId;
 
 /** Group commit: queues requests, and runs one {@link Flush} at a time on the staged manifest. */
 final class Flusher {
@@ -27,9 +28,6 @@ final class Flusher {
 
   /** No further batch joins a flush of this many lines. */
   private static final int FULL_LINES = 16_384;
-
-  /** Enough analysis to be worth a hand-over to another thread. */
-  private static final int PATCHES_PER_JOB = 256;
 
   private final Host host;
   private final Tail tail;
@@ -129,7 +127,7 @@ final class Flusher {
     private final List<Request> requests;
     private final List<DataFile> files = tail.staged().files();
     private final Flush flush = new Flush(tail.staged());
-    private int analysing;
+    private final SortedMap<Integer, Flush.Built> built = new TreeMap<>();
 
     Run(List<Request> requests) {
       this.requests = requests;
@@ -137,51 +135,42 @@ final class Flusher {
 
     void resolve() {
       List<Batch> batches = requests.stream().map(Request::batch).toList();
-      step(Lane.FLUSH, files, () -> flush.resolve(batches), _ -> analyse());
+      step(files, () -> flush.resolve(batches), _ -> build());
     }
 
-    private void analyse() {
+    private void build() {
       while (requests.size() > flush.verdicts().size()) {
         Request untaken = requests.removeLast();
         queue.addFirst(untaken);
         count(untaken, 1);
       }
-      int patched = flush.patchedCount();
-      int jobs = patched / PATCHES_PER_JOB;
       if (!flush.hasCommit()) {
         answer();
-      } else if (jobs < 2) {
-        build(patched);
-      } else {
-        analysing = jobs;
-        for (long job = 0; job < jobs; job++) {
-          int from = (int) (patched * job / jobs);
-          int to = (int) (patched * (job + 1) / jobs);
-          step(Lane.PARSE, List.of(), () -> flush.analyse(from, to), _ -> analysed());
-        }
+        return;
       }
-    }
-
-    private void analysed() {
-      if (--analysing == 0) {
-        build(0);
-      }
-    }
-
-    private void build(int unanalysed) {
-      PartId segment = tail.newPartId(PartId.Kind.SEGMENT);
-      PartId keys = tail.newPartId(PartId.Kind.KEYS);
       long millis = servedMillis.getAsLong();
-      step(
-          Lane.FLUSH,
-          List.of(),
-          () -> flush.analyse(0, unanalysed).build(segment, keys, millis),
-          this::log);
+      List<Callable<Flush.Built>> builds = flush.builds(tail::newPartId, millis);
+      if (builds.isEmpty()) {
+        log(millis);
+      }
+      for (int i = 0; i < builds.size(); i++) {
+        int index = i;
+        step(
+            List.of(),
+            builds.get(i),
+            part -> {
+              built.put(index, part);
+              if (built.size() == builds.size()) {
+                log(millis);
+              }
+            });
+      }
     }
 
-    private void log(Flush.Built built) {
+    private void log(long millis) {
+      List<Flush.Built> parts = List.copyOf(built.values());
       try {
-        tail.append(built.edit(), built.parts());
+        tail.append(flush.commit(parts, millis), parts.stream().map(Flush.Built::bytes).toList());
       } catch (DiskFullException full) {
         refuse("the primary's disk is full");
         onGap.run();
@@ -208,10 +197,10 @@ final class Flusher {
       running = null;
     }
 
-    private <T> void step(Lane lane, List<DataFile> uses, Callable<T> job, Consumer<T> next) {
+    private <T> void step(List<DataFile> uses, Callable<T> job, Consumer<T> next) {
       host.jobs()
           .run(
-              lane,
+              Lane.FLUSH,
               uses,
               job,
               result -> {
