@@ -43,7 +43,7 @@ final class ClusterCommand {
     @Option(
         names = "--base-port",
         paramLabel = "PORT",
-        description = "The first of its 2N+11 ports. Default: 7400, or the next free hundred.")
+        description = "The first of its 2N+11 ports. Default: a free range.")
     @Nullable Integer basePort;
 
     @Mixin ClusterOptions options;

@@ -43,8 +43,8 @@ final class DemoCommand implements Callable<Integer> {
     PrintWriter out = spec.commandLine().getOut();
     Path directory = Files.createTempDirectory("tessera-demo-");
     out.println("Starting three coordinators, a primary and three replicas in " + directory);
-    try (var cluster = LocalCluster.open(directory, REPLICAS, basePort)) {
-      cluster.tieToThisProcess();
+    try (var cluster = LocalCluster.openTemporary(directory, REPLICAS, basePort)) {
+
       cluster.startCoordinators(
           new ClusterOptions().newCluster(REPLICAS + 1), LocalCluster.DEFAULT_TIMEOUT);
       StatusCommand.printCluster(cluster.startNodes(LocalCluster.DEFAULT_TIMEOUT), out);

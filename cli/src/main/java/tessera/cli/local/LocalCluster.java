@@ -63,6 +63,20 @@ public final class LocalCluster implements AutoCloseable {
   /** The cluster in a directory, or a new one. What is given must agree with what is there. */
   public static LocalCluster open(Path path, @Nullable Integer replicas, @Nullable Integer basePort)
       throws IOException {
+    return open(path, replicas, basePort, false);
+  }
+
+  /** A cluster whose servers end when this process does, even if it is killed. */
+  public static LocalCluster openTemporary(Path path, int replicas, @Nullable Integer basePort)
+      throws IOException {
+    LocalCluster cluster = open(path, replicas, basePort, true);
+    cluster.tied = true;
+    return cluster;
+  }
+
+  private static LocalCluster open(
+      Path path, @Nullable Integer replicas, @Nullable Integer basePort, boolean temporary)
+      throws IOException {
     FileDisk files = FileDisk.open(path);
     try {
       Path directory = path.toRealPath();
@@ -77,7 +91,9 @@ public final class LocalCluster implements AutoCloseable {
       if (basePort != null) {
         return new LocalCluster(files, new Layout(directory, count, basePort), true, null);
       }
-      PortClaim ports = PortClaim.firstFree(directory, count);
+      // A stopped cluster's ports look free. Were every search to begin alike, the next cluster
+      // would take them, and the first could not start again.
+      PortClaim ports = PortClaim.search(temporary ? 0 : directory.hashCode(), directory, count);
       return new LocalCluster(files, ports.layout(), true, ports);
     } catch (IOException | RuntimeException e) {
       files.close();
@@ -115,12 +131,7 @@ public final class LocalCluster implements AutoCloseable {
     return layout.nodes().stream().map(Server::address).toList();
   }
 
-  /** Makes the servers started from now on end when this process does, even if it is killed. */
-  public void tieToThisProcess() {
-    tied = true;
-  }
-
-  /** In a server that was started tied, runs the action when the process it is tied to ends. */
+  /** In a temporary cluster's server, runs the action when the process that started it ends. */
   public static void whenOwnerEnds(Runnable action) {
     Long owner = Long.getLong(OWNER_PROPERTY);
     if (owner != null) {

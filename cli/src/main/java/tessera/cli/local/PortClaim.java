@@ -16,8 +16,12 @@ record PortClaim(Layout layout, ServerSocket marker) implements AutoCloseable {
   /** Outgoing connections take their ports from above this. */
   private static final int END_PORT = 32_000;
 
-  static PortClaim firstFree(Path directory, int replicas) throws IOException {
-    for (int base = FIRST_PORT; base < END_PORT; base += STEP) {
+  private static final int RANGES = (END_PORT - FIRST_PORT) / STEP;
+
+  /** Looks for a free range from the given one on, where range 0 starts at 7400. */
+  static PortClaim search(int firstRange, Path directory, int replicas) throws IOException {
+    for (long i = 0; i < RANGES; i++) {
+      int base = FIRST_PORT + STEP * Math.floorMod(firstRange + i, RANGES);
       var layout = new Layout(directory, replicas, base);
       var marker = new ServerSocket();
       try {
