@@ -15,8 +15,11 @@ import tessera.store.Blob;
 final class MergeGate {
   private static final Duration LEAST_GRACE = Duration.ofSeconds(1);
 
-  /** Replicas get this many times as long as the first standby took, for the levels of the tree. */
-  private static final int GRACE_FACTOR = 3;
+  /**
+   * Replicas get this many times as long as the first standby took: each level of the tree copies
+   * the whole file before the next begins, and one that misses it stalls until it has caught up.
+   */
+  private static final int GRACE_FACTOR = 8;
 
   private final Self self;
   private final Children children;
