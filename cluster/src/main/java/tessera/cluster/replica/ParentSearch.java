@@ -24,7 +24,7 @@ final class ParentSearch {
 
   private final Self self;
   private final Pace idleLook;
-  private final Map<String, Long> shunnedAt = new HashMap<>();
+  private final Map<Member, Long> shunnedAt = new HashMap<>();
   private List<Member> ranked = List.of();
   private @Nullable Member inviter;
   private long invitedAt;
@@ -45,11 +45,12 @@ final class ParentSearch {
 
   /** Avoids for a while a parent that answers probes but does not deliver. */
   void shun(Member parent) {
-    shunnedAt.put(parent.name(), self.now());
+    shunnedAt.values().removeIf(since -> self.passed(SHUNNED, since));
+    shunnedAt.put(parent, self.now());
   }
 
   boolean isShunned(Member node) {
-    Long since = shunnedAt.get(node.name());
+    Long since = shunnedAt.get(node);
     return since != null && !self.passed(SHUNNED, since);
   }
 

@@ -132,7 +132,7 @@ public final class Replica implements Post {
   @Override
   public void missing(Blob blob) {
     if (uplink != null) {
-      uplink.onMissing();
+      uplink.onMissing(blob);
     }
   }
 
@@ -211,7 +211,7 @@ public final class Replica implements Post {
 
   private void onInvite(Member primary, Invite invite) {
     self.learn(invite.roster());
-    if (isCopyingWell() || search.isShunned(primary)) {
+    if (isCopyingWell() || (search.isShunned(primary) && wellParent().isPresent())) {
       return;
     }
     search.invited(primary);

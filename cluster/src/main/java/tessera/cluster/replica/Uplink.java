@@ -128,9 +128,12 @@ final class Uplink {
     }
   }
 
-  void onMissing() {
+  void onMissing(Blob blob) {
     if (copy != null) {
       copy.onMissing();
+    } else if (subscription.awaited().equals(Optional.of(blob))) {
+      // The parent has reclaimed it since it sent the record, and will say so when asked again.
+      subscription.close();
     }
   }
 
