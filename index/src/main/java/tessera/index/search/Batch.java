@@ -1,6 +1,7 @@
 package tessera.index.search;
 
 import java.util.Arrays;
+import tessera.index.segment.Prefetcher;
 
 /** The positions being worked on, and room for the work. One search or export uses it at a time. */
 final class Batch {
@@ -16,6 +17,8 @@ final class Batch {
   final int[] spare = new int[2 * CAPACITY];
 
   final long[] bits = new long[CAPACITY / Long.SIZE];
+
+  final Prefetcher prefetcher = new Prefetcher();
 
   static int nextWant(int want) {
     return Math.min(CAPACITY, 2 * want);

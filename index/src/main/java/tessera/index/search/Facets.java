@@ -7,6 +7,7 @@ import org.apache.lucene.util.BytesRefBuilder;
 import org.apache.lucene.util.IntsRefBuilder;
 import tessera.index.schema.Field;
 import tessera.index.segment.KeywordColumn;
+import tessera.index.segment.Segment;
 
 /** Counts the values of keyword fields among matches. One thread reuses it. */
 final class Facets {
@@ -61,7 +62,8 @@ final class Facets {
   }
 
   private void count(Span span, Field field, Tally tally) {
-    KeywordColumn column = span.matches().segment().keywords(field);
+    Segment segment = span.matches().segment();
+    KeywordColumn column = segment.keywords(field);
     for (int next = span.matches().plan.start(); next < span.end(); ) {
       next = span.matches().read(next, span.end(), Batch.CAPACITY, batch);
       column.gather(batch.positions, batch.count, ordinals);
@@ -69,6 +71,7 @@ final class Facets {
       int[] sorted = ordinals.ints();
       int length = ordinals.length();
       Arrays.sort(sorted, 0, length);
+      batch.prefetcher.values(segment, column, sorted, length);
       for (int first = 0, i = 1; i <= length; i++) {
         if (i == length || sorted[i] != sorted[first]) {
           column.value(sorted[first], value);

@@ -12,6 +12,7 @@ import tessera.index.segment.IndexView;
 import tessera.index.segment.LiveSegment;
 import tessera.index.segment.NumericColumn;
 import tessera.index.segment.Postings;
+import tessera.index.segment.Prefetcher;
 import tessera.index.segment.Segment;
 import tessera.index.segment.Term;
 
@@ -21,6 +22,9 @@ import tessera.index.segment.Term;
 final class Planner {
   private static final Comparator<Postings> RAREST_LIST = Comparator.comparingInt(Postings::size);
   private static final Comparator<Clause> RAREST_CLAUSE = Comparator.comparingInt(Clause::size);
+
+  /** Most segments are ruled out before a long query's later terms are asked for. */
+  private static final int MAX_PREFETCHED_TERMS = 6;
 
   private final LiveSegment live;
   private final Segment segment;
@@ -47,6 +51,7 @@ final class Planner {
     if (query.isWordless()) {
       return plans;
     }
+    prefetch(view, query, batch.prefetcher);
     for (LiveSegment live : view.segments()) {
       checkpoint.run();
       Plan plan = new Planner(live, view.schema().rank(), batch).plan(query);
@@ -55,6 +60,20 @@ final class Planner {
       }
     }
     return plans;
+  }
+
+  /** Term look-ups are most of what each further segment costs, and nearly all cache misses. */
+  private static void prefetch(IndexView view, Query query, Prefetcher prefetcher) {
+    List<Term> terms = new ArrayList<>(query.words());
+    for (Condition condition : query.filter()) {
+      if (condition instanceof Condition.Keywords keywords) {
+        terms.addAll(keywords.terms());
+      }
+    }
+    List<Segment> segments = view.segments().stream().map(LiveSegment::segment).toList();
+    for (Term term : terms.subList(0, Math.min(terms.size(), MAX_PREFETCHED_TERMS))) {
+      prefetcher.term(segments, term);
+    }
   }
 
   private @Nullable Plan plan(Query query) {

@@ -44,13 +44,8 @@ public final class Searcher {
     List<Hit> hits = request.limit == 0 ? List.of() : page(segments, request, after, checkpoint);
 
     JsonOutput out = new JsonOutput(json);
-    out.raw("\"hits\":[");
-    for (int i = 0; i < hits.size(); i++) {
-      out.commaUnlessFirst(i);
-      write(hits.get(i).segment(), hits.get(i).position(), request.fields, json);
-      out.requireRoom();
-    }
-    out.raw("],\"total\":{\"value\":").number(Math.min(count, request.countUpTo));
+    writeHits(hits, request.fields, out, json);
+    out.raw(",\"total\":{\"value\":").number(Math.min(count, request.countUpTo));
     out.raw(exact ? ",\"exact\":true}" : ",\"exact\":false}");
     if (request.facets.isPresent()) {
       out.raw(",\"facets\":");
@@ -94,6 +89,22 @@ public final class Searcher {
       case Order.BestMatch _, Order.ByRank _ ->
           new RankedPage(segments, request.limit, batch).inOneTier(after);
     };
+  }
+
+  private void writeHits(List<Hit> hits, Projection fields, JsonOutput out, BytesRefBuilder json) {
+    List<Segment> segments = new ArrayList<>(hits.size());
+    for (Hit hit : hits) {
+      batch.positions[segments.size()] = hit.position();
+      segments.add(hit.segment());
+    }
+    batch.prefetcher.stored(segments, batch.positions);
+    out.raw("\"hits\":[");
+    for (int i = 0; i < hits.size(); i++) {
+      out.commaUnlessFirst(i);
+      write(segments.get(i), batch.positions[i], fields, json);
+      out.requireRoom();
+    }
+    out.raw("]");
   }
 
   private void write(Segment segment, int position, Projection fields, BytesRefBuilder json) {

@@ -55,7 +55,7 @@ class SearcherTest {
           IntStream.range(0, 40_000)
               .mapToObj(
                   n ->
-                      "{\"id\":%d,\"title\":\"red mug\",\"price\":%d,\"stock\":%d}"
+                      "{\"id\":%d,\"title\":\"red mug\",\"tags\":\"x\",\"price\":%d,\"stock\":%d}"
                           .formatted(n, n * 7919 % 1000, n % 2 * 2)));
 
   private final Searcher searcher = new Searcher();
@@ -100,6 +100,13 @@ class SearcherTest {
             "hits":[],"total":{"value":2,"exact":false},\
             "facets":{"brand":[{"value":"Acme","count":1},{"value":"Bolt","count":1}]}\
             """);
+  }
+
+  @Test
+  void facetsStopAtTheCountPastTheMatchesThatAreRemembered() {
+    String body = "{\"q\":\"mug\",\"count_up_to\":30001,\"facets\":[\"tags\"]}";
+    searcher.search(WAREHOUSE, search(body), null, () -> {}, json);
+    assertThat(answer().at("/facets/tags/0/count").intValue()).isEqualTo(30_001);
   }
 
   @Test
