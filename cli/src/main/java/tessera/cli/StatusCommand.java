@@ -1,6 +1,7 @@
 package tessera.cli;
 
 import static java.util.Comparator.comparing;
+import static java.util.Comparator.comparingInt;
 import static java.util.Comparator.naturalOrder;
 import static java.util.stream.Collectors.joining;
 
@@ -92,7 +93,8 @@ final class StatusCommand implements Callable<Integer> {
               serving(node)));
     }
     // So that node-10 comes after node-9.
-    rows.sort(comparing(List::getFirst, comparing(String::length).thenComparing(naturalOrder())));
+    rows.sort(
+        comparing(List::getFirst, comparingInt(String::length).thenComparing(naturalOrder())));
     for (List<String> row : rows) {
       String cells =
           IntStream.range(0, row.size())
