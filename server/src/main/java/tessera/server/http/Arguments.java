@@ -6,19 +6,23 @@ import static tessera.index.Refusal.Code.INVALID_REQUEST;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tessera.index.Json;
 import tessera.index.Refusal;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.JsonNodeFactory;
 import tools.jackson.databind.node.MissingNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
  * The members of a JSON body and the query's parameters, as one object. Each is taken once, and
- * what nobody takes is refused. A null member and an empty parameter count as absent.
+ * what nobody takes is refused. A null member counts as absent.
  */
 public final class Arguments {
+  private static final Pattern DIGITS = Pattern.compile("[0-9]{1,18}");
+
   private final ObjectNode members;
 
   private Arguments(ObjectNode members) {
@@ -49,41 +53,38 @@ public final class Arguments {
       if (members.has(name)) {
         throw INVALID_REQUEST.because(name + ": given both in the URL and in the body");
       }
-      putParameter(members, name, parameter.getValue());
+      members.set(name, valueOf(name, parameter.getValue()));
     }
     return new Arguments(members);
   }
 
   /** A parameter has no type of its own, so its name gives it one. */
-  private static void putParameter(ObjectNode members, String name, String text) {
-    switch (name) {
-      case "fields", "facets" -> {
-        if (!text.isEmpty()) {
-          ArrayNode names = members.putArray(name);
-          List.of(text.split(",", -1)).forEach(item -> names.add(item.strip()));
+  private static JsonNode valueOf(String name, String text) {
+    JsonNodeFactory nodes = JsonNodeFactory.instance;
+    // A value that does not fit its type stays text, and is refused as such a member would be.
+    return switch (name) {
+      case "token", "after", "sort" -> text.isEmpty() ? nodes.nullNode() : nodes.stringNode(text);
+      case "fields", "facets" -> text.isEmpty() ? nodes.nullNode() : namesIn(text);
+      case "filter", "exclude", "part" ->
+          text.isBlank() ? nodes.nullNode() : parse(name, text.getBytes(UTF_8));
+      case "at", "wait_ms", "limit", "facet_limit", "count_up_to" -> {
+        if (DIGITS.matcher(text).matches()) {
+          yield nodes.numberNode(Long.parseLong(text));
         }
+        yield text.isEmpty() ? nodes.nullNode() : nodes.stringNode(text);
       }
-      case "at", "wait_ms", "limit", "facet_limit", "count_up_to", "filter", "exclude", "part" -> {
-        if (text.equals("all")) {
-          members.put(name, text);
-        } else if (!text.isBlank()) {
-          members.set(name, parse(name, text.getBytes(UTF_8)));
-        }
-      }
-      case "fresh", "newest", "accept_data_loss" -> {
-        if (text.equals("true") || text.equals("false")) {
-          members.put(name, text.equals("true"));
-        } else {
-          members.put(name, text);
-        }
-      }
-      case "token", "after", "sort" -> {
-        if (!text.isEmpty()) {
-          members.put(name, text);
-        }
-      }
-      default -> members.put(name, text);
-    }
+      case "fresh", "newest" ->
+          text.equals("true") || text.equals("false")
+              ? nodes.booleanNode(text.equals("true"))
+              : nodes.stringNode(text);
+      default -> nodes.stringNode(text);
+    };
+  }
+
+  private static ArrayNode namesIn(String commaSeparated) {
+    ArrayNode names = JsonNodeFactory.instance.arrayNode();
+    List.of(commaSeparated.split(",", -1)).forEach(name -> names.add(name.strip()));
+    return names;
   }
 
   private static JsonNode parse(String place, byte[] json) {
