@@ -131,7 +131,7 @@ class ReadsTest extends ServerFixture {
     assertThat(answer.at("/facets/brand")).isEqualTo(json("[{\"value\":\"Acme\",\"count\":4}]"));
     assertThat(ok(call("GET /v1/search?" + query, ""))).isEqualTo(answer);
     assertThat(hits(ok(call("GET /v1/search?limit=&sort=&fields=&filter=&after=", "")))).hasSize(5);
-    assertInvalid(call("GET /v1/search?limit=ten", ""), "whole number");
+    assertInvalid(call("GET /v1/search?limit=ten", ""), "limit: must be an integer");
     assertThat(hits(ok(call("GET /v1/search?q=1234", "")))).isEmpty();
     assertThat(ok(client.get("k1", Map.of("fields", "brand"))).get("listing"))
         .isEqualTo(json("{\"id\":\"k1\",\"brand\":\"Acme\"}"));

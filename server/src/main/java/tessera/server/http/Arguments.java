@@ -129,7 +129,7 @@ public final class Arguments {
         || !value.canConvertToLong()
         || value.longValue() < 0
         || value.longValue() > max) {
-      throw mustBe(name, "a whole number from 0 to " + max);
+      throw mustBe(name, "an integer from 0 to " + max);
     }
     return OptionalLong.of(value.longValue());
   }
