@@ -7,6 +7,7 @@ import static tessera.store.Rig.put;
 
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
@@ -14,6 +15,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import tessera.index.Refusal;
 import tessera.store.write.WriteOutcome;
 
 class ReplicationTest {
@@ -74,6 +76,59 @@ class ReplicationTest {
 
     assertThat(replica.stock()).isEqualTo(expected);
     assertThat(replica.write(delete("absent"), "first")).isEqualTo(first);
+  }
+
+  @Test
+  void aCopyLacksOlderSnapshotsButKnowsThatOthersHaveThem() {
+    write(10);
+    replica.copy(primary);
+
+    Rig.assertRefused(Refusal.Code.TOO_STALE, () -> replica.stockAt(5));
+  }
+
+  @Test
+  void imagesOfOneStateAreTheSameBlobsOnEveryNode() {
+    write(40);
+    replica.copy(primary);
+    write(40);
+    replica.follow(primary);
+
+    assertThat(replica.image()).isEqualTo(primary.image());
+  }
+
+  @Test
+  void aBlobWithAWrongByteIsDroppedAndCanBeCopiedAgain() {
+    write(60);
+    Blob blob = primary.store.largeBlobs().getFirst();
+    byte[] bytes = primary.read(blob, 0, (int) blob.lengthBytes());
+    bytes[50] ^= 1;
+    replica.store.blobs().write(blob, bytes, () -> {});
+    replica.loop.settle();
+    assertThat(replica.store.blobs().holds(blob)).isFalse();
+    assertThat(replica.store.blobs().received(blob)).isZero();
+
+    replica.fetch(blob, primary);
+    replica.loop.pass(Duration.ofMinutes(5));
+    assertThat(replica.store.blobs().holds(blob)).isTrue();
+  }
+
+  @Test
+  void anOutputCopiedAheadGoesWhenItsEpochEnds() {
+    for (int i = 0; i < 4; i++) {
+      primary.write(Rig.puts(i * 100, 100, 1), null);
+    }
+    Blob offer = primary.writer.offers().getFirst();
+    replica.fetch(offer, primary);
+    replica.follow(primary);
+    replica.loop.pass(Duration.ofSeconds(5));
+    assertThat(replica.store.blobs().holds(offer)).isTrue();
+
+    primary.writer.close();
+    replica.follow(primary.lead());
+    for (Rig node : List.of(primary, replica)) {
+      node.loop.pass(Duration.ofSeconds(5));
+      assertThat(node.files("segment")).doesNotContain(offer.name());
+    }
   }
 
   private void write(int batches) {

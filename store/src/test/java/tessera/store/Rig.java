@@ -2,6 +2,7 @@ package tessera.store;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Path;
 import java.time.Duration;
@@ -13,7 +14,11 @@ import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.apache.lucene.util.BytesRefBuilder;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import tessera.index.Refusal;
 import tessera.index.listing.Listing;
 import tessera.index.schema.Schema;
 import tessera.index.segment.CorruptDataException;
@@ -53,6 +58,18 @@ final class Rig implements AutoCloseable {
   static String put(String id, int stock) {
     return "{\"put\":{\"id\":\"%s\",\"title\":\"kettle %s\",\"stock\":%d}}\n"
         .formatted(id, id, stock);
+  }
+
+  /** Puts of the ids from {@code k<first>} on. */
+  static String puts(int first, int count, int stock) {
+    return IntStream.range(first, first + count)
+        .mapToObj(n -> put("k" + n, stock))
+        .collect(Collectors.joining());
+  }
+
+  static void assertRefused(Refusal.Code code, ThrowingCallable read) {
+    assertThatThrownBy(read)
+        .isInstanceOfSatisfying(Refusal.class, it -> assertThat(it.code()).isEqualTo(code));
   }
 
   static String patch(String id, int stock) {

@@ -6,7 +6,7 @@ import tessera.store.env.DiskFullException;
 
 /**
  * Accounts for free space. A ballast file of zeros holds room for the writes that free a full disk:
- * control records and a checkpoint. Once any of it is spent, no data is written until it is whole.
+ * control records and a checkpoint. Once any of it is spent, no data is written until it can be refilled.
  */
 public final class Room {
   private static final String BALLAST = "ballast";
@@ -34,10 +34,11 @@ public final class Room {
   public void refresh(boolean mayGrow) {
     freeBytes = disk.freeBytes();
     long missingBytes = marginBytes + 2 * checkpointBytes - ballastBytes;
-    if (mayGrow && missingBytes > 0 && freeBytes >= missingBytes + marginBytes) {
-      missingBytes -= grow((int) Math.min(missingBytes, MAX_MARGIN_BYTES));
+    boolean hasRoom = mayGrow && freeBytes >= missingBytes + marginBytes;
+    if (hasRoom && missingBytes > 0) {
+      grow((int) Math.min(missingBytes, MAX_MARGIN_BYTES));
     }
-    spent = ballastBytes < marginBytes || (spent && missingBytes > 0);
+    spent = ballastBytes < marginBytes || (spent && !hasRoom);
   }
 
   /** The free space at the last {@link #refresh}. */
@@ -113,16 +114,14 @@ public final class Room {
     ballast.close();
   }
 
-  private long grow(int stepBytes) {
-    long before = ballastBytes;
+  private void grow(int stepBytes) {
     try {
-      ballast.write(before, MemorySegment.ofArray(new byte[stepBytes]));
+      ballast.write(ballastBytes, MemorySegment.ofArray(new byte[stepBytes]));
       ballastBytes += stepBytes;
       freeBytes -= stepBytes;
     } catch (DiskFullException full) {
-      ballast.setLength(before);
+      ballast.setLength(ballastBytes);
     }
-    return ballastBytes - before;
   }
 
   private void spend(long sizeBytes) {

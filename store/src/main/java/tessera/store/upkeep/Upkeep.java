@@ -51,7 +51,7 @@ public final class Upkeep {
     this.ledger = ledger;
     this.kept = kept;
     this.blobs = blobs;
-    this.checkpointer = new Checkpointer(host, diskId, ledger.log(), checkpoint, this::sweep);
+    this.checkpointer = new Checkpointer(host, diskId, ledger.log(), checkpoint, this::checkpointed);
     this.images = new Images(host, blobs);
     this.scrubber = new Scrubber(host, this::extents);
   }
@@ -100,7 +100,7 @@ public final class Upkeep {
     if (wanted || ++ticks % TICKS_PER_SWEEP == 0) {
       sweep();
     }
-    if (wanted && !leads.getAsBoolean() && !host.directory().isSweeping()) {
+    if (wanted && !leads.getAsBoolean()) {
       dropOlderHalf();
     }
     kept.oldest().ifPresent(oldest -> checkpointer.consider(oldest, wanted));
@@ -118,6 +118,12 @@ public final class Upkeep {
         .filter(manifest -> newestBytes - manifest.turnoverBytes() <= keptBytes)
         .findFirst()
         .ifPresent(manifest -> kept.revokeBefore(manifest.position()));
+  }
+
+  private void checkpointed() {
+    // A write that lacked room before now is no reason to drop more.
+    host.room().takeWanted();
+    sweep();
   }
 
   private void sweep() {

@@ -1,0 +1,186 @@
+package tessera.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tessera.store.Rig.delete;
+import static tessera.store.Rig.put;
+import static tessera.store.Rig.puts;
+
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tessera.store.env.Loop.Lane;
+import tessera.store.log.Epoch;
+import tessera.store.log.LogId;
+import tessera.store.log.LogRecord;
+
+class RecoveryTest {
+  private Rig rig;
+  private long diskId;
+
+  @BeforeEach
+  void open(@TempDir Path directory) {
+    rig = new Rig(directory.resolve("node")).lead();
+    diskId = rig.store.diskId();
+  }
+
+  @AfterEach
+  void close() {
+    rig.close();
+  }
+
+  @Test
+  void onlyRecordsKnownToBeCommittedAreApplied() {
+    rig.save(put("a", 1));
+    rig.commits = false;
+    rig.write(delete("a"), null);
+    LogId last = rig.store.last();
+    rig.restart();
+
+    assertThat(rig.stock()).isEqualTo(Map.of("a", 1L));
+    assertThat(rig.store.last()).isEqualTo(last);
+    assertThat(rig.store.durable()).isEqualTo(last.position());
+    assertThat(rig.store.diskId()).isEqualTo(diskId);
+  }
+
+  @Test
+  void truncatedRecordsStayGone() {
+    rig.save(put("a", 1));
+    LogId kept = rig.store.last();
+    rig.commits = false;
+    for (int i = 0; i < 10; i++) {
+      rig.write(puts(i * 100, 100, 1), null);
+    }
+    rig.writer.close();
+    rig.store.truncateAfter(kept.position());
+    rig.restart();
+
+    assertThat(rig.store.last()).isEqualTo(kept);
+    assertThat(rig.store.diskId()).isEqualTo(diskId);
+  }
+
+  @Test
+  void aTornTailIsCutAndTheRecordsBehindItNeverReturn() throws IOException {
+    rig.save(put("a", 1));
+    LogId synced = rig.store.last();
+    rig.loop.holdUp(Lane.SYNC);
+    rig.write(put("b", 1), null);
+    byte[] torn = rig.store.read(rig.store.last().position()).bytes();
+    rig.write(put("c", 1), null);
+    rig.store.close();
+    String log = rig.files("log").getLast();
+    flip(log, offsetOf(torn, log) + 20);
+    rig.open();
+    assertThat(rig.store.last()).isEqualTo(synced);
+
+    rig.store.append(LogRecord.decode(torn));
+    rig.restart();
+    assertThat(rig.store.last().position()).isEqualTo(synced.position().next());
+    assertThat(rig.store.diskId()).isEqualTo(diskId);
+  }
+
+  @Test
+  void damageToTheLastSyncedRecordIsNotMistakenForATornTail() throws IOException {
+    rig.save(put("a", 1));
+    byte[] last = rig.store.read(rig.store.last().position()).bytes();
+    rig.store.close();
+    String log = rig.files("log").getLast();
+    flip(log, offsetOf(last, log) + 20);
+    rig.open();
+
+    assertStartedEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"segment", "checkpoint", "log"})
+  void aMissingFileIsDamage(String kind) throws IOException {
+    load();
+    rig.store.close();
+    Files.delete(rig.path.resolve(rig.files(kind).getLast()));
+    rig.open();
+
+    assertStartedEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"segment", "checkpoint", "log"})
+  void theScrubFindsAFlippedByte(String kind) throws IOException {
+    load();
+    rig.save(put("a", 1));
+    flip(rig.files(kind).getLast(), 40);
+    rig.loop.pass(Duration.ofSeconds(6));
+
+    assertThat(rig.damage).isNotEmpty();
+  }
+
+  @Test
+  void aResetKeepsOnlyTheBlobsThatAreSound() throws IOException {
+    load();
+    List<Blob> blobs = rig.store.largeBlobs();
+    assertThat(blobs).hasSizeGreaterThan(1);
+    flip(blobs.getFirst().name(), 100);
+    rig.writer.close();
+    rig.store.reset();
+    rig.loop.pass(Duration.ofSeconds(10));
+
+    assertStartedEmpty();
+    assertThat(blobs)
+        .filteredOn(rig.store.blobs()::holds)
+        .isEqualTo(blobs.subList(1, blobs.size()));
+    assertThat(rig.files("checkpoint")).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {10, 4106})
+  void aPromiseSurvivesDamageToEitherSlot(int offset) throws IOException {
+    rig.store.promise(new Epoch(9));
+    rig.store.close();
+    flip("identity", offset);
+    rig.open();
+
+    assertThat(rig.store.promised()).isEqualTo(new Epoch(9));
+    assertThat(rig.store.diskId()).isEqualTo(diskId);
+  }
+
+  private void load() {
+    for (int i = 0; i < 24; i++) {
+      rig.save(puts(i * 100, 100, 1));
+    }
+    rig.rest();
+  }
+
+  private void assertStartedEmpty() {
+    assertThat(rig.store.diskId()).isNotEqualTo(diskId);
+    assertThat(rig.store.last()).isEqualTo(LogId.START);
+    assertThat(rig.store.clusterId()).isEqualTo(Rig.CLUSTER);
+    assertThat(rig.store.promised()).isEqualTo(new Epoch(1));
+  }
+
+  private int offsetOf(byte[] record, String file) throws IOException {
+    byte[] all = Files.readAllBytes(rig.path.resolve(file));
+    int at = 0;
+    while (!Arrays.equals(all, at, at + record.length, record, 0, record.length)) {
+      at++;
+    }
+    return at;
+  }
+
+  private void flip(String name, long offset) throws IOException {
+    try (RandomAccessFile file = new RandomAccessFile(rig.path.resolve(name).toFile(), "rw")) {
+      file.seek(offset);
+      int value = file.read();
+      file.seek(offset);
+      file.write(~value);
+    }
+  }
+}

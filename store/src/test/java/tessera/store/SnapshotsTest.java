@@ -1,0 +1,200 @@
+package tessera.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tessera.index.Refusal.Code.INVALID_REQUEST;
+import static tessera.index.Refusal.Code.LAGGING;
+import static tessera.index.Refusal.Code.SNAPSHOT_EXPIRED;
+import static tessera.index.Refusal.Code.TOO_STALE;
+import static tessera.index.Refusal.Code.WRITE_LOST;
+import static tessera.store.Rig.assertRefused;
+import static tessera.store.Rig.put;
+import static tessera.store.Rig.puts;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tessera.store.log.Epoch;
+import tessera.store.log.LogId;
+import tessera.store.log.Position;
+import tessera.store.read.Snapshot;
+import tessera.store.read.Snapshots;
+
+class SnapshotsTest {
+  private Rig rig;
+  private Snapshots snapshots;
+
+  @BeforeEach
+  void open(@TempDir Path directory) {
+    rig = new Rig(directory.resolve("node"));
+    snapshots = rig.store.snapshots();
+  }
+
+  @AfterEach
+  void close() {
+    assertThat(rig.damage).isEmpty();
+    rig.close();
+  }
+
+  @Test
+  void snapshotZeroComesWithTheConfiguration() {
+    assertRefused(LAGGING, snapshots::newest);
+    rig.lead();
+
+    assertThat(rig.stockAt(0)).isEmpty();
+    assertRefused(TOO_STALE, () -> snapshots.at(1));
+    assertRefused(INVALID_REQUEST, () -> snapshots.at(-1));
+  }
+
+  @Test
+  void keptSnapshotsSurviveARestartAndReclaimedOnesDoNot() {
+    rig.lead().save(put("a", 1));
+    rig.save(put("a", 2));
+    rig.writer.reclaim(rig.store.committed().position());
+    rig.save(put("a", 3));
+    rig.save(put("a", 4));
+    rig.loop.pass(Duration.ofSeconds(5));
+    assertThat(rig.files("checkpoint")).hasSize(1);
+    rig.restart();
+    rig.lead();
+
+    assertRefused(SNAPSHOT_EXPIRED, () -> rig.stockAt(1));
+    assertThat(rig.stockAt(2)).isEqualTo(Map.of("a", 2L));
+    assertThat(rig.stockAt(3)).isEqualTo(Map.of("a", 3L));
+  }
+
+  @Test
+  void aRevokedReaderKeepsItsFilesUntilItLeaves() {
+    rig.lead();
+    rewriteAll(1);
+    rig.rest();
+    List<String> files = rig.files("segment");
+    Snapshot reader = snapshots.newest();
+    rewriteAll(2);
+    rig.rest();
+
+    assertThat(reader.isRevoked()).isTrue();
+    assertThat(Rig.stock(reader).values()).hasSize(800).containsOnly(1L);
+    reader.close();
+    rig.rest();
+    assertThat(rig.files("segment")).doesNotContainAnyElementsOf(files);
+    assertThat(rig.files("log")).hasSizeLessThanOrEqualTo(2);
+    assertThat(rig.store.stats().pinnedBytes()).isZero();
+  }
+
+  @Test
+  void useIsReportedOnceAfterItEnds() {
+    rig.lead().save(put("a", 1));
+    Position first = rig.store.committed().position();
+    rig.save(put("b", 1));
+    Position second = rig.store.committed().position();
+    snapshots.takeOldestUsed();
+    assertThat(snapshots.takeOldestUsed()).isEqualTo(second);
+
+    Snapshot reader = snapshots.at(1);
+    assertThat(snapshots.takeOldestUsed()).isEqualTo(first);
+    reader.close();
+    reader.close();
+    assertThat(snapshots.takeOldestUsed()).isEqualTo(first);
+    assertThat(snapshots.takeOldestUsed()).isEqualTo(second);
+  }
+
+  @Test
+  void anIdleStoreStopsLoggingAndNeverRevokesForNothing() {
+    rig.lead();
+    rewriteAll(1);
+    rig.rest();
+    try (Snapshot reader = snapshots.newest()) {
+      rig.writer.logGroup(new byte[] {1});
+      LogId last = rig.store.last();
+      rig.loop.pass(Duration.ofMinutes(6));
+      rig.rest();
+
+      assertThat(rig.store.last()).isEqualTo(last);
+      assertThat(reader.isRevoked()).isFalse();
+    }
+  }
+
+  @Test
+  void ageCountsFromWhenAStateStoppedBeingTheNewest() {
+    rig.lead().save(put("a", 1));
+    rig.loop.pass(Duration.ofMinutes(10));
+    rig.save(put("a", 2));
+    rig.loop.pass(Duration.ofSeconds(299));
+    rig.writer.reclaim(Position.START);
+    rig.loop.pass(Duration.ofSeconds(1));
+    assertThat(rig.stockAt(1)).isEqualTo(Map.of("a", 1L));
+
+    rig.writer.reclaim(Position.START);
+    rig.loop.settle();
+    assertRefused(SNAPSHOT_EXPIRED, () -> rig.stockAt(1));
+  }
+
+  @Test
+  void theDiskLevelsOffAtTheLimitOnPinnedBytes() {
+    long limit = 1 << 20;
+    Duration hour = Duration.ofHours(1);
+    rig.lead(new Limits(hour, hour, hour, limit, 1), false);
+    for (int i = 0; i < 400; i++) {
+      rig.save(puts(i % 8 * 100, 100, i));
+      rig.writer.reclaim(Position.START);
+      rig.loop.settle();
+      assertThat(rig.store.stats().pinnedBytes()).isLessThanOrEqualTo(limit);
+      assertThat(rig.store.stats().diskBytes()).isLessThan(limit * 3 / 2);
+    }
+    assertThat(rig.store.stats().pinnedBytes()).isGreaterThan(limit * 3 / 4);
+    assertRefused(SNAPSHOT_EXPIRED, () -> rig.stockAt(1));
+  }
+
+  @Test
+  void aForcedRecoveryJumpsAndReportsWhatItGaveUp() {
+    Token kept = rig.lead().save(put("a", 1));
+    Token lost = new Token(Rig.CLUSTER, kept.epoch(), 2);
+    assertThat(snapshots.reached(lost)).isFalse();
+    rig.writer.close();
+    Token after = rig.lead(Limits.DEFAULT, true).save(put("b", 1));
+
+    assertThat(after.seq()).isEqualTo((1L << 40) + 2);
+    assertThat(List.of(kept, after)).allMatch(snapshots::reached);
+    assertRefused(WRITE_LOST, () -> snapshots.reached(lost));
+    assertRefused(WRITE_LOST, () -> snapshots.at(2));
+    assertThat(snapshots.reached(new Token(Rig.CLUSTER, new Epoch(9), 1))).isFalse();
+    assertRefused(INVALID_REQUEST, () -> snapshots.reached(new Token(5, kept.epoch(), 1)));
+  }
+
+  @Test
+  void aReadCarriesTheEpochOfItsSeq() {
+    Token written = rig.lead().save(put("a", 1));
+    rig.writer.close();
+    rig.lead();
+
+    try (Snapshot newest = snapshots.newest()) {
+      assertThat(newest.token()).isEqualTo(written);
+    }
+  }
+
+  @Test
+  void aTokenWithAnyCharacterChangedIsRefused() {
+    Token token = new Token(-3, new Epoch(4), 1L << 41);
+    String text = token.encode();
+    assertThat(text).matches("[A-Za-z0-9_-]+");
+    assertThat(Token.parse(text)).isEqualTo(token);
+    for (int i = 0; i < text.length(); i++) {
+      StringBuilder changed = new StringBuilder(text);
+      changed.setCharAt(i, text.charAt(i) == 'A' ? 'B' : 'A');
+      assertRefused(INVALID_REQUEST, () -> Token.parse(changed.toString()));
+    }
+    assertRefused(INVALID_REQUEST, () -> Token.parse(""));
+    assertRefused(INVALID_REQUEST, () -> Token.parse("not a token"));
+  }
+
+  private void rewriteAll(int stock) {
+    for (int i = 0; i < 8; i++) {
+      rig.save(puts(i * 100, 100, stock));
+    }
+  }
+}

@@ -1,0 +1,104 @@
+package tessera.store.keys;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tessera.index.segment.CorruptDataException;
+import tessera.store.env.FileDisk;
+import tessera.store.env.ThreadLoop;
+import tessera.store.file.DataFile;
+import tessera.store.file.Directory;
+import tessera.store.file.Jobs;
+import tessera.store.log.Epoch;
+import tessera.store.part.Part;
+import tessera.store.part.PartId;
+
+class KeyRunTest {
+  private final ThreadLoop loop = new ThreadLoop("keys");
+  private FileDisk disk;
+  private Directory directory;
+  private long made;
+
+  @BeforeEach
+  void open(@TempDir Path path) {
+    disk = FileDisk.open(path);
+    directory = new Directory(disk, new Jobs(loop));
+  }
+
+  @AfterEach
+  void close() {
+    directory.close();
+    disk.close();
+    loop.close();
+  }
+
+  @Test
+  void aMergedRunHasEveryReceiptAndNoOther() throws IOException {
+    List<KeyRun> runs =
+        List.of(
+            run(KeyRuns.build(receipts(0, 5000), 10)),
+            run(KeyRuns.build(receipts(5000, 5001), 30)),
+            run(KeyRuns.build(receipts(5001, 9000), 20)));
+    ByteArrayOutputStream out = new ByteArrayOutputStream();
+    KeyRuns.merge(runs, out);
+    KeyRun merged = run(out.toByteArray());
+
+    receipts(0, 9000).forEach((key, receipt) -> assertThat(merged.find(key)).contains(receipt));
+    receipts(9000, 12_000).keySet().forEach(key -> assertThat(merged.find(key)).isEmpty());
+    assertThat(merged.isExpired(KeyRun.LIFETIME.toMillis() + 30)).isFalse();
+    assertThat(merged.isExpired(KeyRun.LIFETIME.toMillis() + 31)).isTrue();
+  }
+
+  @Test
+  void keysThatShareTheirFirstHalfAreStillFound() throws IOException {
+    SortedMap<RequestKey, Receipt> receipts = new TreeMap<>();
+    for (int i = 0; i < 1000; i++) {
+      receipts.put(new RequestKey(Long.MAX_VALUE, i), new Receipt(0, i, List.of()));
+    }
+    KeyRun run = run(KeyRuns.build(receipts, 0));
+
+    receipts.forEach((key, receipt) -> assertThat(run.find(key)).contains(receipt));
+  }
+
+  @Test
+  void noFlippedBitHidesAKeyOrChangesAnAnswer() throws IOException {
+    SortedMap<RequestKey, Receipt> receipts = receipts(0, 4);
+    byte[] sound = KeyRuns.build(receipts, 0);
+    for (int at = 0; at < sound.length; at++) {
+      byte[] bytes = sound.clone();
+      bytes[at] ^= (byte) (1 << (at % 8));
+      assertThatThrownBy(
+              () -> {
+                KeyRun run = run(bytes);
+                receipts.forEach((key, receipt) -> assertThat(run.find(key)).contains(receipt));
+              })
+          .isInstanceOf(CorruptDataException.class);
+    }
+  }
+
+  private static SortedMap<RequestKey, Receipt> receipts(int from, int to) {
+    SortedMap<RequestKey, Receipt> receipts = new TreeMap<>();
+    for (int i = from; i < to; i++) {
+      List<String> missing = i % 3 == 0 ? List.of("é" + i, "b") : List.of();
+      receipts.put(RequestKey.of("key " + i), new Receipt(-i, i, missing));
+    }
+    return receipts;
+  }
+
+  private KeyRun run(byte[] bytes) {
+    Part part = Part.inline(new PartId(PartId.Kind.KEYS, new Epoch(1), ++made), bytes);
+    DataFile file = directory.create(part.id().name());
+    file.write(0, bytes);
+    return new KeyRun(part, part.at(file, 0));
+  }
+}

@@ -1,0 +1,81 @@
+package tessera.store.merge;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import tessera.store.log.Epoch;
+import tessera.store.merge.MergePolicy.Candidate;
+import tessera.store.part.PartId;
+
+class MergePolicyTest {
+  private final MergePolicy policy = new MergePolicy(4, 100, 1_000_000);
+  private long made;
+
+  @Test
+  void aSteadyStreamLeavesFewPartsAndIsRewrittenAboutOnceATier() {
+    SplittableRandom random = new SplittableRandom(1);
+    List<Candidate> parts = new ArrayList<>();
+    long flushedBytes = 0;
+    long mergedBytes = 0;
+    for (int flush = 0; flush < 4000; flush++) {
+      parts.add(part(100 + random.nextInt(50)));
+      flushedBytes += parts.getLast().sizeBytes();
+      for (List<Candidate> inputs : policy.choose(parts)) {
+        parts.removeAll(inputs);
+        parts.add(part(bytes(inputs)));
+        mergedBytes += bytes(inputs);
+      }
+      assertThat(parts).hasSizeLessThanOrEqualTo(4 * 6);
+    }
+    assertThat(mergedBytes).isBetween(4 * flushedBytes, 6 * flushedBytes);
+  }
+
+  @Test
+  void noMergeRetiresTooMuchOrTakesABusyOrChosenPart() {
+    SplittableRandom random = new SplittableRandom(2);
+    for (int round = 0; round < 1000; round++) {
+      List<Candidate> parts =
+          Stream.generate(() -> 2 + (long) Math.pow(10, random.nextDouble(6.3)))
+              .map(size -> part(size, random.nextLong(1, size), random.nextInt(5) == 0))
+              .limit(60)
+              .toList();
+      List<List<Candidate>> merges = policy.choose(parts);
+
+      assertThat(merges).allMatch(inputs -> !inputs.isEmpty() && bytes(inputs) <= 1_000_000);
+      assertThat(merges.stream().flatMap(List::stream))
+          .doesNotHaveDuplicates()
+          .noneMatch(Candidate::busy);
+    }
+  }
+
+  @Test
+  void deletesAreShedOnlyWhenTheyWeighOnTheWholeIndex() {
+    Candidate wasteful = part(10_000, 4_000, false);
+
+    assertThat(policy.choose(List.of(wasteful, part(500_000)))).isEmpty();
+    assertThat(policy.choose(List.of(wasteful, part(5_000)))).containsExactly(List.of(wasteful));
+  }
+
+  @Test
+  void partsTooLargeToMergeAreNoDebt() {
+    assertThat(policy.debt(Stream.generate(() -> part(600_000)).limit(50).toList())).isZero();
+    assertThat(policy.debt(Stream.generate(() -> part(600)).limit(50).toList())).isEqualTo(46);
+  }
+
+  private Candidate part(long sizeBytes) {
+    return part(sizeBytes, sizeBytes, false);
+  }
+
+  private Candidate part(long sizeBytes, long liveBytes, boolean busy) {
+    PartId id = new PartId(PartId.Kind.SEGMENT, new Epoch(1), ++made);
+    return new Candidate(id, sizeBytes, liveBytes, busy);
+  }
+
+  private static long bytes(List<Candidate> parts) {
+    return parts.stream().mapToLong(Candidate::sizeBytes).sum();
+  }
+}
