@@ -6,7 +6,8 @@ import tessera.store.env.DiskFullException;
 
 /**
  * Accounts for free space. A ballast file of zeros holds room for the writes that free a full disk:
- * control records and a checkpoint. Once any of it is spent, no data is written until it can be refilled.
+ * control records and a checkpoint. Once any of it is spent, no data is written until it can be
+ * refilled.
  */
 public final class Room {
   private static final String BALLAST = "ballast";

@@ -51,7 +51,8 @@ public final class Upkeep {
     this.ledger = ledger;
     this.kept = kept;
     this.blobs = blobs;
-    this.checkpointer = new Checkpointer(host, diskId, ledger.log(), checkpoint, this::checkpointed);
+    this.checkpointer =
+        new Checkpointer(host, diskId, ledger.log(), checkpoint, this::checkpointed);
     this.images = new Images(host, blobs);
     this.scrubber = new Scrubber(host, this::extents);
   }
