@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 
 /** A node or coordinator of a {@link LocalCluster}. Stale once the cluster has been down. */
@@ -49,6 +50,10 @@ public final class LocalProcess {
     return command;
   }
 
+  public Path log() {
+    return log;
+  }
+
   public long pid() {
     return handle.orElseThrow().pid();
   }
@@ -73,11 +78,16 @@ public final class LocalProcess {
 
   /** Runs the process's command again. It returns before the process serves. */
   public void start() throws IOException {
+    start(List.of());
+  }
+
+  /** As {@link #start()}, behind a command such as {@code env} that replaces itself with it. */
+  public void start(List<String> wrapper) throws IOException {
     if (isAlive()) {
       throw new IllegalStateException(name + " is running");
     }
     Process process =
-        new ProcessBuilder(command)
+        new ProcessBuilder(Stream.concat(wrapper.stream(), command.stream()).toList())
             .redirectErrorStream(true)
             .redirectOutput(Redirect.appendTo(log.toFile()))
             .start();

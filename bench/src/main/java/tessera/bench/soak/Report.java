@@ -24,6 +24,7 @@ public record Report(Measurements measured, SortedMap<String, Long> refusals, Ve
       addRow(out, "acknowledgement", measured.acknowledgements().all());
       addRows(out, "served read", measured.reads());
       addRows(out, "searchable", measured.searchable());
+      addRow(out, "the driver's own lateness", measured.driverLateness().all());
       addVerdict(out);
       return out.toString();
     }

@@ -9,6 +9,7 @@ import java.time.Duration;
  * @param acknowledgements one time for each batch
  * @param reads one time for each search or get that was served
  * @param searchable one time for each probe on each replica
+ * @param driverLateness how late the driver began each read, which the other times include
  */
 public record Measurements(
     Plan plan,
@@ -16,6 +17,7 @@ public record Measurements(
     Latencies acknowledgements,
     Latencies reads,
     Latencies searchable,
+    Latencies driverLateness,
     SlowExports exports,
     StatusWatch status) {
   public double updatesPerSecond() {

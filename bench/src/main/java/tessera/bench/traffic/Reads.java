@@ -24,6 +24,7 @@ final class Reads {
   private final List<String> replicas;
   private final Writes writes;
   private final Latencies latencies = new Latencies();
+  private final Latencies lateness = new Latencies();
 
   // Only reads of the newest snapshot add to these, or reading them would pin them for ever.
   private final AtomicLongArray recentSnapshots = new AtomicLongArray(RECENT_SNAPSHOTS);
@@ -39,6 +40,7 @@ final class Reads {
   }
 
   void send(long number, long dueNanos) {
+    lateness.record("driver", driver.nowNanos() - dueNanos);
     RandomGenerator random = ThreadLocalRandom.current();
     JsonNode query = Json.parse(workload.query(number));
     ObjectNode request = query.get("search") instanceof ObjectNode search ? search : Json.object();
@@ -65,6 +67,10 @@ final class Reads {
   /** Of the reads that were served. */
   Latencies latencies() {
     return latencies;
+  }
+
+  Latencies lateness() {
+    return lateness;
   }
 
   private void addTerms(ObjectNode request, int kind, long recentSnapshot) {

@@ -73,7 +73,14 @@ public final class Traffic implements AutoCloseable {
       pacer.join();
     }
     return new Measurements(
-        plan, elapsed, writes.latencies(), reads.latencies(), probes.latencies(), exports, status);
+        plan,
+        elapsed,
+        writes.latencies(),
+        reads.latencies(),
+        probes.latencies(),
+        reads.lateness(),
+        exports,
+        status);
   }
 
   /** Sends nothing new, without waiting. */
