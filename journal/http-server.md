@@ -61,3 +61,15 @@ while the socket has room. A thread for each export would be simpler to read, bu
 cannot see that its snapshot was revoked, and would hold the disk. That was reasoned, not built. Slices
 cost two hand-offs each, and are fast enough: in the set-up above, one `curl` exported the 1M listings
 (466 MB) in 2.4 s the first time, and then in 1.15, 1.25 and 1.39 s.
+
+## A revoked pin is not an expired snapshot
+
+The first server answered `snapshot_expired` whenever it found its pin revoked. The simulator's checker
+showed that to be false in 5 of 10,000 seeds, two of them with no faults. A merge takes no seq, so one
+snapshot has several physical states, and a pin holds just one: the age or disk limit can reclaim it
+while the snapshot lives on, even as the newest. A node that starts over after damage also revokes pins
+on snapshots that the other nodes keep. The server's own tests missed it because their stand-in for the
+node shared the same wrong belief.
+
+Now a revoked read releases its pin and asks again, and the client hears the node's refusal, if there
+is one. An export drops the slice that it had not sent and goes on from the last one that it had.

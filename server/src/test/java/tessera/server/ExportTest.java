@@ -9,9 +9,11 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import tessera.client.Export;
 import tessera.client.NodeClient;
+import tessera.index.Refusal;
 import tessera.server.http.HttpLimits;
 import tessera.server.read.ReadLimits;
 import tools.jackson.databind.JsonNode;
@@ -117,6 +119,34 @@ class ExportTest extends ServerFixture {
   }
 
   @Test
+  void anExportGoesOnUnseenWhileItsSnapshotOutlivesItsPins() throws IOException {
+    stock(3500, 200);
+    List<JsonNode> expected = exportWhole("");
+    service.commit("{\"delete\":{\"id\":\"k3000\"}}");
+    var slices = new AtomicInteger();
+    service.onIndexUse =
+        () -> {
+          if (Thread.currentThread().getName().startsWith("exports")
+              && slices.getAndIncrement() % 2 == 0) {
+            service.revokePins();
+          }
+        };
+    assertThat(exportWhole("{\"at\":1}")).isEqualTo(expected);
+    assertThat(service.reads).hasSizeGreaterThan(10);
+  }
+
+  @Test
+  void anExportThatOnlyThisNodeCannotFinishEndsInARetryableError() throws IOException {
+    stock(5000, 2000);
+    try (Wire blocked = blockedExport()) {
+      service.onRead = _ -> CompletableFuture.failedFuture(Refusal.Code.LAGGING.because("copying"));
+      service.revokePins();
+      awaitNoPins();
+      assertThat(blocked.rest()).endsWith("\"copying\",\"retryable\":true}}\n\r\n");
+    }
+  }
+
+  @Test
   void damageEndsAnExportAndIsReported() throws IOException {
     stock(3000, 500);
     service.damageNewest();
@@ -131,7 +161,9 @@ class ExportTest extends ServerFixture {
     try (Wire _ = blockedExport()) {
       assertProblem(call("POST /v1/export", ""), 429, "overloaded", "exports");
     }
-    awaitNoPins();
+    while (!client.metrics().text().contains("client_gone")) {
+      pause(Duration.ofMillis(10));
+    }
     assertThat(listed(exportWhole(""))).hasSize(5000);
   }
 

@@ -124,6 +124,11 @@ final class FakeService implements Service {
     oldestSeq = seq;
   }
 
+  /** Revokes the pins that are held now, though their snapshots can still be had. */
+  void revokePins() {
+    pins.forEach(pin -> ((Pin) pin).revoked = true);
+  }
+
   synchronized long newestSeq() {
     return views.size() - 1L;
   }
@@ -149,7 +154,7 @@ final class FakeService implements Service {
     }
     long seq = terms.at().orElse(newestSeq());
     return seq < oldestSeq
-        ? failedFuture(SNAPSHOT_EXPIRED.because("reclaimed"))
+        ? failedFuture(SNAPSHOT_EXPIRED.because("snapshot " + seq + " was reclaimed"))
         : completedFuture(pin(seq));
   }
 
@@ -202,6 +207,7 @@ final class FakeService implements Service {
   private final class Pin implements Snapshot {
     private final Token token;
     private final IndexView view;
+    private volatile boolean revoked;
 
     Pin(Token token, IndexView view) {
       this.token = token;
@@ -224,7 +230,7 @@ final class FakeService implements Service {
 
     @Override
     public boolean isRevoked() {
-      return token.seq() < oldestSeq;
+      return revoked || token.seq() < oldestSeq;
     }
 
     @Override

@@ -194,7 +194,7 @@ class ReadsTest extends ServerFixture {
   }
 
   @Test
-  void aReadOfTheNewestStartsAgainOnceIfRevoked() throws IOException {
+  void aRevokedReadStartsAgainButNotForEver() throws IOException {
     service.commit(DELETE_K2);
     service.reclaimBefore(2);
     service.onRead = _ -> completedFuture(service.pin(service.reads.size()));
@@ -202,7 +202,19 @@ class ReadsTest extends ServerFixture {
 
     service.reads.clear();
     service.onRead = _ -> completedFuture(service.pin(1));
-    assertProblem(client.search(""), 410, "snapshot_expired", "");
+    assertProblem(client.search(""), 503, "lagging", "");
+    assertThat(service.reads).hasSize(3);
+  }
+
+  @Test
+  void aSnapshotThatOutlivesItsPinIsNotCalledExpired() throws IOException {
+    service.onIndexUse =
+        () -> {
+          if (service.reads.size() == 1) {
+            service.revokePins();
+          }
+        };
+    assertThat(hits(ok(client.search("{\"at\":1}")))).isEqualTo(ids(0, 5));
     assertThat(service.reads).hasSize(2);
   }
 

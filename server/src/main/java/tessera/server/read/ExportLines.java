@@ -1,8 +1,10 @@
 package tessera.server.read;
 
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tessera.index.search.Export;
+import tessera.index.search.ExportRequest;
+import tessera.index.search.Place;
+import tessera.index.segment.IndexView;
 import tessera.store.Token;
 
 /** The text of one export response, produced a slice at a time. */
@@ -13,17 +15,21 @@ final class ExportLines {
   /** Bounds a slice that finds few matches, so that exports take turns and notice revocation. */
   private static final long SLICE_NANOS = 2_000_000;
 
-  private final Supplier<Export> planner;
+  private record Progress(@Nullable Place place, long count) {}
+
+  private final ExportRequest request;
   private final Token snapshot;
   private final Answer slice = new Answer();
+  private Progress sent;
+  private Progress produced;
   private @Nullable Export export;
-  private long count;
   private boolean done;
 
-  /** Planning can be slow, so it is left to the first slice. */
-  ExportLines(Supplier<Export> planner, Token snapshot) {
-    this.planner = planner;
+  ExportLines(ExportRequest request, @Nullable Place after, Token snapshot) {
+    this.request = request;
     this.snapshot = snapshot;
+    this.sent = new Progress(after, 0);
+    this.produced = sent;
   }
 
   /** The first line. */
@@ -32,15 +38,17 @@ final class ExportLines {
   }
 
   /** The next whole lines, if any were found in time. Valid until the next call. */
-  Answer nextSlice() {
+  Answer nextSlice(IndexView view) {
+    // Planning can be slow, so it is done here, on the pool.
     if (export == null) {
-      export = planner.get();
+      export = new Export(view, request, sent.place());
     }
+    long count = sent.count();
     slice.clear();
     long startNanos = System.nanoTime();
     while (!done && slice.length() < SLICE_BYTES && System.nanoTime() - startNanos < SLICE_NANOS) {
       switch (export.advance()) {
-        case LISTING -> appendListing(export);
+        case LISTING -> appendListing(export, ++count);
         case WORKING -> {}
         case DONE -> {
           slice.append("{\"done\":true,\"count\":" + count + "}\n");
@@ -48,7 +56,18 @@ final class ExportLines {
         }
       }
     }
+    produced = new Progress(export.place().orElse(null), count);
     return slice;
+  }
+
+  void markSent() {
+    sent = produced;
+  }
+
+  /** Forgets a slice that was not sent. The next may come from other segments of the snapshot. */
+  void rewind() {
+    export = null;
+    done = false;
   }
 
   /** Whether the last slice ended with the done line. */
@@ -56,11 +75,11 @@ final class ExportLines {
     return done;
   }
 
-  private void appendListing(Export export) {
+  private void appendListing(Export export, long count) {
     slice.append("{\"listing\":");
     export.write(slice.json());
     slice.append("}\n");
-    if (++count % LISTINGS_PER_CURSOR == 0) {
+    if (count % LISTINGS_PER_CURSOR == 0) {
       var cursor = new Cursor(snapshot, export.place().orElseThrow().encode());
       slice.append("{\"cursor\":\"").append(cursor.encode()).append("\"}\n");
     }

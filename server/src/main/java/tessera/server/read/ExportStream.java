@@ -18,15 +18,16 @@ final class ExportStream {
   private enum State {
     BETWEEN_SLICES,
     ON_THE_POOL,
+    RENEWING_PIN,
     ENDED
   }
 
-  private final Read read;
   private final ExportLines lines;
   private final Pool pool;
   private final Runnable onEnd;
   private final ResponseStream stream;
   private final Future<?> watch;
+  private Read read;
   private State state = State.BETWEEN_SLICES;
 
   /** Takes over the read, on the event loop. */
@@ -40,7 +41,9 @@ final class ExportStream {
   }
 
   void start() {
-    deliver(lines.opening());
+    Answer opening = lines.opening();
+    stream.send(opening.json().bytes(), opening.length());
+    proceed();
   }
 
   private void proceed() {
@@ -54,7 +57,7 @@ final class ExportStream {
         state = State.ON_THE_POOL;
       }
     } catch (RuntimeException failure) {
-      cut(failure);
+      interrupt(failure);
     }
   }
 
@@ -62,10 +65,10 @@ final class ExportStream {
   private void produce() {
     Runnable next;
     try {
-      Answer slice = lines.nextSlice();
+      Answer slice = lines.nextSlice(read.index());
       next = () -> deliver(slice);
     } catch (Throwable failure) {
-      next = () -> cut(failure);
+      next = () -> interrupt(failure);
     }
     if (!read.exchange().onLoop(next)) {
       read.release();
@@ -78,9 +81,10 @@ final class ExportStream {
       read.check();
       stream.send(slice.json().bytes(), slice.length());
     } catch (Throwable failure) {
-      cut(failure);
+      interrupt(failure);
       return;
     }
+    lines.markSent();
     if (lines.isDone()) {
       end();
       read.release();
@@ -90,9 +94,24 @@ final class ExportStream {
     }
   }
 
-  private void cut(Throwable failure) {
+  private void interrupt(Throwable failure) {
+    if (read.isRenewable()) {
+      state = State.RENEWING_PIN;
+      lines.rewind();
+      read.renew(this::resume, this::cut);
+    } else {
+      cut(read.fail(failure));
+    }
+  }
+
+  private void resume(Read renewed) {
+    read = renewed;
+    state = State.BETWEEN_SLICES;
+    var _ = read.exchange().onLoop(this::proceed);
+  }
+
+  private void cut(Problem problem) {
     end();
-    Problem problem = read.fail(failure);
     var line = new Answer();
     byte[] error = Json.MAPPER.writeValueAsBytes(problem.toJson());
     line.append("{\"error\":").json().append(error, 0, error.length);

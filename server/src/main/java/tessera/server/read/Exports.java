@@ -6,7 +6,6 @@ import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 import tessera.cluster.ReadTerms;
 import tessera.cluster.Service;
-import tessera.index.search.Export;
 import tessera.index.search.ExportRequest;
 import tessera.index.search.Place;
 import tessera.server.http.Arguments;
@@ -38,7 +37,7 @@ public final class Exports implements AutoCloseable {
   private void admit(Read read, JsonNode members, @Nullable Cursor cursor) {
     ExportRequest request = ExportRequest.parse(members, read.index().schema());
     Place after = cursor == null ? null : request.place(cursor.place());
-    var lines = new ExportLines(() -> new Export(read.index(), request, after), read.token());
+    var lines = new ExportLines(request, after, read.token());
     if (!slots.tryAcquire()) {
       throw OVERLOADED.because("this node is running its limit of " + maxExports + " exports");
     }

@@ -1,8 +1,10 @@
 package tessera.server.read;
 
 import static tessera.index.Refusal.Code.LAGGING;
-import static tessera.index.Refusal.Code.SNAPSHOT_EXPIRED;
 
+import java.time.Duration;
+import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -16,36 +18,58 @@ import tessera.server.http.Response;
 import tessera.store.Token;
 import tessera.store.read.Snapshot;
 
-/** One request's pin on one snapshot, from the service's granting it to its release. */
+/**
+ * One request's pin on one snapshot, from the service's granting it to its release.
+ *
+ * <p>A revoked pin need not mean an expired snapshot: the snapshot may live on in merged segments,
+ * or on other nodes. So a revoked read asks the service again, and passes on what it is told.
+ */
 final class Read {
   /** Not an error of the node's, and nobody hears it; metrics count it under this code. */
   private static final Problem ABANDONED =
       new Problem(499, "client_gone", "the client closed its connection", false);
 
+  private static final int MAX_RESTARTS = 2;
+
   /**
    * A request that is ready to be given a snapshot.
    *
    * @param work run on the event loop; it answers the read, passes it on, or throws
+   * @param refuse tells the client why there will be no answer
    */
-  private record Plan(Service service, Exchange exchange, ReadTerms terms, Consumer<Read> work) {}
+  private record Plan(
+      Service service,
+      Exchange exchange,
+      ReadTerms terms,
+      Consumer<Read> work,
+      Consumer<Problem> refuse) {}
 
   private final Plan plan;
   private final Snapshot snapshot;
-  private final boolean mayRestart;
+  private final int restarts;
 
-  private Read(Plan plan, Snapshot snapshot, boolean mayRestart) {
+  private Read(Plan plan, Snapshot snapshot, int restarts) {
     this.plan = plan;
     this.snapshot = snapshot;
-    this.mayRestart = mayRestart;
+    this.restarts = restarts;
   }
 
   /** Pins a snapshot on these terms and gives it to the work, or answers why not. */
   static void start(Service service, Exchange exchange, ReadTerms terms, Consumer<Read> work) {
-    // A read that named no snapshot is as well served by the next one, should its own be revoked.
-    pin(new Plan(service, exchange, terms, work), /* mayRestart= */ terms.at().isEmpty());
+    pin(
+        new Plan(service, exchange, terms, work, problem -> exchange.respond(problem.toResponse())),
+        0);
   }
 
-  private static void pin(Plan plan, boolean mayRestart) {
+  /** Ends this read and starts another of the same snapshot. Call it on the event loop. */
+  void renew(Consumer<Read> work, Consumer<Problem> refuse) {
+    var same =
+        new ReadTerms(List.of(token()), OptionalLong.of(token().seq()), false, Duration.ZERO);
+    release();
+    pin(new Plan(plan.service(), exchange(), same, work, refuse), 0);
+  }
+
+  private static void pin(Plan plan, int restarts) {
     CompletableFuture<Snapshot> pinned;
     try {
       pinned = plan.service().read(plan.terms());
@@ -53,15 +77,14 @@ final class Read {
       pinned = CompletableFuture.failedFuture(failure);
     }
     if (pinned.isDone()) {
-      var _ =
-          pinned.whenComplete((snapshot, failure) -> begin(plan, snapshot, failure, mayRestart));
+      var _ = pinned.whenComplete((snapshot, failure) -> begin(plan, snapshot, failure, restarts));
       return;
     }
     // The wait is never cancelled, not even if the client leaves: its pin would have no owner.
     var _ =
         pinned.whenComplete(
             (snapshot, failure) -> {
-              if (!plan.exchange().onLoop(() -> begin(plan, snapshot, failure, mayRestart))
+              if (!plan.exchange().onLoop(() -> begin(plan, snapshot, failure, restarts))
                   && failure == null) {
                 snapshot.close();
               }
@@ -69,11 +92,11 @@ final class Read {
   }
 
   private static void begin(
-      Plan plan, Snapshot snapshot, @Nullable Throwable failure, boolean mayRestart) {
+      Plan plan, Snapshot snapshot, @Nullable Throwable failure, int restarts) {
     if (failure == null) {
-      new Read(plan, snapshot, mayRestart).run(plan.work());
+      new Read(plan, snapshot, restarts).run(plan.work());
     } else {
-      plan.exchange().respond(Problem.of(failure).toResponse());
+      plan.refuse().accept(Problem.of(failure));
     }
   }
 
@@ -95,13 +118,18 @@ final class Read {
       check();
       stage.accept(this);
     } catch (Throwable failure) {
-      if (mayRestart && snapshot.isRevoked() && !exchange().isAbandoned()) {
+      if (isRenewable() && restarts < MAX_RESTARTS) {
         release();
-        var _ = exchange().onLoop(() -> pin(plan, /* mayRestart= */ false));
+        var _ = exchange().onLoop(() -> pin(plan, restarts + 1));
       } else {
-        exchange().respond(fail(failure).toResponse());
+        plan.refuse().accept(fail(failure));
       }
     }
+  }
+
+  /** Whether the pin has been revoked under a client that is still there. */
+  boolean isRenewable() {
+    return snapshot.isRevoked() && !exchange().isAbandoned();
   }
 
   /** Throws unless what has been computed so far may be sent, and someone is there to hear it. */
@@ -121,10 +149,9 @@ final class Read {
   /** Ends the read with a failure, and gives what the client is to be told. */
   Problem fail(Throwable failure) {
     boolean revoked = snapshot.isRevoked();
-    long seq = token().seq();
     release();
     if (revoked) {
-      return Problem.of(SNAPSHOT_EXPIRED, "snapshot " + seq + " was reclaimed during the read");
+      return Problem.of(LAGGING, "this node could not keep a snapshot for long enough to answer");
     }
     if (failure instanceof CorruptDataException damage) {
       plan.service().reportDamage(damage);
