@@ -39,6 +39,7 @@ final class Rig implements AutoCloseable {
   final Path path;
   final SteppedLoop loop = new SteppedLoop();
   final List<CorruptDataException> damage = new ArrayList<>();
+  final QuotaDisk quota;
   private final FileDisk disk;
   private final SplittableRandom random;
   Store store;
@@ -50,6 +51,7 @@ final class Rig implements AutoCloseable {
   Rig(Path path) {
     this.path = path;
     disk = FileDisk.open(path);
+    quota = new QuotaDisk(disk);
     random = new SplittableRandom(path.getFileName().toString().hashCode());
     open();
     store.join(CLUSTER);
@@ -111,7 +113,7 @@ final class Rig implements AutoCloseable {
   }
 
   void open() {
-    store = Store.open(disk, loop, random, SMALL, damage::add);
+    store = Store.open(quota, loop, random, SMALL, damage::add);
   }
 
   void restart() {

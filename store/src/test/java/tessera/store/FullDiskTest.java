@@ -1,0 +1,112 @@
+package tessera.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tessera.index.Refusal.Code.TOO_STALE;
+import static tessera.index.Refusal.Code.UNAVAILABLE;
+import static tessera.store.Rig.put;
+import static tessera.store.Rig.puts;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tessera.store.env.DiskFullException;
+import tessera.store.log.Epoch;
+import tessera.store.log.LogRecord;
+import tessera.store.write.WriteOutcome;
+
+class FullDiskTest {
+  private Rig primary;
+  private Rig replica;
+
+  @BeforeEach
+  void open(@TempDir Path directory) {
+    primary = new Rig(directory.resolve("primary")).lead();
+    replica = new Rig(directory.resolve("replica"));
+  }
+
+  @AfterEach
+  void close() {
+    primary.close();
+    replica.close();
+  }
+
+  @Test
+  void aWriteThatFindsNoRoomIsRefusedAndNeverAppears() {
+    primary.save(put("a", 1));
+    primary.quota.leaveFree(100);
+    assertUnavailable(primary.write(put("b", 1), null));
+
+    primary.restart();
+    primary.lead();
+    assertThat(primary.stock()).isEqualTo(Map.of("a", 1L));
+    primary.quota.leaveFree(1 << 20);
+    primary.loop.pass(Duration.ofSeconds(1));
+    assertThat(primary.save(put("c", 1)).seq()).isEqualTo(2);
+  }
+
+  @Test
+  void aFullPrimaryStillReclaimsAndSoRecovers() {
+    rewrite(40);
+    primary.quota.leaveFree(0);
+    primary.loop.pass(Duration.ofSeconds(1));
+    assertUnavailable(primary.write(put("a", 1), null));
+
+    primary.rest();
+    primary.save(put("a", 1));
+    assertThat(primary.stock()).hasSize(401);
+  }
+
+  @Test
+  void aFullReplicaDropsItsOwnSnapshotsAndGoesOn() {
+    rewrite(40);
+    replica.follow(primary);
+    replica.quota.leaveFree(0);
+    primary.save(put("a", 1));
+    LogRecord next = primary.store.read(replica.store.last().position().next());
+    int refusals = 0;
+    while (refusals < 20 && !tryToAppend(next)) {
+      refusals++;
+      replica.loop.pass(Duration.ofMillis(250));
+    }
+    replica.follow(primary);
+
+    assertThat(refusals).isBetween(1, 8);
+    assertThat(replica.stock()).isEqualTo(primary.stock());
+    Rig.assertRefused(TOO_STALE, () -> replica.stockAt(1));
+    assertThat(replica.stockAt(35)).isEqualTo(primary.stockAt(35));
+  }
+
+  @Test
+  void aPromiseNeedsNoRoom() {
+    replica.quota.leaveFree(0);
+    replica.store.promise(new Epoch(5));
+    replica.restart();
+
+    assertThat(replica.store.promised()).isEqualTo(new Epoch(5));
+  }
+
+  private boolean tryToAppend(LogRecord record) {
+    try {
+      replica.store.append(record);
+      return true;
+    } catch (DiskFullException full) {
+      return false;
+    }
+  }
+
+  private void rewrite(int batches) {
+    for (int i = 0; i < batches; i++) {
+      primary.save(puts(i % 4 * 100, 100, i));
+    }
+  }
+
+  private static void assertUnavailable(WriteOutcome outcome) {
+    assertThat(outcome)
+        .isInstanceOfSatisfying(
+            WriteOutcome.Refused.class, it -> assertThat(it.code()).isEqualTo(UNAVAILABLE));
+  }
+}

@@ -1,0 +1,117 @@
+package tessera.store;
+
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import tessera.store.env.Disk;
+import tessera.store.env.DiskFullException;
+
+/** A disk that can fill up. A file takes room up to the last byte that was written to it. */
+final class QuotaDisk implements Disk {
+  private final Disk disk;
+  private final Map<String, Long> used = new HashMap<>();
+  private long capacityBytes = 1L << 40;
+
+  QuotaDisk(Disk disk) {
+    this.disk = disk;
+  }
+
+  void leaveFree(long bytes) {
+    capacityBytes += bytes - freeBytes();
+  }
+
+  @Override
+  public long freeBytes() {
+    return capacityBytes - used.values().stream().mapToLong(Long::longValue).sum();
+  }
+
+  @Override
+  public List<String> list() {
+    return disk.list();
+  }
+
+  @Override
+  public File create(String name) {
+    used.remove(name);
+    return new Metered(name, disk.create(name));
+  }
+
+  @Override
+  public Optional<File> open(String name) {
+    return disk.open(name).map(file -> new Metered(name, file));
+  }
+
+  @Override
+  public void rename(String from, String to) {
+    disk.rename(from, to);
+    used.put(to, used.remove(from));
+  }
+
+  @Override
+  public void delete(String name) {
+    used.remove(name);
+    disk.delete(name);
+  }
+
+  @Override
+  public void syncDirectory() {
+    disk.syncDirectory();
+  }
+
+  private final class Metered implements File {
+    private final String name;
+    private final File file;
+
+    Metered(String name, File file) {
+      this.name = name;
+      this.file = file;
+    }
+
+    @Override
+    public void write(long offset, MemorySegment bytes) {
+      long limit = used.getOrDefault(name, 0L) + freeBytes();
+      long fits = Math.clamp(limit - offset, 0, bytes.byteSize());
+      if (fits > 0) {
+        file.write(offset, bytes.asSlice(0, fits));
+        used.merge(name, offset + fits, Math::max);
+      }
+      if (fits < bytes.byteSize()) {
+        throw new DiskFullException(name);
+      }
+    }
+
+    @Override
+    public void setLength(long length) {
+      used.computeIfPresent(name, (_, bytes) -> Math.min(bytes, length));
+      file.setLength(length);
+    }
+
+    @Override
+    public long length() {
+      return file.length();
+    }
+
+    @Override
+    public void read(long offset, MemorySegment into) {
+      file.read(offset, into);
+    }
+
+    @Override
+    public MemorySegment map(Arena arena) {
+      return file.map(arena);
+    }
+
+    @Override
+    public void sync() {
+      file.sync();
+    }
+
+    @Override
+    public void close() {
+      file.close();
+    }
+  }
+}
