@@ -7,6 +7,7 @@ import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ScopeType;
 import picocli.CommandLine.TypeConversionException;
+import tessera.bench.faults.FaultsCommand;
 
 /** The entry point of {@code bin/tessera-bench}. */
 @Command(
@@ -15,7 +16,12 @@ import picocli.CommandLine.TypeConversionException;
     mixinStandardHelpOptions = true,
     showDefaultValues = true,
     scope = ScopeType.INHERIT,
-    subcommands = {WorkloadCommand.class, SoakCommand.class, TextCommand.class})
+    subcommands = {
+      WorkloadCommand.class,
+      SoakCommand.class,
+      TextCommand.class,
+      FaultsCommand.class
+    })
 public final class Bench {
   private static final Pattern DURATION = Pattern.compile("(\\d{1,9})(ms|s|m|h)");
 

@@ -1,0 +1,63 @@
+package tessera.bench.faults;
+
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.OffsetDateTime;
+import java.time.format.DateTimeFormatter;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import tessera.bench.cluster.LocalProcess;
+
+/** Sets one process's wall clock, through libfaketime. The machine's clock is never touched. */
+final class Clocks {
+  private static final DateTimeFormatter JCMD_DATE =
+      DateTimeFormatter.ofPattern("uuuu-MM-dd'T'HH:mm:ss.SSSZ");
+
+  private final Path directory;
+
+  Clocks(Path directory, List<LocalProcess> servers) throws IOException {
+    this.directory = Files.createDirectories(directory);
+    for (LocalProcess server : servers) {
+      set(server, Duration.ZERO);
+    }
+  }
+
+  static Optional<Path> library() {
+    return Stream.of("lib/x86_64-linux-gnu", "lib/aarch64-linux-gnu", "lib64", "lib", "local/lib")
+        .map(libraries -> Path.of("/usr", libraries, "faketime", "libfaketimeMT.so.1"))
+        .filter(Files::exists)
+        .findFirst();
+  }
+
+  /** What to start the server behind. */
+  List<String> wrapper(LocalProcess server) {
+    return List.of(
+        "env",
+        "LD_PRELOAD=" + library().orElseThrow(),
+        "FAKETIME_TIMESTAMP_FILE=" + directory.resolve(server.name()),
+        "FAKETIME_CACHE_DURATION=1",
+        "FAKETIME_DONT_FAKE_MONOTONIC=1",
+        // That fix makes every timed wait of a JVM return at once.
+        "FAKETIME_FORCE_MONOTONIC_FIX=0");
+  }
+
+  /** The server's clock jumps within two seconds. */
+  void set(LocalProcess server, Duration lead) throws IOException {
+    Path next = Files.writeString(directory.resolve("next"), "%+d\n".formatted(lead.toSeconds()));
+    Files.move(next, directory.resolve(server.name()), ATOMIC_MOVE);
+  }
+
+  /** How far ahead the server's own JVM finds its clock. */
+  static Duration lead(LocalProcess server) throws IOException, InterruptedException {
+    String jcmd = Path.of(System.getProperty("java.home"), "bin", "jcmd").toString();
+    String output = Shell.run(jcmd, Long.toString(server.pid()), "VM.uptime", "-date");
+    String date = output.lines().skip(1).findFirst().orElseThrow().split(": ", -1)[0];
+    return Duration.between(Instant.now(), OffsetDateTime.parse(date, JCMD_DATE).toInstant());
+  }
+}

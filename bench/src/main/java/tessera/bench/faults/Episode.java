@@ -1,0 +1,32 @@
+package tessera.bench.faults;
+
+import java.time.Duration;
+import java.util.Set;
+import tessera.verify.history.Call;
+import tessera.verify.history.History;
+
+/**
+ * A fault that has been played, on the driver's clock.
+ *
+ * @param mendedNanos when the process was started or resumed, the link mended or the room made
+ */
+record Episode(Aim aim, Set<String> victims, long struckNanos, long mendedNanos, long healedNanos) {
+  Duration timeToHeal() {
+    return Duration.ofNanos(healedNanos - mendedNanos);
+  }
+
+  boolean overlaps(Call call) {
+    return call.receivedNanos() >= struckNanos && call.sentNanos() <= healedNanos;
+  }
+
+  boolean spared(Call call) {
+    return !victims.contains(call.node());
+  }
+
+  long readsFailedBy(String node, History history) {
+    return history.reads().stream()
+        .filter(read -> overlaps(read.call()) && read.call().node().equals(node))
+        .filter(read -> !read.answer().isServed())
+        .count();
+  }
+}

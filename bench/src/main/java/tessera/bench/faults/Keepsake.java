@@ -1,0 +1,39 @@
+package tessera.bench.faults;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import tessera.bench.traffic.Driver;
+import tessera.verify.history.Answer;
+import tessera.verify.history.SentBatch;
+import tessera.verify.oracle.Json;
+
+/**
+ * What a client took from the cluster just before a fault, and brings back after it: a key, a
+ * token, a snapshot and a cursor. Ordinary traffic seldom keeps one for that long.
+ */
+record Keepsake(String id, SentBatch batch, Answer acknowledgement, Answer page) {
+  static Keepsake take(Driver driver, int number) throws InterruptedException {
+    String id = "keepsake-" + number;
+    String lines =
+        """
+        {"put":{"id":"%s"}}
+        {"delete":{"id":"keepsake-%d"}}"""
+            .formatted(id, number - 1);
+    SentBatch batch = SentBatch.of(id, lines.getBytes(UTF_8));
+    Answer acknowledgement = driver.commit(batch);
+    return new Keepsake(
+        id, batch, acknowledgement, driver.search(Driver.anyOf(driver.nodes()), Json.object()));
+  }
+
+  /** The checker judges the answers. */
+  void bringBack(Driver driver) throws InterruptedException {
+    driver.commit(batch);
+    for (String node : driver.nodes()) {
+      driver.get(node, id, Json.object().put("token", acknowledgement.token()));
+      if (page.next() != null) {
+        driver.get(node, id, Json.object().put("at", page.seq()));
+        driver.search(node, Json.object().put("after", page.next()));
+      }
+    }
+  }
+}

@@ -1,0 +1,45 @@
+package tessera.bench.faults;
+
+import java.util.List;
+import java.util.function.Predicate;
+import tools.jackson.databind.JsonNode;
+
+/** An answer of {@code /v1/cluster}. */
+record Roles(JsonNode cluster) {
+  long epoch() {
+    return cluster.path("epoch").asLong();
+  }
+
+  /** Whether so many nodes serve, with a primary that could be lost and two standbys. */
+  boolean isWhole(int nodes) {
+    return cluster.path("can_fail_over").asBoolean()
+        && names(node -> node.path("serving").asBoolean()).size() == nodes
+        && nodesThatAre(Target.PRIMARY).size() == 1
+        && nodesThatAre(Target.STANDBY).size() == 2;
+  }
+
+  List<String> nodesThatAre(Target target) {
+    return names(node -> partOf(node) == target);
+  }
+
+  List<String> childrenOf(String parent) {
+    return names(node -> node.path("parent").asString("").equals(parent));
+  }
+
+  private Target partOf(JsonNode node) {
+    return switch (node.path("role").asString()) {
+      case "primary" -> Target.PRIMARY;
+      case "standby" -> Target.STANDBY;
+      default -> childrenOf(node.path("name").asString()).isEmpty() ? Target.REPLICA : Target.RELAY;
+    };
+  }
+
+  private List<String> names(Predicate<JsonNode> wanted) {
+    return cluster
+        .path("nodes")
+        .valueStream()
+        .filter(wanted)
+        .map(node -> node.path("name").asString())
+        .toList();
+  }
+}
