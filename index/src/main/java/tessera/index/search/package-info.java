@@ -5,6 +5,11 @@
  * listings are divided among segments: order comes from values and ids, never from positions or
  * corpus statistics.
  *
+ * <p>A request's {@code Query} becomes one {@code Plan} for each segment: the rarest {@code Clause}
+ * lists candidates a batch at a time, and each {@code Sieve} thins them. The count, the page and
+ * the facets are separate passes over those {@code Matches}. Whatever is in rank order comes from a
+ * {@code RankMerge}; an order by value comes from a {@code SortedPage}.
+ *
  * <p>Requests and places are immutable. A {@link tessera.index.search.Searcher} belongs to one
  * thread; an {@link tessera.index.search.Export} may move between threads. The caller keeps the
  * view's segments mapped for as long as either reads them.
