@@ -133,7 +133,8 @@ final class MergeSource implements Source {
       }
       terms.updateKey(key);
       int missingBits = Byte.SIZE * Math.max(0, Long.BYTES - key.length());
-      start = (long) BitUtil.VH_BE_LONG.get(key.bytes(), 0) & (-1L << missingBits);
+      start =
+          Long.reverseBytes((long) BitUtil.VH_LE_LONG.get(key.bytes(), 0)) & (-1L << missingBits);
       return true;
     }
 

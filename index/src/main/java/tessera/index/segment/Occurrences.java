@@ -116,7 +116,9 @@ final class Occurrences {
   /** Digits compare, unsigned, as the keys do: a key that ends is filled with zeros. */
   private long digit(int offset, int depth) {
     int left = Document.keyLength(text, offset) - depth;
-    long bytes = (long) BitUtil.VH_BE_LONG.get(text, offset + Document.TERM_HEADER_BYTES + depth);
+    long bytes =
+        Long.reverseBytes(
+            (long) BitUtil.VH_LE_LONG.get(text, offset + Document.TERM_HEADER_BYTES + depth));
     long mask = ~(-1L >>> (Byte.SIZE * Math.min(left, DIGIT_BYTES)));
     return (bytes & mask) | Math.min(left, MORE);
   }

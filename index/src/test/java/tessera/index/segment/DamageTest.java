@@ -7,9 +7,13 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.function.Consumer;
+import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -55,24 +59,35 @@ class DamageTest {
     List<Listing> listings = RandomListings.complete(random).next(3_000);
     byte[] bytes = RandomListings.build(listings);
     var checks = new SegmentModel(listings).checks(random);
-    int answered = 0;
+    int answeredCount = 0;
     for (int from = 0; from < bytes.length; from += SegmentOutput.BLOCK_BYTES) {
-      byte[] damaged = bytes.clone();
-      for (int at = from; at < Math.min(bytes.length, from + SegmentOutput.BLOCK_BYTES); at++) {
-        damaged[at] ^= at < SegmentOutput.HEADER_BYTES ? 0 : (byte) random.nextInt(1, 256);
-      }
-      boolean found = false;
-      for (var check : checks) {
-        try {
-          check.accept(Segment.open("s", MemorySegment.ofArray(damaged), SCHEMA));
-          answered++;
-        } catch (CorruptDataException expected) {
-          found = true;
-        }
-      }
-      assertThat(found).as("the block at %d", from).isTrue();
+      byte[] damaged = withBlockRuined(bytes, from, random);
+      List<Boolean> answered = checks.stream().map(check -> isAnswered(damaged, check)).toList();
+      assertThat(answered).as("the block at %d", from).contains(false);
+      answeredCount += Collections.frequency(answered, true);
     }
-    assertThat(answered).as("reads that had no need of the damaged block").isPositive();
+    assertThat(answeredCount).as("reads that had no need of the damaged block").isPositive();
+  }
+
+  /** At a bit for each listing, the absences fill a block of their own only in a large segment. */
+  @Test
+  void noRangeTrustsDamagedAbsences() throws IOException {
+    int size = 2 * SegmentOutput.BLOCK_BYTES * Byte.SIZE;
+    ByteArrayOutputStream out = new ByteArrayOutputStream();
+    new SyntheticSource(size, List.of(), _ -> new BytesRef()).writeTo(out);
+    byte[] bytes = out.toByteArray();
+    Random random = new Random(1);
+    Consumer<Segment> check =
+        segment ->
+            PostingsModel.checkFilter(
+                random.ints(1_000, 0, size).toArray(),
+                (batch, n) -> segment.numbers(SyntheticSource.STOCK).keepInRange(batch, n, 1, 1),
+                position -> position % 2 == 0);
+    List<Boolean> answered = new ArrayList<>();
+    for (int from = 0; from < bytes.length; from += SegmentOutput.BLOCK_BYTES) {
+      answered.add(isAnswered(withBlockRuined(bytes, from, random), check));
+    }
+    assertThat(answered).contains(true, false);
   }
 
   @Test
@@ -108,6 +123,26 @@ class DamageTest {
 
     assertDamaged(segment::verify);
     assertDamaged(() -> segment.stored(0, new BytesRefBuilder()));
+  }
+
+  /** Spares the header, whose damage would hide that of the rest of the first block. */
+  private static byte[] withBlockRuined(byte[] bytes, int from, Random random) {
+    byte[] damaged = bytes.clone();
+    int to = Math.min(bytes.length, from + SegmentOutput.BLOCK_BYTES);
+    for (int at = Math.max(from, SegmentOutput.HEADER_BYTES); at < to; at++) {
+      damaged[at] ^= (byte) random.nextInt(1, 256);
+    }
+    return damaged;
+  }
+
+  /** True if the check passes, and false if it meets damage. A wrong answer fails the test. */
+  private static boolean isAnswered(byte[] bytes, Consumer<Segment> check) {
+    try {
+      check.accept(Segment.open("s", MemorySegment.ofArray(bytes), SCHEMA));
+      return true;
+    } catch (CorruptDataException expected) {
+      return false;
+    }
   }
 
   private static void assertDamaged(Runnable read) {

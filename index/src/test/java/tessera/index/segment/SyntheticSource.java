@@ -14,6 +14,9 @@ import tessera.index.schema.Field;
  * Made-up postings and stored bytes, for segments larger than real listings could fill in a test.
  */
 final class SyntheticSource implements Source {
+  /** One at even positions, and absent at odd ones. */
+  static final Field STOCK = RandomListings.SCHEMA.field("stock").orElseThrow();
+
   private final int size;
   private final List<PostingsModel> words;
   private final IntFunction<BytesRef> stored;
@@ -56,9 +59,10 @@ final class SyntheticSource implements Source {
 
   @Override
   public OptionalLong number(Field field, int position) {
-    return field.equals(RandomListings.SCHEMA.rank())
-        ? OptionalLong.of(-position)
-        : OptionalLong.empty();
+    if (field.equals(RandomListings.SCHEMA.rank())) {
+      return OptionalLong.of(-position);
+    }
+    return field.equals(STOCK) && position % 2 == 0 ? OptionalLong.of(1) : OptionalLong.empty();
   }
 
   @Override
