@@ -23,7 +23,7 @@ final class Failure extends RuntimeException {
     var line = new StringJoiner(": ");
     Throwable cause = failure;
     for (int depth = 0; cause != null && depth < MAX_CAUSES; depth++) {
-      String part = inWords(cause).lines().findFirst().orElse("");
+      String part = inWords(cause).lines().findFirst().orElse("").replaceAll("\\p{Cntrl}", "?");
       if (!line.toString().contains(part)) {
         line.add(part);
       }

@@ -151,7 +151,7 @@ final class Link extends SimpleChannelInboundHandler<ByteBuf> {
       return;
     }
     idleBeats = 0;
-    backlogBytes += frame.capacity();
+    backlogBytes += frame.readableBytes();
     if (connection == null) {
       awaitingConnection.add(frame);
     } else {
@@ -162,7 +162,7 @@ final class Link extends SimpleChannelInboundHandler<ByteBuf> {
   }
 
   private void write(Channel channel, ByteBuf frame) {
-    int heldBytes = frame.capacity();
+    int heldBytes = frame.readableBytes();
     var _ = channel.write(frame).addListener(_ -> backlogBytes -= heldBytes);
   }
 

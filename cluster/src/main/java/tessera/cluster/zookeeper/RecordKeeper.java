@@ -14,8 +14,13 @@ import org.apache.zookeeper.ZooKeeper;
 import org.apache.zookeeper.data.Stat;
 import tessera.cluster.env.Coordinator.Versioned;
 import tessera.cluster.group.ClusterRecord;
+import tessera.cluster.group.Group;
+import tessera.cluster.group.Member;
+import tessera.cluster.group.Roster;
 import tessera.cluster.net.Address;
 import tessera.cluster.net.Codec;
+import tessera.store.Config;
+import tessera.store.Limits;
 
 /**
  * The cluster's record. Any thread may call it. A call blocks for about a second at most, and
@@ -31,6 +36,16 @@ public final class RecordKeeper {
 
   public RecordKeeper(List<Address> coordinators) {
     sessions = new FreshSessions(coordinators);
+  }
+
+  /** The first comparison of records links code, which a takeover should not have to wait for. */
+  static void warmUp() {
+    var member = new Member("", 0, 0, "", "", "");
+    Roster roster = Roster.INITIAL.with(new Group(member, List.of(member))).claimedBy(member);
+    var record = new ClusterRecord(0, new Config("", Limits.DEFAULT), roster);
+    if (!new Versioned(CODEC.decode(CODEC.encode(record)), 0).equals(new Versioned(record, 0))) {
+      throw new IllegalStateException("a record does not come back equal from its frame");
+    }
   }
 
   /** Empty before {@link #createIfAbsent}. */

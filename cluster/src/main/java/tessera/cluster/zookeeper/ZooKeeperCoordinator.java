@@ -50,6 +50,7 @@ public final class ZooKeeperCoordinator implements Coordinator, AutoCloseable {
   ZooKeeperCoordinator(List<Address> coordinators, Executor loop, Duration session) {
     this.loop = loop;
     this.record = new RecordKeeper(coordinators);
+    RecordKeeper.warmUp();
     this.registry = new Registry(coordinators, session);
     var _ = registryThread.scheduleWithFixedDelay(this::keepUp, 500, 500, MILLISECONDS);
   }
