@@ -20,6 +20,7 @@ public final class ClusterSimulation {
                   "handovers done",
                   "merges replayed",
                   "images installed",
+                  "files copied",
                   "truncations",
                   "exports resumed",
                   "exports cut: snapshot_expired",

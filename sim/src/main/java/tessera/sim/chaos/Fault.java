@@ -16,6 +16,7 @@ enum Fault {
   CLOCK_JUMP,
   /** One kind of job, such as syncing, makes no progress. */
   STALL,
+  SLOW_JOBS,
   FULL_DISK,
   EMPTY_DISK,
   OLD_DISK,
@@ -25,6 +26,8 @@ enum Fault {
   ONE_WAY_PARTITION,
   /** Two nodes cannot talk, perhaps on one channel only, while both reach all others. */
   BROKEN_LINK,
+  /** One kind of message, to or from one node, is lost or held. */
+  CENSORSHIP,
   SLOW_LINK,
   LOSS,
   REORDERING,

@@ -12,6 +12,7 @@ import tessera.index.Refusal;
 import tessera.sim.cluster.Cluster;
 import tessera.sim.cluster.Machine;
 import tessera.store.Token;
+import tessera.store.log.Epoch;
 
 /** What an operator does for a cluster that cannot have evidence, and what must come of it. */
 record ForcedRecovery(Cluster cluster) {
@@ -27,12 +28,15 @@ record ForcedRecovery(Cluster cluster) {
 
   /** Every earlier token must then be honoured, or be reported as lost, alike on every node. */
   void force(List<Token> acknowledged) {
+    Epoch before = cluster.coordinator().roster().epoch();
     try {
       forceThrough(anyRunning());
     } catch (Refusal refusal) {
-      if (!refusal.detail().contains("too far behind")) {
-        throw cluster.stuck("a forced recovery was refused: " + refusal.detail());
+      // A node may be too far behind, or may only now have heard of the last claim.
+      if (cluster.coordinator().roster().epoch().isAfter(before)) {
+        throw cluster.stuck("a forced recovery failed: " + refusal.detail());
       }
+      cluster.runFor(Duration.ofSeconds(1));
       forceThrough(Collections.max(running(), Comparator.comparing(each -> each.store().last())));
     }
     cluster.awaitHealthy();

@@ -1,18 +1,22 @@
 package tessera.sim.chaos;
 
 import static tessera.sim.cluster.Cluster.around;
+import static tessera.sim.cluster.Cluster.carrying;
 import static tessera.sim.cluster.Cluster.onChannel;
 import static tessera.sim.cluster.Cluster.sentBy;
 import static tessera.sim.cluster.Cluster.sentTo;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import tessera.cluster.env.Message;
 import tessera.cluster.env.Message.Channel;
 import tessera.sim.cluster.Cluster;
 import tessera.sim.cluster.Machine;
@@ -30,6 +34,12 @@ import tessera.store.env.Loop.Lane;
 
 /** Carries out each kind of fault. Each method returns what ends the fault. */
 final class Injector {
+
+  static final List<Class<? extends Message>> MESSAGE_KINDS =
+      Stream.of(Message.class.getPermittedSubclasses())
+          .sorted(Comparator.comparing(Class::getName))
+          .<Class<? extends Message>>map(kind -> kind.asSubclass(Message.class))
+          .toList();
 
   private final Cluster cluster;
   private final SimulatedNetwork network;
@@ -63,7 +73,8 @@ final class Injector {
   }
 
   private Runnable strike(Fault fault, Machine victim) {
-    Machine other = dice.pick(cluster.machines());
+    Machine other =
+        dice.pick(cluster.machines().stream().filter(each -> !each.equals(victim)).toList());
     return switch (fault) {
       case KILL -> stop(victim, victim::kill);
       case POWER_CUT -> stop(victim, () -> victim.cutPower(Tear.any(dice)));
@@ -73,14 +84,16 @@ final class Injector {
       case SUSPEND -> pause(victim.loop(), true);
       case CLOCK_JUMP -> once(() -> victim.loop().jumpWallClock(dice.millis(100, 10_000_000)));
       case STALL -> stall(victim.loop(), dice.pick(List.of(Lane.values())));
+      case SLOW_JOBS -> slowJobs(victim);
       case FULL_DISK -> fill(victim);
       case EMPTY_DISK -> stop(victim, victim::wipe);
       case OLD_DISK -> stop(victim, () -> victim.rollBack(oldDisk(victim)));
       case FLIPPED_BYTE -> stop(victim, victim::flipByte);
       case ISOLATION -> cut(around(victim));
       case PARTITION -> cut(around(side(victim)));
-      case ONE_WAY_PARTITION -> cutOneWay(dice.chance(0.5) ? side(victim) : new Machine[] {victim});
+      case ONE_WAY_PARTITION -> cut(dice.chance(0.5) ? oneWay(side(victim)) : oneWay(victim));
       case BROKEN_LINK -> cut(around(victim).and(around(other)).and(someChannels()));
+      case CENSORSHIP -> cut(oneWay(victim).and(carrying(dice.pick(MESSAGE_KINDS))));
       case SLOW_LINK -> network.slow(around(victim), dice.millis(20, 3_000))::lift;
       case LOSS -> network.drop(somePackets(victim))::lift;
       case REORDERING -> network.reorder(somePackets(victim), dice.millis(2, 5_000))::lift;
@@ -88,7 +101,7 @@ final class Injector {
       case COORDINATOR_DOWN -> failCalls(_ -> true);
       case COORDINATOR_CUT_OFF -> failCalls(call -> call.node().equals(victim.name()));
       case COORDINATOR_UNRELIABLE -> garbleCalls();
-      case HANDOVER -> once(() -> handOver(victim, other));
+      case HANDOVER -> once(() -> handOver(victim, dice.pick(cluster.machines())));
     };
   }
 
@@ -134,6 +147,12 @@ final class Injector {
     return () -> process.unstall(lane);
   }
 
+  private Runnable slowJobs(Machine victim) {
+    Duration usual = victim.jobTime();
+    victim.setJobTime(dice.millis(10, 300));
+    return () -> victim.setJobTime(Collections.min(List.of(usual, victim.jobTime())));
+  }
+
   private Runnable fill(Machine victim) {
     victim.disk().fill(dice.chance(0.3) ? 0 : dice.spread(512, 256 << 10));
     return victim.disk()::makeRoom;
@@ -154,8 +173,8 @@ final class Injector {
     return dice.chance(0.5) ? network.drop(packets)::lift : network.hold(packets)::lift;
   }
 
-  private Runnable cutOneWay(Machine[] side) {
-    return cut(around(side).and(dice.chance(0.5) ? sentBy(side) : sentTo(side)));
+  private Predicate<Packet> oneWay(Machine... side) {
+    return around(side).and(dice.chance(0.5) ? sentBy(side) : sentTo(side));
   }
 
   private Machine[] side(Machine victim) {

@@ -4,8 +4,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
-import tessera.cluster.env.Message.Channel;
+import tessera.cluster.env.Message;
 import tessera.cluster.group.Member;
 import tessera.cluster.group.Roster;
 import tessera.sim.client.Clients;
@@ -18,6 +19,16 @@ import tessera.sim.world.World;
 final class Storm {
   private static final Duration AFTERMATH = Duration.ofSeconds(10);
   private static final int LONGEST_FAULT_MILLIS = 12_000;
+
+  /** Faults that threaten a committed record only together, and so are often drawn together. */
+  private static final List<List<Fault>> THEMES =
+      List.of(
+          List.of(),
+          List.of(),
+          List.of(
+              Fault.BROKEN_LINK, Fault.CENSORSHIP, Fault.OLD_DISK, Fault.EMPTY_DISK, Fault.KILL),
+          List.of(Fault.SLOW_JOBS, Fault.POWER_CUT, Fault.POWER_CUT_AT_OPERATION, Fault.BLACKOUT),
+          List.of(Fault.COORDINATOR_UNRELIABLE, Fault.PAUSE, Fault.PARTITION, Fault.HANDOVER));
 
   private final Cluster cluster;
   private final Clients clients;
@@ -35,9 +46,13 @@ final class Storm {
     world = cluster.world();
     dice = world.dice().fork();
     injector = new Injector(cluster, dice);
-    double share = dice.pick(List.of(0.05, 0.1, 0.2, 0.2, 0.4, 1.0));
-    kinds = Stream.of(Fault.values()).filter(_ -> dice.chance(share)).toList();
-    maxGapMillis = (int) dice.spread(1_000, 10_000);
+    double share = dice.pick(List.of(0.03, 0.05, 0.1, 0.2, 0.4, 1.0));
+    List<Fault> theme = dice.pick(THEMES);
+    kinds =
+        Stream.of(Fault.values())
+            .filter(fault -> dice.chance(theme.contains(fault) ? 0.8 : share))
+            .toList();
+    maxGapMillis = (int) dice.spread(500, 10_000);
     world.note(() -> "faults up to %d ms apart: %s".formatted(maxGapMillis, kinds));
   }
 
@@ -49,12 +64,25 @@ final class Storm {
     strikeAtIntervals();
     // The narrow windows, which faults at random times would seldom hit.
     double duringChanges = dice.pick(List.of(0.0, 0.2, 0.5));
-    cluster.coordinator().observe(_ -> strikeSoon(duringChanges));
-    double duringCopies = dice.pick(List.of(0.0, 0.0, 0.005));
+    cluster.coordinator().observe(_ -> strikeSoon(duringChanges, this::chooseVictim));
+    for (int i = dice.between(0, 3); i > 0; i--) {
+      ambush(dice.pick(Injector.MESSAGE_KINDS));
+    }
+  }
+
+  /** Strikes one end of a message of this kind as it travels, with rests in between. */
+  private void ambush(Class<? extends Message> kind) {
+    long[] armedAtNanos = {0};
     cluster
         .network()
         .observe(
-            packet -> strikeSoon(packet.message().channel() == Channel.BULK ? duringCopies : 0));
+            packet -> {
+              if (kind.isInstance(packet.message()) && world.nanos() >= armedAtNanos[0]) {
+                armedAtNanos[0] = world.nanos() + dice.millis(500, 10_000).toNanos();
+                strikeSoon(
+                    0.5, () -> cluster.machine(dice.chance(0.5) ? packet.from() : packet.to()));
+              }
+            });
   }
 
   /** Ends every fault, and starts every machine. */
@@ -72,24 +100,24 @@ final class Storm {
         () -> {
           if (!over) {
             injector.takeBackup();
-            strike();
+            strike(this::chooseVictim);
             strikeAtIntervals();
           }
         });
   }
 
-  private void strikeSoon(double probability) {
-    if (dice.chance(probability)) {
-      world.afterNanos(dice.spread(100_000, 100_000_000), this::strike);
+  private void strikeSoon(double probability, Supplier<Machine> target) {
+    if (!over && dice.chance(probability)) {
+      world.afterNanos(dice.spread(20_000, 50_000_000), () -> strike(target));
     }
   }
 
-  private void strike() {
+  private void strike(Supplier<Machine> target) {
     if (over) {
       return;
     }
     Fault fault = dice.pick(kinds);
-    Machine victim = chooseVictim();
+    Machine victim = target.get();
     Duration time = dice.millis(dice.chance(0.5) ? 10 : 1_000, LONGEST_FAULT_MILLIS);
     world.note(() -> "*** %s, aimed at %s, for %d ms".formatted(fault, victim, time.toMillis()));
     Optional<Runnable> repair = injector.inject(fault, victim);

@@ -12,6 +12,7 @@ import tessera.sim.world.Dice;
 import tessera.sim.world.World;
 import tessera.store.Token;
 import tessera.verify.history.History;
+import tessera.verify.oracle.Json;
 import tessera.verify.random.RandomBatches;
 import tessera.verify.random.RandomRequests;
 import tools.jackson.databind.node.ObjectNode;
@@ -19,6 +20,8 @@ import tools.jackson.databind.node.ObjectNode;
 /** What all clients share: the listings that they draw on, and the tokens that they were given. */
 final class Market {
   private static final Duration READ_PATIENCE = Duration.ofMillis(250);
+
+  private static final int BULKY_BYTES = 250_000;
 
   final Cluster cluster;
   final World world;
@@ -30,6 +33,9 @@ final class Market {
   final List<Token> snapshotsRead = new ArrayList<>();
   final List<Visit> visits = new ArrayList<>();
 
+  /** How often a batch has a bulky listing, so that files take several chunks to copy. */
+  private final double bulkyShare;
+
   /** Whether clients start new work. */
   boolean open = true;
 
@@ -37,9 +43,21 @@ final class Market {
     this.cluster = cluster;
     world = cluster.world();
     dice = world.dice().fork();
+    bulkyShare = dice.chance(0.02) ? 0.1 : 0;
     int idCount = (int) dice.spread(4, 60);
     batches = new RandomBatches(dice.nextLong(), idCount);
     requests = new RandomRequests(dice.nextLong(), idCount);
+  }
+
+  byte[] drawBatch() {
+    if (!dice.chance(bulkyShare)) {
+      return batches.batch(4);
+    }
+    byte[] noise = new byte[BULKY_BYTES];
+    dice.nextBytes(noise);
+    ObjectNode line = Json.object();
+    line.putObject("put").put("id", "bulky-" + dice.nextInt(4)).put("note", noise);
+    return Json.bytes(line);
   }
 
   /** Connects to any machine that has a process, even a paused or deposed one. */

@@ -85,7 +85,7 @@ final class Seller {
     }
     return market.dice.chance(0.03)
         ? SentBatch.invalid(key, market.batches.invalidBatch())
-        : SentBatch.of(key, market.batches.batch(4));
+        : SentBatch.of(key, market.drawBatch());
   }
 
   private void answered(SentBatch sent, Visit visit, Answer answer) {

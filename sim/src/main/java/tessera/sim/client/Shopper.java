@@ -59,16 +59,14 @@ final class Shopper {
           market.history.add(entry.apply(visit.call(), answer));
           market.world.coverage().count("reads: " + (answer.isServed() ? "served" : answer.code()));
         };
-    visit.ask(
-        service -> service.read(terms),
+    Consumer<Refusal> refused = refusal -> record.accept(Answers.of(refusal));
+    Consumer<Snapshot> answer =
         snapshot -> {
-          try (snapshot) {
-            record.accept(visit.guarded(snapshot, () -> work.apply(snapshot)));
-            market.snapshotsRead.add(snapshot.token());
-          } catch (Refusal refusal) {
-            record.accept(Answers.of(refusal));
-          }
-        },
-        refusal -> record.accept(Answers.of(refusal)));
+          record.accept(work.apply(snapshot));
+          market.snapshotsRead.add(snapshot.token());
+          snapshot.close();
+        };
+    visit.ask(
+        service -> service.read(terms), pinned -> visit.use(pinned, answer, refused), refused);
   }
 }

@@ -31,6 +31,8 @@ final class SlowExport {
   private final ObjectNode request;
   private final Duration pause;
   private ExportTrace trace = new ExportTrace();
+  private @Nullable Snapshot pin;
+  private @Nullable Export export;
   private @Nullable Cursor cursor;
   private @Nullable Call opened;
   private boolean over;
@@ -90,9 +92,8 @@ final class SlowExport {
         snapshot -> {
           opened = visit.call();
           trace.add(Answers.opening(snapshot.token()).toString());
-          Place after = cursor == null ? null : cursor.place();
-          market.world.coverage().add("exports resumed", after == null ? 0 : 1);
-          step(snapshot, () -> advance(snapshot, Reader.export(snapshot.index(), query, after)));
+          market.world.coverage().add("exports resumed", cursor == null ? 0 : 1);
+          visit.use(snapshot, this::advance, this::cut);
         },
         refusal -> {
           trace = ExportTrace.refused(Answers.of(refusal));
@@ -101,24 +102,18 @@ final class SlowExport {
         });
   }
 
-  private void step(Snapshot snapshot, Runnable work) {
-    try {
-      visit.guarded(
-          snapshot,
-          () -> {
-            work.run();
-            return true;
-          });
-    } catch (Refusal refusal) {
-      trace.add(Json.object().set("error", Answers.problem(refusal)).toString());
-      market.world.coverage().count("exports cut: " + refusal.code().wireName());
-      resumable = refusal.code().retryable();
-      snapshot.close();
-      end();
-    }
+  private void cut(Refusal refusal) {
+    trace.add(Json.object().set("error", Answers.problem(refusal)).toString());
+    market.world.coverage().count("exports cut: " + refusal.code().wireName());
+    resumable = refusal.code().retryable();
+    end();
   }
 
-  private void advance(Snapshot snapshot, Export export) {
+  private void advance(Snapshot snapshot) {
+    if (export == null || !snapshot.equals(pin)) {
+      export = Reader.export(snapshot.index(), query, cursor == null ? null : cursor.place());
+      pin = snapshot;
+    }
     List<JsonNode> listings = Reader.take(export, LISTINGS_PER_STEP);
     listings.forEach(listing -> trace.add(Json.object().set("listing", listing).toString()));
     if (listings.size() < LISTINGS_PER_STEP) {
@@ -135,7 +130,7 @@ final class SlowExport {
       end();
     } else {
       Duration wait = market.open ? pause : Duration.ZERO;
-      visit.later(wait, () -> step(snapshot, () -> advance(snapshot, export)));
+      visit.later(wait, () -> visit.use(snapshot, this::advance, this::cut));
     }
   }
 

@@ -5,7 +5,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.Supplier;
+import tessera.cluster.ReadTerms;
 import tessera.cluster.Service;
 import tessera.index.Refusal;
 import tessera.index.segment.CorruptDataException;
@@ -38,6 +38,7 @@ final class Visit {
       Function<Service, CompletableFuture<T>> request,
       Consumer<T> done,
       Consumer<Refusal> refused) {
+    answered = false;
     process.execute(
         () -> {
           var _ =
@@ -54,21 +55,29 @@ final class Visit {
         });
   }
 
-  /** Reads from a snapshot as a server does. Throws the refusal that the client would get. */
-  <T> T guarded(Snapshot snapshot, Supplier<T> read) {
+  /**
+   * Reads from a snapshot as a server does. A merge takes no seq, so a pin may be revoked while its
+   * snapshot lives on: then it is pinned afresh. The work owns the pin unless it throws.
+   */
+  void use(Snapshot snapshot, Consumer<Snapshot> work, Consumer<Refusal> refused) {
     if (snapshot.isRevoked()) {
-      throw Refusal.Code.SNAPSHOT_EXPIRED.because("revoked during the read");
+      world.coverage().count("pins revoked");
+      ReadTerms same = Market.within(snapshot.token());
+      snapshot.close();
+      ask(each -> each.read(same), again -> use(again, work, refused), refused);
+      return;
     }
     try {
-      return read.get();
+      work.accept(snapshot);
     } catch (CorruptDataException damage) {
       if (!machine.wasEverDamaged()) {
         throw new Violation(
             damage, "a reader found damage on " + machine + ", whose disk is sound");
       }
       world.coverage().count("damage found by readers");
+      snapshot.close();
       service.reportDamage(damage);
-      throw Refusal.Code.LAGGING.because("found damage");
+      refused.accept(Refusal.Code.LAGGING.because("found damage"));
     }
   }
 

@@ -166,6 +166,10 @@ public final class Machine {
     loop().resume();
   }
 
+  public Duration jobTime() {
+    return jobTime;
+  }
+
   /** Sets the usual time of its jobs, from now on and after restarts. */
   public void setJobTime(Duration usual) {
     jobTime = usual;

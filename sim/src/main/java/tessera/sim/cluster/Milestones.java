@@ -2,6 +2,7 @@ package tessera.sim.cluster;
 
 import java.util.HashMap;
 import java.util.Map;
+import tessera.cluster.env.Message.Chunk;
 import tessera.cluster.group.Roster;
 import tessera.sim.world.Coverage;
 import tessera.sim.world.SimulatedLoop;
@@ -19,6 +20,14 @@ final class Milestones implements Invariant {
 
   Milestones(Cluster cluster) {
     this.coverage = cluster.world().coverage();
+    cluster
+        .network()
+        .observe(
+            packet -> {
+              if (packet.message() instanceof Chunk chunk && chunk.bytes().length > 0) {
+                coverage.count(chunk.offset() == 0 ? "files copied" : "further chunks copied");
+              }
+            });
   }
 
   @Override
@@ -26,7 +35,13 @@ final class Milestones implements Invariant {
     Store store = machine.store();
     Seen now = new Seen(machine.loop(), store.diskId(), store.last(), store.committed());
     Seen before = seen.put(machine, now);
-    if (before == null || !before.process().equals(now.process()) || before.equals(now)) {
+    if (before == null || before.equals(now)) {
+      return;
+    }
+    if (!before.process().equals(now.process())) {
+      if (before.diskId() != now.diskId() && machine.wasEverDamaged()) {
+        coverage.count("new disk ids after damage");
+      }
       return;
     }
     long merges = store.stats().merges();

@@ -40,8 +40,10 @@ public final class Leftovers {
         && store.stats().oldestSnapshot() < store.stats().snapshot()) {
       leftovers.add("old snapshots: " + store.stats());
     }
-    // A small part stays in the log file in which it arrived.
-    if (logs.size() > parts.size() - store.largeBlobs().size() + LOG_FILES_IN_USE) {
+    // A small part stays in the log file in which it arrived, and each restart begins a new file.
+    int smallParts = parts.size() - store.largeBlobs().size();
+    long records = store.last().position().value() - store.retainedAfter().value();
+    if (logs.size() > smallParts + Math.max(records, LOG_FILES_IN_USE)) {
       leftovers.addAll(logs);
     }
     if (checkpoints.size() > 1) {

@@ -7,6 +7,8 @@ import java.util.random.RandomGenerator;
 
 /** A seeded source of choices. */
 public final class Dice implements RandomGenerator {
+  private static final long MAX_LATENCY_NANOS = 3_000_000_000L;
+
   private final SplittableRandom random;
 
   public Dice(long seed) {
@@ -46,8 +48,10 @@ public final class Dice implements RandomGenerator {
     return Duration.ofNanos(spread(least * 1_000_000, most * 1_000_000));
   }
 
-  /** Mostly up to twice the usual time, and once in a hundred up to fifty times that. */
+  /**
+   * Mostly up to twice the usual time, once in a hundred far more, and never over three seconds.
+   */
   long latencyNanos(long usualNanos) {
-    return 1 + nextLong(nextInt(100) == 0 ? 100 * usualNanos : 2 * usualNanos);
+    return 1 + nextLong(Math.min(MAX_LATENCY_NANOS, usualNanos * (nextInt(100) == 0 ? 100 : 2)));
   }
 }
