@@ -37,6 +37,7 @@ public final class KeyRun implements Stored {
   private final Part part;
   private final Extent extent;
   private final MemorySegment bytes;
+  private final KeyFilter filter;
   private final long size;
   private final long oldestMillis;
   private final long newestMillis;
@@ -49,6 +50,7 @@ public final class KeyRun implements Stored {
     this.size = footer[0];
     this.oldestMillis = footer[1];
     this.newestMillis = footer[2];
+    this.filter = new KeyFilter(bytes.asSlice(size * ENTRY_BYTES, KeyFilter.sizeBytes(size)));
   }
 
   @Override
@@ -80,6 +82,14 @@ public final class KeyRun implements Stored {
   }
 
   public Optional<Receipt> find(RequestKey key) {
+    return switch (filter.test(key)) {
+      case ABSENT -> Optional.empty();
+      case PERHAPS -> search(key);
+      case DAMAGED -> throw damaged("its filter has changed");
+    };
+  }
+
+  private Optional<Receipt> search(RequestKey key) {
     long from = 0;
     long to = size - 1;
     double fromHash = Long.MIN_VALUE;
@@ -121,7 +131,7 @@ public final class KeyRun implements Stored {
 
   /** The lists of missing ids, which entries point into. */
   MemorySegment lists() {
-    long from = size * ENTRY_BYTES;
+    long from = size * ENTRY_BYTES + KeyFilter.sizeBytes(size);
     return bytes.asSlice(from, bytes.byteSize() - FOOTER.sizeBytes() - from);
   }
 

@@ -5,6 +5,7 @@ import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.util.Comparator;
 import java.util.List;
@@ -20,8 +21,9 @@ import tessera.store.keys.KeyRun.Entry;
  * Writes runs of keys.
  *
  * <pre>
- * run    = entry... list... footer          entries in key order
+ * run    = entry... filter list... footer   entries in key order
  * entry  = key:i64,i64 digest:i64 seq:i64 list:i32 check:i32    list is an offset, or -1
+ * filter = word:i64...                     see {@link KeyFilter}
  * list   = length:i32 crc32c:i32 id:string...
  * footer = stamp(entries, oldest, newest)   times in milliseconds served
  * </pre>
@@ -36,20 +38,26 @@ public final class KeyRuns {
       throws IOException {
     ByteArrayOutputStream out = new ByteArrayOutputStream();
     ByteArrayOutputStream lists = new ByteArrayOutputStream();
+    KeyFilter filter =
+        new KeyFilter(MemorySegment.ofArray(new byte[(int) KeyFilter.sizeBytes(receipts.size())]));
     long index = 0;
     for (Map.Entry<RequestKey, Receipt> each : receipts.entrySet()) {
       RequestKey key = each.getKey();
       Receipt receipt = each.getValue();
       int list = receipt.missing().isEmpty() ? KeyRun.NONE_MISSING : add(lists, receipt.missing());
       write(out, index++, new Entry(key.high(), key.low(), receipt.digest(), receipt.seq(), list));
+      filter.add(key);
     }
+    copy(filter.finish(), out);
     lists.writeTo(out);
     out.write(KeyRun.FOOTER.encode(index, servedMillis, servedMillis));
     return out.toByteArray();
   }
 
   /** Merges runs of under 2 GiB in all. Their lists are copied whole, checksums included. */
-  public static void merge(List<KeyRun> runs, OutputStream out) throws IOException {
+  public static void merge(List<KeyRun> runs, OutputStream out, Arena scratch) throws IOException {
+    long keys = runs.stream().mapToLong(KeyRun::size).sum();
+    KeyFilter filter = new KeyFilter(scratch.allocate(KeyFilter.sizeBytes(keys), Long.BYTES));
     PriorityQueue<Cursor> cursors =
         new PriorityQueue<>(Comparator.comparing((Cursor cursor) -> cursor.entry.key()));
     long listsBytes = 0;
@@ -61,21 +69,25 @@ public final class KeyRuns {
     while (!cursors.isEmpty()) {
       Cursor cursor = cursors.remove();
       write(out, index++, cursor.movedEntry());
+      filter.add(cursor.entry.key());
       long next = cursor.index + 1;
       if (next < cursor.run.size()) {
         cursors.add(new Cursor(cursor.run, cursor.listsBase, next, cursor.run.entry(next)));
       }
     }
+    copy(filter.finish(), out);
     for (KeyRun run : runs) {
-      MemorySegment lists = run.lists();
-      for (long at = 0; at < lists.byteSize(); at += COPY_BYTES) {
-        out.write(
-            lists.asSlice(at, Math.min(COPY_BYTES, lists.byteSize() - at)).toArray(JAVA_BYTE));
-      }
+      copy(run.lists(), out);
     }
     long oldest = runs.stream().mapToLong(KeyRun::oldestMillis).min().orElseThrow();
     long newest = runs.stream().mapToLong(KeyRun::newestMillis).max().orElseThrow();
     out.write(KeyRun.FOOTER.encode(index, oldest, newest));
+  }
+
+  private static void copy(MemorySegment bytes, OutputStream out) throws IOException {
+    for (long at = 0; at < bytes.byteSize(); at += COPY_BYTES) {
+      out.write(bytes.asSlice(at, Math.min(COPY_BYTES, bytes.byteSize() - at)).toArray(JAVA_BYTE));
+    }
   }
 
   private static int add(ByteArrayOutputStream lists, List<String> ids) throws IOException {

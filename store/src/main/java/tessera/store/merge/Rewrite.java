@@ -27,7 +27,7 @@ sealed interface Rewrite permits SegmentRewrite, Rewrite.OfKeys {
   record OfKeys(List<KeyRun> inputs) implements Rewrite {
     @Override
     public void write(OutputStream out, Arena scratch) throws IOException {
-      KeyRuns.merge(inputs, out);
+      KeyRuns.merge(inputs, out, scratch);
     }
   }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.lang.foreign.Arena;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.SortedMap;
@@ -50,7 +51,7 @@ class KeyRunTest {
             run(KeyRuns.build(receipts(5000, 5001), 30)),
             run(KeyRuns.build(receipts(5001, 9000), 20)));
     ByteArrayOutputStream out = new ByteArrayOutputStream();
-    KeyRuns.merge(runs, out);
+    KeyRuns.merge(runs, out, Arena.ofAuto());
     KeyRun merged = run(out.toByteArray());
 
     receipts(0, 9000).forEach((key, receipt) -> assertThat(merged.find(key)).contains(receipt));
