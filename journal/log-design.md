@@ -58,8 +58,8 @@ to be the cost, and spread only that over threads. One store then took 40,000 re
 the serial thread was building the segment and 22% was look-ups and patching; analysis was 9% as much, on other threads.
 
 Overlapping one flush's look-ups with the last one's build would have saved that 22% at best, and needs deletes against a
-segment whose positions are not yet known. So a commit may now hold up to eight segments, of about 1,000 listings or more each when
-the flush is large, analysed and built at once. The same run took 98,000 a second. The price is more small segments: 2,170 bytes
+segment whose positions are not yet known. So a flush is now split into one segment for each 1,024 listings, eight at most,
+which are analysed and built at once. The same run took 98,000 a second. The price is more small segments: 2,170 bytes
 shipped for each update against 1,660, and 40 segments against 21, though at two and a half times the rate.
 
 ## Idempotency keys

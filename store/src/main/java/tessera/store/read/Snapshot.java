@@ -13,8 +13,8 @@ public interface Snapshot extends AutoCloseable {
   IndexView index();
 
   /**
-   * Whether it was reclaimed. A reader that finds so must fail with {@code snapshot_expired}, and
-   * close.
+   * Whether this node has let the state go, so that the reader must close. The snapshot may live
+   * on, after a merge or on another node: {@link Snapshots#at} pins it again or says why it cannot.
    */
   boolean isRevoked();
 
