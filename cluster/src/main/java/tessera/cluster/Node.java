@@ -84,7 +84,7 @@ public final class Node implements Network.Listener, AutoCloseable {
     store =
         Store.open(
             environment.disk(), loop, environment.random(), settings.tuning(), this::onDamage);
-    self = new Self(settings, environment, store, this::onNewEpoch);
+    self = new Self(settings, environment, store, new News());
     Freshness freshness = new Freshness(self);
     LatestQueries latest = new LatestQueries(self, id -> post().askLatest(id));
     parts =
@@ -242,12 +242,6 @@ public final class Node implements Network.Listener, AutoCloseable {
         post.parent().map(Member::name).orElse(null));
   }
 
-  private void onNewEpoch() {
-    parts.children().dropAll();
-    parts.freshness().epochBegan();
-    post.onNewEpoch();
-  }
-
   /** Any thread. */
   private void onDamage(CorruptDataException damage) {
     loop.execute(
@@ -256,6 +250,20 @@ public final class Node implements Network.Listener, AutoCloseable {
             parts.host().startOver(Objects.toString(damage.getMessage()));
           }
         });
+  }
+
+  private final class News implements Self.Listener {
+    @Override
+    public void newEpoch() {
+      parts.children().dropAll();
+      parts.freshness().restartSilence();
+      post.onNewEpoch();
+    }
+
+    @Override
+    public void newRoster() {
+      parts.freshness().restartSilence();
+    }
   }
 
   private final class Transitions implements Host {

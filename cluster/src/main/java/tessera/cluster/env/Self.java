@@ -21,10 +21,17 @@ public final class Self {
   /** A longer gap between two readings of the clock means that this process stood still. */
   private static final long STALL_NANOS = Duration.ofMillis(250).toNanos();
 
+  /** Told of changes in who leads, before the call that brought the news returns. */
+  public interface Listener {
+    void newEpoch();
+
+    void newRoster();
+  }
+
   private final NodeSettings settings;
   private final Environment environment;
   private final Store store;
-  private final Runnable onNewEpoch;
+  private final Listener listener;
   private final Set<String> unreachable = new HashSet<>();
   private Member member;
   private Roster roster;
@@ -33,11 +40,11 @@ public final class Self {
   private long readAtNanos;
   private long now;
 
-  public Self(NodeSettings settings, Environment environment, Store store, Runnable onNewEpoch) {
+  public Self(NodeSettings settings, Environment environment, Store store, Listener listener) {
     this.settings = settings;
     this.environment = environment;
     this.store = store;
-    this.onNewEpoch = onNewEpoch;
+    this.listener = listener;
     this.roster = store.group().map(RosterCodec::decode).orElse(Roster.INITIAL);
     // From a random start, so that a reply meant for an earlier run matches nothing in this one.
     this.lastId = environment.random().nextLong(1L << 62);
@@ -109,7 +116,7 @@ public final class Self {
   public void promise(Epoch epoch) {
     if (epoch.isAfter(store.promised())) {
       store.promise(epoch);
-      onNewEpoch.run();
+      listener.newEpoch();
     }
   }
 
@@ -121,6 +128,7 @@ public final class Self {
   public void learn(Roster heard) {
     if (heard.isAfter(roster)) {
       roster = heard;
+      listener.newRoster();
       promise(heard.epoch());
     }
   }
