@@ -142,6 +142,12 @@ public final class Store implements AutoCloseable {
     return log().retainedAfter();
   }
 
+  /** Whether this log has or had that very record, and so all that came before it. */
+  public boolean contains(LogId record) {
+    return !record.position().isAfter(last().position())
+        && epochAt(record.position()).equals(record.epoch());
+  }
+
   /** The epoch of any record up to the last, retained or not. */
   public Epoch epochAt(Position position) {
     return ledger().epochAt(position);

@@ -72,13 +72,13 @@ public final class Freshness {
         : new Vouch(heard.token(), self.loop().elapsedNanos() - heard.asOfNanos());
   }
 
-  /** For how long no primary has vouched and no new epoch has begun. */
+  /** For how long no primary has vouched and the roster has not changed. */
   public long silentNanos() {
     return signOfLifeAt.isPresent() ? self.now() - signOfLifeAt.getAsLong() : Long.MAX_VALUE;
   }
 
-  /** Gives the claimant of a new epoch time to finish. */
-  public void epochBegan() {
+  /** Gives a claimant time to finish, or a primary with a new group time to vouch. */
+  public void restartSilence() {
     signOfLife(self.now());
   }
 

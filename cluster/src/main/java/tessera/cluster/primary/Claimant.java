@@ -245,7 +245,7 @@ public final class Claimant implements Post {
     subscription.retry();
     LogId end = adopting.end();
     if (!end.position().isAfter(subscription.matched())) {
-      if (self.store().epochAt(end.position()).equals(end.epoch())) {
+      if (self.store().contains(end)) {
         lead(adopting.record());
       } else {
         giveUp("the log of " + adopting.holder().name() + " has changed");

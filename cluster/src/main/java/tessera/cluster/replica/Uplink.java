@@ -95,7 +95,7 @@ final class Uplink {
   Optional<Position> takePin() {
     Position used = self.store().snapshots().takeOldestUsed();
     if (copy != null) {
-      return copy.pin();
+      return copy.goal().map(LogId::position);
     }
     return subscription.isAccepted()
         ? Optional.of(used.min(self.store().committed().position()))
@@ -169,6 +169,14 @@ final class Uplink {
   }
 
   private void advance(Copy underWay) {
+    Optional<LogId> goal = underWay.goal().filter(self.store()::contains);
+    if (goal.isPresent()) {
+      // Installing the image would drop the records after it, which may be committed.
+      copy = null;
+      self.store().commit(goal.get().position());
+      parts.host().committed();
+      return;
+    }
     Optional<Image> image = underWay.advance();
     parts.fetcher().want(parent, underWay.wanted());
     if (image.isEmpty()) {

@@ -40,13 +40,14 @@ final class Vigil {
   /** How long a node with a better log is given to take over. */
   private static final Duration DEFERENCE = Duration.ofSeconds(4);
 
-  private static final Duration POLL = Duration.ofMillis(150);
+  private static final Duration POLL = Duration.ofMillis(350);
   private static final Duration LONGEST_POLL = Duration.ofSeconds(2);
   private static final int MOST_ASKED = 5;
 
   private final Parts parts;
   private final Self self;
   private final Pace polling;
+  private final Pace rereading;
   private final Pace complaints;
   private final Duration deference;
   private Duration patience = POLL;
@@ -58,6 +59,7 @@ final class Vigil {
     this.parts = parts;
     this.self = parts.self();
     this.polling = new Pace(self, Duration.ofMillis(100));
+    this.rereading = new Pace(self, Duration.ofSeconds(1));
     this.complaints = new Pace(self, Duration.ofSeconds(10));
     this.deference = DEFERENCE.plus(self.jitter(DEFERENCE));
   }
@@ -121,6 +123,10 @@ final class Vigil {
     if (!evidence.suffices() || opinions.size() < 2) {
       // The links may be slow rather than the nodes away.
       patience = Collections.min(List.of(patience.plus(POLL), LONGEST_POLL));
+      if (rereading.isDue()) {
+        // Or the group has changed, and the only node that knew is gone.
+        parts.coordination().read(_ -> {});
+      }
       if (complaints.isDue()) {
         LOG.warn(
             "No primary; waiting for {}",

@@ -123,7 +123,7 @@ public final class Child {
         boolean diverged = leading || trusted.epoch().isAfter(follow.after().epoch());
         return diverged ? Optional.of(Decline.Reason.DIVERGED) : Optional.empty();
       }
-      if (sent.isAfter(Position.START) && !store.epochAt(sent).equals(follow.after().epoch())) {
+      if (!store.contains(follow.after())) {
         return Optional.of(Decline.Reason.DIVERGED);
       }
     }

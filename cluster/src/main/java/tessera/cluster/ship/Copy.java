@@ -13,7 +13,7 @@ import tessera.cluster.env.Self;
 import tessera.cluster.group.Member;
 import tessera.store.Blob;
 import tessera.store.Image;
-import tessera.store.log.Position;
+import tessera.store.log.LogId;
 
 /**
  * Brings a node that is behind its parent's reclaim point to the parent's state.
@@ -54,11 +54,9 @@ public final class Copy {
     };
   }
 
-  /** The position that must not be reclaimed before the copy ends. */
-  public Optional<Position> pin() {
-    return stage instanceof Pinned pinned
-        ? Optional.of(pinned.image().at().position())
-        : Optional.empty();
+  /** In the last round, the state that is being copied. It must not be reclaimed meanwhile. */
+  public Optional<LogId> goal() {
+    return stage instanceof Pinned pinned ? Optional.of(pinned.image().at()) : Optional.empty();
   }
 
   /** Moves on if it can, and gives the image once all of it is here. */

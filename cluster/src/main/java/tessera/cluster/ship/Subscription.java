@@ -163,15 +163,14 @@ public final class Subscription {
   /** Makes the record part of this log, or returns false if that must wait. */
   private boolean take(LogRecord record) {
     Store store = self.store();
-    boolean occupied = !record.id().position().isAfter(store.last().position());
-    if (occupied && store.epochAt(record.id().position()).equals(record.id().epoch())) {
+    if (store.contains(record.id())) {
       return true;
     }
     if (awaited().isPresent()) {
       return false;
     }
     try {
-      if (occupied) {
+      if (store.last().position().isAfter(matched)) {
         LOG.info(
             "Dropping the uncommitted records after {}, which {} does not have",
             matched,
