@@ -32,7 +32,7 @@ not taken for a partition, which would drop the queue just when it is longest.
 
 CBOR through Jackson, with the types found by reflection, so that a new message is one record and no codec. The price is names on the
 wire: the smallest message is a frame of about 170 bytes. Between two networks in one JVM on loopback, once warm, one connection carried
-144,000 small messages a second, or 1.5 GiB/s in messages of 1 MiB. Heartbeats are far below the first figure and log records travel as
+144,000 small messages a second, or 1,490 MiB/s in messages of 1 MiB. Heartbeats are far below the first figure and log records travel as
 opaque bytes, so a hand-written codec was not tried.
 
 ## A surprise about ports
