@@ -17,6 +17,7 @@ enum Fault {
   /** One kind of job, such as syncing, makes no progress. */
   STALL,
   SLOW_JOBS,
+  FAILED_SYNC,
   FULL_DISK,
   EMPTY_DISK,
   OLD_DISK,

@@ -85,6 +85,7 @@ final class Injector {
       case CLOCK_JUMP -> once(() -> victim.loop().jumpWallClock(dice.millis(100, 10_000_000)));
       case STALL -> stall(victim.loop(), dice.pick(List.of(Lane.values())));
       case SLOW_JOBS -> slowJobs(victim);
+      case FAILED_SYNC -> failSync(victim);
       case FULL_DISK -> fill(victim);
       case EMPTY_DISK -> stop(victim, victim::wipe);
       case OLD_DISK -> stop(victim, () -> victim.rollBack(oldDisk(victim)));
@@ -122,10 +123,17 @@ final class Injector {
     }
     victim.disk().failAtOperation(dice.spread(1, 60));
     victim.start();
-    return () -> {
-      victim.disk().keepPower();
-      victim.start();
-    };
+    return () -> revive(victim);
+  }
+
+  private static Runnable failSync(Machine victim) {
+    victim.disk().failNextSync();
+    return () -> revive(victim);
+  }
+
+  private static void revive(Machine victim) {
+    victim.disk().keepPower();
+    victim.start();
   }
 
   private Runnable blackOut(List<Machine> victims) {

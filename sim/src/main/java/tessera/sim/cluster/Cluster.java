@@ -82,6 +82,7 @@ public final class Cluster {
     invariants.add(new SyncedIsKept(this, history));
     invariants.add(new ServesWithinLag(this));
     invariants.add(new PinsExpire(this));
+    invariants.add(new FailedSyncIsFatal(this));
     invariants.add(new Milestones(this));
     coordinator.observe(roster -> invariants.forEach(each -> each.afterRoster(roster)));
   }
@@ -173,6 +174,11 @@ public final class Cluster {
     world.note(() -> "*** the network and the coordinator heal");
     network.liftAll();
     coordinator.liftAll();
+  }
+
+  /** Stops checking the invariants, for a scenario that loses a committed record on purpose. */
+  public void leaveFaultModel() {
+    invariants.removeIf(each -> !(each instanceof Milestones));
   }
 
   public void runFor(Duration time) {

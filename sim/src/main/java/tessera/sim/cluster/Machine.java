@@ -123,6 +123,7 @@ public final class Machine {
     loop = next;
     next.setJobTime(jobTime);
     next.onPowerCut(() -> cutPower(Tear.any(world.dice())));
+    next.onFailedSync(() -> exit("ends after a failed sync"));
     next.afterEachTask(this::afterTask);
     Environment environment =
         new Environment(
@@ -133,9 +134,7 @@ public final class Machine {
   /** Ends the process. What it had not synced stays in the machine's cache. */
   public void kill() {
     if (isUp()) {
-      end("is killed");
-      disk.processEnded();
-      cluster.network().refuse(name());
+      exit("is killed");
     }
   }
 
@@ -224,8 +223,7 @@ public final class Machine {
       if (hasStore) {
         throw full;
       }
-      end("has no room for a new store, and does not start");
-      disk.processEnded();
+      exit("has no room for a new store, and does not start");
     }
   }
 
@@ -240,6 +238,12 @@ public final class Machine {
   private void afterTask() {
     self().ifPresent(self -> lossByIncarnation.putIfAbsent(self.incarnation(), Loss.NONE));
     cluster.afterTask(this);
+  }
+
+  private void exit(String how) {
+    end(how);
+    disk.processEnded();
+    cluster.network().refuse(name());
   }
 
   private void end(String how) {

@@ -61,6 +61,8 @@ public final class SimulatedDisk implements Disk {
   private final List<Inode> orphans = new ArrayList<>();
 
   private long capacityBytes = ROOMY_BYTES;
+  private boolean failsNextSync;
+  private boolean hasFailedSync;
   private long operations;
   private long failAtOperation = Long.MAX_VALUE;
 
@@ -159,13 +161,25 @@ public final class SimulatedDisk implements Disk {
     failAtOperation = operations + n;
   }
 
-  /** Calls off a failure that has not happened yet. */
+  /** Makes the next sync of a file throw, having synced nothing. */
+  public void failNextSync() {
+    failsNextSync = true;
+  }
+
+  /** Whether a sync has failed under the present process. */
+  public boolean hasFailedSync() {
+    return hasFailedSync;
+  }
+
+  /** Calls off the failures that have not happened yet. */
   public void keepPower() {
+    failsNextSync = false;
     failAtOperation = Long.MAX_VALUE;
   }
 
   /** The process ended, and the machine runs on. */
   public void processEnded() {
+    hasFailedSync = false;
     handles.clear();
     orphans.clear();
     visible.values().forEach(Inode::forgetMappings);
@@ -306,6 +320,11 @@ public final class SimulatedDisk implements Disk {
     public void sync() {
       requireOpen();
       countOperation();
+      if (failsNextSync) {
+        failsNextSync = false;
+        hasFailedSync = true;
+        throw new FailedSync(name);
+      }
       inode.sync();
     }
 

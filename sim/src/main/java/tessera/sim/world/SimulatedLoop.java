@@ -29,6 +29,7 @@ public final class SimulatedLoop implements Loop {
   private final List<Arena> arenas = new ArrayList<>();
   private Runnable afterEachTask = () -> {};
   private Runnable onPowerCut = this::end;
+  private Runnable onFailedSync = this::end;
   private long jobNanos = 500_000;
   private int jobs;
   private boolean stepping;
@@ -101,7 +102,10 @@ public final class SimulatedLoop implements Loop {
     } catch (PowerCut _) {
       onPowerCut.run();
     } catch (RuntimeException e) {
-      throw new Violation(e, name + " ended by itself: " + e);
+      if (!FailedSync.caused(e)) {
+        throw new Violation(e, name + " ended by itself: " + e);
+      }
+      onFailedSync.run();
     } finally {
       world.actAs(before);
     }
@@ -117,6 +121,11 @@ public final class SimulatedLoop implements Loop {
   /** Says what to do when a disk operation meets a power cut. It must {@link #end} this process. */
   public void onPowerCut(Runnable handler) {
     onPowerCut = handler;
+  }
+
+  /** As {@link #onPowerCut}, for when a task lets an injected failure of a sync end the process. */
+  public void onFailedSync(Runnable handler) {
+    onFailedSync = handler;
   }
 
   /** Sets the usual time of a job. Merges and upkeep take twenty times as long. */

@@ -1,5 +1,7 @@
 package tessera.sim.cluster;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static tessera.sim.cluster.Cluster.around;
@@ -10,10 +12,15 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import tessera.cluster.ReadTerms;
 import tessera.cluster.env.Message.Append;
 import tessera.sim.world.SimulatedDisk.Backup;
 import tessera.sim.world.Violation;
 import tessera.sim.world.World;
+import tessera.store.Limits;
+import tessera.store.read.Snapshot;
+import tessera.store.write.WriteOutcome;
+import tessera.store.write.WriteOutcome.Saved;
 
 /** Scripted runs, of which the last shows that the simulator sees a loss when there is one. */
 class ScenarioTest {
@@ -49,6 +56,25 @@ class ScenarioTest {
   }
 
   @Test
+  void aReaderThatNeverLeavesHoldsNoMoreThanThePinnedBytesLimit() {
+    long limitBytes = 256 << 10;
+    Limits limits = new Limits(ofSeconds(5), ofSeconds(3), Duration.ofHours(1), limitBytes, 1);
+    Cluster cluster = Cluster.running(world, Layout.of(4).with(limits));
+    byte[] update = "{\"put\":{\"id\":\"kettle\",\"title\":\"red\"}}".getBytes(UTF_8);
+    try (Snapshot pin = cluster.read(cluster.replicas().getFirst(), ReadTerms.NEWEST)) {
+      for (int i = 0; i < 3_000; i++) {
+        WriteOutcome outcome =
+            cluster.await(cluster.primary().call(service -> service.write(update, null)));
+        assertThat(outcome).isInstanceOf(Saved.class);
+        cluster.runFor(Duration.ofMillis(20));
+        assertThat(cluster.machines())
+            .allSatisfy(each -> assertThat(each.disk().usedBytes()).isLessThan(2 * limitBytes));
+      }
+      assertThat(pin.isRevoked()).isTrue();
+    }
+  }
+
+  @Test
   void twoOldDisksInOnePairAreOutsideTheFaultModelAndAreCaught() {
     Cluster cluster = Cluster.running(world, Layout.of(2));
     List<Machine> machines = cluster.machines();
@@ -59,7 +85,7 @@ class ScenarioTest {
     }
     machines.forEach(Machine::start);
 
-    assertThatThrownBy(() -> cluster.runFor(Duration.ofSeconds(20)))
+    assertThatThrownBy(() -> cluster.runFor(ofSeconds(20)))
         .isInstanceOf(Violation.class)
         .hasMessageContaining("committed");
   }

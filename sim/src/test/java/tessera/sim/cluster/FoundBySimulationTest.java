@@ -1,0 +1,120 @@
+package tessera.sim.cluster;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+import static tessera.sim.cluster.Cluster.carrying;
+import static tessera.sim.cluster.Cluster.sentBy;
+import static tessera.sim.cluster.Cluster.sentTo;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import tessera.cluster.env.Message.Ack;
+import tessera.cluster.env.Message.Append;
+import tessera.cluster.env.Message.AskChunk;
+import tessera.cluster.env.Message.Decline;
+import tessera.cluster.env.Message.Imaged;
+import tessera.cluster.env.Network.Envelope;
+import tessera.sim.world.SimulatedCoordinator;
+import tessera.sim.world.SimulatedCoordinator.Fate;
+import tessera.sim.world.SimulatedCoordinator.Kind;
+import tessera.sim.world.SimulatedNetwork;
+import tessera.sim.world.SimulatedNetwork.Packet;
+import tessera.sim.world.World;
+import tessera.store.Tuning;
+import tessera.store.log.LogId;
+
+/** Bugs that random seeds found, as scripts: any change to the code gives a seed another run. */
+class FoundBySimulationTest {
+  @AutoClose private final World world = new World(1);
+
+  @Test
+  void aNodeFollowsTheNextRunOfAParentThatItHadShunned() {
+    Cluster cluster = Cluster.running(world, Layout.of(2));
+    Machine primary = cluster.primary();
+    cluster.network().drop(carrying(Append.class));
+    logWithoutCommit(cluster, primary, "makes-the-best-log");
+    primary.cutPower();
+    cluster.runFor(ofSeconds(3));
+    cluster.heal();
+    primary.start();
+
+    cluster.awaitHealthy();
+    assertThat(cluster.primary()).isEqualTo(primary);
+  }
+
+  @Test
+  void aReplicaCopiesAfreshWhenTheFileThatItAwaitsIsReclaimed() {
+    Tuning everyMergeIsAFile = new Tuning(ofMillis(10), 32 << 10, 1, 2, 8 << 10);
+    Cluster cluster = Cluster.running(world, Layout.of(4).with(everyMergeIsAFile));
+    Machine replica = cluster.replicas().getFirst();
+    cluster.network().drop(sentBy(replica).and(carrying(AskChunk.class)));
+    for (int i = 0; i < 20; i++) {
+      cluster.save("listing-" + i);
+      cluster.runFor(ofMillis(500));
+    }
+    cluster.runFor(cluster.layout().limits().maxPinAge().multipliedBy(2));
+    assertThat(cluster.primary().store().retainedAfter())
+        .isGreaterThan(replica.store().last().position());
+    cluster.heal();
+
+    cluster.awaitHealthy();
+    assertThat(cluster.holds(replica, "listing-19")).isTrue();
+  }
+
+  /** The seed reached this by two restarts and a full disk; here the refusal is made up. */
+  @Test
+  void aStandbyKeepsALogThatReachesPastAnImage() {
+    Cluster cluster = Cluster.running(world, Layout.of(2));
+    Machine standby = cluster.standbys().getFirst();
+    SimulatedNetwork network = cluster.network();
+    List<Packet> packets = new ArrayList<>();
+    network.observe(packets::add);
+
+    SimulatedNetwork.Rule acks = network.hold(carrying(Ack.class));
+    LogId first = logWithoutCommit(cluster, standby, "first");
+    LogId second = logWithoutCommit(cluster, standby, "second");
+    network.drop(
+        packet -> packet.message() instanceof Ack ack && ack.durable().isAfter(first.position()));
+    network.drop(carrying(Append.class));
+    acks.lift();
+    cluster.await("the first commits", () -> cluster.primary().store().committed().equals(first));
+
+    Packet stream = packets.stream().filter(carrying(Append.class)).toList().getLast();
+    Envelope from = stream.envelope();
+    Decline reclaimed =
+        new Decline(((Append) stream.message()).session(), Decline.Reason.RECLAIMED);
+    network
+        .from(stream.from())
+        .send(stream.to(), new Envelope(from.clusterId(), from.from(), from.epoch(), reclaimed));
+    cluster.runFor(ofSeconds(1));
+
+    assertThat(packets).anyMatch(sentTo(standby).and(carrying(Imaged.class)));
+    assertThat(standby.store().last()).isEqualTo(second);
+  }
+
+  @Test
+  void nodesThatWaitForEvidenceNoticeAChangeThatLandedLate() {
+    Cluster cluster = Cluster.running(world, Layout.of(4));
+    Machine primary = cluster.primary();
+    SimulatedCoordinator.Rule change =
+        cluster.coordinator().impose(Fate.HELD, call -> call.kind() == Kind.COMPARE_AND_SET);
+    cluster.standbys().getFirst().kill();
+    cluster.await("the primary tries to drop its dead standby", () -> change.caught() > 0);
+    primary.cutPower();
+    change.lift();
+
+    cluster.awaitPrimaryOtherThan(primary);
+    cluster.save("kettle");
+  }
+
+  private static LogId logWithoutCommit(Cluster cluster, Machine holder, String id) {
+    LogId before = holder.store().last();
+    var _ = cluster.put(cluster.primary(), id);
+    cluster.await(
+        holder + " syncs " + id, () -> holder.store().durable().isAfter(before.position()));
+    return holder.store().last();
+  }
+}
