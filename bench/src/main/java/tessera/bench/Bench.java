@@ -8,6 +8,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.ScopeType;
 import picocli.CommandLine.TypeConversionException;
 import tessera.bench.faults.FaultsCommand;
+import tessera.bench.faults.OverloadCommand;
 
 /** The entry point of {@code bin/tessera-bench}. */
 @Command(
@@ -20,7 +21,8 @@ import tessera.bench.faults.FaultsCommand;
       WorkloadCommand.class,
       SoakCommand.class,
       TextCommand.class,
-      FaultsCommand.class
+      FaultsCommand.class,
+      OverloadCommand.class
     })
 public final class Bench {
   private static final Pattern DURATION = Pattern.compile("(\\d{1,9})(ms|s|m|h)");

@@ -3,6 +3,11 @@ package tessera.bench.faults;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.nio.channels.FileChannel;
+import java.nio.channels.FileChannel.MapMode;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -27,6 +32,19 @@ final class DataFiles {
   /** Zero if the file has gone. */
   static long sizeBytes(Path file) {
     return file.toFile().length();
+  }
+
+  /** The size without the zeros that a log file is padded with ahead of its records. */
+  static long usedBytes(Path file) throws IOException {
+    try (FileChannel channel = FileChannel.open(file);
+        Arena arena = Arena.ofConfined()) {
+      MemorySegment bytes = channel.map(MapMode.READ_ONLY, 0, channel.size(), arena);
+      long used = bytes.byteSize();
+      while (used > 1 && bytes.get(ValueLayout.JAVA_BYTE, used - 1) == 0) {
+        used--;
+      }
+      return used;
+    }
   }
 
   static long modifiedMillis(Path file) {

@@ -1,6 +1,7 @@
 package tessera.bench.faults;
 
 import static java.util.Comparator.comparingLong;
+import static tessera.bench.traffic.Driver.Pace.FLAT_OUT;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -8,15 +9,14 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import tessera.bench.cluster.LocalProcess;
 import tessera.bench.traffic.Driver;
+import tessera.verify.oracle.Json;
 
 /** Scripts that lose, roll back, damage or fill one server's files. */
 final class DiskFaults {
-  private static final String DAMAGE = "Giving up this node's log|Starting empty|Discarding";
-
-  /** Every log file holds at least this much before the next one is begun. */
-  private static final long USED_LOG_BYTES = 1 << 20;
+  private static final String DAMAGE = "Giving up this node's log|Starting empty|Discarding ";
 
   /** A coordinator's log has a few kilobytes to spare in its last page. */
   private static final int MAX_CHANGES_TO_FILL_A_PAGE = 40;
@@ -72,9 +72,6 @@ final class DiskFaults {
     LocalProcess victim = scene.victim();
     scene.strike(List.of(victim));
     Path file = flipInNode(scene, victim);
-    scene.await(
-        victim.name() + " to find the damage in " + file,
-        () -> scene.logs().find(victim, DAMAGE).isPresent() || Files.notExists(file));
     return damageFound(scene, victim, file);
   }
 
@@ -86,9 +83,6 @@ final class DiskFaults {
     }
     Path file = flipInNode(scene, victim);
     scene.stage.start(List.of(victim));
-    scene.await(
-        victim.name() + " to find the damage in " + file,
-        () -> scene.logs().find(victim, DAMAGE).isPresent() || Files.notExists(file));
     return damageFound(scene, victim, file);
   }
 
@@ -141,28 +135,36 @@ final class DiskFaults {
     return scene.logged(coordinator, full);
   }
 
-  /** In a log file every third time, and else in the largest segment, which will live longest. */
+  /** In the log every third time, and else in the largest segment, which will live longest. */
   private static Path flipInNode(Scene scene, LocalProcess node) throws IOException {
-    List<Path> logs = DataFiles.named(node.data(), "log-");
     List<Path> segments = DataFiles.named(node.data(), "segment-");
-    if (segments.isEmpty() || (scene.round % 3 == 2 && logs.size() > 1)) {
-      List<Path> byAge = logs.stream().sorted(comparingLong(DataFiles::modifiedMillis)).toList();
-      Path log = byAge.get(Math.max(0, byAge.size() - 2));
-      DataFiles.flip(log, scene.random.nextLong(USED_LOG_BYTES));
-      return log;
-    }
-    Path segment = Collections.max(segments, comparingLong(DataFiles::sizeBytes));
-    DataFiles.flip(segment, scene.random.nextLong(DataFiles.sizeBytes(segment)));
-    return segment;
+    boolean inLog = segments.isEmpty() || scene.round % 3 == 2;
+    Path file =
+        inLog
+            ? Collections.max(
+                DataFiles.named(node.data(), "log-"), comparingLong(DataFiles::modifiedMillis))
+            : Collections.max(segments, comparingLong(DataFiles::sizeBytes));
+    DataFiles.flip(file, scene.random.nextLong(DataFiles.usedBytes(file)));
+    return file;
   }
 
   private static String damageFound(Scene scene, LocalProcess victim, Path file)
       throws InterruptedException {
+    String damage = DAMAGE + file.getFileName();
+    BooleanSupplier isOver =
+        () -> scene.logs().find(victim, damage).isPresent() || Files.notExists(file);
+    // An export reads every stored listing, so it gives the damage its best chance to be served.
+    scene.await(
+        victim.name() + " to serve an export",
+        () ->
+            isOver.getAsBoolean()
+                || scene.stage.driver.export(victim.name(), Json.object(), FLAT_OUT).isDone());
+    scene.await(victim.name() + " to find the damage in " + file, isOver::getAsBoolean);
     scene.heal();
-    if (scene.logs().find(victim, DAMAGE).isEmpty()) {
+    if (scene.logs().find(victim, damage).isEmpty()) {
       throw new Scene.Missed(file.getFileName() + " was deleted before anything read the byte");
     }
-    return scene.logged(victim, DAMAGE);
+    return scene.logged(victim, damage);
   }
 
   /** The newest snapshot is the one file that a coordinator always reads as it starts. */

@@ -1,7 +1,7 @@
 package tessera.bench.faults;
 
 import java.time.Duration;
-import java.util.Set;
+import java.util.List;
 import tessera.verify.history.Call;
 import tessera.verify.history.History;
 
@@ -10,7 +10,13 @@ import tessera.verify.history.History;
  *
  * @param mendedNanos when the process was started or resumed, the link mended or the room made
  */
-record Episode(Aim aim, Set<String> victims, long struckNanos, long mendedNanos, long healedNanos) {
+record Episode(
+    Aim aim,
+    List<String> victims,
+    long epochsClaimed,
+    long struckNanos,
+    long mendedNanos,
+    long healedNanos) {
   Duration timeToHeal() {
     return Duration.ofNanos(healedNanos - mendedNanos);
   }
@@ -21,6 +27,13 @@ record Episode(Aim aim, Set<String> victims, long struckNanos, long mendedNanos,
 
   boolean spared(Call call) {
     return !victims.contains(call.node());
+  }
+
+  long writesRefusedWithin(Duration time, History history) {
+    return history.writes().stream()
+        .filter(write -> overlaps(write.call()) && !write.answer().isOk())
+        .filter(write -> write.call().receivedNanos() - write.call().sentNanos() < time.toNanos())
+        .count();
   }
 
   long readsFailedBy(String node, History history) {

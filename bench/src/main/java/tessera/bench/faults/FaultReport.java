@@ -22,7 +22,7 @@ record FaultReport(
     Optional<Measurements> measured,
     Verdict verdict,
     List<String> failures) {
-  private static final String ROW = "%-28s %5s %17s %17s %19s %17s%n";
+  private static final String ROW = "%-28s %5s %6s %17s %17s %19s %17s%n";
 
   record Entry(Episode episode, Impact impact) {}
 
@@ -37,6 +37,7 @@ record FaultReport(
           ROW,
           "ms, median / worst",
           "count",
+          "epochs",
           "write gap",
           "slowest write",
           "reads refused",
@@ -57,6 +58,7 @@ record FaultReport(
         ROW,
         aim,
         row.size(),
+        row.stream().mapToLong(entry -> entry.episode.epochsClaimed()).sum(),
         spread(row, entry -> entry.impact.writeGap()),
         spread(row, entry -> entry.impact.slowestWrite()),
         "%,d of %,d"

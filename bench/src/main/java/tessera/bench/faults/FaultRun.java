@@ -35,7 +35,7 @@ final class FaultRun {
   private final Consumer<String> progress;
   private final List<Episode> episodes = new ArrayList<>();
   private final List<String> failures = new ArrayList<>();
-  private int scenes;
+  private final List<Keepsake> keepsakes = new ArrayList<>();
   private int misses;
 
   FaultRun(Stage stage, Timing timing, Consumer<String> progress) {
@@ -47,7 +47,7 @@ final class FaultRun {
 
   /** Each round plays every aim once, in an order that the plan's seed decides. */
   FaultReport run(List<Aim> aims, int rounds, Plan plan, ClusterLimits limits)
-      throws IOException, InterruptedException {
+      throws InterruptedException {
     Optional<Measurements> measured = Optional.empty();
     try (Traffic traffic = new Traffic(driver, plan, driver.nodes())) {
       stage.health.awaitWhole(timing.healLimit());
@@ -59,6 +59,8 @@ final class FaultRun {
       Audit.readEverything(driver);
     } catch (IllegalStateException e) {
       fail("the run stopped: " + e.getMessage());
+    } catch (IOException e) {
+      fail("the run stopped: " + e);
     }
     // What was answered until then is still worth checking, once nothing more can be.
     stage.kill(stage.servers());
@@ -90,9 +92,9 @@ final class FaultRun {
       throws IOException, InterruptedException {
     for (int miss = 0; miss < MAX_MISSES_IN_A_ROW; miss++) {
       Scene scene = new Scene(stage, aim, round, timing, random);
-      Keepsake keepsake = Keepsake.take(driver, ++scenes);
+      keepsakes.add(Keepsake.take(driver, keepsakes.size()));
       boolean landed = play(scene);
-      keepsake.bringBack(driver);
+      bringBackKeepsakes();
       Thread.sleep(CALM);
       if (landed) {
         return;
@@ -100,6 +102,17 @@ final class FaultRun {
       misses++;
     }
     fail(aim + " missed its moment " + MAX_MISSES_IN_A_ROW + " times");
+  }
+
+  /** The newest, and the oldest that still has a key, which has been through the most faults. */
+  private void bringBackKeepsakes() throws InterruptedException {
+    keepsakes.getLast().bringBack(driver);
+    for (Keepsake keepsake : keepsakes) {
+      if (keepsake.keyMustBeRemembered(driver)) {
+        keepsake.bringBack(driver);
+        return;
+      }
+    }
   }
 
   private boolean play(Scene scene) throws IOException, InterruptedException {

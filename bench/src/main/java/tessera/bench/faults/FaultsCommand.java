@@ -27,6 +27,7 @@ import tessera.bench.traffic.Plan;
     description =
         "Plays faults on a cluster under load, checks its answers, and times its outages.")
 public final class FaultsCommand implements Callable<Integer> {
+  private static final int MACHINE_LACKS_SOMETHING = 3;
   private static final int BATCHES_PER_SECOND = 50;
   private static final int EXPORTS = 1;
   private static final Duration EXPORT_TIME = Duration.ofSeconds(30);
@@ -90,7 +91,7 @@ public final class FaultsCommand implements Callable<Integer> {
     Set<String> lacks = Sandbox.lacks(kinds);
     if (!lacks.isEmpty()) {
       System.err.println("These faults need " + String.join("; ", lacks) + ".");
-      return 2;
+      return MACHINE_LACKS_SOMETHING;
     }
     Optional<Sandbox> sandbox = Sandbox.current();
     if (sandbox.isEmpty() && Sandbox.isNeededBy(kinds)) {

@@ -2,6 +2,7 @@ package tessera.bench.faults;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.time.Duration;
 import tessera.bench.traffic.Driver;
 import tessera.verify.history.Answer;
 import tessera.verify.history.SentBatch;
@@ -11,7 +12,10 @@ import tessera.verify.oracle.Json;
  * What a client took from the cluster just before a fault, and brings back after it: a key, a
  * token, a snapshot and a cursor. Ordinary traffic seldom keeps one for that long.
  */
-record Keepsake(String id, SentBatch batch, Answer acknowledgement, Answer page) {
+record Keepsake(long takenNanos, String id, SentBatch batch, Answer acknowledgement, Answer page) {
+  /** The ten minutes for which a key is promised, less time for a repeat to get through. */
+  private static final Duration KEY_LIFETIME = Duration.ofMinutes(9);
+
   static Keepsake take(Driver driver, int number) throws InterruptedException {
     String id = "keepsake-" + number;
     String lines =
@@ -20,14 +24,25 @@ record Keepsake(String id, SentBatch batch, Answer acknowledgement, Answer page)
         {"delete":{"id":"keepsake-%d"}}"""
             .formatted(id, number - 1);
     SentBatch batch = SentBatch.of(id, lines.getBytes(UTF_8));
+    long takenNanos = driver.nowNanos();
     Answer acknowledgement = driver.commit(batch);
     return new Keepsake(
-        id, batch, acknowledgement, driver.search(Driver.anyOf(driver.nodes()), Json.object()));
+        takenNanos,
+        id,
+        batch,
+        acknowledgement,
+        driver.search(Driver.anyOf(driver.nodes()), Json.object()));
+  }
+
+  boolean keyMustBeRemembered(Driver driver) {
+    return driver.nowNanos() - takenNanos < KEY_LIFETIME.toNanos();
   }
 
   /** The checker judges the answers. */
   void bringBack(Driver driver) throws InterruptedException {
-    driver.commit(batch);
+    if (keyMustBeRemembered(driver)) {
+      driver.commit(batch);
+    }
     for (String node : driver.nodes()) {
       driver.get(node, id, Json.object().put("token", acknowledgement.token()));
       if (page.next() != null) {

@@ -57,7 +57,7 @@ final class Links {
     String rate = kbitPerSecond + "kbit";
     sandbox.run(
         "tc", "class", "add", "dev", "lo", "parent", "1:", "classid", "1:1", "htb", "rate", rate);
-    addRules("delays", matches(server, Cut.EVERYTHING), "meta priority set 1:1");
+    addRules("delays", matches(server, Cut.EVERYTHING), "meta priority set 0x10001");
   }
 
   long packetsDropped() throws IOException, InterruptedException {

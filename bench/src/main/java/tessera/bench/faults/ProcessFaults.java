@@ -16,6 +16,9 @@ final class ProcessFaults {
   /** Longer than a node's session with the coordinators. */
   private static final Duration COORDINATOR_OUTAGE = Duration.ofSeconds(17);
 
+  /** How long a node keeps a write while there is no primary. */
+  private static final Duration WRITE_HOLD = Duration.ofSeconds(1);
+
   private static final Duration CLOCK_JUMP = Duration.ofHours(1);
   private static final Duration LONG_PAUSE = Duration.ofMinutes(10);
   private static final Duration DISK_SAMPLE_INTERVAL = Duration.ofMillis(500);
@@ -93,6 +96,10 @@ final class ProcessFaults {
     scene.heal();
     if (!primary.equals(successor)) {
       throw new Scene.Failed(primary + " took over in place of " + successor);
+    }
+    long refused = scene.episode().writesRefusedWithin(WRITE_HOLD, scene.stage.driver.history());
+    if (refused > 0) {
+      throw new Scene.Failed(refused + " writes were failed in place of being held");
     }
     return scene.newEpoch();
   }

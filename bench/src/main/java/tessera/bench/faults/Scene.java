@@ -109,6 +109,7 @@ final class Scene {
   /** For a script whose preparations may have changed the roles. */
   void lookAgain() throws InterruptedException {
     before = stage.health.awaitWhole(timing.healLimit());
+    after = before;
   }
 
   /** The first call starts the fault's time. */
@@ -151,7 +152,8 @@ final class Scene {
   }
 
   Episode episode() {
-    return new Episode(aim, Set.copyOf(victims), struckNanos, mendedNanos, healedNanos);
+    long epochs = after.epoch() - before.epoch();
+    return new Episode(aim, List.copyOf(victims), epochs, struckNanos, mendedNanos, healedNanos);
   }
 
   /** Evidence that a server was out, of the kind that its part calls for. */

@@ -1,0 +1,72 @@
+package tessera.acceptance;
+
+import static java.util.concurrent.TimeUnit.MINUTES;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
+import static org.junit.jupiter.api.io.CleanupMode.ON_SUCCESS;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A short set of the faults that {@code bin/tessera-bench faults} plays, run as a user would. */
+class FaultsIT {
+  private static final int MACHINE_LACKS_SOMETHING = 3;
+  private static final int TIMEOUT_MINUTES = 15;
+
+  @TempDir(cleanup = ON_SUCCESS)
+  Path directory;
+
+  @Test
+  void survivesLostProcessesAndDisks() throws Exception {
+    play(
+        "--replicas=3",
+        "kill:primary",
+        "wipe:standby",
+        "old-disk:primary",
+        "flip:standby",
+        "during-takeover:primary",
+        "during-export:replica",
+        "handover",
+        "all-killed");
+  }
+
+  @Test
+  void survivesCutLinksFullDisksAndClockJumps() throws Exception {
+    play(
+        "--replicas=5",
+        "pause:primary",
+        "partition:primary",
+        "one-way:relay",
+        "partition:coordinator",
+        "full-disk:primary",
+        "clock-jump:primary");
+  }
+
+  private void play(String... arguments) throws Exception {
+    Path launcher = Path.of(System.getProperty("tessera.home"), "bin", "tessera-bench");
+    List<String> command = new ArrayList<>(List.of(launcher.toString(), "faults"));
+    command.add("--dir=" + directory.resolve("cluster"));
+    command.addAll(List.of("--updates=500", "--reads=50", "--max-lag=3s", "--pin-lease=5s"));
+    command.addAll(List.of(arguments));
+    Path outputFile = directory.resolve("output");
+    Process run =
+        new ProcessBuilder(command)
+            .redirectErrorStream(true)
+            .redirectOutput(outputFile.toFile())
+            .start();
+    boolean ended = run.waitFor(TIMEOUT_MINUTES, MINUTES);
+    run.destroy();
+    int status = run.waitFor();
+    String output = Files.readString(outputFile);
+
+    // A developer need not be root, but CI must not pass by skipping.
+    assumeFalse(status == MACHINE_LACKS_SOMETHING && System.getenv("CI") == null, output);
+    assertThat(ended).as(output).isTrue();
+    assertThat(status).as(output).isZero();
+    assertThat(output).contains("end state: exact", "violations: none");
+  }
+}
