@@ -87,7 +87,7 @@ final class NodeCommand implements Callable<Integer> {
     // The HTTP server starts last, and a node that cannot have it must not join first.
     http.requireFree();
     try (var node = RunningNode.start(options);
-        var _ = HttpServer.start(http.resolve(), node.service())) {
+        var _ = HttpServer.start(http.resolve(), node.service(), node::io)) {
       LoggerFactory.getLogger(NodeCommand.class)
           .info("{} listens for clients on {} and for nodes on {}", name, http, peer);
       Thread.currentThread().join();

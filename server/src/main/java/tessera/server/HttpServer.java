@@ -2,6 +2,8 @@ package tessera.server;
 
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.util.function.Supplier;
+import tessera.cluster.IoTotals;
 import tessera.cluster.Service;
 import tessera.server.http.HttpLimits;
 import tessera.server.http.Listener;
@@ -15,16 +17,23 @@ public final class HttpServer implements AutoCloseable {
   private final Exports exports;
   private final Listener listener;
 
-  HttpServer(InetSocketAddress address, Service service, HttpLimits http, ReadLimits reads)
+  HttpServer(
+      InetSocketAddress address,
+      Service service,
+      Supplier<IoTotals> io,
+      HttpLimits http,
+      ReadLimits reads)
       throws IOException {
     this.searches = new Searches(service, reads);
     this.exports = new Exports(service, reads);
-    this.listener = new Listener(address, new Routes(service, searches, exports), http);
+    this.listener =
+        new Listener(address, new Routes(service, searches, exports, new Metrics(io)), http);
   }
 
   /** Listens at once. Port 0 takes any free port. */
-  public static HttpServer start(InetSocketAddress address, Service service) throws IOException {
-    return new HttpServer(address, service, HttpLimits.DEFAULT, ReadLimits.DEFAULT);
+  public static HttpServer start(InetSocketAddress address, Service service, Supplier<IoTotals> io)
+      throws IOException {
+    return new HttpServer(address, service, io, HttpLimits.DEFAULT, ReadLimits.DEFAULT);
   }
 
   /** Where it listens. */

@@ -1,5 +1,6 @@
 package tessera.server;
 
+import com.sun.management.OperatingSystemMXBean;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.core.metrics.Histogram;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
@@ -13,6 +14,9 @@ import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.management.ManagementFactory;
+import java.util.function.Supplier;
+import tessera.cluster.IoTotals;
 import tessera.cluster.NodeStatus;
 import tessera.cluster.Role;
 import tessera.server.http.Response;
@@ -39,6 +43,12 @@ final class Metrics {
           .withoutExemplars()
           .build();
 
+  private final Supplier<IoTotals> io;
+
+  Metrics(Supplier<IoTotals> io) {
+    this.io = io;
+  }
+
   void record(String route, String code, long elapsedNanos) {
     requests.labelValues(route, code).inc();
     latency.labelValues(route).observe(elapsedNanos / 1e9);
@@ -46,6 +56,7 @@ final class Metrics {
 
   Response scrape(NodeStatus node) {
     StoreStats store = node.store();
+    IoTotals moved = io.get();
     double lagSeconds =
         node.lagMillis().isPresent()
             ? node.lagMillis().getAsLong() / 1e3
@@ -64,7 +75,15 @@ final class Metrics {
             gauge("segments", "Segments in the newest snapshot", store.segments()),
             gauge("disk_bytes", "Segments and log on disk", store.diskBytes()),
             gauge("pinned_bytes", "What only older snapshots need", store.pinnedBytes()),
-            counter("merges", "Merges installed since the process started", store.merges()));
+            counter("merges", "Merges installed since the process started", store.merges()),
+            counter("written_bytes", "Bytes written to the node's files", moved.writtenBytes()),
+            counter(
+                "peer_received_bytes", "Bytes received from other nodes", moved.receivedBytes()),
+            gauge(
+                "heap_bytes",
+                "The memory that the JVM has taken for its heap",
+                Runtime.getRuntime().totalMemory()),
+            processCpu());
     var text = new ByteArrayOutputStream();
     try {
       PrometheusTextFormatWriter.create().write(text, all);
@@ -72,6 +91,16 @@ final class Metrics {
       throw new UncheckedIOException(e);
     }
     return Response.of(PrometheusTextFormatWriter.CONTENT_TYPE, text.toByteArray(), text.size());
+  }
+
+  private static MetricSnapshot processCpu() {
+    long nanos =
+        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getProcessCpuTime();
+    return CounterSnapshot.builder()
+        .name("process_cpu_seconds")
+        .help("User and system CPU time")
+        .dataPoint(CounterDataPointSnapshot.builder().value(nanos / 1e9).build())
+        .build();
   }
 
   private static MetricSnapshot role(Role held) {

@@ -29,9 +29,10 @@ final class Routes implements Application {
   private static final int MAX_JSON_BYTES = 1 << 20;
 
   private final Map<String, Map<String, Endpoint>> byPathAndMethod = new HashMap<>();
-  private final Metrics metrics = new Metrics();
+  private final Metrics metrics;
 
-  Routes(Service service, Searches searches, Exports exports) {
+  Routes(Service service, Searches searches, Exports exports, Metrics metrics) {
+    this.metrics = metrics;
     var gets = new Gets(service);
     query("GET", LISTINGS, "get", exchange -> gets.get(exchange, idOf(exchange)));
     query("GET", "/v1/search", "search", searches::search);

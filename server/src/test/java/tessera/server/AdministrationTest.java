@@ -68,6 +68,9 @@ class AdministrationTest extends ServerFixture {
             "tessera_role{role=\"standby\"} 1.0",
             "tessera_lag_seconds 0.012",
             "tessera_merges_total 7.0",
-            "tessera_pinned_bytes 900.0");
+            "tessera_written_bytes_total 300.0",
+            "tessera_peer_received_bytes_total 40.0",
+            "tessera_pinned_bytes 900.0")
+        .anyMatch(line -> line.startsWith("process_cpu_seconds_total "));
   }
 }

@@ -11,6 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import tessera.cluster.IoTotals;
 import tessera.server.http.HttpLimits;
 import tessera.server.read.ReadLimits;
 import tessera.store.write.WriteOutcome;
@@ -213,7 +214,7 @@ class ConnectionTest extends ServerFixture {
 
   @Test
   void aTakenPortIsNamed() {
-    assertThatThrownBy(() -> HttpServer.start(server.address(), service))
+    assertThatThrownBy(() -> HttpServer.start(server.address(), service, () -> new IoTotals(0, 0)))
         .isInstanceOf(IOException.class)
         .hasMessageContaining(":" + server.address().getPort());
   }

@@ -15,6 +15,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Timeout;
 import tessera.client.NodeClient;
 import tessera.client.Reply;
+import tessera.cluster.IoTotals;
 import tessera.index.Json;
 import tessera.server.http.HttpLimits;
 import tessera.server.read.ReadLimits;
@@ -35,7 +36,7 @@ abstract class ServerFixture {
 
   private void start(HttpLimits http, ReadLimits reads) throws IOException {
     var anyPort = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
-    server = new HttpServer(anyPort, service, http, reads);
+    server = new HttpServer(anyPort, service, () -> new IoTotals(300, 40), http, reads);
     client = new NodeClient("127.0.0.1:" + server.address().getPort());
   }
 

@@ -11,6 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -37,16 +38,19 @@ final class Inbound extends ByteToMessageDecoder {
   private final Codec<Envelope> codec;
   private final Executor loop;
   private final Consumer<Envelope> receiver;
+  private final LongAdder receivedBytes;
   private final AtomicLong backlogBytes = new AtomicLong();
   private CompletableFuture<?> lastDecoded = CompletableFuture.completedFuture(true);
   private @Nullable Partial partial;
   private int filledBytes;
   private volatile boolean broken;
 
-  Inbound(Codec<Envelope> codec, Executor loop, Consumer<Envelope> receiver) {
+  Inbound(
+      Codec<Envelope> codec, Executor loop, Consumer<Envelope> receiver, LongAdder receivedBytes) {
     this.codec = codec;
     this.loop = loop;
     this.receiver = receiver;
+    this.receivedBytes = receivedBytes;
   }
 
   @Override
@@ -93,6 +97,7 @@ final class Inbound extends ByteToMessageDecoder {
   }
 
   private void accept(ChannelHandlerContext context, FrameHeader header, byte[] body) {
+    receivedBytes.add(FrameHeader.BYTES + (long) body.length);
     backlogBytes.addAndGet(cost(header));
     readIfRoom(context);
     if (body.length <= INLINE_BYTES && lastDecoded.isDone()) {

@@ -24,6 +24,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +41,7 @@ public final class PeerNetwork implements Network, AutoCloseable {
 
   private final Executor loop;
   private final Duration idleLimit;
+  private final LongAdder receivedBytes = new LongAdder();
   private final EventLoopGroup receivers = threads("peer-in", 2);
   private final EventLoopGroup senders = threads("peer-out", Message.Channel.values().length);
 
@@ -84,7 +86,9 @@ public final class PeerNetwork implements Network, AutoCloseable {
             new ChannelInitializer<SocketChannel>() {
               @Override
               protected void initChannel(SocketChannel channel) {
-                channel.pipeline().addLast(new Inbound(CODEC, loop, PeerNetwork.this::received));
+                channel
+                    .pipeline()
+                    .addLast(new Inbound(CODEC, loop, PeerNetwork.this::received, receivedBytes));
               }
             });
   }
@@ -92,6 +96,11 @@ public final class PeerNetwork implements Network, AutoCloseable {
   private static EventLoopGroup threads(String name, int count) {
     return new MultiThreadIoEventLoopGroup(
         count, new DefaultThreadFactory(name, true), NioIoHandler.newFactory());
+  }
+
+  /** The size of all the frames that have arrived. */
+  public long receivedBytes() {
+    return receivedBytes.sum();
   }
 
   public void deliverTo(Listener listener) {

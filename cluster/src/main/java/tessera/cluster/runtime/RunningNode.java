@@ -8,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import tessera.cluster.Environment;
+import tessera.cluster.IoTotals;
 import tessera.cluster.Node;
 import tessera.cluster.NodeSettings;
 import tessera.cluster.Service;
@@ -69,6 +70,10 @@ public final class RunningNode implements AutoCloseable {
 
   public Service service() {
     return node.join().service();
+  }
+
+  public IoTotals io() {
+    return new IoTotals(disk.writtenBytes(), network.receivedBytes());
   }
 
   /** Stops as a crash would, which the disk is always ready for, but leaves the registry. */

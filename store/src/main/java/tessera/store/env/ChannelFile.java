@@ -8,6 +8,7 @@ import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
+import java.util.concurrent.atomic.LongAdder;
 
 /**
  * An open file of a {@link FileDisk}. Heap memory passes through a small native buffer: left to
@@ -19,11 +20,13 @@ final class ChannelFile implements Disk.File {
   private final Path path;
   private final RandomAccessFile file;
   private final FileChannel channel;
+  private final LongAdder writtenBytes;
 
-  ChannelFile(Path path, RandomAccessFile file) {
+  ChannelFile(Path path, RandomAccessFile file, LongAdder writtenBytes) {
     this.path = path;
     this.file = file;
     this.channel = file.getChannel();
+    this.writtenBytes = writtenBytes;
   }
 
   @Override
@@ -78,7 +81,7 @@ final class ChannelFile implements Disk.File {
 
   private void writeFully(long offset, ByteBuffer buffer) throws IOException {
     while (buffer.hasRemaining()) {
-      channel.write(buffer, offset + buffer.position());
+      writtenBytes.add(channel.write(buffer, offset + buffer.position()));
     }
   }
 

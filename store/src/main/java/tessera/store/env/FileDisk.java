@@ -16,6 +16,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Stream;
 
 /** A directory of the real file system, which one process holds at a time. */
@@ -25,6 +26,7 @@ public final class FileDisk implements Disk, AutoCloseable {
   private final Path directory;
   private final FileStore volume;
   private final FileChannel lock;
+  private final LongAdder writtenBytes = new LongAdder();
 
   /** Opening for writing creates a missing file, so it must not cross the removal of that name. */
   private final List<Object> nameLocks = Stream.generate(Object::new).limit(64).toList();
@@ -44,6 +46,11 @@ public final class FileDisk implements Disk, AutoCloseable {
     } catch (IOException e) {
       throw new UncheckedIOException("cannot use the directory " + directory, e);
     }
+  }
+
+  /** How much has been written to its files since it was opened. */
+  public long writtenBytes() {
+    return writtenBytes.sum();
   }
 
   private static void createDurably(Path directory) throws IOException {
@@ -113,9 +120,9 @@ public final class FileDisk implements Disk, AutoCloseable {
     }
   }
 
-  private static File openExisting(Path path) {
+  private File openExisting(Path path) {
     return FileCalls.get(
-        path, () -> new ChannelFile(path, new RandomAccessFile(path.toFile(), "rw")));
+        path, () -> new ChannelFile(path, new RandomAccessFile(path.toFile(), "rw"), writtenBytes));
   }
 
   @Override
