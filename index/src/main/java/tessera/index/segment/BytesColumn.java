@@ -75,8 +75,12 @@ final class BytesColumn {
 
   /** Verifies a position's string and returns its length. */
   private int requireFrom(long start, int position) {
-    int length = (int) (starts.get(position + 1) - start);
-    bytes.require(offset + start, length);
-    return length;
+    long end = starts.get(position + 1);
+    // The starts may have been damaged since their block was verified.
+    if (end < start || offset + end > bytes.memory().byteSize()) {
+      throw new CorruptDataException(bytes.name(), "string " + position + " is out of bounds");
+    }
+    bytes.require(offset + start, end - start);
+    return (int) (end - start);
   }
 }

@@ -20,7 +20,7 @@ import tessera.index.text.Analysis;
 public final class Segment {
   private final CheckedBytes bytes;
   private final int size;
-  private final BytesColumn stored;
+  private final StoredListings stored;
   private final BytesColumn ids;
   private final HashIndex idIndex;
   private final NumericColumn[] numbers;
@@ -38,7 +38,7 @@ public final class Segment {
     expect(contents, schema.fingerprint(), "schema fingerprint");
     size = contents.nextInt();
     expect(contents, SegmentWriter.UNCOMPRESSED, "codec");
-    stored = new BytesColumn(contents);
+    stored = new StoredListings(contents);
     ids = new BytesColumn(contents);
     idIndex = new HashIndex(contents);
     numbers = openNumbers(contents, schema, size);

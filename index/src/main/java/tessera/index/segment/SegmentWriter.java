@@ -16,7 +16,7 @@ import tessera.index.text.Analysis;
  *
  * <pre>
  * identity   contents only: {@link Analysis#VERSION}, schema fingerprint, listing count
- * stored     contents: codec, 0 for none; then a {@link BytesColumn}
+ * stored     contents: codec, 0 for none; then the {@link StoredListings}
  * ids        a {@link BytesColumn}, and a {@link HashIndex} from an id to its position
  * numbers    for each numeric field, its {@linkplain NumericValues#write column}
  * prefixes   contents: offset; then the {@linkplain SortedPrefixWriter prefixes} of all positions
@@ -66,7 +66,7 @@ final class SegmentWriter {
     out.describe(size);
     Longs starts = Longs.allocate(size + 1L, scratch);
     out.describe(UNCOMPRESSED);
-    BytesColumn.write(out, size, source::stored, starts);
+    StoredListings.write(out, size, source::stored, starts);
     writeIds(starts);
     SortedPrefixWriter prefixes = new SortedPrefixWriter(schema, writeNumbers(), size);
     writePrefixesOfAll(prefixes);

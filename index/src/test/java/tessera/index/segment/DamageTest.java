@@ -115,6 +115,31 @@ class DamageTest {
   }
 
   @Test
+  void noStoredListingTrustsAnEarlierVerification() {
+    byte[] bytes = RandomListings.build(new RandomListings(new Random(5)).next(12));
+    Segment sound = Segment.open("s", MemorySegment.ofArray(bytes.clone()), SCHEMA);
+    Segment segment = Segment.open("s", MemorySegment.ofArray(bytes), SCHEMA);
+    segment.verify();
+    BytesRefBuilder expected = new BytesRefBuilder();
+    BytesRefBuilder actual = new BytesRefBuilder();
+    int refused = 0;
+    for (int at = 0; at < bytes.length; at++) {
+      bytes[at] ^= (byte) 0xFF;
+      for (int position = 0; position < segment.size(); position++) {
+        sound.stored(position, expected);
+        try {
+          segment.stored(position, actual);
+          assertThat(actual.get()).as("with byte %d flipped", at).isEqualTo(expected.get());
+        } catch (CorruptDataException found) {
+          refused++;
+        }
+      }
+      bytes[at] ^= (byte) 0xFF;
+    }
+    assertThat(refused).isPositive();
+  }
+
+  @Test
   void damageThatAScrubFindsIsNoLongerServed() {
     byte[] bytes = RandomListings.build(RandomListings.complete(new Random(4)).next(500));
     Segment segment = Segment.open("s", MemorySegment.ofArray(bytes), SCHEMA);
