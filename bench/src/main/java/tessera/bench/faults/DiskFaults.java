@@ -175,8 +175,18 @@ final class DiskFaults {
             DataFiles.named(victim.data().resolve("version-2"), "snapshot."),
             comparingLong(DataFiles::modifiedMillis));
     DataFiles.flip(snapshot, scene.random.nextLong(DataFiles.sizeBytes(snapshot)));
+    scene.stage.start(List.of(victim));
+    scene.await(
+        victim.name() + " to serve or end",
+        () -> !victim.isAlive() || scene.logs().find(victim, "Serving as").isPresent());
+    if (victim.isAlive()) {
+      scene.heal();
+      return scene.outageOf(victim) + "; it did without its damaged " + snapshot.getFileName();
+    }
+    // With no older snapshot ZooKeeper refuses to start, and this is the operator's remedy.
+    DataFiles.empty(victim.data());
     restart(scene, victim);
-    return scene.outageOf(victim) + "; it started on a damaged " + snapshot.getFileName();
+    return scene.outageOf(victim) + "; it refused its " + snapshot.getFileName() + " and was wiped";
   }
 
   private static long newestSnapshot(Scene scene) throws InterruptedException {
