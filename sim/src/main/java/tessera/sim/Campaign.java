@@ -17,7 +17,7 @@ import tessera.sim.world.Coverage;
 /** A range of seeds, run on several threads. */
 public final class Campaign {
   /** Fewer seeds than this may miss a required event by chance. */
-  public static final int MIN_SEEDS_FOR_COVERAGE = 100;
+  public static final int MIN_SEEDS_FOR_COVERAGE = 500;
 
   private static final int MAX_FAILURES = 50;
   private static final int TRACE_TAIL_LINES = 150;

@@ -3,6 +3,8 @@ package tessera.sim.chaos;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
+import tessera.cluster.ClusterStatus;
+import tessera.cluster.Service;
 import tessera.sim.client.Clients;
 import tessera.sim.cluster.Cluster;
 import tessera.sim.cluster.Layout;
@@ -16,6 +18,7 @@ public final class ClusterSimulation {
       Stream.concat(
               Stream.of(
                   "takeovers",
+                  "forced recoveries",
                   "changes of standbys",
                   "handovers done",
                   "merges replayed",
@@ -62,27 +65,52 @@ public final class ClusterSimulation {
     storm.start();
     world.runFor(Duration.ofSeconds(dice.between(8, 25)));
     storm.stop();
-    clients.stop();
     if (cluster.machines().size() >= 3 && dice.chance(0.2)) {
-      loseMachineForGood(clients);
+      loseMachines(clients);
     }
-    if (recoversByItself()) {
+    clients.stop();
+    if (recovers()) {
       clients.finish();
       new Tidiness(cluster).require(dice.chance(0.01));
     } else {
       clients.checkUnfinished();
-      ForcedRecovery operator = new ForcedRecovery(cluster);
-      operator.requireWaiting();
-      operator.force(clients.acknowledged());
+      new ForcedRecovery(cluster).force(clients.acknowledged());
     }
   }
 
-  private void loseMachineForGood(Clients clients) {
-    // Machines that a blackout stopped come back one by one, and this one must not be among them.
+  /** One, or two that were cut off together just before, and so may take writes with them. */
+  private void loseMachines(Clients clients) {
+    // Machines that a blackout stopped come back one by one, and these must not be among them.
     world.runFor(Duration.ofSeconds(2));
     clients.expectTrouble(Cluster.PATIENCE);
-    dice.pick(cluster.machines()).cutPower();
-    world.coverage().count("machines lost for good");
+    Machine[] lost =
+        cluster.machines().size() >= 4 && cluster.group().isPresent() && dice.chance(0.4)
+            ? new Machine[] {cluster.primary(), dice.pick(cluster.standbys())}
+            : new Machine[] {dice.pick(cluster.machines())};
+    cluster.network().drop(Cluster.around(lost));
+    world.runFor(dice.millis(1, 1_000));
+    Stream.of(lost).forEach(Machine::cutPower);
+    cluster.heal();
+    world.coverage().add("machines lost", lost.length);
+  }
+
+  /**
+   * Whether it recovers without force: by itself, or once the machines that it waits for return.
+   */
+  private boolean recovers() {
+    if (recoversByItself()) {
+      return true;
+    }
+    ClusterStatus status = cluster.await(dice.pick(cluster.running()).call(Service::cluster));
+    if (status.waitingFor().isEmpty()) {
+      throw cluster.stuck("there can be no evidence, but the cluster waits for nobody: " + status);
+    }
+    world.coverage().count("waits for evidence");
+    if (dice.chance(0.5)) {
+      status.waitingFor().forEach(name -> cluster.machine(name).start());
+      return recoversByItself();
+    }
+    return false;
   }
 
   /** False once evidence has been out of reach for a while. Fails if it is at hand and unused. */

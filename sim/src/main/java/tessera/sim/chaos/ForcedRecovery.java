@@ -5,7 +5,6 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.OptionalLong;
-import tessera.cluster.ClusterStatus;
 import tessera.cluster.ReadTerms;
 import tessera.cluster.Service;
 import tessera.index.Refusal;
@@ -18,33 +17,32 @@ import tessera.store.log.Epoch;
 record ForcedRecovery(Cluster cluster) {
   private static final long SEQ_JUMP = 1L << 40;
 
-  /** The cluster must wait, and say for whom. */
-  void requireWaiting() {
-    ClusterStatus status = cluster.await(anyRunning().call(Service::cluster));
-    if (status.waitingFor().isEmpty()) {
-      throw cluster.stuck("there can be no evidence, but the cluster waits for nobody: " + status);
-    }
-  }
-
-  /** Every earlier token must then be honoured, or be reported as lost, alike on every node. */
   void force(List<Token> acknowledged) {
     Epoch before = cluster.coordinator().roster().epoch();
     try {
-      forceThrough(anyRunning());
+      forceThrough(cluster.world().dice().pick(cluster.running()));
     } catch (Refusal refusal) {
       // A node may be too far behind, or may only now have heard of the last claim.
       if (cluster.coordinator().roster().epoch().isAfter(before)) {
         throw cluster.stuck("a forced recovery failed: " + refusal.detail());
       }
       cluster.runFor(Duration.ofSeconds(1));
-      forceThrough(Collections.max(running(), Comparator.comparing(each -> each.store().last())));
+      forceThrough(
+          Collections.max(cluster.running(), Comparator.comparing(each -> each.store().last())));
     }
     cluster.awaitHealthy();
     Token next = cluster.save("after-recovery").token();
     if (next.seq() < SEQ_JUMP) {
       throw cluster.stuck("seq %d may repeat one that was given up".formatted(next.seq()));
     }
+    // Those that were given up may return, with committed records that the cluster no longer has.
+    cluster.machines().forEach(Machine::start);
     cluster.awaitHealthy();
+    requireVerdicts(acknowledged);
+  }
+
+  /** Every earlier token must be honoured, or be reported as lost, alike on every node. */
+  private void requireVerdicts(List<Token> acknowledged) {
     for (Token token : acknowledged) {
       boolean kept =
           !cluster.wasGivenUp(token).orElseGet(() -> !isHonoured(cluster.primary(), token));
@@ -75,13 +73,5 @@ record ForcedRecovery(Cluster cluster) {
       }
       return false;
     }
-  }
-
-  private Machine anyRunning() {
-    return cluster.world().dice().pick(running());
-  }
-
-  private List<Machine> running() {
-    return cluster.machines().stream().filter(Machine::isRunning).toList();
   }
 }

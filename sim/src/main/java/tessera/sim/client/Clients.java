@@ -74,11 +74,7 @@ public final class Clients {
                 && exporters.stream().allMatch(Exporter::isDone));
     cluster.await("every request is answered", () -> !isAnswerOwed());
     cluster.awaitHealthy();
-    for (Machine machine : cluster.machines()) {
-      if (machine.isRunning()) {
-        exportEverything(machine);
-      }
-    }
+    cluster.running().forEach(this::exportEverything);
     Verdict verdict = check();
     if (!verdict.isClean() || !verdict.coverage().endStateCompared()) {
       throw new Violation(

@@ -115,6 +115,11 @@ public final class Cluster {
     return List.copyOf(machines);
   }
 
+  /** The machines whose process is up and not paused. */
+  public List<Machine> running() {
+    return machines.stream().filter(Machine::isRunning).toList();
+  }
+
   public Machine machine(String name) {
     return machines.stream().filter(each -> each.name().equals(name)).findFirst().orElseThrow();
   }
@@ -223,7 +228,7 @@ public final class Cluster {
    */
   public boolean isHealthy() {
     Roster roster = coordinator.roster();
-    List<Machine> running = machines.stream().filter(Machine::isRunning).toList();
+    List<Machine> running = running();
     return roster.members().size() == Math.min(3, running.size())
         && roster.members().stream().allMatch(member -> machine(member).is(member))
         && roster.primary().isPresent()
