@@ -11,6 +11,7 @@ import java.util.concurrent.CompletionException;
 import javax.security.sasl.SaslException;
 import org.apache.zookeeper.server.DatadirCleanupManager;
 import org.apache.zookeeper.server.admin.AdminServer.AdminServerException;
+import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
 import org.apache.zookeeper.server.quorum.QuorumPeer;
 import org.apache.zookeeper.server.quorum.QuorumPeerConfig;
 import org.apache.zookeeper.server.quorum.QuorumPeerMain;
@@ -163,10 +164,11 @@ public final class CoordinatorServer implements AutoCloseable {
 
   private void run() {
     try {
+      var data = new DurableData(config.getDataDir());
       new QuorumPeerMain() {
         @Override
         protected QuorumPeer getQuorumPeer() throws SaslException {
-          return new ReportingPeer(started);
+          return new Peer(data, started);
         }
       }.runFromConfig(config);
     } catch (IOException | AdminServerException | RuntimeException e) {
@@ -186,12 +188,34 @@ public final class CoordinatorServer implements AutoCloseable {
     directory.close();
   }
 
-  /** Says when it has started, and what it is doing in place of ZooKeeper's much longer log. */
-  private static final class ReportingPeer extends QuorumPeer {
+  /**
+   * Keeps its data durably, and says when it has started and, more briefly than ZooKeeper, what it
+   * is doing.
+   */
+  private static final class Peer extends QuorumPeer {
+    private final DurableData data;
     private final CompletableFuture<QuorumPeer> started;
 
-    ReportingPeer(CompletableFuture<QuorumPeer> started) throws SaslException {
+    Peer(DurableData data, CompletableFuture<QuorumPeer> started) throws SaslException {
+      this.data = data;
       this.started = started;
+    }
+
+    @Override
+    public void setTxnFactory(FileTxnSnapLog notDurable) {
+      super.setTxnFactory(data);
+    }
+
+    @Override
+    public void setAcceptedEpoch(long epoch) throws IOException {
+      super.setAcceptedEpoch(epoch);
+      data.syncDirectory();
+    }
+
+    @Override
+    public void setCurrentEpoch(long epoch) throws IOException {
+      super.setCurrentEpoch(epoch);
+      data.syncDirectory();
     }
 
     @Override
