@@ -7,6 +7,8 @@ import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ScopeType;
 import picocli.CommandLine.TypeConversionException;
+import tessera.bench.compare.CompareCommand;
+import tessera.bench.compare.RunCommand;
 import tessera.bench.faults.FaultsCommand;
 import tessera.bench.faults.OverloadCommand;
 
@@ -19,6 +21,8 @@ import tessera.bench.faults.OverloadCommand;
     scope = ScopeType.INHERIT,
     subcommands = {
       WorkloadCommand.class,
+      RunCommand.class,
+      CompareCommand.class,
       SoakCommand.class,
       TextCommand.class,
       FaultsCommand.class,

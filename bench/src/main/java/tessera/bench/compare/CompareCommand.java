@@ -1,0 +1,45 @@
+package tessera.bench.compare;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import tessera.bench.compare.Rig.Contender;
+
+/** {@code tessera-bench compare}. */
+@Command(
+    name = "compare",
+    sortOptions = false,
+    description = "Runs Tessera and its peers in turn, on the same cores, data and traffic.")
+public final class CompareCommand implements Callable<Integer> {
+  @Option(names = "--against-checkout", paramLabel = "DIR", description = "Another Tessera.")
+  @Nullable Path checkout;
+
+  @Option(names = "--against-java-options", description = "For the peer's servers.")
+  String peerJavaOptions = "";
+
+  @Option(names = "--runs", description = "Of each.")
+  int rounds = 3;
+
+  @Mixin LoadOptions traffic;
+  @Mixin Rig rig;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    List<Contender> contenders = new ArrayList<>();
+    contenders.add(rig.tessera("tessera", Rig.HOME, rig.javaOptions));
+    if (checkout != null) {
+      contenders.add(rig.tessera("other", checkout, peerJavaOptions));
+    }
+    if (contenders.size() == 1) {
+      throw new ParameterException(rig.spec.commandLine(), "Give --against or --against-checkout");
+    }
+    return rig.alternate(contenders, rounds, traffic);
+  }
+}

@@ -1,0 +1,108 @@
+package tessera.bench.compare;
+
+import java.time.Duration;
+import picocli.CommandLine.ITypeConverter;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Spec;
+import tessera.bench.measure.Load;
+import tessera.bench.measure.Mix;
+
+/** The flags that say what traffic to send. */
+final class LoadOptions {
+  private static final int PACED_BATCH_SIZE = 100;
+  private static final int FLAT_OUT_BATCH_SIZE = 1_000;
+
+  static final class Rate implements ITypeConverter<Double> {
+    @Override
+    public Double convert(String text) {
+      return text.equals("max") ? Double.POSITIVE_INFINITY : Integer.parseUnsignedInt(text);
+    }
+  }
+
+  @Spec(Spec.Target.MIXEE)
+  CommandSpec spec;
+
+  @Option(names = "--workload", description = "reference, churn, flash or long.")
+  Mix mix = Mix.REFERENCE;
+
+  @Option(names = "--listings", description = "How many to load first.")
+  long listings = 4_000_000;
+
+  @Option(
+      names = "--updates",
+      converter = Rate.class,
+      defaultValue = "max",
+      description = "A second, or max.")
+  double updatesPerSecond;
+
+  @Option(names = "--batch", description = "Updates in a request; 0 for 100, or 1,000 at max.")
+  int batchSize;
+
+  @Option(names = "--in-flight", description = "Unanswered updates at max; 0 to suit the engine.")
+  int updatesInFlight;
+
+  @Option(
+      names = "--searches",
+      converter = Rate.class,
+      description = "A second over all replicas, or max.")
+  double searchesPerSecond;
+
+  @Option(
+      names = "--class",
+      description = "Send only keywords, filtered, sorted, faceted, browse or get.")
+  String queryClass = "";
+
+  @Option(names = "--warm-up", description = "How long the traffic runs before it is measured.")
+  Duration warmUp = Duration.ofSeconds(60);
+
+  @Option(names = "--duration", description = "How long it is measured.")
+  Duration duration = Duration.ofSeconds(90);
+
+  Load load(int slice, int slices) {
+    if (listings < 1 || batchSize < 0 || duration.toSeconds() < 1) {
+      throw new ParameterException(
+          spec.commandLine(), "--listings, --batch or --duration is too small");
+    }
+    if (slice < 0 || slice >= slices) {
+      throw new ParameterException(spec.commandLine(), "--slice must be from 0 to --slices - 1");
+    }
+    return new Load(
+        mix,
+        listings,
+        updatesPerSecond,
+        batchSize(),
+        updatesInFlight,
+        searchesPerSecond,
+        queryClass,
+        Duration.ofSeconds(warmUp.toSeconds()),
+        Duration.ofSeconds(duration.toSeconds()),
+        slice,
+        slices);
+  }
+
+  private int batchSize() {
+    int usual = Double.isFinite(updatesPerSecond) ? PACED_BATCH_SIZE : FLAT_OUT_BATCH_SIZE;
+    return batchSize > 0 ? batchSize : usual;
+  }
+
+  /** Runs are shown together just when they agree in this. */
+  String describe() {
+    return "%s, %s listings, updates %s by %d%s, searches %s%s, %d+%d s"
+        .formatted(
+            mix,
+            Table.number((double) listings),
+            rate(updatesPerSecond),
+            batchSize(),
+            updatesInFlight > 0 ? " with " + updatesInFlight + " in flight" : "",
+            rate(searchesPerSecond),
+            queryClass.isEmpty() ? "" : " " + queryClass,
+            warmUp.toSeconds(),
+            duration.toSeconds());
+  }
+
+  private static String rate(double perSecond) {
+    return Double.isFinite(perSecond) ? Math.round(perSecond) + "/s" : "max";
+  }
+}

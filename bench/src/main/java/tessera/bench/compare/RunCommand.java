@@ -1,0 +1,60 @@
+package tessera.bench.compare;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import tessera.bench.engine.Engine;
+import tessera.bench.engine.TesseraEngine;
+import tessera.bench.http.Http;
+import tessera.bench.measure.Load;
+
+/** {@code tessera-bench run}. */
+@Command(
+    name = "run",
+    sortOptions = false,
+    description = "Measures Tessera alone, on this machine or on others, and checks its answers.")
+public final class RunCommand implements Callable<Integer> {
+  private static final String NAME = "tessera";
+
+  @Mixin LoadOptions traffic;
+  @Mixin Rig rig;
+
+  @Option(names = "--runs")
+  int rounds = 1;
+
+  @Option(
+      names = "--to",
+      paramLabel = "HOST:PORT",
+      description = "Start nothing: drive, once, the new cluster that this node is in.")
+  @Nullable String node;
+
+  @Option(
+      names = "--slices",
+      description = "With --to: how many drivers there are. Rates are for each.")
+  int slices = 1;
+
+  @Option(
+      names = "--slice",
+      description = "Which this is. Slice 0 loads, and the others wait for it.")
+  int slice;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    if (node == null) {
+      return rig.alternate(List.of(rig.tessera(NAME, Rig.HOME, rig.javaOptions)), rounds, traffic);
+    }
+    Load load = traffic.load(slice, slices);
+    try (var http = new Http()) {
+      Engine engine = TesseraEngine.find(http, node);
+      String layout =
+          ", %d replicas, slice %d of %d".formatted(engine.replicas().size(), slice, slices);
+      Runs runs = rig.open(traffic.describe() + layout);
+      rig.measure(NAME, engine, load, runs);
+      return rig.report(runs);
+    }
+  }
+}

@@ -1,0 +1,117 @@
+package tessera.bench.compare;
+
+import static java.util.stream.Collectors.joining;
+
+import java.math.BigDecimal;
+import java.math.MathContext;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import tessera.bench.measure.Result;
+
+/** Each figure's median and every run, an engine to a column. */
+final class Table {
+  private static final Pattern DETAIL =
+      Pattern.compile(
+          "(?!search ).* p(50|99\\.9) ms|(?!ack |search ).* (missed %|(served|refused) p99 ms)"
+              + "|driver cores|.* growth|index MiB (early|late)");
+
+  private Table() {}
+
+  static String full(Runs runs) {
+    return of(runs, _ -> true);
+  }
+
+  /** Leaves out what is seldom wanted, so as to fit a screen. */
+  static String brief(Runs runs) {
+    return of(runs, DETAIL.asMatchPredicate().negate());
+  }
+
+  /** Three significant digits. An infinite time is that of a request that was missed. */
+  static String number(double value) {
+    if (!Double.isFinite(value)) {
+      return Double.isNaN(value) ? "-" : "miss";
+    }
+    if (value >= 10_000) {
+      return value >= 1e6 ? number(value / 1e6) + "M" : number(value / 1e3) + "k";
+    }
+    return new BigDecimal(value, new MathContext(3)).stripTrailingZeros().toPlainString();
+  }
+
+  static double median(double[] values) {
+    double[] sorted =
+        Arrays.stream(values).filter(value -> !Double.isNaN(value)).sorted().toArray();
+    return sorted.length == 0
+        ? Double.NaN
+        : (sorted[(sorted.length - 1) / 2] + sorted[sorted.length / 2]) / 2;
+  }
+
+  private static String of(Runs runs, Predicate<String> shown) {
+    List<String> heading = new ArrayList<>(List.of("median (runs)"));
+    heading.addAll(runs.engines());
+    if (runs.engines().size() == 2) {
+      heading.add("ratio");
+    }
+    List<List<String>> rows = new ArrayList<>(List.of(heading));
+    runs.all().stream()
+        .flatMap(result -> result.figures().keySet().stream())
+        .distinct()
+        .filter(shown)
+        .forEach(name -> rows.add(row(runs, name)));
+    return aligned(rows) + runs.setting() + "\n" + verdicts(runs);
+  }
+
+  private static List<String> row(Runs runs, String name) {
+    List<String> row = new ArrayList<>(List.of(name));
+    List<Double> medians = new ArrayList<>();
+    // A share of misses is given only by runs that had some.
+    double absent = name.endsWith("missed %") ? 0 : Double.NaN;
+    for (String engine : runs.engines()) {
+      double[] values =
+          runs.of(engine).stream()
+              .mapToDouble(run -> run.figures().getOrDefault(name, absent))
+              .toArray();
+      medians.add(median(values));
+      String each = Arrays.stream(values).mapToObj(Table::number).collect(joining(" ", " (", ")"));
+      row.add(
+          number(medians.getLast())
+              + (values.length > 1 && !medians.getLast().isNaN() ? each : ""));
+    }
+    if (medians.size() == 2 && medians.stream().allMatch(m -> Double.isFinite(m) && m > 0)) {
+      row.add(number(medians.getFirst() / medians.getLast()));
+    }
+    return row;
+  }
+
+  private static String aligned(List<List<String>> rows) {
+    int[] widths = new int[rows.getFirst().size()];
+    for (List<String> row : rows) {
+      IntStream.range(0, row.size())
+          .forEach(i -> widths[i] = Math.max(widths[i], row.get(i).length()));
+    }
+    StringBuilder text = new StringBuilder();
+    for (List<String> row : rows) {
+      String line =
+          IntStream.range(0, row.size())
+              .mapToObj(i -> row.get(i) + " ".repeat(widths[i] + 1 - row.get(i).length()))
+              .collect(joining());
+      text.append(line.stripTrailing()).append('\n');
+    }
+    return text.toString();
+  }
+
+  private static String verdicts(Runs runs) {
+    return runs.engines().stream()
+        .map(
+            engine ->
+                engine + " " + runs.of(engine).stream().map(Table::verdict).collect(joining(" ")))
+        .collect(joining("; ", "wrong/checked: ", "\n"));
+  }
+
+  private static String verdict(Result run) {
+    return run.checked() == 0 ? "UNCHECKED" : run.faults().size() + "/" + run.checked();
+  }
+}

@@ -1,0 +1,70 @@
+package tessera.bench.engine;
+
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import tools.jackson.databind.JsonNode;
+
+/** A running search engine. Its futures never fail: a request that goes wrong is not served. */
+public interface Engine {
+  /** A process at HOST:PORT. It has a pid if it is on this machine. */
+  record Server(String http, OptionalLong pid) {}
+
+  /** What became of a batch. */
+  enum Outcome {
+    SAVED,
+    /** None of it was applied. */
+    REFUSED,
+    /** Any part of it may have been applied. */
+    UNKNOWN
+  }
+
+  /** The answer to a write. Engines that put batches in no order give a seq of 0 and no token. */
+  record Ack(Outcome outcome, long seq, String token) {
+    static Ack of(Outcome outcome) {
+      return new Ack(outcome, 0, "");
+    }
+
+    public boolean saved() {
+      return outcome == Outcome.SAVED;
+    }
+  }
+
+  /** The answer to a read. Its body, in Tessera's form, is parsed only if someone looks. */
+  record Answer(boolean served, Supplier<JsonNode> body) {}
+
+  /** A server's own account of itself. NaN stands for what it does not tell. */
+  record Stats(
+      double cpuSeconds,
+      double memoryBytes,
+      double writtenBytes,
+      double receivedBytes,
+      double segments,
+      double indexBytes) {}
+
+  Server primary();
+
+  /** May be empty, and then the primary takes the reads. */
+  List<Server> replicas();
+
+  default List<Server> readers() {
+    return replicas().isEmpty() ? List.of(primary()) : replicas();
+  }
+
+  /** Whether acknowledgements number the batches, and reads say how many they saw. */
+  boolean hasSnapshots();
+
+  /** How many unacknowledged updates keep it as busy as it can usefully be. */
+  int saturatingUpdates();
+
+  /** Sends operations to the primary. */
+  CompletableFuture<Ack> write(List<Update> updates, String idempotencyKey);
+
+  CompletableFuture<Answer> read(Server server, Query query);
+
+  Stats stats(Server server);
+
+  /** Called once the catalogue is in, for engines that load it under other settings. */
+  default void loaded() {}
+}

@@ -1,0 +1,28 @@
+package tessera.bench.engine;
+
+/**
+ * A read.
+ *
+ * @param kind its class in the workload
+ * @param argument a listing's id for a get, and otherwise the body of a search
+ */
+public record Query(String kind, String argument) {
+  private static final String GET = "get";
+  private static final int KIND_START = "{\"class\":\"".length();
+
+  /** Takes a line of the workload apart, without the cost of parsing it. */
+  public static Query of(String line) {
+    int kindEnd = line.indexOf('"', KIND_START);
+    String kind = line.substring(KIND_START, kindEnd);
+    String value = line.substring(line.indexOf(':', kindEnd) + 1, line.length() - 1);
+    return kind.equals(GET) ? get(value.substring(1, value.length() - 1)) : new Query(kind, value);
+  }
+
+  public static Query get(String id) {
+    return new Query(GET, id);
+  }
+
+  public boolean isGet() {
+    return kind.equals(GET);
+  }
+}

@@ -1,0 +1,146 @@
+package tessera.bench.http;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.netty.bootstrap.Bootstrap;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.handler.codec.http.FullHttpRequest;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpClientCodec;
+import io.netty.handler.codec.http.HttpObjectAggregator;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.net.URI;
+import java.util.Deque;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedDeque;
+import org.jspecify.annotations.Nullable;
+import tessera.client.Reply;
+
+/** Opens as many connections to a server as it has requests in flight, which callers bound. */
+public final class Http implements AutoCloseable {
+  /** What a request gets when its connection fails. It may have been carried out. */
+  public static final Reply NO_ANSWER = new Reply(0, new byte[0]);
+
+  private static final int MAX_ANSWER_BYTES = 64 << 20;
+  private static final int CALL_TIMEOUT_SECONDS = 120;
+
+  private final EventLoopGroup loops;
+  private final Map<String, Deque<Connection>> idleByAddress = new ConcurrentHashMap<>();
+
+  public Http() {
+    int threads = Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 2);
+    loops =
+        new MultiThreadIoEventLoopGroup(
+            threads, new DefaultThreadFactory("http", true), NioIoHandler.newFactory());
+  }
+
+  /** Sends to HOST:PORT. The future never fails, and has no time limit. */
+  public CompletableFuture<Reply> send(String address, Request request) {
+    Deque<Connection> idle =
+        idleByAddress.computeIfAbsent(address, _ -> new ConcurrentLinkedDeque<>());
+    FullHttpRequest encoded = request.encode(address);
+    Connection connection = idle.pollFirst();
+    while (connection != null && !connection.connected.channel().isActive()) {
+      connection = idle.pollFirst();
+    }
+    return (connection == null ? new Connection(address, idle) : connection).send(encoded);
+  }
+
+  /** Waits for the answer, and throws unless it is a success. */
+  public Reply call(String address, Request request) {
+    Reply reply = send(address, request).orTimeout(CALL_TIMEOUT_SECONDS, SECONDS).join();
+    if (!reply.isOk()) {
+      throw new IllegalStateException(address + request.target() + " answered " + reply);
+    }
+    return reply;
+  }
+
+  @Override
+  public void close() {
+    loops.shutdownGracefully(0, 1, SECONDS).awaitUninterruptibly();
+  }
+
+  private final class Connection extends SimpleChannelInboundHandler<FullHttpResponse> {
+    private final Deque<Connection> idle;
+    private final ChannelFuture connected;
+    private volatile @Nullable CompletableFuture<Reply> awaited;
+
+    Connection(String address, Deque<Connection> idle) {
+      this.idle = idle;
+      URI server = URI.create("http://" + address);
+      connected =
+          new Bootstrap()
+              .group(loops)
+              .channel(NioSocketChannel.class)
+              .handler(
+                  new ChannelInitializer<>() {
+                    @Override
+                    protected void initChannel(Channel channel) {
+                      var aggregator = new HttpObjectAggregator(MAX_ANSWER_BYTES);
+                      channel
+                          .pipeline()
+                          .addLast(new HttpClientCodec(), aggregator, Connection.this);
+                    }
+                  })
+              .connect(server.getHost(), server.getPort());
+    }
+
+    CompletableFuture<Reply> send(FullHttpRequest request) {
+      var reply = new CompletableFuture<Reply>();
+      awaited = reply;
+      ChannelFutureListener giveUpOnFailure =
+          written -> {
+            if (!written.isSuccess()) {
+              reply.complete(NO_ANSWER);
+            }
+          };
+      var _ =
+          connected.addListener(
+              _ -> {
+                var _ = connected.channel().writeAndFlush(request).addListener(giveUpOnFailure);
+              });
+      return reply;
+    }
+
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, FullHttpResponse response) {
+      CompletableFuture<Reply> reply = awaited;
+      awaited = null;
+      if (HttpUtil.isKeepAlive(response)) {
+        idle.addFirst(this);
+      } else {
+        var _ = context.close();
+      }
+      if (reply != null) {
+        reply.complete(
+            new Reply(response.status().code(), ByteBufUtil.getBytes(response.content())));
+      }
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+      CompletableFuture<Reply> reply = awaited;
+      if (reply != null) {
+        reply.complete(NO_ANSWER);
+      }
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+      var _ = context.close();
+    }
+  }
+}

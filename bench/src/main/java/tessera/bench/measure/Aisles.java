@@ -1,0 +1,40 @@
+package tessera.bench.measure;
+
+/**
+ * Which of the workload's categories are watched, and which words belong to one category alone. A
+ * listing never changes its category, so a search that names a watched category, or one of its own
+ * words, can match only watched listings.
+ */
+final class Aisles {
+  private static final int WATCHED_ONE_IN = 64;
+  private static final int FIRST_CATEGORY_WORD = 400_000;
+  private static final int WORDS_PER_CATEGORY = 500;
+  private static final String CONSONANTS = "bdfghjklmnprtvz";
+  private static final String VOWELS = "aeiou";
+  private static final int SYLLABLES = CONSONANTS.length() * VOWELS.length();
+
+  private Aisles() {}
+
+  /** Takes a category such as {@code c65}, or an empty string for none. */
+  static boolean isWatched(String category) {
+    return !category.isEmpty() && Integer.parseInt(category.substring(1)) % WATCHED_ONE_IN == 1;
+  }
+
+  /** The only category whose listings have the word, or an empty string. */
+  static String categoryOf(String word) {
+    if (word.length() % 2 != 0) {
+      return "";
+    }
+    long number = 0;
+    for (int i = word.length() - 2; i >= 0; i -= 2) {
+      int consonant = CONSONANTS.indexOf(word.charAt(i));
+      int vowel = VOWELS.indexOf(word.charAt(i + 1));
+      if (consonant < 0 || vowel < 0) {
+        return "";
+      }
+      number = number * SYLLABLES + (long) vowel * CONSONANTS.length() + consonant;
+    }
+    long amongCategories = number - SYLLABLES - FIRST_CATEGORY_WORD;
+    return amongCategories < 0 ? "" : "c" + amongCategories / WORDS_PER_CATEGORY;
+  }
+}

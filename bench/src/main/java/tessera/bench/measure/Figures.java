@@ -1,0 +1,121 @@
+package tessera.bench.measure;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.DoubleStream;
+import java.util.stream.IntStream;
+import tessera.bench.engine.Engine.Stats;
+
+/** Works out a run's figures from its timings and counters. What has no value is left out. */
+final class Figures {
+  private static final double MIB = 1 << 20;
+
+  private final Map<String, Double> byName = new LinkedHashMap<>();
+  private final List<Moment> timeline;
+  private final Moment first;
+  private final Moment last;
+  private final double seconds;
+
+  /** Takes the moments of the measured window, with one at each end. */
+  Figures(List<Moment> timeline) {
+    this.timeline = timeline;
+    first = timeline.getFirst();
+    last = timeline.getLast();
+    seconds = last.seconds() - first.seconds();
+  }
+
+  Map<String, Double> byName() {
+    return byName;
+  }
+
+  void put(String name, double value) {
+    if (!Double.isNaN(value)) {
+      byName.put(name, value);
+    }
+  }
+
+  void addWrites(Traffic traffic) {
+    double updates = (double) (last.updates() - first.updates());
+    put("updates/s", updates / seconds);
+    addTimings("ack", traffic.acks);
+    put("searchable p50 ms", traffic.freshness.worst(timings -> timings.millisAt(50)));
+    put("searchable p99 ms", traffic.freshness.worst(timings -> timings.millisAt(99)));
+    put("searchable max ms", traffic.freshness.worst(timings -> timings.millisAt(100)));
+    put("updates/CPU-s", updates / growth(0, Stats::cpuSeconds));
+    put("written B/update", growth(0, Stats::writtenBytes) / updates);
+    put(
+        "shipped B/update",
+        replicaGrowths(Stats::receivedBytes).max().orElse(Double.NaN) / updates);
+  }
+
+  void addSearches(Traffic traffic) {
+    double searches = (double) (last.searches() - first.searches());
+    put("searches/s", searches / seconds);
+    addTimings("search", traffic.searches);
+    traffic.searchesByClass.forEach(this::addTimings);
+    if (last.servers().size() > 1) {
+      put("searches/CPU-s", searches / replicaGrowths(Stats::cpuSeconds).sum());
+    }
+  }
+
+  void addProcesses(Traffic traffic) {
+    put("primary cores", growth(0, Stats::cpuSeconds) / seconds);
+    put("replica cores", replicaGrowths(Stats::cpuSeconds).max().orElse(Double.NaN) / seconds);
+    put("driver cores", (last.driverCpuSeconds() - first.driverCpuSeconds()) / seconds);
+    put("driver late p99 ms", traffic.lateness.millisAt(99));
+    put("primary MiB", peakMemoryBytes(0) / MIB);
+    put(
+        "replica MiB",
+        replicas().mapToDouble(this::peakMemoryBytes).max().orElse(Double.NaN) / MIB);
+    put("primary MiB growth", growth(0, Stats::memoryBytes) / MIB);
+  }
+
+  /** Merge debt is flat if the last third of the run has no more than the first. */
+  void addIndex() {
+    int third = Math.max(1, timeline.size() / 3);
+    List<Moment> early = timeline.subList(0, third);
+    List<Moment> late = timeline.subList(timeline.size() - third, timeline.size());
+    put("segments early", mean(early, Stats::segments));
+    put("segments late", mean(late, Stats::segments));
+    put("index MiB early", mean(early, Stats::indexBytes) / MIB);
+    put("index MiB late", mean(late, Stats::indexBytes) / MIB);
+    put("index MiB at end", last.primary().indexBytes() / MIB);
+  }
+
+  private void addTimings(String name, Timings timings) {
+    put(name + " p50 ms", timings.millisAt(50));
+    put(name + " p99 ms", timings.millisAt(99));
+    put(name + " p99.9 ms", timings.millisAt(99.9));
+    if (timings.missedPercent() > 0) {
+      put(name + " missed %", timings.missedPercent());
+      put(name + " served p99 ms", timings.servedMillisAt(99));
+      put(name + " refused p99 ms", timings.refusedMillisAt(99));
+    }
+  }
+
+  private double growth(int server, ToDoubleFunction<Stats> counter) {
+    return counter.applyAsDouble(last.servers().get(server))
+        - counter.applyAsDouble(first.servers().get(server));
+  }
+
+  private IntStream replicas() {
+    return IntStream.range(1, last.servers().size());
+  }
+
+  private DoubleStream replicaGrowths(ToDoubleFunction<Stats> counter) {
+    return replicas().mapToDouble(server -> growth(server, counter));
+  }
+
+  private double peakMemoryBytes(int server) {
+    return timeline.stream()
+        .mapToDouble(moment -> moment.servers().get(server).memoryBytes())
+        .max()
+        .orElseThrow();
+  }
+
+  private static double mean(List<Moment> moments, ToDoubleFunction<Stats> gauge) {
+    return moments.stream().map(Moment::primary).mapToDouble(gauge).average().orElseThrow();
+  }
+}

@@ -1,0 +1,24 @@
+package tessera.bench.measure;
+
+import java.time.Duration;
+
+/**
+ * What one driver sends in a run. An infinite rate means flat out.
+ *
+ * @param batchSize updates in a request
+ * @param updatesInFlight when flat out; 0 for the engine's own choice
+ * @param queryClass the only class of query to send, or an empty string for all
+ * @param slice which of the drivers this is, from 0. The first loads the catalogue.
+ */
+public record Load(
+    Mix mix,
+    long listings,
+    double updatesPerSecond,
+    int batchSize,
+    int updatesInFlight,
+    double searchesPerSecond,
+    String queryClass,
+    Duration warmUp,
+    Duration duration,
+    int slice,
+    int slices) {}

@@ -1,0 +1,115 @@
+package tessera.bench.measure;
+
+import static java.util.stream.Collectors.joining;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.LongStream;
+import tessera.bench.engine.Query;
+import tessera.bench.engine.Update;
+import tessera.bench.workload.Workload;
+
+/** A mix's listings, updates and queries. Each is a pure function of the seed and its number. */
+final class Market {
+  private static final int REFERENCE_ONE_IN = 10;
+  private static final int SALE_LISTINGS = 20;
+
+  /** Far above the numbers that the reference mix gives to its own new listings. */
+  private static final long FIRST_NEW_LISTING = 1L << 50;
+
+  private static final int PROSE_LISTINGS = 100_000;
+  private static final int MAX_DESCRIPTION_BYTES = 20_000;
+  private static final String AFTER_DESCRIPTION = "\",\"category\"";
+
+  private final Mix mix;
+  private final long seed;
+  private final long listings;
+  private final Workload workload;
+  private final List<String> saleIds;
+
+  /** About 14 MB of descriptions, less the words that belong to one category. */
+  private final String prose;
+
+  Market(Mix mix, long seed, long listings) {
+    this.mix = mix;
+    this.seed = seed;
+    this.listings = listings;
+    workload = new Workload(seed, listings);
+    saleIds = LongStream.range(0, SALE_LISTINGS).mapToObj(n -> plain(n).id()).toList();
+    prose =
+        LongStream.range(0, mix == Mix.LONG ? PROSE_LISTINGS : 0)
+            .mapToObj(n -> plain(n).text("description").split(" ", -1))
+            .flatMap(Arrays::stream)
+            .filter(word -> Aisles.categoryOf(word).isEmpty())
+            .collect(joining(" "));
+  }
+
+  /** The id of a listing that a flash sale writes to all the time. */
+  String saleId() {
+    return saleIds.getLast();
+  }
+
+  /** Puts the catalogue's n-th listing. */
+  Update load(long n) {
+    return mix == Mix.LONG ? lengthened(plain(n), random(~n)) : plain(n);
+  }
+
+  Update update(long n) {
+    boolean background = n % REFERENCE_ONE_IN == 0;
+    return switch (mix) {
+      case REFERENCE -> reference(n);
+      case CHURN -> background ? reference(n) : churn(n - n / REFERENCE_ONE_IN - 1);
+      case FLASH -> background ? reference(n) : sale(random(n));
+      case LONG -> lengthened(reference(n), random(n));
+    };
+  }
+
+  Query query(long n) {
+    return Query.of(workload.query(n));
+  }
+
+  private Update plain(long n) {
+    return Update.put(workload.listing(n));
+  }
+
+  private Update reference(long n) {
+    return new Update(workload.write(n));
+  }
+
+  /** Each new listing is followed by the delete of the oldest, so the catalogue keeps its size. */
+  private Update churn(long n) {
+    long turn = n / 2;
+    if (n % 2 == 0) {
+      return plain(FIRST_NEW_LISTING + turn);
+    }
+    return Update.delete(plain(turn < listings ? turn : FIRST_NEW_LISTING + turn - listings).id());
+  }
+
+  private Update sale(SplittableRandom random) {
+    String change =
+        random.nextInt(10) == 0
+            ? "\"price\":" + random.nextInt(5, 500) + ".99"
+            : "\"stock\":" + random.nextInt(10_000);
+    String id = saleIds.get(random.nextInt(SALE_LISTINGS));
+    return new Update("{\"patch\":{\"id\":\"" + id + "\"," + change + "}}");
+  }
+
+  /** Adds a log-normal length of prose to a description: 1 KB in all at the median. */
+  private Update lengthened(Update update, SplittableRandom random) {
+    String line = update.line();
+    int end = line.indexOf(AFTER_DESCRIPTION);
+    if (end < 0) {
+      return update;
+    }
+    int room = MAX_DESCRIPTION_BYTES - update.text("description").length();
+    int length = (int) Math.min(room, 800 * Math.exp(0.9 * random.nextGaussian()));
+    int from = prose.indexOf(' ', random.nextInt(prose.length() - 2 * MAX_DESCRIPTION_BYTES));
+    String more = prose.substring(from, prose.lastIndexOf(' ', from + length));
+    return new Update(line.substring(0, end) + more + line.substring(end));
+  }
+
+  private SplittableRandom random(long n) {
+    return new SplittableRandom(new SplittableRandom(seed).nextLong() + n).split();
+  }
+}

@@ -1,0 +1,13 @@
+package tessera.bench.measure;
+
+/** The kinds of write traffic. Searches are the same in all. */
+public enum Mix {
+  /** 70% price and stock patches, 20% edits, 5% new listings and 5% deletes. */
+  REFERENCE,
+  /** 45% new listings, 45% deletes of the oldest, and 10% of the reference mix. */
+  CHURN,
+  /** 90% price and stock patches to twenty listings, and 10% of the reference mix. */
+  FLASH,
+  /** The reference mix, with descriptions of about 1 KB and a tail to 20 KB. */
+  LONG
+}

@@ -1,0 +1,208 @@
+package tessera.bench.measure;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.MINUTES;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.LongFunction;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import tessera.bench.engine.Engine;
+import tessera.bench.engine.Engine.Ack;
+import tessera.bench.engine.Engine.Server;
+import tessera.bench.engine.Engine.Stats;
+import tessera.bench.engine.Proc;
+import tessera.bench.engine.Query;
+import tessera.bench.engine.Update;
+
+/** Loads an empty engine, warms it, measures it under traffic, and checks its answers. */
+public final class Run {
+  private static final int LOAD_BATCH_SIZE = 1_000;
+  private static final int RETRY_MILLIS = 50;
+  private static final int MAX_TRIES = 1_200;
+  private static final int MAX_WAIT_MINUTES = 30;
+  private static final int READS_AT_REST = 500;
+  private static final int MOMENTS_PER_PROGRESS_LINE = 10;
+
+  /** Beyond any query that a run can reach. */
+  private static final long FIRST_QUERY_AT_REST = 1L << 60;
+
+  private static final Probe LOADED = new Probe("loaded0");
+  private static final Probe FINISHED = new Probe("finished0");
+
+  private final Engine engine;
+  private final Load load;
+  private final long seed;
+  private final Consumer<String> progress;
+  private final Market market;
+  private final Sample sample;
+
+  public Run(Engine engine, Load load, long seed, Consumer<String> progress) {
+    this.engine = engine;
+    this.load = load;
+    this.seed = seed;
+    this.progress = progress;
+    market = new Market(load.mix(), seed, load.listings());
+    sample = new Sample(engine, market.saleId());
+  }
+
+  public Result run() throws InterruptedException {
+    double loadedPerSecond = load.slice() == 0 ? loadCatalogue() : Double.NaN;
+    awaitEverywhere(LOADED);
+    double loadedBytes = stats(engine.primary()).indexBytes();
+
+    long startNanos = System.nanoTime() + load.warmUp().toNanos();
+    var window = new Timings.Window(startNanos, startNanos + load.duration().toNanos());
+    List<Moment> timeline;
+    Figures figures;
+    try (var traffic = new Traffic(engine, load, market, sample, window)) {
+      timeline = watch(traffic, startNanos);
+      traffic.finish();
+      figures = new Figures(timeline.stream().filter(moment -> moment.seconds() >= 0).toList());
+      if (load.updatesPerSecond() > 0) {
+        figures.addWrites(traffic);
+      }
+      if (load.searchesPerSecond() > 0) {
+        figures.addSearches(traffic);
+      }
+      figures.addProcesses(traffic);
+    }
+    figures.put("first load/s", loadedPerSecond);
+    figures.put("loaded B/listing", loadedBytes / (double) load.listings());
+    figures.addIndex();
+
+    List<Optional<String>> checks = load.slice() == 0 ? check() : List.of();
+    List<String> faults = checks.stream().flatMap(Optional::stream).toList();
+    return new Result(seed, figures.byName(), timeline, checks.size(), faults);
+  }
+
+  /** Returns the listings acknowledged a second. */
+  private double loadCatalogue() throws InterruptedException {
+    // A key or a write that had been sent before would be a cheap repeat.
+    if (stats(engine.primary()).segments() > 0) {
+      throw new IllegalStateException("the cluster has been written to; a run needs a new one");
+    }
+    long startNanos = System.nanoTime();
+    writeAll("load-", load.listings(), market::load);
+    double seconds = (double) (System.nanoTime() - startNanos) / 1e9;
+    progress.accept("loaded %,d listings in %.1f s".formatted(load.listings(), seconds));
+    engine.loaded();
+    insist(List.of(LOADED.put()), LOADED.word(), MAX_TRIES).join();
+    return (double) load.listings() / seconds;
+  }
+
+  private void writeAll(String keyPrefix, long count, LongFunction<Update> update)
+      throws InterruptedException {
+    var pace =
+        new Flow.Pace(
+            Double.POSITIVE_INFINITY,
+            Math.ceilDiv(engine.saturatingUpdates(), LOAD_BATCH_SIZE),
+            Math.ceilDiv(count, LOAD_BATCH_SIZE));
+    LongFunction<Flow.Ready> batch =
+        n -> {
+          long end = Math.min(count, (n + 1) * LOAD_BATCH_SIZE);
+          List<Update> updates =
+              LongStream.range(n * LOAD_BATCH_SIZE, end).mapToObj(update).toList();
+          return _ -> insist(updates, keyPrefix + n, MAX_TRIES);
+        };
+    try (var flow = new Flow(pace, batch)) {
+      flow.join();
+    }
+  }
+
+  private CompletableFuture<Ack> insist(List<Update> updates, String key, int tries) {
+    if (tries == 0) {
+      throw new IllegalStateException("the batch " + key + " failed " + MAX_TRIES + " times");
+    }
+    return sample
+        .write(updates, key)
+        .thenCompose(
+            ack ->
+                ack.saved()
+                    ? CompletableFuture.completedFuture(ack)
+                    : CompletableFuture.completedFuture(ack)
+                        .thenComposeAsync(
+                            _ -> insist(updates, key, tries - 1),
+                            CompletableFuture.delayedExecutor(RETRY_MILLIS, MILLISECONDS)));
+  }
+
+  private void awaitEverywhere(Probe probe) throws InterruptedException {
+    long deadlineNanos = System.nanoTime() + MINUTES.toNanos(MAX_WAIT_MINUTES);
+    for (Server server : engine.readers()) {
+      if (!probe.awaitOn(engine, server, "", deadlineNanos)) {
+        throw new IllegalStateException(server.http() + " never found the listing " + probe.word());
+      }
+    }
+  }
+
+  /** Takes the counters once a second, until the measured window ends. */
+  private List<Moment> watch(Traffic traffic, long startNanos) throws InterruptedException {
+    List<Moment> timeline = new ArrayList<>();
+    for (long second = -load.warmUp().toSeconds();
+        second <= load.duration().toSeconds();
+        second++) {
+      long earlyNanos = startNanos + SECONDS.toNanos(second) - System.nanoTime();
+      boolean isEdge = second == 0 || second == load.duration().toSeconds();
+      if (earlyNanos < 0 && !isEdge) {
+        // A server was slow to give its figures, which must not make the run longer.
+        continue;
+      }
+      NANOSECONDS.sleep(earlyNanos);
+      var moment =
+          new Moment(
+              (double) (System.nanoTime() - startNanos) / 1e9,
+              traffic.acks.everServed() * load.batchSize(),
+              traffic.searches.everServed(),
+              traffic.freshness.worst(Timings::takeRecentWorstMillis),
+              Proc.cpuSeconds(ProcessHandle.current().pid()),
+              Stream.concat(Stream.of(engine.primary()), engine.replicas().stream())
+                  .map(this::stats)
+                  .toList());
+      timeline.add(moment);
+      if (second % MOMENTS_PER_PROGRESS_LINE == 0) {
+        progress.accept(
+            "%4d s: %,d updates, %,d searches, %.0f segments"
+                .formatted(
+                    second, moment.updates(), moment.searches(), moment.primary().segments()));
+      }
+    }
+    return timeline;
+  }
+
+  private Stats stats(Server server) {
+    Stats own = engine.stats(server);
+    return server.pid().isPresent() ? Proc.refine(own, server.pid().getAsLong()) : own;
+  }
+
+  /** One entry for each answer checked: what was wrong with it, if anything. */
+  private List<Optional<String>> check() throws InterruptedException {
+    if (!sample.sawEveryWrite()) {
+      progress.accept("cannot check answers: this driver did not hear of every write");
+      return List.of();
+    }
+    List<Update> settling = sample.applyWrites();
+    writeAll("settle-", settling.size(), n -> settling.get((int) n));
+    insist(List.of(FINISHED.put()), FINISHED.word(), MAX_TRIES).join();
+    awaitEverywhere(FINISHED);
+
+    Stream<Query> searches =
+        LongStream.iterate(FIRST_QUERY_AT_REST, n -> n + 1)
+            .limit(READS_AT_REST * 1_000L)
+            .mapToObj(market::query)
+            .filter(sample::covers)
+            .limit(READS_AT_REST);
+    Stream<Query> gets = sample.recentIds(READS_AT_REST).stream().map(Query::get);
+    List<Optional<String>> checks = new ArrayList<>(sample.checkKeptReads());
+    for (Query query : Stream.concat(searches, gets).toList()) {
+      Server server = engine.readers().get(checks.size() % engine.readers().size());
+      checks.add(sample.fault(query, engine.read(server, query).orTimeout(1, MINUTES).join()));
+    }
+    return checks;
+  }
+}

@@ -1,0 +1,187 @@
+package tessera.bench.measure;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import tessera.bench.engine.Engine;
+import tessera.bench.engine.Engine.Ack;
+import tessera.bench.engine.Engine.Answer;
+import tessera.bench.engine.Engine.Outcome;
+import tessera.bench.engine.Query;
+import tessera.bench.engine.Update;
+import tessera.index.schema.Schema;
+import tessera.verify.oracle.Json;
+import tessera.verify.oracle.Oracle;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.MissingNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * Follows every write to the listings of the {@linkplain Aisles watched categories}, so that an
+ * oracle that holds only those can give the exact answer to any read that can touch no others.
+ */
+final class Sample {
+  private static final int MAX_READS = 20_000;
+
+  /** The watched part of a batch, with the moments, by count of events, that it was in flight. */
+  private record Written(List<Update> updates, Ack ack, long sentAt, long answeredAt) {}
+
+  private record Read(Query query, Answer answer) {}
+
+  private final Engine engine;
+  private final Set<String> watchedIds = ConcurrentHashMap.newKeySet();
+  private final Oracle oracle = new Oracle(Schema.listings());
+  private final List<Written> written = new ArrayList<>();
+  private final List<Read> reads = new ArrayList<>();
+  private long events;
+  private long savedBatches;
+  private long lastSeq;
+
+  Sample(Engine engine, String alsoWatchedId) {
+    this.engine = engine;
+    watchedIds.add(alsoWatchedId);
+  }
+
+  /** Every write must go through here. */
+  CompletableFuture<Ack> write(List<Update> updates, String idempotencyKey) {
+    List<Update> watched = updates.stream().filter(this::watch).toList();
+    long sentAt = tick();
+    return engine
+        .write(updates, idempotencyKey)
+        .thenApply(
+            ack -> {
+              answered(watched, ack, sentAt);
+              return ack;
+            });
+  }
+
+  /** Whether the oracle's few listings are all that the answer can depend on. */
+  boolean covers(Query query) {
+    if (query.isGet()) {
+      return watchedIds.contains(query.argument());
+    }
+    var members = new Update(query.argument());
+    return Aisles.isWatched(members.text("category"))
+        || Arrays.stream(members.text("q").split(" ", -1))
+            .anyMatch(word -> Aisles.isWatched(Aisles.categoryOf(word)));
+  }
+
+  /** Keeps the answer to a covered read, to be checked later. */
+  synchronized void keep(Query query, Answer answer) {
+    if (reads.size() < MAX_READS) {
+      reads.add(new Read(query, answer));
+    }
+  }
+
+  /** False if another driver has written too, or a batch was saved without our hearing of it. */
+  synchronized boolean sawEveryWrite() {
+    return !engine.hasSnapshots() || savedBatches == lastSeq;
+  }
+
+  /**
+   * Gives the oracle the writes, once all have been answered. An engine without snapshots does not
+   * say which of two overlapping batches won, so this returns writes that settle such listings.
+   */
+  synchronized List<Update> applyWrites() {
+    // The sort is stable: batches without a seq stay in the order of their answers.
+    written.sort(Comparator.comparingLong(batch -> batch.ack.seq()));
+    Map<String, Long> lastAnsweredAt = new HashMap<>();
+    Set<String> doubtful = new HashSet<>();
+    for (Written batch : written) {
+      if (batch.ack.saved()) {
+        String lines = batch.updates.stream().map(Update::line).collect(joining("\n"));
+        long seq = engine.hasSnapshots() ? batch.ack.seq() : oracle.seq() + 1;
+        oracle.apply(oracle.prepare(lines.getBytes(UTF_8)), seq);
+      }
+      for (String id : batch.updates.stream().map(Update::id).distinct().toList()) {
+        Long previous = lastAnsweredAt.put(id, batch.answeredAt);
+        if (!batch.ack.saved() || (previous != null && previous > batch.sentAt)) {
+          doubtful.add(id);
+        }
+      }
+    }
+    return engine.hasSnapshots() ? List.of() : doubtful.stream().map(this::settling).toList();
+  }
+
+  /** The listings that were written last. */
+  synchronized List<String> recentIds(int count) {
+    return written.reversed().stream()
+        .flatMap(batch -> batch.updates.stream().map(Update::id))
+        .distinct()
+        .limit(count)
+        .toList();
+  }
+
+  synchronized List<Optional<String>> checkKeptReads() {
+    return reads.stream().map(read -> fault(read.query, read.answer)).toList();
+  }
+
+  /** Says what is wrong with the answer to a covered read, if anything. */
+  Optional<String> fault(Query query, Answer answer) {
+    if (!answer.served()) {
+      return Optional.of(query.argument() + " was refused");
+    }
+    var actual = (ObjectNode) answer.body().get();
+    long snapshot = engine.hasSnapshots() ? actual.required("snapshot").asLong() : oracle.seq();
+    ObjectNode expected;
+    if (query.isGet()) {
+      expected = Json.object();
+      oracle.get(snapshot, query.argument()).ifPresent(listing -> expected.set("listing", listing));
+    } else {
+      expected = oracle.search(snapshot, Json.parse(query.argument())).answer();
+    }
+    // Past the bound on counting, the peers take their facets from other matches than Tessera does.
+    boolean facetsAgreed = engine.hasSnapshots() || expected.at("/total/exact").asBoolean(true);
+    for (String member : List.of("listing", "hits", "total", "facets")) {
+      JsonNode should = emptyAsMissing(expected.path(member));
+      JsonNode is = emptyAsMissing(actual.path(member));
+      if (!Json.same(should, is) && (facetsAgreed || !member.equals("facets"))) {
+        return Optional.of(
+            "%s: %s should be %s but is %s".formatted(query.argument(), member, should, is));
+      }
+    }
+    return Optional.empty();
+  }
+
+  private static JsonNode emptyAsMissing(JsonNode value) {
+    return value.isEmpty() ? MissingNode.getInstance() : value;
+  }
+
+  private Update settling(String id) {
+    return oracle
+        .get(oracle.seq(), id)
+        .map(json -> Update.put(json.toString()))
+        .orElseGet(() -> Update.delete(id));
+  }
+
+  private boolean watch(Update update) {
+    if (Aisles.isWatched(update.text("category"))) {
+      watchedIds.add(update.id());
+      return true;
+    }
+    return watchedIds.contains(update.id());
+  }
+
+  private synchronized long tick() {
+    return ++events;
+  }
+
+  private synchronized void answered(List<Update> watched, Ack ack, long sentAt) {
+    savedBatches += ack.saved() ? 1 : 0;
+    lastSeq = Math.max(lastSeq, ack.seq());
+    if (!watched.isEmpty() && ack.outcome() != Outcome.REFUSED) {
+      written.add(new Written(watched, ack, sentAt, tick()));
+    }
+  }
+}

@@ -1,0 +1,91 @@
+package tessera.bench.measure;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.LongAdder;
+import org.HdrHistogram.Histogram;
+import org.HdrHistogram.SynchronizedHistogram;
+
+/** How long one kind of request took, from its due time, if that fell in the measured window. */
+final class Timings {
+  private static final int SIGNIFICANT_DIGITS = 3;
+
+  /** The part of a run that counts, by {@link System#nanoTime}. */
+  record Window(long startNanos, long endNanos) {
+    boolean holds(long nanos) {
+      return nanos - startNanos >= 0 && nanos - endNanos < 0;
+    }
+  }
+
+  private final Window window;
+  private final Histogram servedMicros = new SynchronizedHistogram(SIGNIFICANT_DIGITS);
+  private final Histogram refusedMicros = new SynchronizedHistogram(SIGNIFICANT_DIGITS);
+  private final LongAdder everServed = new LongAdder();
+  private final AtomicLong recentWorstMicros = new AtomicLong(-1);
+  private long unsent;
+
+  Timings(Window window) {
+    this.window = window;
+  }
+
+  /** The answer has just come. */
+  void record(long dueNanos, boolean served) {
+    long micros = NANOSECONDS.toMicros(System.nanoTime() - dueNanos);
+    if (served) {
+      everServed.increment();
+      recentWorstMicros.accumulateAndGet(micros, Math::max);
+    }
+    if (window.holds(dueNanos)) {
+      (served ? servedMicros : refusedMicros).recordValue(micros);
+    }
+  }
+
+  /** At the end: those that were due at this rate, and never sent, are misses too. */
+  void expect(double perSecond) {
+    if (Double.isFinite(perSecond)) {
+      long due = (long) (perSecond * (double) (window.endNanos - window.startNanos) / 1e9);
+      // The edges of the window can fall either side of a request.
+      unsent = Math.max(0, due - 1 - servedMicros.getTotalCount() - refusedMicros.getTotalCount());
+    }
+  }
+
+  /** Served so far, in the window or not. */
+  long everServed() {
+    return everServed.sum();
+  }
+
+  /** The slowest served since the last call, or NaN. */
+  double takeRecentWorstMillis() {
+    long micros = recentWorstMicros.getAndSet(-1);
+    return micros < 0 ? Double.NaN : micros / 1e3;
+  }
+
+  double missedPercent() {
+    return 100.0 * (double) misses() / (double) (misses() + servedMicros.getTotalCount());
+  }
+
+  /** A miss is slower than anything, so this is infinite if the percentile falls among them. */
+  double millisAt(double percentile) {
+    if (missedPercent() > 100 - percentile) {
+      return Double.POSITIVE_INFINITY;
+    }
+    return servedMillisAt(percentile * 100 / (100 - missedPercent()));
+  }
+
+  double servedMillisAt(double percentile) {
+    return millisAt(servedMicros, percentile);
+  }
+
+  double refusedMillisAt(double percentile) {
+    return millisAt(refusedMicros, percentile);
+  }
+
+  private long misses() {
+    return refusedMicros.getTotalCount() + unsent;
+  }
+
+  private static double millisAt(Histogram micros, double percentile) {
+    return micros.getTotalCount() == 0 ? Double.NaN : micros.getValueAtPercentile(percentile) / 1e3;
+  }
+}

@@ -1,0 +1,142 @@
+package tessera.bench.measure;
+
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.stream.LongStream;
+import tessera.bench.engine.Engine;
+import tessera.bench.engine.Engine.Server;
+import tessera.bench.engine.Query;
+import tessera.bench.engine.Update;
+
+/** One driver's updates, searches and probes, with their timings. */
+final class Traffic implements AutoCloseable {
+  // In an open loop these bounds only keep the driver within the servers' 10,000 connections.
+  private static final int MAX_WRITES_IN_FLIGHT = 6_000;
+  private static final int MAX_UPDATES_IN_FLIGHT = 1_000_000;
+  private static final int MAX_READS_IN_FLIGHT_PER_REPLICA = 1_000;
+  private static final int SATURATING_READS_PER_REPLICA = 64;
+
+  /** When one class of query is wanted, each is the first of its class among so many. */
+  private static final int QUERIES_PER_DRAW = 1_000;
+
+  final Timings acks;
+  final Timings searches;
+  final Map<String, Timings> searchesByClass = new ConcurrentSkipListMap<>();
+  final Freshness freshness;
+
+  /** How long after its due time a request left, which is the driver's own share of the rest. */
+  final Timings lateness;
+
+  private final Engine engine;
+  private final Load load;
+  private final Market market;
+  private final Sample sample;
+  private final Timings.Window window;
+  private final List<Flow> flows;
+
+  /** Starts at once. */
+  Traffic(Engine engine, Load load, Market market, Sample sample, Timings.Window window) {
+    this.engine = engine;
+    this.load = load;
+    this.market = market;
+    this.sample = sample;
+    this.window = window;
+    acks = new Timings(window);
+    searches = new Timings(window);
+    lateness = new Timings(window);
+    freshness = new Freshness(engine, sample, "probe" + load.slice() + "n", window);
+    var probes =
+        new Flow.Pace(
+            load.updatesPerSecond() > 0 ? Freshness.PROBES_PER_SECOND : 0,
+            Freshness.PROBES_PER_SECOND * Freshness.GIVE_UP_SECONDS,
+            Long.MAX_VALUE);
+    flows =
+        List.of(
+            new Flow(writePace(), this::batch),
+            new Flow(readPace(), this::read),
+            new Flow(probes, freshness::probe));
+  }
+
+  /** Sends nothing more, and waits for the answers to what was sent. */
+  void finish() throws InterruptedException {
+    flows.forEach(Flow::close);
+    for (Flow flow : flows) {
+      flow.join();
+    }
+    acks.expect(writePace().perSecond());
+    searches.expect(load.searchesPerSecond());
+  }
+
+  @Override
+  public void close() {
+    flows.forEach(Flow::close);
+    freshness.close();
+  }
+
+  private Flow.Pace writePace() {
+    int saturating =
+        load.updatesInFlight() > 0 ? load.updatesInFlight() : engine.saturatingUpdates();
+    int updates = Double.isFinite(load.updatesPerSecond()) ? MAX_UPDATES_IN_FLIGHT : saturating;
+    return new Flow.Pace(
+        load.updatesPerSecond() / load.batchSize(),
+        Math.clamp(updates / load.batchSize(), 1, MAX_WRITES_IN_FLIGHT / load.slices()),
+        Long.MAX_VALUE);
+  }
+
+  private Flow.Pace readPace() {
+    boolean paced = Double.isFinite(load.searchesPerSecond());
+    int perReplica = paced ? MAX_READS_IN_FLIGHT_PER_REPLICA : SATURATING_READS_PER_REPLICA;
+    return new Flow.Pace(
+        load.searchesPerSecond(), perReplica * engine.readers().size(), Long.MAX_VALUE);
+  }
+
+  /** The number, among all the drivers' requests, of this one's n-th. */
+  private long sliced(long n) {
+    return n * load.slices() + load.slice();
+  }
+
+  private Flow.Ready batch(long n) {
+    long from = sliced(n) * load.batchSize();
+    List<Update> updates =
+        LongStream.range(from, from + load.batchSize()).mapToObj(market::update).toList();
+    return dueNanos -> {
+      lateness.record(dueNanos, true);
+      return sample
+          .write(updates, "write-" + from)
+          .thenAccept(ack -> acks.record(dueNanos, ack.saved()));
+    };
+  }
+
+  private Flow.Ready read(long n) {
+    Query query = query(sliced(n));
+    boolean kept = engine.hasSnapshots() && sample.covers(query);
+    Server replica = engine.readers().get((int) (n % engine.readers().size()));
+    Timings ofClass = searchesByClass.computeIfAbsent(query.kind(), _ -> new Timings(window));
+    return dueNanos -> {
+      lateness.record(dueNanos, true);
+      return engine
+          .read(replica, query)
+          .thenAccept(
+              answer -> {
+                searches.record(dueNanos, answer.served());
+                ofClass.record(dueNanos, answer.served());
+                if (kept && answer.served() && window.holds(dueNanos)) {
+                  sample.keep(query, answer);
+                }
+              });
+    };
+  }
+
+  private Query query(long n) {
+    if (load.queryClass().isEmpty()) {
+      return market.query(n);
+    }
+    return LongStream.range(n * QUERIES_PER_DRAW, (n + 1) * QUERIES_PER_DRAW)
+        .mapToObj(market::query)
+        .filter(query -> query.kind().equals(load.queryClass()))
+        .findFirst()
+        .orElseThrow(
+            () -> new IllegalArgumentException("no query is of class " + load.queryClass()));
+  }
+}
