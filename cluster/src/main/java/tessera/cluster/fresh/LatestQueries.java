@@ -12,7 +12,8 @@ import tessera.store.Token;
  * Finds a token that names every write acknowledged so far, for {@code fresh} reads here and below.
  *
  * <p>Only a question sent after a caller arrived can answer it. Callers who arrive while one
- * question is out share the next, so the primary's work does not grow with theirs.
+ * question is out share the next, so the primary's work does not grow with theirs. A repeat is a
+ * new question with an id of its own, so that a late answer is never dated by a later asking.
  */
 public final class LatestQueries {
   private static final Duration REPEAT = Duration.ofMillis(75);
@@ -22,7 +23,8 @@ public final class LatestQueries {
   private final LongConsumer ask;
   private List<Consumer<Token>> asked = List.of();
   private List<Consumer<Token>> next = new ArrayList<>();
-  private long id;
+  private long firstId;
+  private long lastId;
   private long askedAt;
 
   public LatestQueries(Self self, LongConsumer ask) {
@@ -39,7 +41,7 @@ public final class LatestQueries {
   }
 
   public void answered(long answerId, Token token) {
-    if (answerId == id) {
+    if (firstId <= answerId && answerId <= lastId) {
       List<Consumer<Token>> served = asked;
       asked = List.of();
       served.forEach(done -> done.accept(token));
@@ -49,7 +51,7 @@ public final class LatestQueries {
 
   public void tick() {
     if (!asked.isEmpty() && self.passed(REPEAT, askedAt)) {
-      send();
+      send(self.nextId());
     }
   }
 
@@ -57,12 +59,13 @@ public final class LatestQueries {
     if (asked.isEmpty() && !next.isEmpty()) {
       asked = next;
       next = new ArrayList<>();
-      id = self.nextId();
-      send();
+      firstId = self.nextId();
+      send(firstId);
     }
   }
 
-  private void send() {
+  private void send(long id) {
+    lastId = id;
     askedAt = self.now();
     ask.accept(id);
   }

@@ -15,9 +15,9 @@ public final class SentTimes {
     this.loop = loop;
   }
 
-  /** Notes that a question is about to be sent. A repeat keeps the first time. */
+  /** Notes that a question is about to be sent. No id may be used twice. */
   public long stamp(long id) {
-    sentAtNanos.putIfAbsent(id, loop.elapsedNanos());
+    sentAtNanos.put(id, loop.elapsedNanos());
     if (sentAtNanos.size() > REMEMBERED) {
       sentAtNanos.pollFirstEntry();
     }
