@@ -31,9 +31,6 @@ import tessera.store.log.Position;
 final class Uplink {
   private static final Logger LOG = LoggerFactory.getLogger(Uplink.class);
 
-  /** How long a subscription may be unknown to the parent before it counts as lost. */
-  private static final Duration SETTLING = Duration.ofMillis(200);
-
   private static final Duration STREAM_SILENT = Duration.ofSeconds(2);
   private static final Duration STREAM_DEAD = Duration.ofSeconds(10);
 
@@ -108,8 +105,8 @@ final class Uplink {
     if (!ParentSearch.isStale(pulse.lagNanos())) {
       wellAt = Math.max(wellAt, self.now() - vouchAgeNanos);
     }
-    if (pulse.session() != subscription.session()
-        && self.passed(SETTLING, subscription.openedAt())) {
+    // Ids rise, so this probe went out after the subscription, and the parent has lost that.
+    if (pulse.id() > subscription.session() && pulse.session() != subscription.session()) {
       subscription.close();
     }
   }

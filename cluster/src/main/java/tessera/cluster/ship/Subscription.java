@@ -30,7 +30,6 @@ public final class Subscription {
   private final Member parent;
   private final Runnable onCommit;
   private final long session;
-  private final long openedAt;
 
   /** Records that wait for a file or for room. The parent's window bounds them. */
   private final Deque<LogRecord> waiting = new ArrayDeque<>();
@@ -49,8 +48,7 @@ public final class Subscription {
     this.parent = parent;
     this.onCommit = onCommit;
     this.session = self.nextId();
-    this.openedAt = self.now();
-    this.heardAt = openedAt;
+    this.heardAt = self.now();
     LogId start = self.store().committed();
     this.received = start;
     this.matched = start.position();
@@ -59,10 +57,6 @@ public final class Subscription {
 
   public long session() {
     return session;
-  }
-
-  public long openedAt() {
-    return openedAt;
   }
 
   /** When the stream last delivered anything. */
