@@ -10,9 +10,11 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import tessera.cluster.env.Message;
+import tessera.cluster.env.Message.Ask;
 import tessera.cluster.env.Message.Bounced;
 import tessera.cluster.env.Message.Forward;
 import tessera.cluster.env.Message.Forwarded;
+import tessera.cluster.env.Pace;
 import tessera.cluster.env.Self;
 import tessera.cluster.fresh.Freshness;
 import tessera.cluster.group.Member;
@@ -51,6 +53,7 @@ final class Writes {
   private final Self self;
   private final Freshness freshness;
   private final Intake intake;
+  private final Pace knocking;
   private final WriteBudget budget = new WriteBudget();
   private final Map<Long, Sent> sent = new LinkedHashMap<>();
   private List<Write> held = new ArrayList<>();
@@ -59,6 +62,7 @@ final class Writes {
     this.self = self;
     this.freshness = freshness;
     this.intake = intake;
+    this.knocking = new Pace(self, Duration.ofMillis(200));
   }
 
   /** Any thread. */
@@ -80,6 +84,7 @@ final class Writes {
   }
 
   void tick() {
+    knock();
     long now = self.now();
     Optional<Member> primary = primary();
     List<Write> inDoubt = new ArrayList<>();
@@ -102,6 +107,13 @@ final class Writes {
     List<Write> again = held;
     held = new ArrayList<>();
     again.forEach(this::route);
+  }
+
+  /** A node deep in the tree hears from the primary only when it asks, so it must ask again. */
+  private void knock() {
+    self.primary()
+        .filter(primary -> self.isUnreachable(primary) && knocking.isDue())
+        .ifPresent(primary -> self.send(primary, new Ask(self.nextId())));
   }
 
   private Optional<Member> primary() {
