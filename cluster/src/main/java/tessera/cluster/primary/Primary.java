@@ -229,9 +229,7 @@ public final class Primary implements Post {
 
   private void regroup() {
     List<Member> before = standbys.proposed();
-    List<Member> chosen =
-        choice.choose(
-            Stream.concat(standbys.listed().stream(), before.stream()).distinct().toList());
+    List<Member> chosen = choice.choose(standbys.listed(), before);
     standbys.propose(chosen);
     if (!standbys.proposed().equals(before)) {
       parts.children().feedAll();

@@ -39,8 +39,13 @@ final class StandbyChoice {
     this.recruitedAt = self.now();
   }
 
-  /** Up to two healthy children, in as many zones as can be had, changing as few as possible. */
-  List<Member> choose(List<Member> present) {
+  /**
+   * Up to two healthy children, in as many zones as can be had, changing as few as possible. One
+   * healthy listed standby always stays, or nothing could commit until the coordinator had
+   * answered.
+   */
+  List<Member> choose(List<Member> listed, List<Member> proposed) {
+    List<Member> present = Stream.concat(listed.stream(), proposed.stream()).distinct().toList();
     List<Member> level =
         children.all().stream()
             .filter(child -> child.hasCaughtUp() && child.keepsUpWithin(LEVEL))
@@ -57,10 +62,12 @@ final class StandbyChoice {
             Stream.concat(present.stream().filter(this::isWorthKeeping), level.stream())
                 .distinct()
                 .toList());
+    List<Member> staying = listed.stream().filter(level::contains).filter(pool::contains).toList();
     List<Member> chosen = new ArrayList<>();
     while (chosen.size() < WANTED && !pool.isEmpty()) {
+      List<Member> from = chosen.isEmpty() && !staying.isEmpty() ? staying : pool;
       Member next =
-          pool.stream().filter(node -> addsZone(node, chosen)).findFirst().orElse(pool.getFirst());
+          from.stream().filter(node -> addsZone(node, chosen)).findFirst().orElse(from.getFirst());
       chosen.add(next);
       pool.removeIf(node -> node.name().equals(next.name()));
     }
