@@ -24,6 +24,7 @@ public final class Coordination {
   private final Coordinator coordinator;
   private final Pace complaints;
   private boolean joined;
+  private boolean hasRegistry;
   private boolean polling;
   private long polledAt = -POLL.toNanos();
   private long reachedAt;
@@ -48,8 +49,9 @@ public final class Coordination {
     }
   }
 
+  /** Not before the registry has been read: a takeover may have to ask every node in it. */
   public boolean isInTouch() {
-    return joined && !self.passed(OUT_OF_TOUCH, reachedAt);
+    return hasRegistry && !self.passed(OUT_OF_TOUCH, reachedAt);
   }
 
   /** Registers the node's present incarnation. */
@@ -114,6 +116,7 @@ public final class Coordination {
       joined = true;
       learn(read.get());
       register();
+      polledAt = -POLL.toNanos();
     }
   }
 
@@ -132,6 +135,7 @@ public final class Coordination {
     polling = false;
     if (members.isPresent()) {
       reachedAt = self.now();
+      hasRegistry = true;
       self.setRegistry(members.get());
     }
   }

@@ -66,6 +66,7 @@ public final class Claimant implements Post {
   private final Pace repeat;
   private Stage stage = new Asking();
   private long movedAt;
+  private boolean askAll;
 
   /** Claims the epoch after this record's. A {@code forced} claim goes on without evidence. */
   public Claimant(Parts parts, Versioned record, boolean forced) {
@@ -207,7 +208,12 @@ public final class Claimant implements Post {
 
   private void gatherEvidence() {
     Evidence evidence = new Evidence(claim, answers.keySet());
-    boolean askAll = evidence.restsOnRestarted() && (forced || evidence.suffices());
+    if (!askAll && evidence.restsOnRestarted() && (forced || evidence.suffices())) {
+      // The others get their full time, however long the group took.
+      askAll = true;
+      movedAt = self.now();
+      repeat.postpone(Duration.ZERO);
+    }
     List<Member> unheard =
         self.others()
             .filter(node -> askAll || claim.lists(node.name()))
@@ -220,7 +226,9 @@ public final class Claimant implements Post {
       unheard.forEach(node -> self.send(node, new Fence(claim)));
     }
     boolean heardEnough =
-        !askAll || unheard.stream().allMatch(self::isUnreachable) || self.passed(ASK_ALL, movedAt);
+        !evidence.restsOnRestarted()
+            || unheard.stream().allMatch(self::isUnreachable)
+            || self.passed(ASK_ALL, movedAt);
     if ((evidence.suffices() || forced) && heardEnough) {
       moveTo(new Asking());
       ifClaimStands(this::chooseLog);
