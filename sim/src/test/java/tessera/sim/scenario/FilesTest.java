@@ -1,0 +1,124 @@
+package tessera.sim.scenario;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+import static tessera.sim.cluster.Cluster.around;
+import static tessera.sim.cluster.Cluster.carrying;
+import static tessera.sim.cluster.Cluster.onChannel;
+import static tessera.sim.cluster.Cluster.sentTo;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import tessera.cluster.env.Message;
+import tessera.cluster.env.Message.Channel;
+import tessera.sim.cluster.Machine;
+import tessera.sim.world.SimulatedNetwork.Packet;
+import tessera.store.Blob;
+import tessera.store.env.Loop.Lane;
+import tessera.store.log.Edit;
+import tessera.store.log.LogId;
+import tessera.store.log.LogRecord;
+import tessera.store.log.Position;
+
+/** A merge's file travels ahead of its record, and no log names a file that its node lacks. */
+class FilesTest extends Scenario {
+  @Test
+  void aStandbyLogsNoMergeWhoseFileItLacksAndHoldsNoMergeUp() {
+    start(3);
+    cutFromCoordinator(p);
+    drop(sentTo(s2).and(onChannel(Channel.BULK)));
+    LogRecord merge = writeUntilAFileIsLogged();
+    cluster.save(W);
+    cluster.runFor(ofMillis(200));
+
+    assertThat(s2.store().last()).isEqualTo(merge.previous());
+    p.cutPower();
+    cluster.heal();
+    takeOver(s2);
+    assertThat(s2.store().blobs().holds(merge.needs().orElseThrow())).isTrue();
+    assertRecoversWith(W);
+  }
+
+  @Test
+  void aMergeIsLoggedOnlyOnceAStandbyHasItsFile() {
+    start(3);
+    var chunks = drop(onChannel(Channel.BULK));
+    writeFor(ofSeconds(3));
+
+    assertThat(chunks.caught()).isPositive();
+    assertThat(recordsAfter(p, p.store().retainedAfter()))
+        .allMatch(record -> record.needs().isEmpty());
+    p.cutPower();
+    takeOver(s1);
+    assertRecoversWith("batch1-0");
+  }
+
+  @Test
+  void aLoggedFileOutlivesAPowerCutOfEveryNode() {
+    start(2);
+    writeUntilAFileIsLogged();
+    cluster.save(W);
+    cluster.machines().forEach(Machine::cutPower);
+
+    assertRecoversWith(W);
+  }
+
+  @Test
+  void aNewPrimaryReusesNoFileName() {
+    start(3);
+    List<Packet> chunks = watch(carrying(Message.Chunk.class));
+    writeFor(ofSeconds(4));
+    int underTheFirst = chunks.size();
+    takeOver(s1);
+    cluster.awaitHealthy();
+    writeFor(ofSeconds(4));
+
+    assertThat(underTheFirst).isPositive().isLessThan(chunks.size());
+    assertThat(chunks.stream().map(chunk -> ((Message.Chunk) chunk.message()).blob()).distinct())
+        .extracting(Blob::name)
+        .doesNotHaveDuplicates();
+    assertRecoversWith("batch1-0");
+  }
+
+  @Test
+  void recoveryAppliesNoUncommittedMergeOrReclaim() {
+    start(3);
+    p.loop().stall(Lane.MERGE);
+    IntStream.range(0, 4).forEach(i -> cluster.save("small" + i));
+    cutFromCoordinator(p);
+    drop(around(p));
+    Position committed = p.store().committed().position();
+    p.loop().unstall(Lane.MERGE);
+    cluster.await(
+        "a merge and a reclaim are synced",
+        () ->
+            hasLoggedAfter(p, committed, Edit.Merge.class)
+                && hasLoggedAfter(p, committed, Edit.Reclaim.class)
+                && hasSynced(p, p.store().last().position()));
+    LogId uncommitted = p.store().last();
+    p.cutPower();
+    boot(p);
+
+    assertThat(p.store().last()).isEqualTo(uncommitted);
+    assertThat(p.store().committed().position()).isLessThanOrEqualTo(committed);
+    cluster.awaitPrimaryOtherThan(p);
+    assertRecoversWith("small0");
+    assertThat(p.store().contains(uncommitted)).isFalse();
+  }
+
+  private LogRecord writeUntilAFileIsLogged() {
+    for (int batch = 0; batch < 50; batch++) {
+      Position before = p.store().last().position();
+      writeFor(ofMillis(200));
+      Optional<LogRecord> merge =
+          recordsAfter(p, before).filter(record -> record.needs().isPresent()).findFirst();
+      if (merge.isPresent()) {
+        return merge.get();
+      }
+    }
+    throw cluster.stuck("no merge with a file was logged");
+  }
+}

@@ -1,0 +1,217 @@
+package tessera.sim.scenario;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+import static tessera.sim.cluster.Cluster.around;
+import static tessera.sim.cluster.Cluster.carrying;
+import static tessera.sim.cluster.Cluster.sentBy;
+import static tessera.sim.cluster.Cluster.sentTo;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.Test;
+import tessera.cluster.ReadTerms;
+import tessera.cluster.Service;
+import tessera.cluster.env.Message.Confirmed;
+import tessera.cluster.env.Message.Latest;
+import tessera.cluster.env.Message.Pulse;
+import tessera.index.Refusal;
+import tessera.index.Refusal.Code;
+import tessera.sim.cluster.Machine;
+import tessera.sim.world.SimulatedNetwork;
+import tessera.sim.world.SimulatedNetwork.Packet;
+import tessera.store.Token;
+import tessera.store.read.Snapshot;
+
+/** A node serves only while it can show, by its own clock, that it is within the lag limit. */
+class FreshnessTest extends Scenario {
+  private static final ReadTerms FRESH =
+      new ReadTerms(List.of(), OptionalLong.empty(), true, ofSeconds(1));
+
+  @Test
+  void aReplicaThatHearsPulsesButNoRecordsStopsServing() {
+    start(4);
+    drop(logTo(r));
+    saveAndOutwaitTheLimit();
+    awaitSent(r + " is still vouched for", sentTo(r).and(carrying(Pulse.class)));
+
+    assertRefusesUntilItHasCaughtUp(r);
+  }
+
+  @Test
+  void aPausedReplicaRefusesTheFirstReadAfterItWakes() {
+    start(4);
+    r.pause();
+    drop(around(r));
+    saveAndOutwaitTheLimit();
+
+    assertThat(r.isServing()).as("a stale node serves").isFalse();
+    r.resume();
+    assertRefusesUntilItHasCaughtUp(r);
+  }
+
+  @Test
+  void aSleepThatTheMonotonicClockMissedCountsAsLag() {
+    start(4);
+    drop(around(r));
+    r.pause();
+    long asleepNanos = world.nanos();
+    saveAndOutwaitTheLimit();
+    r.loop().resumeAfterSleep(Duration.ofNanos(world.nanos() - asleepNanos));
+
+    assertRefusesUntilItHasCaughtUp(r);
+  }
+
+  @Test
+  void aPulseThatWaitedInASocketIsAsOldAsItsProbe() {
+    start(4);
+    drop(logTo(r));
+    var socket = hold(sentTo(r).and(carrying(Pulse.class)));
+    cluster.await("a pulse waits", () -> socket.caught() > 1);
+    saveAndOutwaitTheLimit();
+    socket.lift();
+
+    assertRefusesUntilItHasCaughtUp(r);
+  }
+
+  @Test
+  void aRelayThatIsCutOffKeepsNoChildFresh() {
+    start(6);
+    Machine leaf = leaf();
+    Machine relay = parentOf(leaf);
+    drop(around(relay, leaf));
+    saveAndOutwaitTheLimit();
+    awaitSent(
+        "the relay still answers", sentBy(relay).and(sentTo(leaf)).and(carrying(Pulse.class)));
+
+    assertRefusesUntilItHasCaughtUp(leaf);
+  }
+
+  @Test
+  void aRestartedNodeServesNothingUntilItHasCaughtUp() {
+    start(4);
+    saveBatch();
+    cluster.awaitHealthy();
+    r.kill();
+    saveAndOutwaitTheLimit();
+    drop(around(r));
+    boot(r);
+
+    assertThat(cluster.holds(r, "first")).isTrue();
+    assertRefusesUntilItHasCaughtUp(r);
+  }
+
+  @Test
+  void aDeposedPrimaryFencesItselfAndItsChildren() {
+    start(4);
+    cutFromCoordinator(p, r);
+    drop(around(p, r));
+    takeOver(s1);
+    saveAndOutwaitTheLimit();
+
+    assertThat(p.store().promised()).isLessThan(roster().epoch());
+    assertThat(parentOf(r)).isEqualTo(p);
+    assertRefusesUntilItHasCaughtUp(p, r);
+  }
+
+  @Test
+  void aConfirmationThatWaitedInASocketIsAsOldAsItsQuestion() {
+    start(3);
+    var socket = deposeWithConfirmationsUnderWay();
+    saveAndOutwaitTheLimit();
+    socket.lift();
+
+    assertRefusesUntilItHasCaughtUp(p);
+  }
+
+  @Test
+  void aQuestionRepeatedThroughALongPartitionGetsNoYounger() {
+    start(3);
+    var socket = deposeWithConfirmationsUnderWay();
+    cluster.save(W);
+    // Longer than the primary remembers when it asked.
+    cluster.runFor(ofSeconds(13));
+    socket.lift();
+
+    assertRefusesUntilItHasCaughtUp(p);
+  }
+
+  @Test
+  void aFencedReplicaServesAgainOnlyWellInsideTheLimit() {
+    start(4);
+    Predicate<Packet> pulses = sentTo(r).and(carrying(Pulse.class));
+    var silence = drop(pulses);
+    cluster.await(r + " stops serving", () -> !r.isServing());
+    cluster.runFor(ofMillis(100));
+    silence.lift();
+    cluster.network().slow(pulses, limits().maxLag().multipliedBy(3).dividedBy(4));
+    cluster.runFor(A_WHILE);
+
+    assertThat(cluster.await(r.call(Service::status)).lagMillis().orElseThrow())
+        .isLessThan(limits().maxLag().toMillis());
+    assertThat(r.isServing()).as("a node near the limit serves").isFalse();
+    assertRecoversWith("first");
+  }
+
+  @Test
+  void aReadWithATokenSeesItsWriteOrIsRefused() {
+    start(4);
+    var behind = hold(logTo(r));
+    Token w = cluster.save(W).token();
+
+    assertThat(refusalOf(r, ReadTerms.NEWEST)).isEmpty();
+    assertThat(refusalOf(r, after(w))).as("a read ahead of its node").contains(Code.TOO_STALE);
+    behind.lift();
+    assertThat(refusalOf(r, after(w))).isEmpty();
+  }
+
+  @Test
+  void aFreshReadTakesNoAnswerToAnEarlierQuestion() {
+    start(4);
+    drop(logTo(r));
+    var answers = hold(carrying(Latest.class));
+    CompletableFuture<Snapshot> earlier = r.call(node -> node.read(FRESH));
+    cluster.await("the answer is under way", () -> answers.caught() > 0);
+    cluster.save(W);
+    CompletableFuture<Snapshot> later = r.call(node -> node.read(FRESH));
+    cluster.runFor(ofMillis(10));
+    answers.lift();
+
+    cluster.await(earlier).close();
+    assertThat(catchThrowable(() -> cluster.await(later).close()))
+        .as("a fresh read without the last write")
+        .isInstanceOfSatisfying(
+            Refusal.class, refusal -> assertThat(refusal.code()).isEqualTo(Code.TOO_STALE));
+  }
+
+  /** Some of the confirmations are for a fresh read, whose question the primary goes on asking. */
+  private SimulatedNetwork.Rule deposeWithConfirmationsUnderWay() {
+    cutFromCoordinator(p);
+    var socket = hold(carrying(Confirmed.class).and(sentTo(p)));
+    assertThat(refusalOf(p, new ReadTerms(List.of(), OptionalLong.empty(), true, ofMillis(200))))
+        .contains(Code.TOO_STALE);
+    drop(around(p).and(carrying(Confirmed.class).negate()));
+    takeOver(s1);
+    assertThat(socket.caught()).isPositive();
+    return socket;
+  }
+
+  private void saveAndOutwaitTheLimit() {
+    cluster.save(W);
+    cluster.runFor(limits().maxLag().plusMillis(100));
+  }
+
+  private void assertRefusesUntilItHasCaughtUp(Machine... stale) {
+    cluster.runFor(ofMillis(100));
+    for (Machine machine : stale) {
+      assertThat(cluster.holds(machine, W)).isFalse();
+      assertThat(refusalOf(machine, ReadTerms.NEWEST)).as("a stale node").contains(Code.LAGGING);
+    }
+    assertRecoversWith(W);
+  }
+}

@@ -1,0 +1,272 @@
+package tessera.sim.scenario;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofMinutes;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+import static tessera.sim.cluster.Cluster.carrying;
+import static tessera.sim.cluster.Cluster.onChannel;
+import static tessera.sim.cluster.Cluster.sentTo;
+
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import tessera.cluster.env.Message.Channel;
+import tessera.cluster.env.Message.Imaged;
+import tessera.index.Refusal.Code;
+import tessera.sim.cluster.Layout;
+import tessera.sim.cluster.Machine;
+import tessera.sim.probe.Reader;
+import tessera.sim.world.SimulatedNetwork.Packet;
+import tessera.store.Limits;
+import tessera.store.StoreStats;
+import tessera.store.Token;
+import tessera.store.env.Loop.Lane;
+import tessera.store.log.Edit;
+import tessera.store.log.Position;
+import tessera.store.read.Snapshot;
+import tessera.store.write.WriteOutcome.Saved;
+import tessera.verify.oracle.Json;
+
+/** Snapshots are kept while any node uses them and within the limits, and no longer. */
+class PinsTest extends Scenario {
+  private static final Duration LEASE = ofSeconds(3);
+  private static final Duration TWO_LEASES = LEASE.plusSeconds(1).multipliedBy(2);
+  private static final Duration FOR_EVER = ofMinutes(60);
+
+  @Test
+  void theReclaimPointMovesWhenNobodyReads() {
+    start(6, FOR_EVER, 0);
+    Machine leaf = leaf();
+    Token old = saveBatch();
+    writeFor(TWO_LEASES);
+
+    assertThat(refusalOf(leaf, at(old))).as("an unused snapshot").contains(Code.SNAPSHOT_EXPIRED);
+  }
+
+  @Test
+  void aScanBelowARelayKeepsItsSnapshotOnEveryNodeThroughMerges() {
+    start(6, FOR_EVER, 0);
+    assertKeptWhileScanned(leaf());
+  }
+
+  @Test
+  void aScanOnThePrimaryKeepsItsSnapshotOnEveryNodeThroughMerges() {
+    start(3, FOR_EVER, 0);
+    assertKeptWhileScanned(p);
+  }
+
+  @Test
+  void pagesReadBetweenHeartbeatsKeepTheirSnapshot() {
+    start(4, FOR_EVER, 0);
+    Token cursor = saveBatch();
+    for (int page = 0; page < 5; page++) {
+      writeFor(LEASE.minusSeconds(1));
+      assertKept(cursor, r);
+    }
+  }
+
+  @Test
+  void aPinOutlivesItsRelay() {
+    start(6, FOR_EVER, 0);
+    Machine leaf = leaf();
+    Machine relay = parentOf(leaf);
+    try (Snapshot scan = cluster.read(leaf, after(saveBatch()))) {
+      writeFor(LEASE);
+      relay.cutPower();
+      writeFor(ofSeconds(2));
+      assertThat(parentOf(leaf)).isNotEqualTo(relay);
+      relay.start();
+      writeFor(TWO_LEASES);
+
+      assertKept(scan.token(), leaf);
+    }
+  }
+
+  @Test
+  void aNewPrimaryWaitsOutTheLeaseBeforeItReclaims() {
+    start(4, FOR_EVER, 0);
+    Token cursor = saveBatch();
+    saveBatch();
+    assertKept(cursor, r);
+    cluster.runFor(ofMillis(300));
+    takeOver(s1);
+    writeFor(ofSeconds(2));
+
+    assertKept(cursor, r);
+  }
+
+  @Test
+  void thePinOfAPausedReplicaEndsWithItsLease() {
+    start(4, FOR_EVER, 0);
+    try (Snapshot scan = cluster.read(r, after(saveBatch()))) {
+      writeFor(ofSeconds(1));
+      r.pause();
+      writeFor(TWO_LEASES);
+
+      assertThat(refusalOf(p, at(scan.token())))
+          .as("an unused snapshot")
+          .contains(Code.SNAPSHOT_EXPIRED);
+      recover();
+      assertThat(scan.isRevoked()).isTrue();
+    }
+  }
+
+  @Test
+  void aPinEndsAtTheAgeLimitAndItsReaderSeesNothingChange() {
+    Duration maxAge = ofSeconds(6);
+    start(4, maxAge, 0);
+    writeFor(ofSeconds(3));
+    try (Snapshot scan = cluster.read(r, after(saveBatch()))) {
+      List<?> listings = listingsOf(scan);
+      writeFor(maxAge.minusSeconds(1));
+      assertThat(scan.isRevoked()).isFalse();
+      writeFor(maxAge.multipliedBy(2));
+
+      assertThat(scan.isRevoked()).as("a reader is told of a reclaim").isTrue();
+      assertThat(refusalOf(r, at(scan.token()))).contains(Code.SNAPSHOT_EXPIRED);
+      assertThat(listingsOf(scan)).isEqualTo(listings);
+    }
+  }
+
+  @Test
+  void aPinEndsAtTheLimitOnBytes() {
+    long limitBytes = 128 << 10;
+    start(4, FOR_EVER, limitBytes);
+    try (Snapshot scan = cluster.read(r, after(saveBatch()))) {
+      for (int second = 0; second < 15; second++) {
+        writeFor(ofSeconds(1));
+        assertThat(p.store().stats().pinnedBytes())
+            .as("pinned bytes")
+            .isLessThan(limitBytes * 3 / 2);
+      }
+      assertThat(scan.isRevoked()).isTrue();
+    }
+  }
+
+  @Test
+  void aMergeAfterTheLastWriteFreesItsInputs() {
+    start(3, FOR_EVER, 0);
+    p.loop().stall(Lane.MERGE);
+    writeFor(ofSeconds(2));
+    cluster.runFor(TWO_LEASES);
+    StoreStats unmerged = p.store().stats();
+    p.loop().unstall(Lane.MERGE);
+    cluster.await("a merge retires segments", () -> p.store().stats().pinnedBytes() > 0);
+    cluster.runFor(TWO_LEASES.multipliedBy(2));
+
+    assertThat(p.store().stats().snapshot()).isEqualTo(unmerged.snapshot());
+    assertThat(p.store().stats().segments()).isLessThan(unmerged.segments());
+    assertThat(cluster.machines())
+        .extracting(each -> each.store().stats().pinnedBytes())
+        .as("pinned bytes")
+        .containsOnly(0L);
+  }
+
+  @Test
+  void aSeqInsideACommitNamesNoSnapshot() {
+    start(3);
+    p.loop().stall(Lane.FLUSH);
+    var outcomes = IntStream.range(0, 4).mapToObj(i -> cluster.put(p, "shared" + i)).toList();
+    cluster.runFor(ofMillis(200));
+    Position before = p.store().last().position();
+    p.loop().unstall(Lane.FLUSH);
+    List<Token> tokens =
+        outcomes.stream()
+            .map(outcome -> ((Saved) cluster.await(outcome)).token())
+            .sorted(Comparator.comparingLong(Token::seq))
+            .toList();
+    Token inside = tokens.get(2);
+
+    assertThat(recordsAfter(p, before))
+        .anyMatch(
+            record ->
+                record.edit() instanceof Edit.Commit commit
+                    && commit.firstSeq() <= inside.seq()
+                    && inside.seq() < commit.lastSeq());
+    assertThat(refusalOf(p, at(inside))).as("a seq inside a commit").contains(Code.INVALID_REQUEST);
+    assertThat(refusalOf(p, after(inside))).isEmpty();
+  }
+
+  @Test
+  void aRestartedReplicaStillHasAKeptSnapshot() {
+    start(4, FOR_EVER, 0);
+    writeFor(TWO_LEASES);
+    try (Snapshot scan = cluster.read(s1, after(saveBatch()))) {
+      writeFor(TWO_LEASES);
+      assertThat(r.store().retainedAfter()).isGreaterThan(Position.START);
+      r.cutPower();
+      recover();
+
+      assertKept(scan.token(), r);
+    }
+  }
+
+  @Test
+  void aCopiedReplicaSendsTheReaderOfAKeptSnapshotElsewhere() {
+    start(4, FOR_EVER, 0);
+    r.wipe();
+    writeFor(TWO_LEASES);
+    try (Snapshot scan = cluster.read(s1, after(saveBatch()))) {
+      writeFor(ofSeconds(1));
+      List<Packet> images = watch(sentTo(r).and(carrying(Imaged.class)));
+      recover();
+
+      assertThat(images).isNotEmpty();
+      assertThat(refusalOf(r, at(scan.token())))
+          .as("a snapshot that others keep")
+          .contains(Code.TOO_STALE);
+      assertKept(scan.token(), s2);
+    }
+  }
+
+  @Test
+  void aSlowCopyPinsItsImageAndSoEndsUnderWrites() {
+    start(4, FOR_EVER, 0);
+    r.wipe();
+    writeFor(TWO_LEASES);
+    List<Packet> images = watch(sentTo(r).and(carrying(Imaged.class)));
+    var slowly = drop(sentTo(r).and(onChannel(Channel.BULK)));
+    r.start();
+    cluster.await(r + " is given an image", () -> !images.isEmpty());
+    Packet image = images.getFirst();
+    writeFor(TWO_LEASES.multipliedBy(2));
+
+    assertThat(cluster.machine(image.from()).store().retainedAfter())
+        .as("the reclaim point during a copy")
+        .isLessThanOrEqualTo(((Imaged) image.message()).image().at().position());
+    slowly.lift();
+    writeFor(TWO_LEASES.multipliedBy(2));
+    assertThat(r.isServing()).isTrue();
+  }
+
+  private void start(int nodes, Duration maxPinAge, long maxPinnedBytes) {
+    start(Layout.of(nodes).with(new Limits(ofSeconds(5), LEASE, maxPinAge, maxPinnedBytes, 1)));
+  }
+
+  private void assertKeptWhileScanned(Machine reader) {
+    try (Snapshot scan = cluster.read(reader, after(saveBatch()))) {
+      List<?> listings = listingsOf(scan);
+      long merges = reader.store().stats().merges();
+      writeFor(TWO_LEASES);
+
+      assertThat(reader.store().stats().merges()).isGreaterThan(merges + 5);
+      for (Machine machine : cluster.machines()) {
+        assertKept(scan.token(), machine);
+        try (Snapshot moved = cluster.read(machine, at(scan.token()))) {
+          assertThat(listingsOf(moved)).isEqualTo(listings);
+        }
+      }
+    }
+  }
+
+  private void assertKept(Token snapshot, Machine machine) {
+    assertThat(refusalOf(machine, at(snapshot))).as("a snapshot in use").isEmpty();
+  }
+
+  private static List<?> listingsOf(Snapshot snapshot) {
+    return Reader.take(Reader.export(snapshot.index(), Json.object(), null), Integer.MAX_VALUE);
+  }
+}

@@ -1,0 +1,66 @@
+package tessera.sim.scenario;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+import static tessera.sim.cluster.Cluster.around;
+import static tessera.sim.cluster.Cluster.carrying;
+import static tessera.sim.cluster.Cluster.sentBy;
+import static tessera.sim.cluster.Cluster.sentTo;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import tessera.cluster.env.Message.Pulse;
+import tessera.sim.cluster.Machine;
+import tessera.sim.world.SimulatedNetwork.Packet;
+import tessera.store.write.WriteOutcome.Saved;
+
+/** Every node finds a way to the primary, for the log and for its clients' writes. */
+class RelayTest extends Scenario {
+  @Test
+  void twoNodesThatMoveUnderEachOtherPartAgain() {
+    start(5);
+    Machine one = cluster.replicas().getFirst();
+    Machine other = cluster.replicas().getLast();
+    // Until the primary has stopped inviting them, they would not look for another parent.
+    cluster.runFor(ofSeconds(4));
+    drop(around(one, other));
+    var replies = hold(sentBy(one, other).and(carrying(Pulse.class)));
+    for (Machine each : List.of(one, other)) {
+      cluster.network().hintDisconnected(each.name(), p.name());
+    }
+    cluster.runFor(ofMillis(200));
+    List<Packet> heartbeats = watch(sentTo(one, other).and(Scenario::isHeartbeat));
+    replies.lift();
+    cluster.runFor(ofSeconds(1));
+
+    assertThat(heartbeats).extracting(Packet::from).contains(one.name(), other.name());
+    heartbeats.clear();
+    cluster.runFor(ofSeconds(1));
+    assertThat(heartbeats.stream().map(Packet::from).distinct()).as("a cycle").hasSizeLessThan(2);
+    cluster.save(W);
+    assertRecoversWith(W);
+  }
+
+  @Test
+  void aReplicaAcrossAnOceanGetsTheLog() {
+    start(4);
+    r.kill();
+    cluster.save(W);
+    cluster.network().slow(around(r), ofMillis(160));
+    r.start();
+
+    cluster.await(r + " serves the write", () -> r.isServing() && cluster.holds(r, W));
+  }
+
+  @Test
+  void aLeafThatOnceLostItsConnectionToThePrimaryForwardsWritesAgain() {
+    start(6);
+    Machine leaf = leaf();
+    cluster.network().hintDisconnected(leaf.name(), p.name());
+    cluster.runFor(ofSeconds(1));
+
+    assertThat(parentOf(leaf)).isNotEqualTo(p);
+    assertThat(cluster.await(cluster.put(leaf, W))).isInstanceOf(Saved.class);
+  }
+}

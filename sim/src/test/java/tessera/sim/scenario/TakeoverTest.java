@@ -1,0 +1,377 @@
+package tessera.sim.scenario;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+import static tessera.sim.cluster.Cluster.around;
+import static tessera.sim.cluster.Cluster.carrying;
+import static tessera.sim.cluster.Cluster.sentBy;
+import static tessera.sim.cluster.Cluster.sentTo;
+
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import tessera.cluster.env.Coordinator.Versioned;
+import tessera.cluster.env.Message;
+import tessera.cluster.env.Message.Ack;
+import tessera.cluster.env.Message.Append;
+import tessera.cluster.env.Message.Ask;
+import tessera.cluster.env.Message.Fence;
+import tessera.cluster.env.Message.Fenced;
+import tessera.cluster.env.Message.Follow;
+import tessera.cluster.env.Message.Invite;
+import tessera.cluster.env.Message.Probe;
+import tessera.cluster.env.Message.Pulse;
+import tessera.cluster.env.Message.Succeed;
+import tessera.cluster.group.Roster;
+import tessera.index.Refusal.Code;
+import tessera.sim.cluster.Cluster;
+import tessera.sim.cluster.Layout;
+import tessera.sim.cluster.Machine;
+import tessera.sim.world.SimulatedCoordinator.Fate;
+import tessera.sim.world.SimulatedCoordinator.Kind;
+import tessera.sim.world.SimulatedDisk.Backup;
+import tessera.sim.world.SimulatedNetwork.Packet;
+import tessera.store.env.Loop.Lane;
+import tessera.store.log.Epoch;
+import tessera.store.log.Position;
+
+/** Each step of a takeover: claim, fence, check the claim, adopt the best log, list a group. */
+class TakeoverTest extends Scenario {
+  @Test
+  void aClaimantAdoptsAWriteThatOnlyOneStandbyHasAndDoesNotKnowCommitted() {
+    start(3);
+    Position before = p.store().last().position();
+    drop(packet -> packet.message() instanceof Append append && append.committed().isAfter(before));
+    saveOnlyOn(s1);
+    p.cutPower();
+    cluster.heal();
+
+    assertThat(cluster.holds(s1, W)).isFalse();
+    takeOver(s2);
+    assertRecoversWith(W);
+  }
+
+  @Test
+  void aNodeThatHearsNoPrimaryDefersToThoseThatDo() {
+    start(3);
+    Epoch epoch = roster().epoch();
+    List<Packet> polls = watch(sentBy(s1).and(carrying(Ask.class)));
+    drop(sentTo(s1).and(carrying(Pulse.class)));
+    cluster.runFor(A_WHILE);
+
+    assertThat(polls).isNotEmpty();
+    assertThat(roster().epoch()).as("the epoch, under a working primary").isEqualTo(epoch);
+  }
+
+  @Test
+  void aNodeThatIsCutOffClaimsNothing() {
+    start(3);
+    Epoch epoch = roster().epoch();
+    List<Packet> polls = watch(sentBy(s1).and(carrying(Ask.class)));
+    drop(around(s1));
+    cluster.runFor(A_WHILE);
+
+    assertThat(polls).isNotEmpty();
+    assertThat(roster().epoch()).as("the epoch, under a working primary").isEqualTo(epoch);
+  }
+
+  @Test
+  void ofTwoClaimantsToOneEpochOnlyTheNamedOneGoesOn() {
+    start(4);
+    cluster.save(W);
+    p.cutPower();
+    var race = impose(Fate.HELD, Kind.COMPARE_AND_SET, s1, s2);
+    urge(s1);
+    urge(s2);
+    cluster.await("both claim", () -> race.caught() == 2);
+    List<Packet> fences = watch(carrying(Fence.class));
+    // The winner must not finish before the loser has read the record.
+    var slowly = hold(carrying(Fenced.class));
+    race.lift();
+    Machine winner = cluster.machine(roster().claimant());
+    cluster.runFor(ofSeconds(1));
+
+    assertThat(fences).extracting(Packet::from).as("who fences").containsOnly(winner.name());
+    slowly.lift();
+    awaitPrimary(winner);
+    assertRecoversWith(W);
+  }
+
+  @Test
+  void aClaimantThatMissesItsAnswerFindsItsClaimAndGoesOn() {
+    start(3);
+    p.cutPower();
+    var lost = impose(Fate.UNANSWERED, Kind.COMPARE_AND_SET, s1);
+    reserveRecordFor(s1);
+    claim(s1);
+    Epoch claimed = roster().epoch();
+    lost.lift();
+    awaitPrimary(s1);
+
+    assertThat(roster().epoch()).isEqualTo(claimed);
+  }
+
+  @Test
+  void aFencedStandbyIgnoresTheOldPrimary() {
+    start(4);
+    cutFromCoordinator(p, s1);
+    drop(around(p, s1).and(withinAFence().negate()));
+    drop(around(p).and(withinAFence()));
+    // The old primary must not learn of the new epoch, even from an answer.
+    drop(
+        sentTo(p)
+            .and(
+                carrying(Message.Outdated.class)
+                    .or(carrying(Probe.class))
+                    .or(carrying(Follow.class))
+                    .or(carrying(Message.Leave.class))));
+    takeOver(s2);
+    Pending w = log(W);
+    cluster.runFor(ofMillis(500));
+
+    assertThat(hasLogged(s1, w.position())).isFalse();
+    assertThat(w.isSaved()).isFalse();
+    assertRecoversWithout(W);
+  }
+
+  @Test
+  void aStandbyFencedDuringASyncAcknowledgesNothingThatItsAnswerLeftOut() {
+    start(4);
+    cutFromCoordinator(p);
+    s1.loop().stall(Lane.SYNC);
+    drop(logTo(s2).and(sentBy(p)));
+    Pending w = log(W);
+    cluster.await(s1 + " logs the write", () -> hasLogged(s1, w.position()));
+    assertThat(hasSynced(s1, w.position())).isFalse();
+
+    drop(around(p).and(sentBy(s1).and(carrying(Ack.class)).negate()));
+    var unfinished = hold(carrying(Invite.class).or(carrying(Pulse.class)).and(sentTo(s1)));
+    claim(s2);
+    awaitSent(s1 + " answers the fence", sentBy(s1).and(carrying(Fenced.class)));
+    s1.loop().unstall(Lane.SYNC);
+    awaitPrimary(s2);
+    unfinished.lift();
+
+    assertThat(w.isSaved()).isFalse();
+    assertRecoversWith(W);
+  }
+
+  @Test
+  void aCopyThatEndsShortOfTheBestLogIsNotAdopted() {
+    start(4);
+    Backup old = s1.backup();
+    saveOnlyOn(s1);
+    p.cutPower();
+    cluster.heal();
+    drop(sentBy(s1).and(carrying(Pulse.class)));
+    var copy = hold(packet -> packet.message() instanceof Follow follow && follow.tail());
+    claim(s2);
+    cluster.await(s2 + " asks for the best log", () -> copy.caught() > 0);
+    s1.rollBack(old);
+    s1.start();
+    copy.lift();
+    awaitSent("the old disk answers", sentBy(s1).and(logTo(s2)));
+    cluster.runFor(A_WHILE);
+
+    assertWaits(s2, p);
+    assertRecoversWith(W);
+  }
+
+  @Test
+  void aLaterEpochBeatsALongerLog() {
+    start(4);
+    var unaware = cutFromCoordinator(p, r);
+    var partition = drop(around(p, r));
+    IntStream.range(0, 10).forEach(i -> log("abandoned" + i));
+    takeOver(s1);
+    cluster.save(W);
+    s1.kill();
+    s2.kill();
+    assertThat(cluster.standbys()).containsExactly(s2);
+    Position longer = p.store().last().position();
+
+    reserveRecordFor(p);
+    partition.lift();
+    unaware.lift();
+    boot(s1, s2);
+    cluster.await(p + " hears of the epoch", () -> p.store().promised().equals(roster().epoch()));
+    assertThat(List.of(s1, s2)).noneMatch(each -> hasLogged(each, longer));
+    takeOver(p);
+
+    assertRecoversWith(W);
+    assertRecoversWithout("abandoned0");
+  }
+
+  @Test
+  void aDeposedPrimaryDropsItsUncommittedTail() {
+    start(3);
+    cutFromCoordinator(p);
+    drop(around(p));
+    Pending w = log(W);
+    takeOver(s1);
+    cluster.save("later");
+
+    assertThat(hasSynced(p, w.position())).isTrue();
+    assertRecoversWithout(W);
+    assertThat(refusalOf(w.outcome().join())).isEqualTo(Code.OUTCOME_UNKNOWN);
+  }
+
+  @Test
+  void aSupersededClaimantOpensNoEpochOnTheWordOfItsFormerGroup() {
+    startTwoListedAndThreeUnlisted();
+    List<Backup> old = List.of(p.backup(), s1.backup());
+    Machine successor = cluster.machine("n4");
+    var isolation = drop(around(r).and(carrying(Succeed.class).negate()));
+    cluster.save(W);
+    claim(r);
+    Epoch superseded = roster().epoch();
+    awaitSent(r + " begins to fence", sentBy(r).and(carrying(Fence.class)));
+    r.pause();
+
+    reserveRecordFor(successor);
+    cluster.await("another takes over", () -> cluster.primary().equals(successor));
+    p.kill();
+    s1.kill();
+    cluster.await(
+        "the group is all new",
+        () ->
+            roster().members().size() == 2
+                && !roster().lists(p.name())
+                && !roster().lists(s1.name()));
+    p.rollBack(old.getFirst());
+    s1.rollBack(old.getLast());
+    cutFromCoordinator(p, s1);
+    drop(around(r, p, s1));
+    isolation.lift();
+    boot(p, s1);
+    List<Packet> answers = watch(sentTo(r).and(carrying(Fenced.class)));
+    r.resume();
+    cluster.runFor(ofSeconds(3));
+
+    assertThat(answers).extracting(Packet::from).contains(p.name(), s1.name());
+    assertThat(r.store().last().epoch()).as("a superseded epoch").isLessThan(superseded);
+    assertRecoversWith(W);
+  }
+
+  @Test
+  void aFirstGroupIsListedOnlyOnceItsStandbyHasSyncedTheLog() {
+    start(4);
+    s2.loop().stall(Lane.SYNC);
+    r.loop().stall(Lane.SYNC);
+    saveOnlyOn(s1);
+    p.cutPower();
+    claim(s1);
+    cluster.await(
+        s1 + " opens its epoch", () -> s1.store().last().epoch().equals(roster().epoch()));
+    cluster.heal();
+    cluster.runFor(ofSeconds(1));
+
+    assertThat(s2.store().last()).isEqualTo(s1.store().last());
+    assertThat(cluster.primary()).isEqualTo(p);
+    assertRecoversWith(W);
+  }
+
+  @Test
+  void aFirstGroupIsListedOnlyOnceItsPrimaryHasSyncedTheLog() {
+    start(3);
+    p.cutPower();
+    s1.loop().stall(Lane.SYNC);
+    claim(s1);
+    cluster.runFor(ofSeconds(1));
+
+    assertThat(s2.store().last().epoch()).isEqualTo(roster().epoch());
+    assertThat(s2.store().durable()).isEqualTo(s1.store().last().position());
+    assertThat(cluster.primary()).isEqualTo(p);
+    assertRecoversWith("first");
+  }
+
+  @Test
+  void aClaimantCommitsNothingBeforeItsGroupIsListed() {
+    start(4);
+    drop(logTo(s2, r).and(sentBy(p)).or(sentTo(p).and(carrying(Ack.class))));
+    Pending w = log(W);
+    awaitAck(s1, w.position());
+    p.cutPower();
+    var listing = imposeOnListing(Fate.LOST, s1);
+    claim(s1);
+    cluster.runFor(limits().maxLag());
+
+    assertThat(listing.caught()).isPositive();
+    assertThat(List.of(s2, r)).anyMatch(each -> hasSynced(each, w.position()));
+    assertThat(List.of(s1, s2, r)).noneMatch(each -> cluster.holds(each, W) || each.isServing());
+    assertThat(refusalOf(cluster.await(cluster.put(s1, "early")))).isEqualTo(Code.UNAVAILABLE);
+    assertRecoversWith(W);
+  }
+
+  @Test
+  void aClaimantThatFencesBothStandbysAndDiesIsSuperseded() {
+    start(4);
+    Epoch first = roster().epoch();
+    drop(around(p).and(around(r)));
+    drop(carrying(Fenced.class).and(sentTo(r)));
+    claim(r);
+    cluster.await(
+        "both standbys are fenced",
+        () -> Stream.of(s1, s2).allMatch(each -> each.store().promised().isAfter(first)));
+    r.cutPower();
+    cluster.await("another takes over", () -> roster().primary().isPresent());
+
+    assertThat(roster().epoch()).isGreaterThan(first.next());
+    assertRecoversWith("first");
+  }
+
+  @Test
+  void aWorkingPrimaryRepairsARecordThatRolledBack() {
+    Roster latest = rollBackTheRecordBehindATakeover();
+    cluster.runFor(A_WHILE);
+
+    assertThat(roster()).as("the repaired record").isEqualTo(latest);
+    assertRecoversWith(W);
+  }
+
+  @Test
+  void aStandbyRepairsARecordThatRolledBackBeforeItTakesOver() {
+    Roster latest = rollBackTheRecordBehindATakeover();
+    s1.cutPower();
+    cluster.runFor(A_WHILE);
+
+    assertThat(roster().epoch()).as("the repaired record").isGreaterThan(latest.epoch());
+    assertRecoversWith(W);
+  }
+
+  /** The first group's other members never hear of the second. Gives the second. */
+  private Roster rollBackTheRecordBehindATakeover() {
+    start(5);
+    cluster.leaveFaultModel();
+    Versioned earlier = cluster.coordinator().current();
+    s2.cutPower();
+    takeOver(s1);
+    p.cutPower();
+    cluster.awaitHealthy();
+    cluster.save(W);
+    cluster.runFor(ofSeconds(1));
+    Roster latest = roster();
+    cluster.coordinator().rollBackTo(earlier);
+    assertThat(cluster.primary()).isEqualTo(p);
+    return latest;
+  }
+
+  /** The primary cannot reach the coordinator, so the group stays as it is. */
+  private void startTwoListedAndThreeUnlisted() {
+    cluster = new Cluster(world, Layout.of(5));
+    boot(cluster.machine("n1"), cluster.machine("n2"));
+    cluster.awaitHealthy();
+    cast();
+    imposeOnListing(Fate.REFUSED, p);
+    cluster.machines().forEach(Machine::start);
+    cluster.await("all serve", () -> cluster.machines().stream().allMatch(Machine::isServing));
+    cluster.runFor(ofSeconds(3));
+  }
+
+  private static Predicate<Packet> withinAFence() {
+    return carrying(Fence.class).or(carrying(Fenced.class));
+  }
+}
