@@ -34,7 +34,7 @@ final class Reads {
   /** Any thread. */
   CompletableFuture<Snapshot> read(ReadTerms terms) {
     try {
-      requireServing();
+      requireServing(terms);
       if (!terms.fresh() && hasReached(terms)) {
         return CompletableFuture.completedFuture(pin(terms));
       }
@@ -58,10 +58,13 @@ final class Reads {
     }
   }
 
-  private void requireServing() {
-    if (!freshness.isServing()) {
-      throw lagging();
+  private void requireServing(ReadTerms terms) {
+    if (freshness.isServing()) {
+      return;
     }
+    // However far behind this node is, a snapshot that it knows reclaimed is gone everywhere.
+    terms.at().ifPresent(self.store().snapshots()::requireUnreclaimed);
+    throw lagging();
   }
 
   private Refusal lagging() {
@@ -121,7 +124,7 @@ final class Reads {
     void attempt() {
       try {
         if (!terms.fresh() && waiters.contains(this) && hasReached(terms)) {
-          requireServing();
+          requireServing(terms);
           Snapshot snapshot = pin(terms);
           waiters.remove(this);
           if (!result.complete(snapshot)) {

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import tessera.cluster.Environment;
 import tessera.cluster.NodeSettings;
 import tessera.cluster.env.Network.Envelope;
@@ -33,6 +34,7 @@ public final class Self {
   private final Store store;
   private final Listener listener;
   private final Set<String> unreachable = new HashSet<>();
+  private @Nullable Member replacedPrimary;
   private Member member;
   private Roster roster;
   private List<Member> registry = List.of();
@@ -168,9 +170,12 @@ public final class Self {
         .send(to.peer(), new Envelope(store.clusterId(), member, epoch(), message));
   }
 
-  /** Whether a connection to the node broke, and nothing has come from it since. */
+  /**
+   * Whether a connection to the node broke or another run has taken its name, and nothing has come
+   * from it since.
+   */
   public boolean isUnreachable(Member other) {
-    return unreachable.contains(other.peer());
+    return unreachable.contains(other.peer()) || other.equals(replacedPrimary);
   }
 
   public void lostTouch(String peerAddress) {
@@ -179,5 +184,8 @@ public final class Self {
 
   public void heardFrom(Member other) {
     unreachable.remove(other.peer());
+    primary()
+        .filter(primary -> primary.name().equals(other.name()))
+        .ifPresent(primary -> replacedPrimary = primary.equals(other) ? null : primary);
   }
 }

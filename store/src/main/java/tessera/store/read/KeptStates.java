@@ -132,6 +132,16 @@ public final class KeptStates implements Snapshots {
   }
 
   @Override
+  public void requireUnreclaimed(long seq) {
+    State latest = newest;
+    if (latest != null
+        && seq < latest.manifest().reclaimed().seq()
+        && latest.manifest().history().epochOf(seq).isPresent()) {
+      throw SNAPSHOT_EXPIRED.because("snapshot " + seq + " has been reclaimed");
+    }
+  }
+
+  @Override
   public long newestSeq() {
     State state = newest;
     return state == null ? 0 : state.manifest().seq();
@@ -183,9 +193,7 @@ public final class KeptStates implements Snapshots {
     if (latest != null && latest.manifest().history().epochOf(seq).isEmpty()) {
       return WRITE_LOST.because("snapshot " + seq + " was given up by a forced recovery");
     }
-    if (latest != null && seq < latest.manifest().reclaimed().seq()) {
-      return SNAPSHOT_EXPIRED.because("snapshot " + seq + " has been reclaimed");
-    }
+    requireUnreclaimed(seq);
     if (latest == null || oldest == null || seq < oldest.getKey()) {
       return TOO_STALE.because("this node does not have snapshot " + seq + "; another may");
     }

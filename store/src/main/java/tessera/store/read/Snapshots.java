@@ -16,6 +16,11 @@ public interface Snapshots {
    */
   Snapshot at(long seq);
 
+  /**
+   * Throws {@code snapshot_expired} if the seq is behind the reclaim point that this node knows.
+   */
+  void requireUnreclaimed(long seq);
+
   /** The newest snapshot's number. */
   long newestSeq();
 
