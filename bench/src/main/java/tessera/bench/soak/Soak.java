@@ -70,6 +70,11 @@ public record Soak(Plan plan, Duration duration, ClusterLimits limits, Consumer<
       Measurements measured = traffic.finish();
       timed("read everything", driver, () -> Audit.readEverything(driver));
       return measured;
+    } catch (IllegalStateException stuck) {
+      // A wrong answer from before the cluster got stuck is the best clue to why it did.
+      progress.accept(
+          "stuck; violations so far: " + Audit.check(driver, limits, true).violations());
+      throw stuck;
     }
   }
 
