@@ -34,13 +34,13 @@ public final class Listing {
     this.id = id;
   }
 
-  /** Reads back what {@link #stored()} gave. */
+  /** Reads back what {@link #stored()} or {@link #packed()} gave. */
   public static Listing fromStored(byte[] stored, Schema schema) {
     BytesRef id = find(stored, Member.ID);
     if (id == null) {
       throw new IllegalArgumentException("not a stored listing: it has no id");
     }
-    return new Listing(stored, schema, decode(id).getFirst().getBytes(UTF_8));
+    return new Listing(Packing.unpack(stored), schema, decode(id).getFirst().getBytes(UTF_8));
   }
 
   /** The id as UTF-8. */
@@ -50,6 +50,11 @@ public final class Listing {
 
   public byte[] stored() {
     return stored;
+  }
+
+  /** The stored form with its long values compressed, as a segment holds it. */
+  public byte[] packed() {
+    return Packing.pack(stored, schema);
   }
 
   /** The values of a text or keyword field; empty if absent. */

@@ -21,7 +21,8 @@ import tools.jackson.core.io.JsonStringEncoder;
  * value   = vint bytes     JSON as it was sent, on one line; in a patch, empty to remove the field
  * </pre>
  *
- * The segment that holds a listing supplies the version, the checksum and the schema.
+ * The segment that holds a listing {@linkplain Packing packs} its long values, and supplies the
+ * version, the checksum and the schema.
  */
 record Member(int tag, BytesRef name, BytesRef value) implements Comparable<Member> {
   static final int ID = 0;

@@ -54,7 +54,7 @@ public final class Projection {
     return new Projection(chosen, others, schema);
   }
 
-  /** Appends one JSON object, on one line. */
+  /** Appends one JSON object, on one line. The listing may be packed. */
   public void write(BytesRef stored, BytesRefBuilder json) {
     Members members = new Members(stored.bytes, stored.offset, stored.length);
     while (members.next() && members.tag <= lastTag) {
@@ -62,7 +62,7 @@ public final class Projection {
         byte[] prefix = prefixes[members.tag];
         if (prefix != null) {
           json.append(prefix, 0, prefix.length);
-          json.append(stored.bytes, members.valueOffset, members.valueLength);
+          Packing.appendJson(stored.bytes, members.valueOffset, members.valueLength, json);
         }
       } else if (others == null || others.contains(members.name())) {
         json.append((byte) ',');
@@ -70,7 +70,7 @@ public final class Projection {
         json.append(stored.bytes, members.nameOffset, members.nameLength);
         json.append((byte) '"');
         json.append((byte) ':');
-        json.append(stored.bytes, members.valueOffset, members.valueLength);
+        Packing.appendJson(stored.bytes, members.valueOffset, members.valueLength, json);
       }
     }
     json.append((byte) '}');

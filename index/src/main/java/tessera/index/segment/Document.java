@@ -25,6 +25,7 @@ public final class Document {
           a.rank != b.rank ? Long.compare(b.rank, a.rank) : Arrays.compareUnsigned(a.id(), b.id());
 
   private final Listing listing;
+  private final byte[] packed;
   private final long rank;
   private final OptionalLong[] numbersByOrdinal;
   private final BytesRefBuilder terms = new BytesRefBuilder();
@@ -32,6 +33,7 @@ public final class Document {
 
   private Document(Listing listing, Schema schema) {
     this.listing = listing;
+    packed = listing.packed();
     numbersByOrdinal = new OptionalLong[schema.fields().size()];
     terms.grow(listing.stored().length * 5 / 4); // Enough for most text.
     for (Field field : schema.fields()) {
@@ -54,6 +56,10 @@ public final class Document {
 
   byte[] id() {
     return listing.id();
+  }
+
+  byte[] packed() {
+    return packed;
   }
 
   OptionalLong number(Field field) {

@@ -32,7 +32,7 @@ final class FlushSource implements Source {
 
   @Override
   public BytesRef stored(int position) {
-    return new BytesRef(documents[position].listing().stored());
+    return new BytesRef(documents[position].packed());
   }
 
   @Override

@@ -37,7 +37,7 @@ public final class Segment {
     expect(contents, Analysis.VERSION, "analysis version");
     expect(contents, schema.fingerprint(), "schema fingerprint");
     size = contents.nextInt();
-    expect(contents, SegmentWriter.UNCOMPRESSED, "codec");
+    expect(contents, SegmentWriter.PACKED_VALUES, "codec");
     stored = new StoredListings(contents);
     ids = new BytesColumn(contents);
     idIndex = new HashIndex(contents);

@@ -16,7 +16,7 @@ import tessera.index.text.Analysis;
  *
  * <pre>
  * identity   contents only: {@link Analysis#VERSION}, schema fingerprint, listing count
- * stored     contents: codec, 0 for none; then the {@link StoredListings}
+ * stored     contents: codec, 1 for packed values; then the {@link StoredListings}
  * ids        a {@link BytesColumn}, and a {@link HashIndex} from an id to its position
  * numbers    for each numeric field, its {@linkplain NumericValues#write column}
  * prefixes   contents: offset; then the {@linkplain SortedPrefixWriter prefixes} of all positions
@@ -29,7 +29,7 @@ final class SegmentWriter {
   /** A posting is a position and one more bit, in a non-negative int. */
   static final int MAX_SIZE = 1 << 30;
 
-  static final int UNCOMPRESSED = 0;
+  static final int PACKED_VALUES = 1;
 
   private final Source source;
   private final Schema schema;
@@ -65,7 +65,7 @@ final class SegmentWriter {
     out.describe(schema.fingerprint());
     out.describe(size);
     Longs starts = Longs.allocate(size + 1L, scratch);
-    out.describe(UNCOMPRESSED);
+    out.describe(PACKED_VALUES);
     StoredListings.write(out, size, source::stored, starts);
     writeIds(starts);
     SortedPrefixWriter prefixes = new SortedPrefixWriter(schema, writeNumbers(), size);

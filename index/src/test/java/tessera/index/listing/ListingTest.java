@@ -53,6 +53,45 @@ class ListingTest {
   }
 
   @Test
+  void longValuesShrinkAndHeadlinesStayPlain() {
+    String text = "A sturdy oak table, which seats six and folds flat for storage. ".repeat(4);
+    Listing described = put("{\"id\":\"a\",\"description\":\"" + text + "\"}");
+    assertThat(described.packed().length).isLessThan(described.stored().length * 2 / 3);
+    Listing titled = put("{\"id\":\"a\",\"title\":\"" + text + "\"}");
+    assertThat(titled.packed()).isEqualTo(titled.stored());
+  }
+
+  @Property
+  void packingLosesNothingAndNeverGrows(
+      @ForAll @From("prose") String description, @ForAll @From("prose") String note) {
+    ObjectNode json = Json.MAPPER.createObjectNode().put("id", "a");
+    Listing listing = put(json.put("description", description).put("stock", 3).put("note", note));
+    byte[] packed = listing.packed();
+    assertThat(packed.length).isLessThanOrEqualTo(listing.stored().length);
+    assertThat(Listing.fromStored(packed, SCHEMA)).isEqualTo(listing);
+    BytesRefBuilder projected = new BytesRefBuilder();
+    Projection.all(SCHEMA).write(new BytesRef(packed), projected);
+    assertThat(projected.get().utf8ToString()).isEqualTo(json.toString());
+  }
+
+  /** Mostly common letters, so that it is packed, with any other character among them. */
+  @Provide
+  Arbitrary<String> prose() {
+    Arbitrary<String> letters = Arbitraries.strings().withChars("etao in").ofMaxLength(80);
+    Arbitrary<String> others = Arbitraries.strings().withCharRange('\0', '\ud7ff').ofMaxLength(9);
+    return Arbitraries.oneOf(letters, others).list().map(pieces -> String.join("", pieces));
+  }
+
+  @Property
+  void theTextCodeGivesBackAnyBytes(@ForAll byte[] text) {
+    BytesRefBuilder code = new BytesRefBuilder();
+    TextCode.encode(text, 0, text.length, code);
+    BytesRefBuilder decoded = new BytesRefBuilder();
+    TextCode.decode(code.toBytesRef().bytes, 0, text.length, decoded);
+    assertThat(decoded.get()).isEqualTo(new BytesRef(text));
+  }
+
+  @Test
   void layoutAndNullsAreDropped() {
     assertThat(
             put(

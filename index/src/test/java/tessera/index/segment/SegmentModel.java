@@ -122,7 +122,7 @@ final class SegmentModel {
     BytesRefBuilder stored = new BytesRefBuilder();
     for (int position = 0; position < size(); position++) {
       segment.stored(position, stored);
-      assertThat(stored.get()).isEqualTo(new BytesRef(listings.get(position).stored()));
+      assertThat(stored.get()).isEqualTo(new BytesRef(listings.get(position).packed()));
     }
   }
 

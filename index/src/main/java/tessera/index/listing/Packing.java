@@ -1,0 +1,84 @@
+package tessera.index.listing;
+
+import java.util.List;
+import org.apache.lucene.store.ByteArrayDataInput;
+import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.BytesRefBuilder;
+import tessera.index.schema.Field;
+import tessera.index.schema.Schema;
+
+/**
+ * Compresses a stored listing's long values, each by itself. What a page of hits usually shows (the
+ * id, headlines, numbers and short values) stays as it is, and so costs a search nothing.
+ *
+ * <pre>
+ * packed value = 0x00 vint code      the length of the JSON, then its {@link TextCode}
+ * </pre>
+ *
+ * No JSON starts with a zero byte. A value that would not shrink is left as it is.
+ */
+final class Packing {
+  private static final byte MARK = 0;
+  private static final int MIN_VALUE_BYTES = 32;
+
+  private Packing() {}
+
+  static byte[] pack(byte[] stored, Schema schema) {
+    List<Member> members = Members.decode(stored);
+    members.replaceAll(member -> suits(member, schema) ? packed(member) : member);
+    return Member.encode(members);
+  }
+
+  static byte[] unpack(byte[] stored) {
+    List<Member> members = Members.decode(stored);
+    members.replaceAll(Packing::unpacked);
+    return Member.encode(members);
+  }
+
+  /** Appends the JSON of a value, packed or not. */
+  static void appendJson(byte[] stored, int offset, int length, BytesRefBuilder json) {
+    if (stored[offset] == MARK) {
+      ByteArrayDataInput in = new ByteArrayDataInput(stored, offset + 1, length - 1);
+      int jsonLength = in.readVInt();
+      TextCode.decode(stored, in.getPosition(), jsonLength, json);
+    } else {
+      json.append(stored, offset, length);
+    }
+  }
+
+  private static boolean suits(Member member, Schema schema) {
+    if (member.tag() == Member.ID || member.value().length < MIN_VALUE_BYTES) {
+      return false;
+    }
+    if (member.tag() == Member.NAMED) {
+      return true;
+    }
+    Field field = schema.fields().get(member.tag());
+    return !field.headline() && !field.type().isNumeric();
+  }
+
+  private static Member packed(Member member) {
+    BytesRef json = member.value();
+    BytesRefBuilder value = new BytesRefBuilder();
+    value.append(MARK);
+    int rest = json.length;
+    for (; rest > 0x7F; rest >>>= 7) {
+      value.append((byte) (rest | 0x80));
+    }
+    value.append((byte) rest);
+    TextCode.encode(json.bytes, json.offset, json.length, value);
+    return value.length() < json.length
+        ? new Member(member.tag(), member.name(), value.get())
+        : member;
+  }
+
+  private static Member unpacked(Member member) {
+    BytesRef value = member.value();
+    if (value.bytes[value.offset] != MARK) {
+      return member;
+    }
+    BytesRefBuilder json = new BytesRefBuilder();
+    appendJson(value.bytes, value.offset, value.length, json);
+    return new Member(member.tag(), member.name(), json.get());
+  }
+}

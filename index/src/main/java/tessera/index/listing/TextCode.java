@@ -1,0 +1,108 @@
+package tessera.index.listing;
+
+import java.util.Arrays;
+import org.apache.lucene.util.BitUtil;
+import org.apache.lucene.util.BytesRefBuilder;
+
+/**
+ * A fixed Huffman code for JSON text in the Latin alphabet, at about five bits a byte. Being fixed,
+ * it needs no table beside a short value, and a merge copies what it coded. Part of the format.
+ *
+ * <p>The code is canonical: bytes take ascending codes in order of length and then of value. Codes
+ * are written from their first bit on, and fill each byte from its lowest bit.
+ */
+final class TextCode {
+  private static final int MIN_BITS = 3;
+  private static final int MAX_BITS = 12;
+
+  /** The bytes of each length from {@link #MIN_BITS}, by their counts in English listings. */
+  private static final String[] BY_LENGTH = {
+    " ",
+    "aeinort",
+    "cdlsu",
+    "\"fghmpy",
+    ",-.bkvw",
+    "012S",
+    "35ABCDMPT[]x",
+    "'()/46789:<>EFGHILNORW\\jqz\u00c3", // The last starts most accented letters in UTF-8.
+    "!#$%&*+;=?@JKQUVXYZ^_`{|}~"
+  };
+
+  /** So many codes fit in a word beside the bits that are left of a byte. */
+  private static final int CODES_PER_WORD = (Long.SIZE - Byte.SIZE) / MAX_BITS;
+
+  /** By byte: its code, first bit lowest, above a byte that holds the code's length. */
+  private static final int[] CODES = new int[1 << Byte.SIZE];
+
+  /** By the next {@link #MAX_BITS} bits: the byte that they start with, above its code's length. */
+  private static final char[] BYTES = new char[1 << MAX_BITS];
+
+  static {
+    int code = 0;
+    for (int bits = MIN_BITS; bits <= MAX_BITS; bits++, code <<= 1) {
+      for (int value = 0; value < CODES.length; value++) {
+        if (lengthOf(value) == bits) {
+          int reversed = Integer.reverse(code++) >>> (Integer.SIZE - bits);
+          CODES[value] = (reversed << Byte.SIZE) | bits;
+          for (int next = reversed; next < BYTES.length; next += 1 << bits) {
+            BYTES[next] = (char) ((value << Byte.SIZE) | bits);
+          }
+        }
+      }
+    }
+  }
+
+  private TextCode() {}
+
+  /** Appends the code of some text, filled out to a byte. */
+  static void encode(byte[] text, int from, int length, BytesRefBuilder to) {
+    to.grow(to.length() + Math.ceilDiv(length * MAX_BITS, Byte.SIZE) + Long.BYTES);
+    byte[] out = to.bytes();
+    int at = to.length();
+    long pending = 0;
+    int pendingBits = 0;
+    for (int i = from; i < from + length; i++) {
+      int code = CODES[text[i] & 0xFF];
+      pending |= (long) (code >>> Byte.SIZE) << pendingBits;
+      pendingBits += code & 0xFF;
+      BitUtil.VH_LE_LONG.set(out, at, pending);
+      at += pendingBits >>> 3;
+      pending >>>= pendingBits & ~7;
+      pendingBits &= 7;
+    }
+    to.setLength(at + Integer.signum(pendingBits));
+  }
+
+  /** Appends the {@code length} bytes whose code starts at {@code from}. */
+  static void decode(byte[] code, int from, int length, BytesRefBuilder to) {
+    to.grow(to.length() + length + CODES_PER_WORD);
+    byte[] out = to.bytes();
+    int end = to.length() + length;
+    int bitsRead = 0;
+    // The last round may decode past the end, into the slack.
+    for (int at = to.length(); at < end; at += CODES_PER_WORD) {
+      long word = wordAt(code, from + (bitsRead >>> 3)) >>> (bitsRead & 7);
+      for (int i = 0; i < CODES_PER_WORD; i++) {
+        int entry = BYTES[(int) word & (BYTES.length - 1)];
+        out[at + i] = (byte) (entry >>> Byte.SIZE);
+        word >>>= entry; // A shift takes only the low six bits.
+        bitsRead += entry & 0xFF;
+      }
+    }
+    to.setLength(end);
+  }
+
+  private static long wordAt(byte[] bytes, int offset) {
+    return offset + Long.BYTES <= bytes.length
+        ? (long) BitUtil.VH_LE_LONG.get(bytes, offset)
+        : (long) BitUtil.VH_LE_LONG.get(Arrays.copyOfRange(bytes, offset, offset + Long.BYTES), 0);
+  }
+
+  private static int lengthOf(int value) {
+    int index = 0;
+    while (index < BY_LENGTH.length && BY_LENGTH[index].indexOf(value) < 0) {
+      index++;
+    }
+    return MIN_BITS + index;
+  }
+}
