@@ -29,6 +29,7 @@ final class Intake {
   private final Self self;
   private final Supplier<Optional<Writer>> writer;
   private final WriteBudget budget = new WriteBudget();
+  private final Backlog backlog = new Backlog();
 
   Intake(Self self, Supplier<Optional<Writer>> writer) {
     this.self = self;
@@ -41,12 +42,14 @@ final class Intake {
       reply.accept(new Bounced(write.id()));
       return;
     }
-    if (!budget.tryTake(write.body())) {
+    if (backlog.isStale(self.now()) || !budget.tryTake(write.body())) {
       reply.accept(new Forwarded(write.id(), WriteBudget.SPENT));
       return;
     }
+    Backlog.Entry entry = backlog.add(write.body(), self.now());
     Consumer<Message> finish =
         message -> {
+          backlog.remove(entry);
           budget.giveBack(write.body());
           reply.accept(message);
         };

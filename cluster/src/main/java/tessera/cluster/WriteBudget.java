@@ -17,8 +17,12 @@ final class WriteBudget {
 
   private final AtomicLong takenBytes = new AtomicLong();
 
+  static long costBytes(byte[] body) {
+    return body.length + OVERHEAD_BYTES;
+  }
+
   boolean tryTake(byte[] body) {
-    if (takenBytes.addAndGet(body.length + OVERHEAD_BYTES) > LIMIT_BYTES) {
+    if (takenBytes.addAndGet(costBytes(body)) > LIMIT_BYTES) {
       giveBack(body);
       return false;
     }
@@ -26,6 +30,6 @@ final class WriteBudget {
   }
 
   void giveBack(byte[] body) {
-    takenBytes.addAndGet(-(body.length + OVERHEAD_BYTES));
+    takenBytes.addAndGet(-costBytes(body));
   }
 }
