@@ -16,17 +16,17 @@ final class SortedPrefixWriter {
   private final NumericValues ranks;
   private final int width;
   private final int[] positions = new int[CHUNK];
-  private final long[] keys = new long[CHUNK];
+  private final long[] values = new long[CHUNK];
 
   /** The state of one order. A key is a value, with its bits flipped if the order descends. */
   private record Selection(NumericValues values, long flip, Best best) {}
 
   SortedPrefixWriter(Schema schema, NumericValues[] valuesByOrdinal, int segmentSize) {
-    SortOrders orders = new SortOrders(schema, field -> valuesByOrdinal[field].presentCount() > 0);
+    SortOrders orders = new SortOrders(schema, at -> valuesByOrdinal[at].presentCount() > 0);
     for (SortOrders.Order order : orders.all()) {
-      NumericValues values = valuesByOrdinal[order.field().ordinal()];
+      NumericValues field = valuesByOrdinal[order.field().ordinal()];
       Best best = new Best(SortedPrefix.sizeFor(segmentSize));
-      selections.add(new Selection(values, order.descending() ? -1 : 0, best));
+      selections.add(new Selection(field, order.descending() ? -1 : 0, best));
     }
     ranks = valuesByOrdinal[schema.rank().ordinal()];
     width = Packed.widthFor(segmentSize - 1);
@@ -43,9 +43,15 @@ final class SortedPrefixWriter {
     for (int from = 0; from < list.size(); from += CHUNK) {
       int to = Math.min(list.size(), from + CHUNK);
       boolean hasKeptRank = ranks.get(list.position(to - 1)) <= highestKeptRank;
+      NumericValues gathered = null;
+      int count = 0;
       for (Selection selection : selections) {
         if (hasKeptRank || !selection.values().equals(ranks)) {
-          offer(list, from, to, selection);
+          if (!selection.values().equals(gathered)) {
+            gathered = selection.values();
+            count = gather(list, from, to, gathered);
+          }
+          selection.best().offer(values, selection.flip(), positions, count);
         }
       }
     }
@@ -54,18 +60,16 @@ final class SortedPrefixWriter {
     }
   }
 
-  private void offer(PostingList list, int from, int to, Selection selection) {
-    // Gathering apart from offering lets the cache misses overlap.
+  /** Gathering apart from offering lets the cache misses overlap, and serves both directions. */
+  private int gather(PostingList list, int from, int to, NumericValues field) {
     int count = 0;
     for (int i = from; i < to; i++) {
       int position = list.position(i);
       positions[count] = position;
-      keys[count] = selection.values().get(position) ^ selection.flip();
-      count += selection.values().has(position) ? 1 : 0;
+      values[count] = field.get(position);
+      count += field.has(position) ? 1 : 0;
     }
-    for (int i = 0; i < count; i++) {
-      selection.best().offer(keys[i], positions[i]);
-    }
+    return count;
   }
 
   private void writePrefix(SegmentOutput out, PostingList list, int size, Selection selection)
@@ -100,15 +104,21 @@ final class SortedPrefixWriter {
       count = 0;
     }
 
-    void offer(long key, int position) {
-      if (count < limit) {
-        keys[count] = key;
-        positions[count] = position;
+    /** Positions ascend from call to call, so a key that ties with the worst is worse still. */
+    void offer(long[] values, long flip, int[] offered, int offeredCount) {
+      int next = 0;
+      for (; next < offeredCount && count < limit; next++) {
+        keys[count] = values[next] ^ flip;
+        positions[count] = offered[next];
         if (++count == limit) {
           heapify();
         }
-      } else if (isBefore(key, position, 0)) {
-        sink(0, count, key, position);
+      }
+      for (long worst = keys[0]; next < offeredCount; next++) {
+        if ((values[next] ^ flip) < worst) {
+          sink(0, count, values[next] ^ flip, offered[next]);
+          worst = keys[0];
+        }
       }
     }
 
