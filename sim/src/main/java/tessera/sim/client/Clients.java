@@ -56,7 +56,7 @@ public final class Clients {
     market.history.add(new History.Fault(nowNanos, nowNanos + time.toNanos()));
   }
 
-  /** Says that pins may expire at any time, for lack of room or because a clock has jumped. */
+  /** Says that pins may expire at any time, for lack of room. */
   public void expectEarlyExpiry() {
     diskLimitReachable = true;
   }

@@ -67,6 +67,8 @@ final class Shopper {
           snapshot.close();
         };
     visit.ask(
-        service -> service.read(terms), pinned -> visit.use(pinned, answer, refused), refused);
+        service -> service.read(terms),
+        pinned -> visit.use(pinned, terms, answer, refused),
+        refused);
   }
 }

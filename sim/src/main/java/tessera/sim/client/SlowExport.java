@@ -93,13 +93,17 @@ final class SlowExport {
           opened = visit.call();
           trace.add(Answers.opening(snapshot.token()).toString());
           market.world.coverage().add("exports resumed", cursor == null ? 0 : 1);
-          visit.use(snapshot, this::advance, this::cut);
+          proceed(snapshot);
         },
         refusal -> {
           trace = ExportTrace.refused(Answers.of(refusal));
           resumable = refusal.code().retryable();
           end();
         });
+  }
+
+  private void proceed(Snapshot snapshot) {
+    visit.use(snapshot, Market.within(snapshot.token()), this::advance, this::cut);
   }
 
   private void cut(Refusal refusal) {
@@ -130,7 +134,7 @@ final class SlowExport {
       end();
     } else {
       Duration wait = market.open ? pause : Duration.ZERO;
-      visit.later(wait, () -> visit.use(snapshot, this::advance, this::cut));
+      visit.later(wait, () -> proceed(snapshot));
     }
   }
 

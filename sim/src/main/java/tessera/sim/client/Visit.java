@@ -57,14 +57,14 @@ final class Visit {
 
   /**
    * Reads from a snapshot as a server does. A merge takes no seq, so a pin may be revoked while its
-   * snapshot lives on: then it is pinned afresh. The work owns the pin unless it throws.
+   * snapshot lives on: then the node is asked again, on these terms. The work owns the pin unless
+   * it throws.
    */
-  void use(Snapshot snapshot, Consumer<Snapshot> work, Consumer<Refusal> refused) {
+  void use(Snapshot snapshot, ReadTerms terms, Consumer<Snapshot> work, Consumer<Refusal> refused) {
     if (snapshot.isRevoked()) {
       world.coverage().count("pins revoked");
-      ReadTerms same = Market.within(snapshot.token());
       snapshot.close();
-      ask(each -> each.read(same), again -> use(again, work, refused), refused);
+      ask(each -> each.read(terms), again -> use(again, terms, work, refused), refused);
       return;
     }
     try {
