@@ -17,12 +17,19 @@ record Episode(
     long struckNanos,
     long mendedNanos,
     long healedNanos) {
+  private static final Duration LEAD_IN = Duration.ofMillis(500);
+
   Duration timeToHeal() {
     return Duration.ofNanos(healedNanos - mendedNanos);
   }
 
   boolean overlaps(Call call) {
-    return call.receivedNanos() >= struckNanos && call.sentNanos() <= healedNanos;
+    return call.receivedNanos() >= struckNanos && covers(call.sentNanos());
+  }
+
+  /** What was sent much before the strike is still waiting because of an earlier fault. */
+  boolean covers(long sentNanos) {
+    return sentNanos >= struckNanos - LEAD_IN.toNanos() && sentNanos <= healedNanos;
   }
 
   boolean spared(Call call) {

@@ -72,6 +72,7 @@ record Impact(Duration writeGap, Duration slowestWrite, long reads, long readsRe
             .collect(groupingBy(Write::batch))
             .values()
             .stream()
+            .filter(tries -> episode.covers(tries.getFirst().call().sentNanos()))
             .mapToLong(tries -> waitNanos(episode, tries))
             .max()
             .orElse(0));
