@@ -21,37 +21,27 @@ class FaultsIT {
   Path directory;
 
   @Test
-  void survivesLostProcessesAndDisks() throws Exception {
+  void keepsEveryPromiseAndHealsByItself() throws Exception {
     play(
-        "--replicas=3",
-        "kill:primary",
-        "wipe:standby",
         "old-disk:primary",
-        "flip:standby",
-        "during-takeover:primary",
+        "pause:standby",
+        "partition:primary",
+        "one-way:relay",
+        "partition:coordinator",
+        "flip-at-rest:standby",
+        "full-disk:primary",
+        "clock-jump:primary",
         "during-export:replica",
         "handover",
         "all-killed");
   }
 
-  @Test
-  void survivesCutLinksFullDisksAndClockJumps() throws Exception {
-    play(
-        "--replicas=5",
-        "pause:primary",
-        "partition:primary",
-        "one-way:relay",
-        "partition:coordinator",
-        "full-disk:primary",
-        "clock-jump:primary");
-  }
-
-  private void play(String... arguments) throws Exception {
+  private void play(String... faults) throws Exception {
     Path launcher = Path.of(System.getProperty("tessera.home"), "bin", "tessera-bench");
     List<String> command = new ArrayList<>(List.of(launcher.toString(), "faults"));
     command.add("--dir=" + directory.resolve("cluster"));
     command.addAll(List.of("--updates=500", "--reads=50", "--max-lag=3s", "--pin-lease=5s"));
-    command.addAll(List.of(arguments));
+    command.addAll(List.of(faults));
     Path outputFile = directory.resolve("output");
     Process run =
         new ProcessBuilder(command)

@@ -3,6 +3,7 @@ package tessera.bench.faults;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -45,6 +46,16 @@ final class Clocks {
         "FAKETIME_DONT_FAKE_MONOTONIC=1",
         // That fix makes every timed wait of a JVM return at once.
         "FAKETIME_FORCE_MONOTONIC_FIX=0");
+  }
+
+  /** Deletes what libfaketime leaves when killed, which would upset the pid's next owner. */
+  void tidyAfter(LocalProcess server) {
+    try {
+      Files.deleteIfExists(Path.of("/dev/shm/faketime_shm_" + server.pid()));
+      Files.deleteIfExists(Path.of("/dev/shm/sem.faketime_sem_" + server.pid()));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   /** The server's clock jumps within two seconds. */

@@ -72,6 +72,9 @@ final class Stage implements AutoCloseable {
     signalKill(servers);
     for (LocalProcess server : servers) {
       server.kill();
+      if (clocks != null) {
+        clocks.tidyAfter(server);
+      }
     }
   }
 
