@@ -104,12 +104,11 @@ final class FaultRun {
     fail(aim + " missed its moment " + MAX_MISSES_IN_A_ROW + " times");
   }
 
-  /** The newest, and the oldest that still has a key, which has been through the most faults. */
+  /** All of the newest, and the oldest key that holds, which has been through the most faults. */
   private void bringBackKeepsakes() throws InterruptedException {
     keepsakes.getLast().bringBack(driver);
     for (Keepsake keepsake : keepsakes) {
-      if (keepsake.keyMustBeRemembered(driver)) {
-        keepsake.bringBack(driver);
+      if (keepsake.repeatBatch(driver)) {
         return;
       }
     }

@@ -34,15 +34,18 @@ record Keepsake(long takenNanos, String id, SentBatch batch, Answer acknowledgem
         driver.search(Driver.anyOf(driver.nodes()), Json.object()));
   }
 
-  boolean keyMustBeRemembered(Driver driver) {
-    return driver.nowNanos() - takenNanos < KEY_LIFETIME.toNanos();
+  /** Returns false, and sends nothing, if the key may have been forgotten by now. */
+  boolean repeatBatch(Driver driver) throws InterruptedException {
+    if (driver.nowNanos() - takenNanos > KEY_LIFETIME.toNanos()) {
+      return false;
+    }
+    driver.commit(batch);
+    return true;
   }
 
   /** The checker judges the answers. */
   void bringBack(Driver driver) throws InterruptedException {
-    if (keyMustBeRemembered(driver)) {
-      driver.commit(batch);
-    }
+    repeatBatch(driver);
     for (String node : driver.nodes()) {
       driver.get(node, id, Json.object().put("token", acknowledgement.token()));
       if (page.next() != null) {
