@@ -17,6 +17,7 @@
     <module>cli</module>
     <module>verify</module>
     <module>bench</module>
+    <module>peers</module>
     <module>sim</module>
     <module>acceptance</module>
   </modules>

@@ -56,6 +56,8 @@ is_built() {
   local target=$ROOT/$1/target jar name newer
   [[ -d $target/lib && ! -e $target/building.stamp ]] || return 1
   for jar in "$target"/tessera-*.jar "$target"/lib/tessera-*.jar; do
+    # A module that needs no other leaves the second pattern unmatched.
+    [[ $jar == */lib/'tessera-*.jar' ]] && continue
     [[ -f $jar ]] || return 1
     name=${jar##*/tessera-}
     name=$ROOT/${name%%-*}

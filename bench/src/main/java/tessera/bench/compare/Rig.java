@@ -3,6 +3,7 @@ package tessera.bench.compare;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -26,7 +27,11 @@ final class Rig {
     Engine start(Http http, Site site) throws IOException, InterruptedException;
   }
 
-  record Contender(String name, Starter starter) {}
+  record Contender(String name, String javaOptions, Starter starter) {
+    String describe() {
+      return (name + " " + javaOptions).strip();
+    }
+  }
 
   @Spec(Spec.Target.MIXEE)
   CommandSpec spec;
@@ -52,7 +57,7 @@ final class Rig {
   @Option(
       names = "--out",
       description = "For results and logs. Like runs already there are shown too.")
-  Path out = Path.of("bench-results");
+  Path out = Path.of("bench-results", Long.toString(Instant.now().getEpochSecond()));
 
   @Option(
       names = "--seed",
@@ -61,7 +66,9 @@ final class Rig {
 
   Contender tessera(String name, Path checkout, String options) {
     return new Contender(
-        name, (http, site) -> TesseraEngine.start(http, site, checkout, replicas, options));
+        name,
+        options,
+        (http, site) -> TesseraEngine.start(http, site, checkout, replicas, options));
   }
 
   /** Runs each in turn, so many times, each time on a new cluster. Returns the exit code. */
@@ -75,14 +82,11 @@ final class Rig {
     Cores cores = Cores.divide(primaryCores, replicaCores, driverCores);
     cores.pinDriver();
     String layout =
-        "cores %d+%dx%d%s %s"
+        "cores %d+%dx%d%s"
             .formatted(
-                primaryCores,
-                replicas,
-                replicaCores,
-                cores.areShared(replicas) ? " shared" : "",
-                javaOptions);
-    Runs runs = open(traffic.describe() + ", " + layout.strip());
+                primaryCores, replicas, replicaCores, cores.areShared(replicas) ? " shared" : "");
+    String names = String.join(" v ", contenders.stream().map(Contender::describe).toList());
+    Runs runs = open(String.join(", ", names, traffic.describe(), layout));
     for (int round = 0; round < rounds; round++) {
       for (Contender contender : contenders) {
         Path logs =

@@ -19,6 +19,9 @@ final class Table {
           "(?!search ).* p(50|99\\.9) ms|(?!ack |search ).* (missed %|(served|refused) p99 ms)"
               + "|driver cores|.* growth|index MiB (early|late)");
 
+  private static final Pattern DETAIL_BESIDE_SEARCHES =
+      Pattern.compile(".*(B/update|MiB.*|load.*)|updates/CPU-s");
+
   private Table() {}
 
   static String full(Runs runs) {
@@ -27,7 +30,12 @@ final class Table {
 
   /** Leaves out what is seldom wanted, so as to fit a screen. */
   static String brief(Runs runs) {
-    return of(runs, DETAIL.asMatchPredicate().negate());
+    boolean searched = runs.all().getFirst().figures().containsKey("searches/s");
+    return of(
+        runs,
+        name ->
+            !DETAIL.matcher(name).matches()
+                && !(searched && DETAIL_BESIDE_SEARCHES.matcher(name).matches()));
   }
 
   /** Three significant digits. An infinite time is that of a request that was missed. */

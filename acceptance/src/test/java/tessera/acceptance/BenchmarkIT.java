@@ -1,0 +1,49 @@
+package tessera.acceptance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.io.CleanupMode.ON_SUCCESS;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tessera.bench.cluster.LocalCluster;
+import tessera.bench.engine.TesseraEngine;
+import tessera.bench.http.Http;
+import tessera.bench.measure.Load;
+import tessera.bench.measure.Mix;
+import tessera.bench.measure.Result;
+import tessera.bench.measure.Run;
+
+class BenchmarkIT {
+  @Test
+  void measuresARunningClusterAndChecksItsAnswers(@TempDir(cleanup = ON_SUCCESS) Path directory)
+      throws Exception {
+    var load =
+        new Load(
+            Mix.FLASH,
+            5_000,
+            100,
+            1,
+            0,
+            50,
+            "",
+            Duration.ofSeconds(1),
+            Duration.ofSeconds(3),
+            0,
+            1);
+    Result result;
+    try (LocalCluster cluster = LocalCluster.create(directory, 1, Testbed.limits(3, 300, 0));
+        var http = new Http()) {
+      var engine = TesseraEngine.find(http, cluster.addresses().getFirst().http());
+      result = new Run(engine, load, 1, _ -> {}).run();
+    }
+
+    assertThat(result.faults()).isEmpty();
+    assertThat(result.checked()).isGreaterThan(500);
+    for (String name :
+        new String[] {"updates/CPU-s", "written B/update", "shipped B/update", "searches/s"}) {
+      assertThat(result.figures().get(name)).as(name).isPositive().isFinite();
+    }
+  }
+}

@@ -1,0 +1,101 @@
+package tessera.bench.measure;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import tessera.bench.engine.Engine;
+import tessera.bench.engine.Engine.Ack;
+import tessera.bench.engine.Engine.Answer;
+import tessera.bench.engine.Engine.Outcome;
+import tessera.bench.engine.Query;
+import tessera.bench.engine.Update;
+import tessera.verify.oracle.Json;
+
+class SampleTest {
+  private static final Query BROWSE =
+      new Query("browse", "{\"filter\":{\"category\":\"c1\"},\"fields\":[\"stock\"]}");
+
+  private final List<CompletableFuture<Ack>> acks = new ArrayList<>();
+
+  @Test
+  void answersAreJudgedAtTheirSnapshotInTheOrderOfCommits() {
+    Sample sample = twoOverlappingPuts(true, 2, 1);
+    assertThat(sample.sawEveryWrite()).isTrue();
+    assertThat(sample.applyWrites()).isEmpty();
+    assertThat(sample.covers(BROWSE)).isTrue();
+    assertThat(sample.fault(BROWSE, answer(1, 20))).isEmpty();
+    assertThat(sample.fault(BROWSE, answer(2, 10))).isEmpty();
+    assertThat(sample.fault(BROWSE, answer(2, 20))).isPresent();
+  }
+
+  @Test
+  void aGapInTheSeqsIsNoticed() {
+    assertThat(twoOverlappingPuts(true, 1, 3).sawEveryWrite()).isFalse();
+  }
+
+  @Test
+  void withoutSnapshotsAListingThatTwoBatchesRacedForIsWrittenAgain() {
+    Sample sample = twoOverlappingPuts(false, 0, 0);
+    assertThat(sample.applyWrites()).singleElement().matches(put -> put.line().contains(":20"));
+    assertThat(sample.fault(BROWSE, answer(0, 20))).isEmpty();
+    assertThat(sample.fault(BROWSE, answer(0, 10))).isPresent();
+  }
+
+  private Sample twoOverlappingPuts(boolean snapshots, long firstSeq, long secondSeq) {
+    var sample = new Sample(new Unanswering(snapshots, acks), "another");
+    for (int stock : new int[] {10, 20}) {
+      var put = Update.put("{\"id\":\"a\",\"category\":\"c1\",\"stock\":" + stock + "}");
+      var _ = sample.write(List.of(put), "key" + stock);
+    }
+    acks.get(0).complete(new Ack(Outcome.SAVED, firstSeq, ""));
+    acks.get(1).complete(new Ack(Outcome.SAVED, secondSeq, ""));
+    return sample;
+  }
+
+  private static Answer answer(long snapshot, int stock) {
+    String body =
+        """
+        {"snapshot": %d, "hits": [{"id": "a", "stock": %d}], "total": {"value": 1, "exact": true}}
+        """
+            .formatted(snapshot, stock);
+    return new Answer(true, () -> Json.parse(body));
+  }
+
+  /** Leaves it to the test to answer writes. */
+  private record Unanswering(boolean hasSnapshots, List<CompletableFuture<Ack>> acks)
+      implements Engine {
+    @Override
+    public CompletableFuture<Ack> write(List<Update> updates, String idempotencyKey) {
+      acks.add(new CompletableFuture<>());
+      return acks.getLast();
+    }
+
+    @Override
+    public Server primary() {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public List<Server> replicas() {
+      return List.of();
+    }
+
+    @Override
+    public int saturatingUpdates() {
+      return 1;
+    }
+
+    @Override
+    public CompletableFuture<Answer> read(Server server, Query query) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public Stats stats(Server server) {
+      throw new UnsupportedOperationException();
+    }
+  }
+}
