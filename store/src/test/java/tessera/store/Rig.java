@@ -89,7 +89,7 @@ final class Rig implements AutoCloseable {
     for (LiveSegment live : snapshot.index().segments()) {
       for (int position = 0; position < live.segment().size(); position++) {
         if (live.isLive(position)) {
-          live.segment().stored(position, stored);
+          live.stored(position, stored);
           Listing listing =
               Listing.fromStored(Arrays.copyOf(stored.bytes(), stored.length()), SCHEMA);
           long value = listing.number(SCHEMA.field("stock").orElseThrow()).orElseThrow();

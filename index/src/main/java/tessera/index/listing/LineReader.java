@@ -168,10 +168,19 @@ final class LineReader {
       }
       field.sortable(parser.getString());
     } else if (parser.hasToken(JsonToken.START_ARRAY)) {
-      while (parser.nextToken() != JsonToken.END_ARRAY) {
-        checkString(field);
-      }
+      checkStrings(field);
     } else {
+      checkString(field);
+    }
+  }
+
+  private void checkStrings(Field field) {
+    for (int count = 1; parser.nextToken() != JsonToken.END_ARRAY; count++) {
+      if (field.type() == FieldType.KEYWORD && count > Operations.MAX_KEYWORD_VALUES) {
+        throw TOO_LARGE
+            .because("a list may hold up to " + Operations.MAX_KEYWORD_VALUES + " keywords")
+            .at(field(field.name()));
+      }
       checkString(field);
     }
   }

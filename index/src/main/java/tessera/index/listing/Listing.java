@@ -24,6 +24,9 @@ import tools.jackson.core.ObjectReadContext;
  * must not change the arrays that they pass in or get back.
  */
 public final class Listing {
+  /** As JSON this is at most half the limit, and the numbers of a full schema about a quarter. */
+  private static final int LARGE_BYTES = Operations.MAX_LISTING_BYTES / 8;
+
   private final byte[] stored;
   private final Schema schema;
   private final byte[] id;
@@ -106,6 +109,21 @@ public final class Listing {
           .at("line " + patch.line());
     }
     return result;
+  }
+
+  /**
+   * Whether it is anywhere near the size limit. If not, no change of its {@linkplain Numeral
+   * numerals} can take it there, or change this answer.
+   */
+  public boolean isLarge() {
+    int restBytes = stored.length;
+    Members members = new Members(stored, 0, stored.length);
+    for (int start = 0; restBytes > LARGE_BYTES && members.next(); ) {
+      int end = members.valueOffset + members.valueLength;
+      restBytes -= Numeral.isNumeralTag(members.tag, schema) ? end - start : 0;
+      start = end;
+    }
+    return restBytes > LARGE_BYTES;
   }
 
   @Override

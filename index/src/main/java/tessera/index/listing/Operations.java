@@ -26,6 +26,7 @@ public final class Operations {
   public static final int MAX_LISTING_BYTES = 1 << 20;
   public static final int MAX_ID_BYTES = 256;
   public static final int MAX_KEYWORD_BYTES = 4096;
+  public static final int MAX_KEYWORD_VALUES = 1000;
 
   private static final BytesRef BYTE_ORDER_MARK = new BytesRef("\uFEFF");
 

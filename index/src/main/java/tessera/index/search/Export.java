@@ -55,7 +55,7 @@ public final class Export {
   /** Appends the listing that {@link #advance()} last reached, as a JSON object on one line. */
   public void write(BytesRefBuilder json) {
     Hit hit = Objects.requireNonNull(last, "no listing has been reached");
-    hit.segment().stored(hit.position(), stored);
+    hit.live().stored(hit.position(), stored);
     request.fields.write(stored.get(), json);
   }
 

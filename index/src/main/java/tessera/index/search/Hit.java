@@ -1,5 +1,6 @@
 package tessera.index.search;
 
+import tessera.index.segment.LiveSegment;
 import tessera.index.segment.Segment;
 
 /**
@@ -10,7 +11,11 @@ import tessera.index.segment.Segment;
  * @param lowerTier whether it lacks the sort field, or, in best match, has a word only outside its
  *     headline
  */
-record Hit(long key, boolean lowerTier, Segment segment, int position) implements Comparable<Hit> {
+record Hit(long key, boolean lowerTier, LiveSegment live, int position) implements Comparable<Hit> {
+  Segment segment() {
+    return live.segment();
+  }
+
   @Override
   public int compareTo(Hit other) {
     if (key != other.key) {
@@ -19,8 +24,8 @@ record Hit(long key, boolean lowerTier, Segment segment, int position) implement
     if (lowerTier != other.lowerTier) {
       return Boolean.compare(lowerTier, other.lowerTier);
     }
-    return segment == other.segment
+    return segment() == other.segment()
         ? Integer.compare(position, other.position)
-        : Segment.compareRankOrder(segment, position, other.segment, other.position);
+        : Segment.compareRankOrder(segment(), position, other.segment(), other.position);
   }
 }

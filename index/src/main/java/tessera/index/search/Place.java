@@ -4,6 +4,7 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
+import tessera.index.segment.LiveSegment;
 import tessera.index.segment.Segment;
 
 /**
@@ -76,7 +77,7 @@ public final class Place {
   }
 
   /** A mark that sorts before just those hits of the segment that come after this place. */
-  Hit markIn(Segment segment) {
-    return new Hit(key, lowerTier, segment, firstAfter(segment) - 1);
+  Hit markIn(LiveSegment live) {
+    return new Hit(key, lowerTier, live, firstAfter(live.segment()) - 1);
   }
 }

@@ -134,7 +134,7 @@ final class Planner {
   }
 
   private boolean requireRanges(Condition.Ranges ranges) {
-    NumericColumn column = segment.numbers(ranges.field());
+    NumericColumn column = live.numbers(ranges.field());
     if (!overlap(ranges, column)) {
       return false;
     }
@@ -163,7 +163,7 @@ final class Planner {
       }
       case Condition.Keywords keywords -> sieves.add(Union.noneOf(keywords, segment));
       case Condition.Ranges ranges -> {
-        NumericColumn column = segment.numbers(ranges.field());
+        NumericColumn column = live.numbers(ranges.field());
         if (overlap(ranges, column)) {
           sieves.add(
               ranges.valueCount() > 1

@@ -4,6 +4,7 @@ import java.util.List;
 import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.PriorityQueue;
 import org.jspecify.annotations.Nullable;
+import tessera.index.segment.LiveSegment;
 import tessera.index.segment.Segment;
 
 /**
@@ -22,6 +23,7 @@ final class RankMerge {
 
   /** One segment's place in the merge. */
   static final class Lane {
+    private final LiveSegment live;
     private final Segment segment;
     private final Source source;
     private final int end;
@@ -34,6 +36,7 @@ final class RankMerge {
 
     /** Covers the part of the plan's range that comes after a place, if one is given. */
     Lane(Plan plan, Source source, @Nullable Place after) {
+      live = plan.live();
       segment = plan.segment();
       this.source = source;
       unexamined = Math.max(plan.start(), after == null ? 0 : after.firstAfter(segment));
@@ -98,7 +101,7 @@ final class RankMerge {
     Lane lane = queue.top();
     Hit hit = null;
     if (lane.hasMatch()) {
-      hit = new Hit(0, lowerTier, lane.segment, lane.inHand[lane.taken++]);
+      hit = new Hit(0, lowerTier, lane.live, lane.inHand[lane.taken++]);
     } else {
       lane.refill(batch);
     }

@@ -9,7 +9,6 @@ import tessera.index.Refusal;
 import tessera.index.listing.Projection;
 import tessera.index.segment.IndexView;
 import tessera.index.segment.LiveSegment;
-import tessera.index.segment.Segment;
 
 /** Answers searches and gets for one thread, reusing its buffers. */
 public final class Searcher {
@@ -63,7 +62,7 @@ public final class Searcher {
     for (LiveSegment live : view.segments()) {
       int position = live.find(id);
       if (position >= 0) {
-        write(live.segment(), position, fields, json);
+        write(live, position, fields, json);
         return true;
       }
     }
@@ -92,10 +91,10 @@ public final class Searcher {
   }
 
   private void writeHits(List<Hit> hits, Projection fields, JsonOutput out, BytesRefBuilder json) {
-    List<Segment> segments = new ArrayList<>(hits.size());
+    List<LiveSegment> segments = new ArrayList<>(hits.size());
     for (Hit hit : hits) {
       batch.positions[segments.size()] = hit.position();
-      segments.add(hit.segment());
+      segments.add(hit.live());
     }
     batch.prefetcher.stored(segments, batch.positions);
     out.raw("\"hits\":[");
@@ -107,8 +106,8 @@ public final class Searcher {
     out.raw("]");
   }
 
-  private void write(Segment segment, int position, Projection fields, BytesRefBuilder json) {
-    segment.stored(position, stored);
+  private void write(LiveSegment live, int position, Projection fields, BytesRefBuilder json) {
+    live.stored(position, stored);
     fields.write(stored.get(), json);
   }
 }

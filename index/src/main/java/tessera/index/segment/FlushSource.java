@@ -36,6 +36,11 @@ final class FlushSource implements Source {
   }
 
   @Override
+  public boolean isLarge(int position) {
+    return documents[position].listing().isLarge();
+  }
+
+  @Override
   public OptionalLong number(Field field, int position) {
     return documents[position].number(field);
   }

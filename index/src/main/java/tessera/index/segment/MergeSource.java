@@ -9,11 +9,14 @@ import org.apache.lucene.util.PriorityQueue;
 import org.jspecify.annotations.Nullable;
 import tessera.index.schema.Field;
 
-/** A merge's live listings. Postings are renumbered; no text is analysed again. */
+/**
+ * A merge's live listings. Patches are folded in and postings renumbered; no text is analysed
+ * again.
+ */
 final class MergeSource implements Source {
   private static final int BATCH = 512;
 
-  private final Segment[] inputs;
+  private final LiveSegment[] inputs;
   private final MergeOrder order;
   private final PriorityQueue<Head> heads;
   private final BytesRefBuilder id = new BytesRefBuilder();
@@ -23,7 +26,7 @@ final class MergeSource implements Source {
   private final int[] runEnds;
 
   MergeSource(List<LiveSegment> inputs, MergeOrder order) {
-    this.inputs = inputs.stream().map(LiveSegment::segment).toArray(Segment[]::new);
+    this.inputs = inputs.toArray(LiveSegment[]::new);
     this.order = order;
     runEnds = new int[inputs.size()];
     heads =
@@ -34,7 +37,7 @@ final class MergeSource implements Source {
           }
         };
     for (int input = 0; input < inputs.size(); input++) {
-      Head head = new Head(input, this.inputs[input].terms());
+      Head head = new Head(input, this.inputs[input].segment().terms());
       if (head.advance()) {
         heads.add(head);
       }
@@ -48,7 +51,7 @@ final class MergeSource implements Source {
 
   @Override
   public BytesRef id(int position) {
-    inputs[order.inputOf(position)].id(order.positionInInput(position), id);
+    inputs[order.inputOf(position)].segment().id(order.positionInInput(position), id);
     return id.get();
   }
 
@@ -56,6 +59,11 @@ final class MergeSource implements Source {
   public BytesRef stored(int position) {
     inputs[order.inputOf(position)].stored(order.positionInInput(position), stored);
     return stored.get();
+  }
+
+  @Override
+  public boolean isLarge(int position) {
+    return inputs[order.inputOf(position)].segment().isLarge(order.positionInInput(position));
   }
 
   @Override

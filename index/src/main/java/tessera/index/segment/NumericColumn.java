@@ -1,19 +1,25 @@
 package tessera.index.segment;
 
+import org.jspecify.annotations.Nullable;
 import tessera.index.schema.Field;
 
 /**
  * One numeric field's {@linkplain Field#sortable sortable} values, as {@link NumericValues#write}
- * lays them out.
+ * lays them out, and perhaps the patches that one snapshot sees on top of them. A patch never gives
+ * a position a value or takes one away.
  */
 public final class NumericColumn {
   private final int presentCount;
+  private final long origin;
   private final long min;
   private final long max;
   private final long step;
   private final Packed codes;
   private final Packed absent;
   private final boolean complete;
+  private final @Nullable PatchedColumn patches;
+  private final int stamp;
+  private final Drift drift;
 
   NumericColumn(Varints.Reader contents, int segmentSize) {
     presentCount = contents.nextInt();
@@ -23,6 +29,24 @@ public final class NumericColumn {
     codes = Packed.open(contents);
     absent = Packed.open(contents);
     complete = presentCount == segmentSize;
+    origin = min;
+    patches = null;
+    stamp = 0;
+    drift = Drift.NONE;
+  }
+
+  NumericColumn(NumericColumn written, PatchedColumn patches, int stamp) {
+    this.patches = patches;
+    this.stamp = stamp;
+    drift = patches.drift();
+    min = Math.min(written.min, drift.min());
+    max = Math.max(written.max, drift.max());
+    presentCount = written.presentCount;
+    origin = written.origin;
+    step = written.step;
+    codes = written.codes;
+    absent = written.absent;
+    complete = written.complete;
   }
 
   /** How many positions have a value. */
@@ -30,12 +54,12 @@ public final class NumericColumn {
     return presentCount;
   }
 
-  /** The least value; {@code Long.MAX_VALUE} if there is none. */
+  /** No value is less than this; {@code Long.MAX_VALUE} if there is none. */
   public long min() {
     return min;
   }
 
-  /** The greatest value; {@code Long.MIN_VALUE} if there is none. */
+  /** No value is more than this; {@code Long.MIN_VALUE} if there is none. */
   public long max() {
     return max;
   }
@@ -46,14 +70,39 @@ public final class NumericColumn {
 
   /** The value, which is meaningless unless the position {@link #has} one. */
   public long get(int position) {
-    return min + codes.get(position) * step;
+    return written(position) + move(position);
+  }
+
+  /** Whether any value may differ from the one that was written. */
+  public boolean isPatched() {
+    return patches != null;
+  }
+
+  /** Whether a value may have moved by more than a fraction of itself. */
+  public boolean hasJumps() {
+    return drift.jump() > 0;
+  }
+
+  /** The value before any patch, which is the one that {@link SortedPrefix} goes by. */
+  public long written(int position) {
+    return origin + codes.get(position) * step;
+  }
+
+  /** No value that was written as this or more is now less than the result. */
+  public long lowestFrom(long written) {
+    return Math.max(min, drift.lowestFrom(written));
+  }
+
+  /** No value that was written as this or less is now more than the result. */
+  public long highestUpTo(long written) {
+    return Math.min(max, drift.highestUpTo(written));
   }
 
   /** Sets {@code values[i]} to the value of {@code batch[i]}, or to {@code ifAbsent}. */
   public void gather(int[] batch, int count, long[] values, long ifAbsent) {
     codes.require(batch, count);
     for (int i = 0; i < count; i++) {
-      values[i] = min + codes.getRequired(batch[i]) * step;
+      values[i] = getRequired(batch[i]);
     }
     for (int i = 0; i < count && !complete; i++) {
       values[i] = has(batch[i]) ? values[i] : ifAbsent;
@@ -85,7 +134,7 @@ public final class NumericColumn {
     int kept = 0;
     for (int i = 0; i < count; i++) {
       int position = batch[i];
-      long value = min + codes.getRequired(position) * step;
+      long value = getRequired(position);
       int outside = (int) isBelow(high - low, value - low);
       if (!complete) {
         outside |= (int) absent.getRequired(position);
@@ -94,6 +143,14 @@ public final class NumericColumn {
       kept += 1 ^ outside ^ invert;
     }
     return kept;
+  }
+
+  private long getRequired(int position) {
+    return origin + codes.getRequired(position) * step + move(position);
+  }
+
+  private int move(int position) {
+    return patches == null ? 0 : Slot.move(patches.slot(position, stamp));
   }
 
   /** 1 if {@code a < b} as unsigned, else 0: the borrow of a subtraction, and so not a branch. */

@@ -53,15 +53,18 @@ public final class Prefetcher {
     }
   }
 
-  /** For {@link Segment#stored} of each position, in the segment at the same index. */
-  public void stored(List<Segment> segments, int[] positions) {
+  /** For {@link LiveSegment#stored} of each position, in the segment at the same index. */
+  public void stored(List<LiveSegment> segments, int[] positions) {
     int count = segments.size();
     links = ArrayUtil.growNoCopy(links, count);
     for (int i = 0; i < count; i++) {
-      links[i] = segments.get(i).storedOffset(positions[i]);
+      links[i] = segments.get(i).segment().storedOffset(positions[i]);
+      for (PatchedColumn column : segments.get(i).patches().columns()) {
+        loaded += (int) column.newest(positions[i]);
+      }
     }
     for (int i = 0; i < count; i++) {
-      load(segments.get(i).bytes(), links[i], LISTING_LINES);
+      load(segments.get(i).segment().bytes(), links[i], LISTING_LINES);
     }
   }
 

@@ -19,10 +19,12 @@ import tessera.index.text.Analysis;
  */
 public final class Segment {
   private final CheckedBytes bytes;
+  private final Schema schema;
   private final int size;
   private final StoredListings stored;
   private final BytesColumn ids;
   private final HashIndex idIndex;
+  private final Packed large;
   private final NumericColumn[] numbers;
   private final NumericColumn ranks;
   private final ListContext listContext;
@@ -33,6 +35,7 @@ public final class Segment {
   /** Opens the sections in the order in which {@link SegmentWriter} describes them. */
   private Segment(CheckedBytes bytes, Schema schema) {
     this.bytes = bytes;
+    this.schema = schema;
     Varints.Reader contents = bytes.contents();
     expect(contents, Analysis.VERSION, "analysis version");
     expect(contents, schema.fingerprint(), "schema fingerprint");
@@ -41,6 +44,7 @@ public final class Segment {
     stored = new StoredListings(contents);
     ids = new BytesColumn(contents);
     idIndex = new HashIndex(contents);
+    large = Packed.open(contents);
     numbers = openNumbers(contents, schema, size);
     ranks = numbers[schema.rank().ordinal()];
     SortOrders orders = new SortOrders(schema, ordinal -> numbers[ordinal].presentCount() > 0);
@@ -90,7 +94,10 @@ public final class Segment {
     return -1;
   }
 
-  /** Replaces the builder's content with a listing's {@linkplain Listing#stored() stored form}. */
+  /**
+   * Replaces the builder's content with a listing's {@linkplain Listing#stored() stored form}, as
+   * it was written. A snapshot reads {@link LiveSegment#stored}.
+   */
   public void stored(int position, BytesRefBuilder into) {
     stored.get(Objects.checkIndex(position, size), into);
   }
@@ -142,6 +149,7 @@ public final class Segment {
     return SortedPrefix.open(listContext, prefixesOffset, size, field, descending);
   }
 
+  /** The values as they were written. A snapshot reads {@link LiveSegment#numbers}. */
   public NumericColumn numbers(Field field) {
     return Objects.requireNonNull(numbers[field.ordinal()], "not a numeric field");
   }
@@ -158,6 +166,15 @@ public final class Segment {
   /** A second reader of the same bytes, which trusts no block that this one has verified. */
   Segment unverified(Schema expected) {
     return new Segment(bytes.unverified(), expected);
+  }
+
+  /** See {@link Listing#isLarge}. */
+  boolean isLarge(int position) {
+    return large.get(Objects.checkIndex(position, size)) != 0;
+  }
+
+  Schema schema() {
+    return schema;
   }
 
   CheckedBytes bytes() {

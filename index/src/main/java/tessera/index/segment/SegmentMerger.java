@@ -27,10 +27,7 @@ public final class SegmentMerger {
    */
   public static Moves merge(
       List<LiveSegment> inputs, Schema schema, OutputStream out, Arena scratch) throws IOException {
-    List<LiveSegment> unverified =
-        inputs.stream()
-            .map(in -> new LiveSegment(in.segment().unverified(schema), in.deletes(), in.deleted()))
-            .toList();
+    List<LiveSegment> unverified = inputs.stream().map(input -> input.unverified(schema)).toList();
     long liveCount = inputs.stream().mapToLong(LiveSegment::liveCount).sum();
     if (liveCount == 0) {
       return new MergeOrder(unverified, 0, scratch);

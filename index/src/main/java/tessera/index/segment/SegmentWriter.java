@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.lang.foreign.Arena;
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import org.apache.lucene.util.BytesRef;
 import tessera.index.schema.Field;
 import tessera.index.schema.FieldType;
@@ -18,6 +19,7 @@ import tessera.index.text.Analysis;
  * identity   contents only: {@link Analysis#VERSION}, schema fingerprint, listing count
  * stored     contents: codec, 1 for packed values; then the {@link StoredListings}
  * ids        a {@link BytesColumn}, and a {@link HashIndex} from an id to its position
+ * large      {@link Packed} 1 for each listing near the size limit; of no width if none is
  * numbers    for each numeric field, its {@linkplain NumericValues#write column}
  * prefixes   contents: offset; then the {@linkplain SortedPrefixWriter prefixes} of all positions
  * words      the {@linkplain PostingsWriter lists} of words
@@ -68,6 +70,7 @@ final class SegmentWriter {
     out.describe(PACKED_VALUES);
     StoredListings.write(out, size, source::stored, starts);
     writeIds(starts);
+    writeLarge();
     SortedPrefixWriter prefixes = new SortedPrefixWriter(schema, writeNumbers(), size);
     writePrefixesOfAll(prefixes);
     writeTerms(new TermDictionaryWriter(new PostingsWriter(out, prefixes, size), scratch));
@@ -93,6 +96,11 @@ final class SegmentWriter {
     if (id.bytesEquals(source.id(otherPosition))) {
       throw new IllegalArgumentException("two listings have the id " + id.utf8ToString());
     }
+  }
+
+  private void writeLarge() throws IOException {
+    boolean any = IntStream.range(0, size).anyMatch(source::isLarge);
+    Packed.write(out, size, any ? 1 : 0, position -> source.isLarge(position) ? 1 : 0);
   }
 
   /** Returns the values by field ordinal. */

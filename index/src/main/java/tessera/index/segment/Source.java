@@ -18,6 +18,9 @@ interface Source {
 
   OptionalLong number(Field field, int position);
 
+  /** See {@link tessera.index.listing.Listing#isLarge}. */
+  boolean isLarge(int position);
+
   /** Returns the next {@link Term} key in order, or null, and fills the list with its postings. */
   @Nullable BytesRef nextTerm(PostingList postings);
 }

@@ -7,9 +7,9 @@
  *
  * <p>{@link tessera.index.segment.SegmentBuilder} and {@link tessera.index.segment.SegmentMerger}
  * each feed a {@code Source} to the one {@code SegmentWriter}, whose comment maps the format.
- * {@link tessera.index.segment.Segment} reads it. {@link tessera.index.segment.Deletes} is the only
- * thing that changes afterwards, and a {@link tessera.index.segment.LiveSegment} fixes it at one
- * snapshot.
+ * {@link tessera.index.segment.Segment} reads it. {@link tessera.index.segment.Deletes} and {@link
+ * tessera.index.segment.Patches} are all that changes afterwards, and a {@link
+ * tessera.index.segment.LiveSegment} fixes them at one snapshot.
  *
  * <p>Invariants:
  *

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import static tessera.index.Refusal.Code.INVALID_REQUEST;
 import static tessera.index.Refusal.Code.TOO_LARGE;
 
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.function.IntFunction;
@@ -105,6 +106,10 @@ class OperationsTest {
         Operations.MAX_BATCH_BYTES, TOO_LARGE, n -> DELETE + "\n".repeat(n - DELETE.length()));
     assertLimit(Operations.MAX_LISTING_BYTES, TOO_LARGE, n -> putWith("x", quoted("x", n - 17)));
     assertLimit(Operations.MAX_KEYWORD_BYTES / 2, TOO_LARGE, n -> putWith("tags", quoted("é", n)));
+    assertLimit(
+        Operations.MAX_KEYWORD_VALUES,
+        TOO_LARGE,
+        n -> putWith("tags", Collections.nCopies(n, "\"t\"").toString()));
     assertLimit(Json.MAX_NUMBER_DIGITS, TOO_LARGE, n -> putWith("x", "9".repeat(n)));
     assertLimit(Json.MAX_DEPTH - 2, TOO_LARGE, n -> putWith("x", "[".repeat(n) + "]".repeat(n)));
     assertLimit(

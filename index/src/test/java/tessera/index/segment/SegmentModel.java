@@ -2,6 +2,7 @@ package tessera.index.segment;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.lang.foreign.Arena;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -130,7 +131,8 @@ final class SegmentModel {
   private void prefetchTheEdges(Segment segment) {
     Prefetcher prefetcher = new Prefetcher();
     prefetcher.term(List.of(segment), Term.word(new BytesRef("b")));
-    prefetcher.stored(List.of(segment, segment), new int[] {0, size() - 1});
+    LiveSegment live = new LiveSegment(segment, Deletes.allocate(size(), Arena.ofAuto()), 0);
+    prefetcher.stored(List.of(live, live), new int[] {0, size() - 1});
     KeywordColumn tags = segment.keywords(SCHEMA.field("tags").orElseThrow());
     int[] ordinals = IntStream.range(0, tags.valueCount()).toArray();
     prefetcher.values(segment, tags, ordinals, ordinals.length);

@@ -58,6 +58,11 @@ final class SyntheticSource implements Source {
   }
 
   @Override
+  public boolean isLarge(int position) {
+    return false;
+  }
+
+  @Override
   public OptionalLong number(Field field, int position) {
     if (field.equals(RandomListings.SCHEMA.rank())) {
       return OptionalLong.of(-position);

@@ -22,6 +22,8 @@ public final class ClusterSimulation {
                   "changes of standbys",
                   "handovers done",
                   "merges replayed",
+                  "commits with patches in place",
+                  "merges that carry patches over",
                   "images installed",
                   "files copied",
                   "truncations",

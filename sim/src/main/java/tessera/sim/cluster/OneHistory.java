@@ -13,8 +13,10 @@ import tessera.cluster.group.Roster;
 import tessera.index.segment.CorruptDataException;
 import tessera.store.Store;
 import tessera.store.Token;
+import tessera.store.log.Edit;
 import tessera.store.log.Epoch;
 import tessera.store.log.LogId;
+import tessera.store.log.LogRecord;
 import tessera.store.log.Position;
 
 /**
@@ -114,12 +116,24 @@ final class OneHistory implements Invariant {
 
   private void checkBytes(Machine machine, LogId id) {
     try {
-      int checksum = Arrays.hashCode(machine.store().read(id.position()).bytes());
+      LogRecord record = machine.store().read(id.position());
+      if (!checksums.containsKey(id)) {
+        countPatches(record.edit());
+      }
+      int checksum = Arrays.hashCode(record.bytes());
       if (checksums.computeIfAbsent(id, _ -> checksum) != checksum) {
         throw cluster.stuck("%s committed other bytes as %s".formatted(machine, id));
       }
     } catch (CorruptDataException e) {
       throw cluster.stuck("%s cannot read %s from a sound disk: %s".formatted(machine, id, e));
+    }
+  }
+
+  private void countPatches(Edit edit) {
+    if (edit instanceof Edit.Commit commit && !commit.patchings().isEmpty()) {
+      cluster.world().coverage().count("commits with patches in place");
+    } else if (edit instanceof Edit.Merge merge && merge.patches().bytes().length > 0) {
+      cluster.world().coverage().count("merges that carry patches over");
     }
   }
 

@@ -80,7 +80,7 @@ final class Examiner {
 
   private static void requireSame(
       String read, List<? extends JsonNode> expected, List<JsonNode> actual) {
-    if (!Json.same(
+    if (!Json.sameDigits(
         Json.object().arrayNode().addAll(expected), Json.object().arrayNode().addAll(actual))) {
       throw new Violation("%s should give %s but gives %s", read, expected, actual);
     }

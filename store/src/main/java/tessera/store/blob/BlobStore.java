@@ -16,7 +16,6 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.index.segment.CorruptDataException;
-import tessera.index.segment.Deletes;
 import tessera.store.Blob;
 import tessera.store.Blobs;
 import tessera.store.env.DiskFullException;
@@ -26,6 +25,7 @@ import tessera.store.file.Extent;
 import tessera.store.file.FileOutput;
 import tessera.store.file.Host;
 import tessera.store.log.LogId;
+import tessera.store.part.Journals;
 import tessera.store.part.PartId;
 
 /**
@@ -110,7 +110,7 @@ public final class BlobStore implements Blobs {
   public void adopt(SealedFile finished) {
     held.put(
         finished.blob().name(),
-        new Held(finished.blob(), finished.extent(), finished.deletes(), now()));
+        new Held(finished.blob(), finished.extent(), finished.journals(), now()));
   }
 
   /** Where a held blob is. */
@@ -135,15 +135,15 @@ public final class BlobStore implements Blobs {
     return extent;
   }
 
-  /** Hands over, once, the deletes that were loaded when a segment was finished. */
-  public @Nullable Deletes takeDeletes(Blob blob) {
+  /** Hands over, once, the journals that were loaded when a segment was finished. */
+  public @Nullable Journals takeJournals(Blob blob) {
     Held own = find(blob);
     if (own == null) {
       return null;
     }
-    Deletes deletes = own.deletes;
-    own.deletes = null;
-    return deletes;
+    Journals journals = own.journals;
+    own.journals = null;
+    return journals;
   }
 
   /** Lets peers read these parts too, which lie in the log. */
@@ -332,13 +332,13 @@ public final class BlobStore implements Blobs {
     final Blob blob;
     final Extent extent;
     final Moment since;
-    @Nullable Deletes deletes;
+    @Nullable Journals journals;
     boolean claimed;
 
-    Held(Blob blob, Extent extent, @Nullable Deletes deletes, Moment since) {
+    Held(Blob blob, Extent extent, @Nullable Journals journals, Moment since) {
       this.blob = blob;
       this.extent = extent;
-      this.deletes = deletes;
+      this.journals = journals;
       this.since = since;
     }
   }

@@ -2,12 +2,12 @@ package tessera.store.blob;
 
 import org.jspecify.annotations.Nullable;
 import tessera.index.segment.CorruptDataException;
-import tessera.index.segment.Deletes;
 import tessera.store.Blob;
 import tessera.store.file.Checksums;
 import tessera.store.file.DataFile;
 import tessera.store.file.Directory;
 import tessera.store.file.Extent;
+import tessera.store.part.Journals;
 import tessera.store.part.Part;
 import tessera.store.part.PartId;
 import tessera.store.part.StoredSegment;
@@ -15,9 +15,9 @@ import tessera.store.part.StoredSegment;
 /**
  * A part's file that is durable, warm, and cheap for the loop to put to use.
  *
- * @param deletes those that a segment starts with
+ * @param journals those that a segment starts with
  */
-public record SealedFile(Part part, Extent extent, @Nullable Deletes deletes) {
+public record SealedFile(Part part, Extent extent, @Nullable Journals journals) {
   /** Syncs a finished file and reads it through its mapping. Slow, so for a job. */
   public static SealedFile seal(DataFile file, Directory directory) {
     if (file.length() == 0) {
@@ -27,8 +27,9 @@ public record SealedFile(Part part, Extent extent, @Nullable Deletes deletes) {
     directory.sync();
     PartId id = PartId.parse(file.name()).orElseThrow();
     Extent extent = new Extent(file, 0, file.bytes().byteSize(), Checksums.of(file.bytes()));
-    Deletes deletes = id.kind() == PartId.Kind.SEGMENT ? StoredSegment.loadDeletes(extent) : null;
-    return new SealedFile(Part.filling(id, extent), extent, deletes);
+    Journals journals =
+        id.kind() == PartId.Kind.SEGMENT ? StoredSegment.loadJournals(extent) : null;
+    return new SealedFile(Part.filling(id, extent), extent, journals);
   }
 
   public Blob blob() {

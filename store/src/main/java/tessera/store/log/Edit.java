@@ -3,6 +3,7 @@ package tessera.store.log;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
+import tessera.index.segment.PatchSet;
 import tessera.store.Config;
 import tessera.store.part.Part;
 import tessera.store.part.PartId;
@@ -26,7 +27,8 @@ public sealed interface Edit {
       long servedMillis,
       List<Part> segments,
       Optional<Part> keys,
-      List<Removal> removals)
+      List<Removal> removals,
+      List<Patching> patchings)
       implements Edit {
     @Override
     public List<Part> parts() {
@@ -37,13 +39,18 @@ public sealed interface Edit {
   /** The listings of one segment that a commit replaces or deletes, in ascending order. */
   record Removal(PartId segment, int[] positions) {}
 
+  /** The numbers of one segment that a commit changes in place. */
+  record Patching(PartId segment, PatchSet patches) {}
+
   /**
    * Replaces segments, or runs of keys, by one.
    *
    * @param output absent if no listing was left
    * @param deleted the output's positions that were deleted after it was written, ascending
+   * @param patches those of the output that came after it was written
    */
-  record Merge(List<PartId> inputs, Optional<Part> output, int[] deleted) implements Edit {
+  record Merge(List<PartId> inputs, Optional<Part> output, int[] deleted, PatchSet patches)
+      implements Edit {
     @Override
     public List<Part> parts() {
       return output.stream().toList();

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Optional;
 import org.apache.lucene.store.DataInput;
 import org.apache.lucene.store.DataOutput;
+import tessera.index.segment.PatchSet;
 import tessera.store.Config;
 import tessera.store.Limits;
 import tessera.store.part.Part;
@@ -17,7 +18,8 @@ import tessera.store.part.PartId;
  *
  * <pre>
  * COMMIT  = 1 firstSeq lastSeq servedMillis part... part? (partId positions)...
- * MERGE   = 2 partId... part? positions
+ *             (partId patches)...
+ * MERGE   = 2 partId... part? positions patches
  * RECLAIM = 3 position seq
  * CONFIG  = 4 schema maxLag pinLease maxPinAge maxPinnedBytes nodesPerDisk    times in ns
  * EPOCH   = 5 forced:i8
@@ -26,6 +28,7 @@ import tessera.store.part.PartId;
  * part      = partId length crc32c:i32 inline:i8
  * partId    = kind:i8 epoch number
  * positions = the gaps between them, ascending
+ * patches   = the bytes of a {@link PatchSet}
  * </pre>
  */
 public final class EditCodec {
@@ -92,6 +95,11 @@ public final class EditCodec {
       removal.segment().write(out);
       writePositions(out, removal.positions());
     }
+    out.writeVInt(commit.patchings().size());
+    for (Edit.Patching patching : commit.patchings()) {
+      patching.segment().write(out);
+      patching.patches().write(out);
+    }
   }
 
   private static Edit readCommit(DataInput in) throws IOException {
@@ -107,7 +115,11 @@ public final class EditCodec {
     for (int left = in.readVInt(); left > 0; left--) {
       removals.add(new Edit.Removal(PartId.read(in), readPositions(in)));
     }
-    return new Edit.Commit(firstSeq, lastSeq, servedMillis, segments, keys, removals);
+    List<Edit.Patching> patchings = new ArrayList<>();
+    for (int left = in.readVInt(); left > 0; left--) {
+      patchings.add(new Edit.Patching(PartId.read(in), PatchSet.read(in)));
+    }
+    return new Edit.Commit(firstSeq, lastSeq, servedMillis, segments, keys, removals, patchings);
   }
 
   private static void writeMerge(DataOutput out, Edit.Merge merge) throws IOException {
@@ -118,6 +130,7 @@ public final class EditCodec {
     }
     writePart(out, merge.output());
     writePositions(out, merge.deleted());
+    merge.patches().write(out);
   }
 
   private static Edit readMerge(DataInput in) throws IOException {
@@ -125,7 +138,7 @@ public final class EditCodec {
     for (int left = in.readVInt(); left > 0; left--) {
       inputs.add(PartId.read(in));
     }
-    return new Edit.Merge(inputs, readPart(in), readPositions(in));
+    return new Edit.Merge(inputs, readPart(in), readPositions(in), PatchSet.read(in));
   }
 
   private static void writeConfig(DataOutput out, Config config) throws IOException {

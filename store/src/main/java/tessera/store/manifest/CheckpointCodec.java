@@ -3,6 +3,7 @@ package tessera.store.manifest;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -17,6 +18,7 @@ import tessera.index.schema.Schema;
 import tessera.index.segment.CorruptDataException;
 import tessera.index.segment.Deletes;
 import tessera.index.segment.LiveSegment;
+import tessera.index.segment.PatchSet;
 import tessera.store.file.Checksums;
 import tessera.store.file.DataFile;
 import tessera.store.file.Extent;
@@ -37,19 +39,21 @@ import tessera.store.part.StoredSegment;
  *
  * <pre>
  * file    = logId seq turnoverBytes servedMillis RECLAIM CONFIG GROUP? term...
- *           (placed deletes)... placed... footer           segments, then runs of keys
+ *           (placed deletes patches)... placed... footer   segments, then runs of keys
  * logId   = epoch position
  * term    = logId seqBefore forced:i8
  * placed  = part logFile:string offset                     "" and 0 for a file of its own
  * deletes = the gaps between the deleted positions, ascending
+ * patches = the bytes of a {@link PatchSet}: each live listing's newest values
  * footer  = stamp(the CRC32C of all before it)
  * </pre>
  *
- * No older state is rebuilt from it, so the order of deletes is not kept. An image places no part
+ * No older state is rebuilt from it, so the order of changes is not kept. An image places no part
  * in a log file, which makes it the same bytes on every node.
  */
 public final class CheckpointCodec {
   private static final Stamp FOOTER = new Stamp(0x50435354, 1, 1); // "TSCP"
+  private static final long BLOCK_BYTES = 1 << 16;
 
   /** Finds the parts that a checkpoint names. */
   public interface Locator {
@@ -86,6 +90,7 @@ public final class CheckpointCodec {
     for (StoredSegment segment : manifest.segments()) {
       writePlaced(out, segment, use);
       writeDeletes(out, segment.live());
+      segment.live().allPatches().write(out);
     }
     out.writeVInt(manifest.keyRuns().size());
     for (KeyRun run : manifest.keyRuns()) {
@@ -110,12 +115,20 @@ public final class CheckpointCodec {
   /** Opens the manifest in what {@link #verify} gave, and every part that it names. */
   public static Manifest read(MemorySegment body, Locator locator) {
     try {
-      return read(
-          new ByteBuffersDataInput(List.of(body.asByteBuffer().order(ByteOrder.LITTLE_ENDIAN))),
-          locator);
+      return read(new ByteBuffersDataInput(blocksOf(body)), locator);
     } catch (IOException malformed) {
       throw new UncheckedIOException(malformed);
     }
+  }
+
+  /** A buffer cannot pass 2 GiB, and the patches of a large index can. */
+  private static List<ByteBuffer> blocksOf(MemorySegment body) {
+    List<ByteBuffer> blocks = new ArrayList<>();
+    for (long at = 0; at < body.byteSize(); at += BLOCK_BYTES) {
+      MemorySegment block = body.asSlice(at, Math.min(BLOCK_BYTES, body.byteSize() - at));
+      blocks.add(block.asByteBuffer().order(ByteOrder.LITTLE_ENDIAN));
+    }
+    return blocks;
   }
 
   private static Manifest read(DataInput in, Locator locator) throws IOException {
@@ -225,6 +238,6 @@ public final class CheckpointCodec {
     if (deletes.count() != count) {
       throw new IOException(part.id().name() + " has deletes that the checkpoint lacks");
     }
-    return opened.withAllDeletes();
+    return opened.newest().patch(PatchSet.read(in));
   }
 }

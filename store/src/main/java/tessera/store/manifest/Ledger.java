@@ -4,7 +4,6 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import tessera.index.segment.Deletes;
 import tessera.store.blob.BlobStore;
 import tessera.store.env.DiskFullException;
 import tessera.store.file.Extent;
@@ -14,6 +13,7 @@ import tessera.store.log.Epoch;
 import tessera.store.log.Log;
 import tessera.store.log.LogRecord;
 import tessera.store.log.Position;
+import tessera.store.part.Journals;
 import tessera.store.part.Part;
 
 /**
@@ -113,11 +113,11 @@ public final class Ledger {
     }
   }
 
-  /** Undoes the staging, deletes included. The records stay in the log. */
+  /** Undoes the staging, deletes and patches included. The records stay in the log. */
   void unstage() {
     staged.clear();
     stagedBytes = 0;
-    committed.segments().forEach(each -> each.live().deletes().truncate(each.live().deleted()));
+    committed.segments().forEach(each -> each.live().truncate());
   }
 
   public void commit(Position position) {
@@ -151,8 +151,8 @@ public final class Ledger {
     }
 
     @Override
-    public @Nullable Deletes loadedDeletes(Part part) {
-      return part.inline() ? null : blobs.takeDeletes(part.blob());
+    public @Nullable Journals loadedJournals(Part part) {
+      return part.inline() ? null : blobs.takeJournals(part.blob());
     }
   }
 }

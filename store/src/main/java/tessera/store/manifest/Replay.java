@@ -7,11 +7,11 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
-import tessera.index.segment.Deletes;
 import tessera.store.file.Extent;
 import tessera.store.keys.KeyRun;
 import tessera.store.log.Edit;
 import tessera.store.log.LogRecord;
+import tessera.store.part.Journals;
 import tessera.store.part.Part;
 import tessera.store.part.PartId;
 import tessera.store.part.Stored;
@@ -21,8 +21,8 @@ import tessera.store.part.StoredSegment;
  * The one function from a manifest and a record to the next manifest, for primary, replica and
  * recovery alike. Its cost follows the record's size and the number of parts.
  *
- * <p>Its only effect is to append to journals of deletes, which the older manifest does not see. It
- * opens new parts first, so if one is damaged it has changed nothing.
+ * <p>Its only effect is to append to journals of deletes and patches, which the older manifest does
+ * not see. It opens new parts first, so if one is damaged it has changed nothing.
  */
 final class Replay {
   private static final Comparator<StoredSegment> LARGEST_FIRST =
@@ -32,7 +32,7 @@ final class Replay {
   interface Parts {
     Extent locate(LogRecord record, Part part);
 
-    @Nullable Deletes loadedDeletes(Part part);
+    @Nullable Journals loadedJournals(Part part);
   }
 
   private final LogRecord record;
@@ -98,6 +98,10 @@ final class Replay {
       int index = indexOf(removal.segment());
       segments.set(index, segments.get(index).delete(removal.positions()));
     }
+    for (Edit.Patching patching : commit.patchings()) {
+      int index = indexOf(patching.segment());
+      segments.set(index, segments.get(index).patch(patching.patches()));
+    }
     seq = commit.lastSeq();
     servedMillis = commit.servedMillis();
     turnoverBytes += record.bytes().length;
@@ -109,7 +113,11 @@ final class Replay {
     if (merge.isOfSegments()) {
       long listings = listings();
       require(retire(segments, isInput) == merge.inputs().size(), "merges an unknown segment");
-      merge.output().ifPresent(part -> segments.add(openSegment(part).delete(merge.deleted())));
+      merge
+          .output()
+          .ifPresent(
+              part ->
+                  segments.add(openSegment(part).delete(merge.deleted()).patch(merge.patches())));
       require(listings() == listings, "changes the number of listings");
     } else {
       require(retire(keyRuns, isInput) == merge.inputs().size(), "merges unknown keys");
@@ -143,7 +151,7 @@ final class Replay {
     return StoredSegment.open(
         part,
         parts.locate(record, part),
-        parts.loadedDeletes(part),
+        parts.loadedJournals(part),
         Objects.requireNonNull(settings).schema());
   }
 

@@ -113,7 +113,8 @@ final class Merge {
   }
 
   Edit.Merge edit(Manifest staged) {
-    return new Edit.Merge(inputs(), output, rewrite.deletedSince(staged));
+    return new Edit.Merge(
+        inputs(), output, rewrite.deletedSince(staged), rewrite.patchedSince(staged));
   }
 
   /** The bytes of its output, if that is inline. */

@@ -23,8 +23,12 @@ record MergePolicy(int width, long floorBytes, long maxInputBytes) {
 
   private static final int MAX_TIDIED_AT_ONCE = 64;
 
-  /** A part, and whether a merge already has it. */
-  record Candidate(PartId id, long sizeBytes, long liveBytes, boolean busy) {
+  /**
+   * A part, and whether a merge already has it.
+   *
+   * @param excessPatches how many more patches it has than its size allows for
+   */
+  record Candidate(PartId id, long sizeBytes, long liveBytes, long excessPatches, boolean busy) {
     double deadShare() {
       return 1 - (double) liveBytes / (double) sizeBytes;
     }
@@ -48,7 +52,9 @@ record MergePolicy(int width, long floorBytes, long maxInputBytes) {
         from += inputs.size();
       }
     }
-    mostWasteful(parts, free).ifPresent(part -> merges.add(List.of(part)));
+    mostPatched(free)
+        .or(() -> mostWasteful(parts, free))
+        .ifPresent(part -> merges.add(List.of(part)));
     return merges;
   }
 
@@ -97,6 +103,13 @@ record MergePolicy(int width, long floorBytes, long maxInputBytes) {
       }
     }
     return List.copyOf(wanted.subList(0, count));
+  }
+
+  /** Even the smallest part is allowed as many patches as the lowest tier has bytes. */
+  private Optional<Candidate> mostPatched(List<Candidate> free) {
+    return free.stream()
+        .filter(part -> part.sizeBytes <= maxInputBytes && part.excessPatches > floorBytes)
+        .max(Comparator.comparingLong(Candidate::excessPatches));
   }
 
   /** Judged over the whole index: a small part soon sheds its deletes in its tier's merge. */

@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import tessera.index.segment.CorruptDataException;
 import tessera.index.segment.LiveSegment;
 import tessera.store.Blob;
 import tessera.store.blob.BlobStore;
@@ -33,6 +34,9 @@ public final class Merges {
 
   /** Each tier has its own allowance, so that a small merge never waits behind a large one. */
   private static final int MAX_RUNNING_PER_TIER = 2;
+
+  /** A journal of twice as many patches as listings is worth a rewrite of its segment. */
+  private static final long PATCHES_PER_LISTING = 2;
 
   private static final int MAX_DEBT_IN_WIDTHS = 8;
   private static final Duration PAUSE_AFTER_FAILURE = Duration.ofSeconds(1);
@@ -100,6 +104,8 @@ public final class Merges {
         end(merge);
       } catch (DiskFullException full) {
         // It stays ready, for the next call.
+      } catch (CorruptDataException damage) {
+        failed(merge, 0, damage);
       }
     }
   }
@@ -201,10 +207,12 @@ public final class Merges {
   private static Candidate candidate(Stored part, boolean busy) {
     long sizeBytes = part.part().lengthBytes();
     long liveBytes = sizeBytes;
+    long excessPatches = 0;
     if (part instanceof StoredSegment segment) {
       LiveSegment live = segment.live();
       liveBytes = Math.ceilDiv(sizeBytes * live.liveCount(), live.segment().size());
+      excessPatches = live.patched() - PATCHES_PER_LISTING * live.segment().size();
     }
-    return new Candidate(part.id(), sizeBytes, liveBytes, busy);
+    return new Candidate(part.id(), sizeBytes, liveBytes, excessPatches, busy);
   }
 }

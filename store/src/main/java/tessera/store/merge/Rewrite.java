@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.lang.foreign.Arena;
 import java.util.List;
+import tessera.index.segment.PatchSet;
 import tessera.store.keys.KeyRun;
 import tessera.store.keys.KeyRuns;
 import tessera.store.manifest.Manifest;
@@ -22,6 +23,11 @@ sealed interface Rewrite permits SegmentRewrite, Rewrite.OfKeys {
   /** The output's positions that this state has deleted and the output has not, ascending. */
   default int[] deletedSince(Manifest staged) {
     return new int[0];
+  }
+
+  /** The output's patches that this state has and the output has not. */
+  default PatchSet patchedSince(Manifest staged) {
+    return PatchSet.EMPTY;
   }
 
   record OfKeys(List<KeyRun> inputs) implements Rewrite {

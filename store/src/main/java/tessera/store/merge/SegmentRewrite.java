@@ -11,22 +11,23 @@ import java.util.stream.IntStream;
 import tessera.index.schema.Schema;
 import tessera.index.segment.Deletes;
 import tessera.index.segment.LiveSegment;
+import tessera.index.segment.PatchSet;
 import tessera.index.segment.SegmentMerger;
 import tessera.store.manifest.Manifest;
 import tessera.store.part.StoredSegment;
 
 /**
- * A merge of segments. Each input's journal of deletes is consumed in three stretches: those before
- * the merge are left out, those committed while it ran go in the output's trailer, and the rest go
- * in its record.
+ * A merge of segments. Each input's deletes and patches are consumed in three stretches: those
+ * before the merge are folded in, those committed while it ran go in the output's trailer, and the
+ * rest go in its record.
  */
 final class SegmentRewrite implements Rewrite {
   private final List<StoredSegment> inputs;
   private final Schema schema;
   private final Supplier<Manifest> committed;
 
-  /** How many of each input's deletes the output accounts for. */
-  private int[] accounted;
+  /** The state of each input that the output accounts for. */
+  private List<LiveSegment> accounted;
 
   private IntBinaryOperator moved = (_, _) -> -1;
 
@@ -34,7 +35,7 @@ final class SegmentRewrite implements Rewrite {
     this.inputs = inputs;
     this.schema = schema;
     this.committed = committed;
-    this.accounted = inputs.stream().mapToInt(input -> input.live().deleted()).toArray();
+    this.accounted = inputs.stream().map(StoredSegment::live).toList();
   }
 
   @Override
@@ -50,9 +51,9 @@ final class SegmentRewrite implements Rewrite {
     }
     SegmentMerger.Moves moves = SegmentMerger.merge(live, schema, out, scratch);
     moved = moves::moved;
-    int[] counts = deleteCounts(committed.get());
-    StoredSegment.writeTrailer(out, moves.size(), movedDeletes(counts));
-    accounted = counts;
+    List<LiveSegment> now = inputsIn(committed.get());
+    StoredSegment.writeTrailer(out, moves.size(), movedDeletes(now), movedPatches(now));
+    accounted = now;
   }
 
   @Override
@@ -71,26 +72,44 @@ final class SegmentRewrite implements Rewrite {
 
   @Override
   public int[] deletedSince(Manifest staged) {
-    return movedDeletes(deleteCounts(staged)).sorted().toArray();
+    return movedDeletes(inputsIn(staged)).sorted().toArray();
+  }
+
+  @Override
+  public PatchSet patchedSince(Manifest staged) {
+    return movedPatches(inputsIn(staged));
   }
 
   private boolean isEmpty() {
     return inputs.stream().allMatch(input -> input.live().liveCount() == 0);
   }
 
-  private int[] deleteCounts(Manifest manifest) {
-    return inputs.stream()
-        .mapToInt(input -> manifest.segment(input.id()).orElseThrow().live().deleted())
-        .toArray();
+  private List<LiveSegment> inputsIn(Manifest manifest) {
+    return inputs.stream().map(input -> manifest.segment(input.id()).orElseThrow().live()).toList();
   }
 
-  private IntStream movedDeletes(int[] counts) {
+  private IntStream movedDeletes(List<LiveSegment> now) {
     return IntStream.range(0, inputs.size())
         .flatMap(
             input -> {
-              Deletes deletes = inputs.get(input).live().deletes();
-              return IntStream.range(accounted[input], counts[input])
+              Deletes deletes = now.get(input).deletes();
+              return IntStream.range(accounted.get(input).deleted(), now.get(input).deleted())
                   .map(n -> moved.applyAsInt(input, deletes.get(n)));
             });
+  }
+
+  private PatchSet movedPatches(List<LiveSegment> now) {
+    PatchSet.Builder patches = new PatchSet.Builder();
+    for (int i = 0; i < inputs.size(); i++) {
+      int input = i;
+      LiveSegment merged = inputs.get(input).live();
+      LiveSegment.PatchVisitor carry =
+          (position, numeral) -> {
+            long written = merged.numbers(numeral.field()).get(position);
+            patches.add(moved.applyAsInt(input, position), written, numeral);
+          };
+      now.get(input).forEachPatchAfter(accounted.get(input).patched(), carry);
+    }
+    return patches.build();
   }
 }

@@ -5,6 +5,7 @@ import static tessera.store.file.Layouts.INT;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
 import java.util.PrimitiveIterator;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
@@ -16,6 +17,8 @@ import tessera.index.schema.Schema;
 import tessera.index.segment.CorruptDataException;
 import tessera.index.segment.Deletes;
 import tessera.index.segment.LiveSegment;
+import tessera.index.segment.PatchSet;
+import tessera.index.segment.Patches;
 import tessera.index.segment.Segment;
 import tessera.store.file.Checksums;
 import tessera.store.file.Extent;
@@ -24,77 +27,91 @@ import tessera.store.file.Stamp;
 /**
  * A segment as one manifest sees it.
  *
- * <p>Its part is the index's segment, then the positions ({@code i32}) that were deleted while a
- * merge wrote it, then a {@link Stamp} of: listings, deletes, the CRC32C of the deletes. With the
- * deletes in the part, a node loads them off the loop, and the merge's record stays small.
+ * <p>Its part is the index's segment; then a trailer of what changed while a merge wrote it, which
+ * is the deleted positions ({@code i32}) and a {@link PatchSet}; then a {@link Stamp} of: listings,
+ * deletes, the length of the patches, the CRC32C of the trailer. With the trailer in the part, a
+ * node loads it off the loop, and the merge's record stays small.
  */
 public record StoredSegment(Part part, Extent extent, LiveSegment live) implements Stored {
-  private static final Stamp FOOTER = new Stamp(0x47535354, 1, 3); // "TSSG"
+  private static final Stamp FOOTER = new Stamp(0x47535354, 1, 4); // "TSSG"
 
   /** Completes a part whose segment has been written. */
-  public static void writeTrailer(OutputStream out, int listings, IntStream deleted)
-      throws IOException {
+  public static void writeTrailer(
+      OutputStream out, int listings, IntStream deleted, PatchSet patches) throws IOException {
     CRC32C crc = new CRC32C();
-    DataOutput positions = new OutputStreamDataOutput(new CheckedOutputStream(out, crc));
+    DataOutput trailer = new OutputStreamDataOutput(new CheckedOutputStream(out, crc));
     long count = 0;
     for (PrimitiveIterator.OfInt each = deleted.iterator(); each.hasNext(); count++) {
-      positions.writeInt(each.nextInt());
+      trailer.writeInt(each.nextInt());
     }
-    out.write(FOOTER.encode(listings, count, crc.getValue()));
+    trailer.writeBytes(patches.bytes(), patches.bytes().length);
+    out.write(FOOTER.encode(listings, count, patches.bytes().length, crc.getValue()));
   }
 
-  /** Starts a segment's journal of deletes, in its file's arena. Any thread. */
-  public static Deletes loadDeletes(Extent extent) {
+  /** Starts a segment's journals from its trailer, in its file's arena. Any thread. */
+  public static Journals loadJournals(Extent extent) {
     Trailer trailer = Trailer.of(extent);
-    MemorySegment positions =
-        extent.bytes().asSlice(trailer.offset, (long) trailer.deletes * Integer.BYTES);
-    if (Checksums.of(positions) != trailer.checksum) {
-      throw new CorruptDataException(extent.file().name(), "a segment's deletes have changed");
+    MemorySegment bytes = extent.bytes().asSlice(trailer.offset, trailer.lengthBytes);
+    if (Checksums.of(bytes) != trailer.checksum) {
+      throw new CorruptDataException(extent.file().name(), "a segment's trailer has changed");
     }
     Deletes deletes = Deletes.allocate(trailer.listings, extent.file().arena());
     for (int i = 0; i < trailer.deletes; i++) {
-      deletes.add(positions.getAtIndex(INT, i));
+      deletes.add(bytes.getAtIndex(INT, i));
     }
-    return deletes;
+    Patches patches = Patches.allocate(trailer.listings, extent.file().arena());
+    MemorySegment patchBytes = bytes.asSlice((long) trailer.deletes * Integer.BYTES);
+    patches.apply(new PatchSet(patchBytes.toArray(ValueLayout.JAVA_BYTE)));
+    return new Journals(deletes, patches);
   }
 
-  /** Opens a part, with what {@link #loadDeletes} gave if that was done ahead. */
+  /** Opens a part, with what {@link #loadJournals} gave if that was done ahead. */
   public static StoredSegment open(
-      Part part, Extent extent, @Nullable Deletes loaded, Schema schema) {
+      Part part, Extent extent, @Nullable Journals loaded, Schema schema) {
     MemorySegment bytes = extent.bytes().asSlice(0, Trailer.of(extent).offset);
     Segment segment = Segment.open(part.id().name(), bytes, schema);
-    Deletes deletes = loaded != null ? loaded : loadDeletes(extent);
-    return new StoredSegment(part, extent, new LiveSegment(segment, deletes, deletes.count()));
+    Journals journals = loaded != null ? loaded : loadJournals(extent);
+    LiveSegment asWritten = new LiveSegment(segment, journals.deletes(), 0, journals.patches(), 0);
+    return new StoredSegment(part, extent, asWritten.newest());
   }
 
   /** Adds to the journal, of which this must see all. Older manifests go on seeing their prefix. */
   public StoredSegment delete(int[] positions) {
-    Deletes deletes = live.deletes();
-    if (deletes.count() != live.deleted()) {
-      throw new IllegalStateException(id().name() + " has deletes that its manifest lacks");
-    }
+    requireNewest();
     for (int position : positions) {
-      deletes.add(position);
+      live.deletes().add(position);
     }
-    return withAllDeletes();
+    return newest();
   }
 
-  /** This segment, seeing all of its journal. */
-  public StoredSegment withAllDeletes() {
-    Deletes deletes = live.deletes();
-    return new StoredSegment(
-        part, extent, new LiveSegment(live.segment(), deletes, deletes.count()));
+  /** As {@link #delete}, for patches. */
+  public StoredSegment patch(PatchSet patches) {
+    requireNewest();
+    live.patches().apply(patches);
+    return newest();
   }
 
-  private record Trailer(long offset, int listings, int deletes, int checksum) {
+  /** This segment, seeing all of its journals. */
+  public StoredSegment newest() {
+    return new StoredSegment(part, extent, live.newest());
+  }
+
+  private void requireNewest() {
+    if (live.deletes().count() != live.deleted() || live.patches().stamp() != live.patched()) {
+      throw new IllegalStateException(id().name() + " has changes that its manifest lacks");
+    }
+  }
+
+  private record Trailer(long offset, long lengthBytes, int listings, int deletes, int checksum) {
     static Trailer of(Extent extent) {
       long[] footer =
           FOOTER
               .decodeFooter(extent.bytes())
               .orElseThrow(
                   () -> new CorruptDataException(extent.file().name(), "bad segment footer"));
-      long offset = extent.lengthBytes() - FOOTER.sizeBytes() - footer[1] * Integer.BYTES;
-      return new Trailer(offset, (int) footer[0], (int) footer[1], (int) footer[2]);
+      long lengthBytes = footer[1] * Integer.BYTES + footer[2];
+      long offset = extent.lengthBytes() - FOOTER.sizeBytes() - lengthBytes;
+      return new Trailer(offset, lengthBytes, (int) footer[0], (int) footer[1], (int) footer[3]);
     }
   }
 }

@@ -2,6 +2,7 @@ package tessera.store.write;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import tessera.index.listing.Numeral;
 import tessera.index.listing.Operation;
 import tessera.index.listing.Operations;
 import tessera.index.schema.Schema;
@@ -16,8 +17,13 @@ public final class Batch {
   final int sizeBytes;
   final Schema schema;
 
-  /** An operation, with its document if it is a put. */
-  record Line(Operation operation, @Nullable Document document) {}
+  /**
+   * An operation, prepared.
+   *
+   * @param document its listing analysed, if it is a put
+   * @param numerals what it sets, if it is a patch of nothing else
+   */
+  record Line(Operation operation, @Nullable Document document, @Nullable List<Numeral> numerals) {}
 
   private Batch(byte[] ndjson, @Nullable String idempotencyKey, Schema schema) {
     this.lines = Operations.parse(ndjson, schema).stream().map(each -> line(each, schema)).toList();
@@ -36,8 +42,11 @@ public final class Batch {
   }
 
   private static Line line(Operation operation, Schema schema) {
-    return new Line(
-        operation,
-        operation instanceof Operation.Put put ? Document.of(put.listing(), schema) : null);
+    return switch (operation) {
+      case Operation.Put put -> new Line(put, Document.of(put.listing(), schema), null);
+      case Operation.Patch patch ->
+          new Line(patch, null, Numeral.allOf(patch, schema).orElse(null));
+      case Operation.Delete delete -> new Line(delete, null, null);
+    };
   }
 }

@@ -21,8 +21,12 @@ import org.apache.lucene.util.BytesRefBuilder;
 import org.jspecify.annotations.Nullable;
 import tessera.index.Refusal;
 import tessera.index.listing.Listing;
+import tessera.index.listing.Numeral;
 import tessera.index.listing.Operation;
 import tessera.index.segment.Document;
+import tessera.index.segment.LiveSegment;
+import tessera.index.segment.PatchPolicy;
+import tessera.index.segment.PatchSet;
 import tessera.index.segment.SegmentBuilder;
 import tessera.store.keys.KeyRuns;
 import tessera.store.keys.Receipt;
@@ -48,7 +52,6 @@ final class Flush {
   private static final int LISTINGS_PER_SEGMENT = 1024;
 
   private static final int MAX_SEGMENTS = 8;
-  private static final int NOWHERE = -1;
 
   /** What became of a batch. */
   sealed interface Verdict {
@@ -65,19 +68,6 @@ final class Flush {
     }
   }
 
-  /**
-   * Where an id is live in the base manifest, and what the flush has made of it.
-   *
-   * @param listing null if it is deleted
-   * @param document null if it is deleted, or patched and so not yet analysed
-   */
-  private record Change(
-      int segment, int position, @Nullable Listing listing, @Nullable Document document) {
-    Change to(@Nullable Listing newListing, @Nullable Document newDocument) {
-      return new Change(segment, position, newListing, newDocument);
-    }
-  }
-
   private final Manifest base;
   private final Map<BytesRef, Change> changes = new LinkedHashMap<>();
   private final SortedMap<RequestKey, Receipt> receipts = new TreeMap<>();
@@ -85,6 +75,7 @@ final class Flush {
   private final BytesRefBuilder stored = new BytesRefBuilder();
   private List<Change> live = List.of();
   private List<Edit.Removal> removals = List.of();
+  private List<Edit.Patching> patchings = List.of();
   private long seq;
   private long sizeBytes;
 
@@ -98,8 +89,9 @@ final class Flush {
     for (int i = 0; i < batches.size() && sizeBytes < FULL_BYTES; i++) {
       verdicts.add(judge(batches.get(i)));
     }
-    live = changes.values().stream().filter(change -> change.listing != null).toList();
+    live = changes.values().stream().filter(change -> change.listing() != null).toList();
     removals = findRemovals();
+    patchings = findPatchings();
     return this;
   }
 
@@ -134,7 +126,7 @@ final class Flush {
     List<Part> parts = built.stream().map(Built::part).toList();
     Optional<Part> keys = receipts.isEmpty() ? Optional.empty() : Optional.of(parts.getLast());
     List<Part> segments = keys.isEmpty() ? parts : parts.subList(0, parts.size() - 1);
-    return new Edit.Commit(base.seq() + 1, seq, servedMillis, segments, keys, removals);
+    return new Edit.Commit(base.seq() + 1, seq, servedMillis, segments, keys, removals, patchings);
   }
 
   private Verdict judge(Batch batch) {
@@ -165,21 +157,23 @@ final class Flush {
     byte[] segment = SegmentBuilder.build(documents, base.schema());
     ByteArrayOutputStream part = new ByteArrayOutputStream(segment.length + 64);
     part.write(segment);
-    StoredSegment.writeTrailer(part, documents.size(), IntStream.empty());
+    StoredSegment.writeTrailer(part, documents.size(), IntStream.empty(), PatchSet.EMPTY);
     return part.toByteArray();
   }
 
   private Document documentOf(Change change) {
-    return change.document != null
-        ? change.document
-        : Document.of(Objects.requireNonNull(change.listing), base.schema());
+    return change.document() != null
+        ? change.document()
+        : Document.of(Objects.requireNonNull(change.listing()), base.schema());
   }
 
   private List<Edit.Removal> findRemovals() {
     Map<Integer, IntStream.Builder> bySegment = new TreeMap<>();
     for (Change change : changes.values()) {
-      if (change.segment != NOWHERE) {
-        bySegment.computeIfAbsent(change.segment, _ -> IntStream.builder()).add(change.position);
+      if (change.removesOriginal()) {
+        bySegment
+            .computeIfAbsent(change.segment(), _ -> IntStream.builder())
+            .add(change.position());
       }
     }
     List<Edit.Removal> found = new ArrayList<>();
@@ -189,6 +183,26 @@ final class Flush {
                 new Edit.Removal(
                     base.segments().get(segment).id(), positions.build().sorted().toArray())));
     return found;
+  }
+
+  private List<Edit.Patching> findPatchings() {
+    Map<Integer, PatchSet.Builder> bySegment = new TreeMap<>();
+    for (Change change : changes.values()) {
+      for (Numeral numeral : change.numerals()) {
+        PatchSet.Builder patches =
+            bySegment.computeIfAbsent(change.segment(), _ -> new PatchSet.Builder());
+        segmentOf(change).addPatch(change.position(), numeral, patches);
+      }
+    }
+    List<Edit.Patching> found = new ArrayList<>();
+    bySegment.forEach(
+        (segment, patches) ->
+            found.add(new Edit.Patching(base.segments().get(segment).id(), patches.build())));
+    return found;
+  }
+
+  private LiveSegment segmentOf(Change change) {
+    return base.segments().get(change.segment()).live();
   }
 
   /** One batch's changes, kept apart until all its lines have succeeded. */
@@ -202,16 +216,15 @@ final class Flush {
       BytesRef id = new BytesRef(operation.id());
       Change earlier = own.containsKey(id) ? own.get(id) : changes.get(id);
       Change now = earlier != null ? earlier : locate(operation.id());
-      boolean exists = earlier != null ? earlier.listing != null : now.segment != NOWHERE;
-      if (!exists && !(operation instanceof Operation.Put)) {
+      if (!now.exists() && !(operation instanceof Operation.Put)) {
         missing.add(new String(operation.id(), UTF_8));
         return;
       }
       Change next =
           switch (operation) {
-            case Operation.Put put -> now.to(put.listing(), line.document());
-            case Operation.Patch patch -> now.to(listingOf(now).patched(patch), null);
-            case Operation.Delete _ -> now.to(null, null);
+            case Operation.Put put -> now.rewritten(put.listing(), line.document());
+            case Operation.Patch patch -> patched(now, patch, line.numerals());
+            case Operation.Delete _ -> now.deleted();
           };
       resultBytes += sizeOf(next) - sizeOf(own.put(id, next));
       if (resultBytes > MAX_BATCH_RESULT_BYTES) {
@@ -226,22 +239,31 @@ final class Flush {
       for (int segment = 0; segment < segments.size(); segment++) {
         int position = segments.get(segment).live().find(id);
         if (position >= 0) {
-          return new Change(segment, position, null, null);
+          return Change.untouched(segment, position);
         }
       }
-      return new Change(NOWHERE, NOWHERE, null, null);
+      return Change.ABSENT;
+    }
+
+    private Change patched(Change now, Operation.Patch patch, @Nullable List<Numeral> numerals) {
+      return numerals != null
+              && now.inPlace()
+              && PatchPolicy.allows(segmentOf(now), now.position(), numerals)
+          ? now.with(numerals)
+          : now.rewritten(listingOf(now).patched(patch), null);
     }
 
     private Listing listingOf(Change change) {
-      if (change.listing != null) {
-        return change.listing;
+      if (change.listing() != null) {
+        return change.listing();
       }
-      base.segments().get(change.segment).live().segment().stored(change.position, stored);
+      segmentOf(change).stored(change.position(), stored);
+      change.numerals().forEach(numeral -> numeral.writeInto(stored));
       return Listing.fromStored(Arrays.copyOf(stored.bytes(), stored.length()), base.schema());
     }
 
     private static int sizeOf(@Nullable Change change) {
-      return change == null || change.listing == null ? 0 : change.listing.stored().length;
+      return change == null || change.listing() == null ? 0 : change.listing().stored().length;
     }
   }
 }

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import tessera.index.segment.CorruptDataException;
+import tessera.index.segment.PatchSet;
 import tessera.store.Config;
 import tessera.store.Limits;
 import tessera.store.part.Part;
@@ -16,6 +17,7 @@ import tessera.store.part.PartId;
 class LogRecordTest {
   private static final LogId PREVIOUS = new LogId(new Epoch(2), new Position(300));
   private static final PartId SEGMENT = new PartId(PartId.Kind.SEGMENT, new Epoch(3), 1);
+  private static final PatchSet PATCHES = new PatchSet(new byte[] {9, 0, -1});
   private static final Part LARGE = new Part(SEGMENT, 5L << 30, -1, false);
 
   @Test
@@ -28,8 +30,9 @@ class LogRecordTest {
                 9,
                 List.of(),
                 Optional.empty(),
-                List.of(new Edit.Removal(SEGMENT, new int[] {0, 7, 1 << 29}))),
-            new Edit.Merge(List.of(SEGMENT), Optional.of(LARGE), new int[] {4, 5}),
+                List.of(new Edit.Removal(SEGMENT, new int[] {0, 7, 1 << 29})),
+                List.of(new Edit.Patching(SEGMENT, PATCHES))),
+            new Edit.Merge(List.of(SEGMENT), Optional.of(LARGE), new int[] {4, 5}, PATCHES),
             new Edit.Reclaim(new Position(8), 3),
             new Edit.Configure(new Config("{\"é\":1}", Limits.DEFAULT)),
             new Edit.Lead(true),
@@ -50,7 +53,8 @@ class LogRecordTest {
   void anyChangeOrCutIsFound() {
     byte[] part = {1, 2, 3, 0, 0};
     Edit edit =
-        new Edit.Merge(List.of(SEGMENT), Optional.of(Part.inline(SEGMENT, part)), new int[0]);
+        new Edit.Merge(
+            List.of(SEGMENT), Optional.of(Part.inline(SEGMENT, part)), new int[0], PatchSet.EMPTY);
     byte[] sound = encode(edit, List.of(part)).bytes();
     for (int at = 0; at < sound.length; at++) {
       byte[] flipped = sound.clone();

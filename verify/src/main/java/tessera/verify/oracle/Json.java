@@ -44,6 +44,11 @@ public final class Json {
     return a.equals(BY_VALUE, b);
   }
 
+  /** As {@link #same}, but 17.50 is not 17.5. */
+  public static boolean sameDigits(JsonNode a, JsonNode b) {
+    return a.equals(BY_VALUE.thenComparingInt(n -> n.isNumber() ? n.decimalValue().scale() : 0), b);
+  }
+
   /** A 64-bit hash that is equal for values that are the {@linkplain #same same}. */
   public static long hash(JsonNode value) {
     if (value.isObject()) {

@@ -19,6 +19,8 @@ public final class RandomBatches {
           .flatMap(List::stream)
           .toList();
 
+  private static final List<List<String>> PRICE_OR_STOCK =
+      List.of(List.of("price"), List.of("stock"), List.of("price", "stock"));
   private static final List<String> NOTES =
       List.of(
           "123456789012345678901234567890",
@@ -66,18 +68,27 @@ public final class RandomBatches {
   /** One line of a batch. */
   public ObjectNode operation() {
     ObjectNode operation = Json.object();
-    int kind = random.nextInt(20);
-    ObjectNode listing = operation.putObject(kind < 10 ? "put" : kind < 17 ? "patch" : "delete");
+    int kind = random.nextInt(30);
+    ObjectNode listing = operation.putObject(kind < 10 ? "put" : kind < 27 ? "patch" : "delete");
     listing.set("id", values.idValue());
     if (kind < 10) {
       boolean sparse = values.oneIn(10);
       FIELDS.stream().filter(_ -> values.oneIn(6) == sparse).forEach(field -> set(listing, field));
-    } else if (kind < 17) {
+    } else if (kind < 16) {
       for (int i = random.nextInt(4); i > 0; i--) {
         set(listing, values.pick(values.oneIn(2) ? FIELDS : Values.NUMERIC_FIELDS));
       }
+    } else if (kind < 27) {
+      setPriceOrStock(listing);
     }
     return operation;
+  }
+
+  /** Sets the price, the stock or both of a listing or a patch that has its id. */
+  public void setPriceOrStock(ObjectNode listing) {
+    for (String field : values.pick(PRICE_OR_STOCK)) {
+      listing.set(field, value(listing, field));
+    }
   }
 
   private String lines(int count) {
@@ -89,10 +100,13 @@ public final class RandomBatches {
   }
 
   private void set(ObjectNode listing, String field) {
-    listing.set(field, values.oneIn(10) ? NODES.nullNode() : value(field));
+    listing.set(field, values.oneIn(10) ? NODES.nullNode() : value(listing, field));
   }
 
-  private JsonNode value(String field) {
+  private JsonNode value(ObjectNode listing, String field) {
+    if (field.equals("price") && !values.oneIn(4)) {
+      return values.usualPrice(listing.path("id").asString());
+    }
     if (Values.NUMERIC_FIELDS.contains(field)) {
       return values.number(field);
     }

@@ -1,8 +1,10 @@
 package tessera.verify.random;
 
 import java.math.BigDecimal;
+import java.math.RoundingMode;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import tessera.verify.oracle.Json;
@@ -30,8 +32,18 @@ record Values(RandomGenerator random, int idCount) {
 
   private static final List<String> PRICES =
       List.of("0", "10", "10.0", "10.00", "10.01", "19.99", "-3.5", "1e2", "90071992547409.93");
+  private static final List<Integer> PRICE_DECIMALS = List.of(2, 2, 2, 2, 1, 1, 0, 3);
   private static final List<String> STOCKS =
-      List.of("0", "1", "-1", "9007199254740993", "9223372036854775807", "-9223372036854775808");
+      List.of(
+          "0",
+          "1",
+          "-1",
+          "700",
+          "3.0",
+          "9223372036854775806",
+          "9007199254740993",
+          "9223372036854775807",
+          "-9223372036854775808");
   private static final List<String> TIMES =
       List.of(
           "2024-01-01T00:00:00Z",
@@ -88,6 +100,16 @@ record Values(RandomGenerator random, int idCount) {
           NODES.stringNode(edge ? pick(TIMES) : (2000 + random.nextInt(40)) + "-03-04T05:06:07Z");
       default -> edge ? Json.parse(pick(POPULARITIES)) : NODES.numberNode(random.nextInt(40));
     };
+  }
+
+  /**
+   * A price near the usual one for this id, with any number of decimals. Two of them are more often
+   * within an eighth of each other than not.
+   */
+  JsonNode usualPrice(String id) {
+    long usualCents = new SplittableRandom(id.hashCode()).nextInt(-200, 5000);
+    BigDecimal price = BigDecimal.valueOf(Math.round(usualCents * random.nextDouble(0.9, 1.1)), 2);
+    return NODES.numberNode(price.setScale(pick(PRICE_DECIMALS), RoundingMode.HALF_UP));
   }
 
   /** A list of up to three values, which may be empty or repeat one. */

@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.function.Predicate;
 import org.apache.lucene.util.BytesRefBuilder;
 import tessera.index.listing.Listing;
+import tessera.index.listing.Numeral;
 import tessera.index.listing.Operation;
 import tessera.index.listing.Operations;
 import tessera.index.schema.Schema;
@@ -20,6 +21,8 @@ import tessera.index.segment.Deletes;
 import tessera.index.segment.Document;
 import tessera.index.segment.IndexView;
 import tessera.index.segment.LiveSegment;
+import tessera.index.segment.PatchPolicy;
+import tessera.index.segment.PatchSet;
 import tessera.index.segment.Segment;
 import tessera.index.segment.SegmentBuilder;
 import tessera.index.segment.SegmentMerger;
@@ -33,6 +36,7 @@ final class Catalogue {
   record Snapshot(IndexView view, long seq) {}
 
   final Oracle oracle = new Oracle(SCHEMA);
+  int patchedInPlace;
   private final Arena arena = Arena.ofAuto();
   private final List<LiveSegment> segments = new ArrayList<>();
 
@@ -46,6 +50,10 @@ final class Catalogue {
     oracle.apply(ndjson);
     Map<ByteBuffer, Listing> written = new LinkedHashMap<>();
     for (Operation operation : Operations.parse(ndjson, SCHEMA)) {
+      if (operation instanceof Operation.Patch patch && patchInPlace(patch)) {
+        patchedInPlace++;
+        continue;
+      }
       ByteBuffer id = ByteBuffer.wrap(operation.id());
       Listing old = written.containsKey(id) ? written.remove(id) : delete(operation.id());
       if (operation instanceof Operation.Put put) {
@@ -78,6 +86,22 @@ final class Catalogue {
     segments.add(new LiveSegment(segment, Deletes.allocate(segment.size(), arena), 0));
   }
 
+  private boolean patchInPlace(Operation.Patch patch) {
+    List<Numeral> numerals = Numeral.allOf(patch, SCHEMA).orElse(null);
+    for (int i = 0; numerals != null && i < segments.size(); i++) {
+      LiveSegment live = segments.get(i);
+      int position = live.find(patch.id());
+      if (position >= 0 && PatchPolicy.allows(live, position, numerals)) {
+        PatchSet.Builder patches = new PatchSet.Builder();
+        numerals.forEach(numeral -> live.addPatch(position, numeral, patches));
+        live.patches().apply(patches.build());
+        segments.set(i, live.newest());
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** Returns the listing that it deleted, or null. */
   private Listing delete(byte[] id) {
     for (int i = 0; i < segments.size(); i++) {
@@ -85,9 +109,9 @@ final class Catalogue {
       int position = live.find(id);
       if (position >= 0) {
         live.deletes().add(position);
-        segments.set(i, new LiveSegment(live.segment(), live.deletes(), live.deleted() + 1));
+        segments.set(i, live.newest());
         BytesRefBuilder stored = new BytesRefBuilder();
-        live.segment().stored(position, stored);
+        live.stored(position, stored);
         return Listing.fromStored(stored.toBytesRef().bytes, SCHEMA);
       }
     }

@@ -70,7 +70,9 @@ final class Comparison {
       List<ObjectNode> inOrder = expected.stream().filter(l -> ids.contains(l.get("id"))).toList();
       assertThat(found.size()).as("listings in %s", part).isEqualTo(inOrder.size());
       for (int n = 0; n < found.size(); n++) {
-        assertThat(Json.same(found.get(n), inOrder.get(n))).as("line %d of %s", n, part).isTrue();
+        assertThat(Json.sameDigits(found.get(n), inOrder.get(n)))
+            .as("line %d of %s", n, part)
+            .isTrue();
       }
       exported += found.size();
       allIds.addAll(ids);
@@ -83,7 +85,7 @@ final class Comparison {
     boolean found = searcher.get(snapshot.view(), id.getBytes(UTF_8), Projection.all(SCHEMA), json);
     Optional<ObjectNode> expected = oracle.get(snapshot.seq(), id);
     assertThat(found).as(id).isEqualTo(expected.isPresent());
-    assertThat(found ? Json.same(expected.orElseThrow(), parse(json)) : json.length() == 0)
+    assertThat(found ? Json.sameDigits(expected.orElseThrow(), parse(json)) : json.length() == 0)
         .as(id)
         .isTrue();
   }

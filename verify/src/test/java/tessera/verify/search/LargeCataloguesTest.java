@@ -1,12 +1,14 @@
 package tessera.verify.search;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import tessera.verify.oracle.Json;
 import tessera.verify.random.RandomBatches;
 import tessera.verify.random.RandomRequests;
 import tessera.verify.search.Catalogue.Snapshot;
@@ -42,13 +44,18 @@ class LargeCataloguesTest {
     for (int count = 6_000; count > 0; count /= 2) {
       put(random.nextInt(LISTINGS - count), count, ranks);
     }
+    Snapshot unpatched = catalogue.snapshot();
+    patchPricesAndStock(60_000);
     Snapshot layered = catalogue.snapshot();
+    assertThat(catalogue.patchedInPlace).isGreaterThan(10_000);
     catalogue.merge(_ -> true);
     List<Snapshot> layouts = List.of(layered, layered, catalogue.snapshot());
 
     Comparison comparison = new Comparison(catalogue.oracle);
     for (int i = 0; i < REQUESTS; i++) {
       comparison.search(search(), 3, () -> pick(layouts));
+      Snapshot sorted = i % 4 == 0 ? unpatched : layered;
+      comparison.search(sortedByPatchedField(), 4, () -> sorted);
       if (i % 15 == 0) {
         ObjectNode export = widen(requests.export());
         export.putArray("fields");
@@ -62,11 +69,39 @@ class LargeCataloguesTest {
     for (int n = first; n < first + count; ) {
       ObjectNode operation = batches.operation();
       if (operation.get("put") instanceof ObjectNode listing) {
-        shape(listing.put("id", "a" + n++), ranks);
+        batches.setPriceOrStock(listing.put("id", "a" + n++));
+        shape(listing, ranks);
         lines.append(operation).append('\n');
       }
     }
     catalogue.apply(lines.toString().getBytes(UTF_8));
+  }
+
+  private void patchPricesAndStock(int count) {
+    StringBuilder lines = new StringBuilder();
+    for (int n = 1; n <= count; n++) {
+      ObjectNode operation = Json.object();
+      batches.setPriceOrStock(
+          operation.putObject("patch").put("id", "a" + random.nextInt(LISTINGS)));
+      lines.append(operation).append('\n');
+      if (n % 5_000 == 0) {
+        catalogue.apply(lines.toString().getBytes(UTF_8));
+        lines.setLength(0);
+      }
+    }
+  }
+
+  /** A broad search whose page lies where patches have reordered the prefixes. */
+  private ObjectNode sortedByPatchedField() {
+    ObjectNode request = Json.object().put("limit", pick(List.of(1, 20, 300)));
+    request.put("sort", pick(List.of("price", "price", "stock")) + pick(List.of(":asc", ":desc")));
+    if (random.nextBoolean()) {
+      request.put("q", graded());
+    }
+    if (random.nextBoolean()) {
+      request.putObject("filter").putObject("stock").put("gt", 0).put("lt", 1_000);
+    }
+    return request;
   }
 
   /** Adds words of every frequency, many sellers, and values that go with rank and with price. */
@@ -79,6 +114,10 @@ class LargeCataloguesTest {
     }
     // Sellers crowd into stretches of rank order, where a union meets more members than it expects.
     listing.put("seller", "s" + (popularity * SELLERS / 5_000 + random.nextInt(3)));
+    // Vast prices never move, and would fill the dear end of every prefix.
+    if (listing.path("price").asDouble(0) > 60 && random.nextInt(500) != 0) {
+      listing.remove("price");
+    }
     // No cheap listing is "dear", so with that word a prefix by price runs out.
     String dear = listing.path("price").asDouble(0) > 20 ? " dear" : "";
     listing.put(random.nextBoolean() ? "title" : "description", graded() + " " + graded() + dear);

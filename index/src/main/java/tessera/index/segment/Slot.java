@@ -1,0 +1,42 @@
+package tessera.index.segment;
+
+import tessera.index.listing.Numeral;
+
+/**
+ * The state of one position's patched value, in a long so that it is read and written whole. All
+ * zeros is a value that was never patched.
+ *
+ * <pre>
+ * stamp     32 bits   the number of its entry in the journal, from 1
+ * move      29 bits   the value less the one that the segment was written with, signed
+ * decimals   3 bits   see {@link Numeral}
+ * </pre>
+ *
+ * The low half is called a <i>cell</i>.
+ */
+final class Slot {
+  private static final int DECIMALS_BITS = 3;
+
+  private Slot() {}
+
+  /** Throws if the move does not fit. */
+  static int cell(long move, int decimals) {
+    return Math.toIntExact(Math.multiplyExact(move, 1 << DECIMALS_BITS)) | decimals;
+  }
+
+  static long of(int stamp, int cell) {
+    return ((long) stamp << Integer.SIZE) | Integer.toUnsignedLong(cell);
+  }
+
+  static int stamp(long slot) {
+    return (int) (slot >>> Integer.SIZE);
+  }
+
+  static int move(long slot) {
+    return (int) slot >> DECIMALS_BITS;
+  }
+
+  static int decimals(long slot) {
+    return (int) slot & Numeral.MAX_DECIMALS;
+  }
+}

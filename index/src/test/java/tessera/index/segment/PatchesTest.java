@@ -1,0 +1,160 @@
+package tessera.index.segment;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import tessera.index.listing.Numeral;
+import tessera.index.listing.Operation;
+import tessera.index.listing.Operations;
+import tessera.index.schema.Field;
+import tessera.index.schema.Schema;
+
+class PatchesTest {
+  private static final Schema SCHEMA = Schema.listings();
+  private static final Field PRICE = SCHEMA.field("price").orElseThrow();
+  private static final Field STOCK = SCHEMA.field("stock").orElseThrow();
+
+  private final SplittableRandom random = new SplittableRandom(1);
+
+  /** A snapshot, and the stock that it must show at each position. */
+  private record State(LiveSegment live, long[] stock) {
+    long[] read() {
+      long[] values = new long[stock.length];
+      int[] all = IntStream.range(0, stock.length).toArray();
+      live.numbers(STOCK).gather(all, all.length, values, -1);
+      return values;
+    }
+  }
+
+  @Test
+  void everySnapshotKeepsItsValuesThroughLaterPatchesAndTruncations() {
+    List<State> states = new ArrayList<>(List.of(fresh(40)));
+    for (int step = 0; step < 2_000; step++) {
+      if (random.nextInt(10) == 0) {
+        states.subList(Math.max(1, states.size() - random.nextInt(6)), states.size()).clear();
+        states.getLast().live.truncate();
+      }
+      states.add(next(states.getLast()));
+    }
+    for (State state : states) {
+      LiveSegment restored = fresh(40).live;
+      restored.patches().apply(state.live.allPatches());
+
+      assertThat(state.read()).isEqualTo(state.stock);
+      assertThat(new State(restored.newest(), state.stock).read()).isEqualTo(state.stock);
+      assertThat(restored.newest().allPatches().bytes()).isEqualTo(state.live.allPatches().bytes());
+    }
+  }
+
+  @Test
+  void readersSeeTheirSnapshotWhileTheWriterStagesAndUnstages() {
+    AtomicReference<State> published = new AtomicReference<>(fresh(4));
+    CompletableFuture<Void> writer =
+        CompletableFuture.runAsync(
+            () -> {
+              for (int step = 0; step < 50_000; step++) {
+                next(next(published.get()));
+                published.get().live.truncate();
+                published.set(next(published.get()));
+              }
+            });
+    do {
+      State state = published.get();
+      for (int again = 0; again < 20; again++) {
+        assertThat(state.read()).isEqualTo(state.stock);
+      }
+    } while (!writer.isDone());
+    writer.join();
+  }
+
+  @Test
+  void aSetLongerThanOneRunLosesNothing() {
+    State state = fresh(70_000);
+    PatchSet.Builder set = new PatchSet.Builder();
+    for (int position = state.stock.length - 1; position >= 0; position--) {
+      state.stock[position] = random.nextInt(1_000);
+      state.live.addPatch(position, new Numeral(STOCK, state.stock[position], 0), set);
+    }
+    state.live.patches().apply(set.build());
+
+    assertThat(new State(state.live.newest(), state.stock).read()).isEqualTo(state.stock);
+  }
+
+  @Test
+  void driftBoundsEveryValueBeyondAnyPoint() {
+    for (int round = 0; round < 200_000; round++) {
+      long written = random.nextLong() >> random.nextInt(1, Long.SIZE);
+      int move = random.nextInt() >> random.nextInt(3, Integer.SIZE);
+      long gap = random.nextLong(1L << random.nextInt(62));
+      Drift drift = Drift.of(written, move);
+
+      assertThat(drift.lowestFrom(written - gap)).isLessThanOrEqualTo(written + move);
+      assertThat(drift.highestUpTo(written + gap)).isGreaterThanOrEqualTo(written + move);
+    }
+    assertThat(Drift.of(0, 9).lowestFrom(Long.MIN_VALUE + 1)).isEqualTo(Long.MIN_VALUE);
+    assertThat(Drift.of(0, 9).highestUpTo(Long.MAX_VALUE - 1)).isEqualTo(Long.MAX_VALUE);
+  }
+
+  @Test
+  void aPriceStaysInPlaceWithinAnEighthAndStockWithinAThousand() {
+    LiveSegment live = segment(1, "\"price\":80,\"stock\":0");
+
+    assertThat(List.of(7_000L, 9_000L)).allMatch(cents -> allows(live, PRICE, cents));
+    assertThat(List.of(6_999L, 9_001L, Long.MIN_VALUE)).noneMatch(c -> allows(live, PRICE, c));
+    assertThat(allows(live, STOCK, 1_024)).isTrue();
+    assertThat(List.of(1_025L, Long.MIN_VALUE)).noneMatch(stock -> allows(live, STOCK, stock));
+    assertThat(allows(segment(1, "\"price\":80"), STOCK, 0)).isFalse();
+  }
+
+  @Test
+  void aValueThatAMergeCarriedOutOfItsBandIsNotPatchedAgain() {
+    LiveSegment live = segment(1, "\"price\":80");
+    PatchSet.Builder carried = new PatchSet.Builder();
+    live.addPatch(0, new Numeral(PRICE, 9_900, 2), carried);
+    live.patches().apply(carried.build());
+
+    assertThat(allows(live.newest(), PRICE, 8_000)).isFalse();
+  }
+
+  private static boolean allows(LiveSegment live, Field field, long value) {
+    return PatchPolicy.allows(live, 0, List.of(new Numeral(field, value, 0)));
+  }
+
+  private State next(State before) {
+    long[] stock = before.stock.clone();
+    PatchSet.Builder set = new PatchSet.Builder();
+    for (int at = random.nextInt(3); at < stock.length; at += 1 + random.nextInt(stock.length)) {
+      stock[at] = random.nextInt(-5, 500);
+      before.live.addPatch(at, new Numeral(STOCK, stock[at], 0), set);
+      before.live.addPatch(at, new Numeral(PRICE, 100 + stock[at], 2), set);
+    }
+    before.live.patches().apply(set.build());
+    return new State(before.live.newest(), stock);
+  }
+
+  private static State fresh(int size) {
+    return new State(segment(size, "\"price\":1,\"stock\":0"), new long[size]);
+  }
+
+  private static LiveSegment segment(int size, String members) {
+    List<Document> documents = new ArrayList<>();
+    for (int id = 0; id < size; id++) {
+      byte[] line = "{\"put\":{\"id\":%d,%s}}".formatted(id, members).getBytes(UTF_8);
+      Operation.Put put = (Operation.Put) Operations.parse(line, SCHEMA).getFirst();
+      documents.add(Document.of(put.listing(), SCHEMA));
+    }
+    byte[] bytes = SegmentBuilder.build(documents, SCHEMA);
+    Arena arena = Arena.ofAuto();
+    MemorySegment memory = arena.allocate(bytes.length).copyFrom(MemorySegment.ofArray(bytes));
+    return new LiveSegment(Segment.open("test", memory, SCHEMA), Deletes.allocate(size, arena), 0);
+  }
+}

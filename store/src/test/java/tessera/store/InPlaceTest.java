@@ -1,0 +1,115 @@
+package tessera.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tessera.store.Rig.patch;
+import static tessera.store.Rig.puts;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tessera.index.Refusal;
+import tessera.index.listing.Operations;
+import tessera.index.segment.LiveSegment;
+import tessera.store.read.Snapshot;
+import tessera.store.write.WriteOutcome;
+
+/** Changes of price and stock that are made without indexing the listing again. */
+class InPlaceTest {
+  private Rig rig;
+
+  @BeforeEach
+  void lead(@TempDir Path directory) {
+    rig = new Rig(directory).lead();
+  }
+
+  @AfterEach
+  void close() {
+    rig.close();
+  }
+
+  @Test
+  void aChangeOfStockIsAFewBytesOfLog() {
+    long before = rig.save(puts(0, 500, 1)).seq();
+    rig.save(patches(500, 7));
+
+    assertThat(rig.store.read(rig.store.last().position()).bytes()).hasSizeLessThan(4 * 500);
+    assertThat(rig.stock().values()).hasSize(500).containsOnly(7L);
+    assertThat(rig.stockAt(before).values()).containsOnly(1L);
+  }
+
+  @Test
+  void aTextPatchIndexesTheNumbersPatchedBeforeIt() {
+    String retitle = "{\"patch\":{\"id\":\"k%d\",\"title\":\"mug\"}}\n";
+    rig.save(puts(0, 2, 1));
+    rig.save(patch("k0", 5));
+    rig.save(patch("k1", 6) + retitle.formatted(0) + retitle.formatted(1));
+
+    assertThat(rig.stock().values()).containsExactly(5L, 6L);
+  }
+
+  @Test
+  void aLongerNumberCannotTakeAListingPastItsLimit() {
+    String frame = "{\"id\":\"k0\",\"stock\":1,\"note\":\"%s\"}";
+    String filling = "n".repeat(Operations.MAX_LISTING_BYTES - frame.length() + 2);
+    rig.save("{\"put\":" + frame.formatted(filling) + "}\n");
+    rig.save(patch("k0", 9));
+
+    assertThat(rig.write(patch("k0", 10), null))
+        .isInstanceOfSatisfying(
+            WriteOutcome.Refused.class,
+            refused -> assertThat(refused.code()).isEqualTo(Refusal.Code.TOO_LARGE));
+  }
+
+  @Test
+  void patchesThatArriveWhileAMergeWaitsSurviveItAndARestart() {
+    for (int i = 0; i < Rig.SMALL.mergeWidth(); i++) {
+      rig.write(puts(100 * i, 100, 1), null);
+    }
+    rig.loop.pass(Rig.SMALL.flushInterval());
+    assertThat(rig.writer.offers()).isNotEmpty();
+    rig.save(patches(400, 7));
+
+    assertThat(segments()).singleElement().matches(merged -> merged.patched() == 400);
+    rig.rest();
+    rig.restart();
+    assertThat(rig.stock().values()).hasSize(400).containsOnly(7L);
+  }
+
+  @Test
+  void aJournalIsFoldedInWhenEveryListingIsPatchedOverAndOver() {
+    rig.save(puts(0, 500, 0));
+    for (int round = 1; round <= 40; round++) {
+      rig.save(patches(500, round));
+      assertThat(segments()).allMatch(live -> live.patched() <= 4 * 500 && live.deleted() == 0);
+    }
+    assertThat(rig.stock().values()).containsOnly(40L);
+  }
+
+  @Test
+  void aHotListingLeavesItsLargeSegment() {
+    rig.save(puts(0, 500, 0));
+    for (int round = 1; round <= 200; round++) {
+      rig.save(patch("k0", round));
+    }
+    assertThat(segments().getFirst().liveCount()).isEqualTo(499);
+    assertThat(segments()).allMatch(live -> live.patched() <= 64);
+    assertThat(rig.stock()).containsEntry("k0", 200L);
+  }
+
+  private List<LiveSegment> segments() {
+    try (Snapshot newest = rig.store.snapshots().newest()) {
+      return newest.index().segments();
+    }
+  }
+
+  private static String patches(int count, int stock) {
+    return IntStream.range(0, count)
+        .mapToObj(n -> patch("k" + n, stock))
+        .collect(Collectors.joining());
+  }
+}
