@@ -71,7 +71,9 @@ class CommitTest extends Scenario {
     long startNanos = world.nanos();
     cluster.save(W);
 
-    assertThat(Duration.ofNanos(world.nanos() - startNanos)).isLessThan(ofMillis(200));
+    assertThat(Duration.ofNanos(world.nanos() - startNanos))
+        .as("the time of a write")
+        .isLessThan(ofMillis(200));
     assertThat(cluster.standbys()).contains(s1);
     assertRecoversWith(W);
   }

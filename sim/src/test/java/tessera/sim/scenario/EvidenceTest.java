@@ -75,6 +75,7 @@ class EvidenceTest extends Scenario {
     assertRecoversWithout(W);
     assertThat(cluster.machines())
         .allSatisfy(each -> assertThat(refusalOf(each, after(w))).contains(Code.WRITE_LOST));
+    assertThat(refusalOf(s2, at(w))).as("a snapshot that was given up").contains(Code.WRITE_LOST);
   }
 
   @Test

@@ -4,19 +4,19 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tessera.sim.cluster.Cluster.around;
-import static tessera.sim.cluster.Cluster.carrying;
 import static tessera.sim.cluster.Cluster.onChannel;
 import static tessera.sim.cluster.Cluster.sentTo;
 
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import tessera.cluster.env.Message;
+import tessera.cluster.env.Message.Append;
 import tessera.cluster.env.Message.Channel;
 import tessera.sim.cluster.Machine;
 import tessera.sim.world.SimulatedNetwork.Packet;
-import tessera.store.Blob;
 import tessera.store.env.Loop.Lane;
 import tessera.store.log.Edit;
 import tessera.store.log.LogId;
@@ -69,16 +69,21 @@ class FilesTest extends Scenario {
   @Test
   void aNewPrimaryReusesNoFileName() {
     start(3);
-    List<Packet> chunks = watch(carrying(Message.Chunk.class));
-    writeFor(ofSeconds(4));
-    int underTheFirst = chunks.size();
+    List<Packet> log = watch(logTo(s2));
+    writeUntilAFileIsLogged();
     takeOver(s1);
     cluster.awaitHealthy();
-    writeFor(ofSeconds(4));
+    writeFor(ofSeconds(1));
 
-    assertThat(underTheFirst).isPositive().isLessThan(chunks.size());
-    assertThat(chunks.stream().map(chunk -> ((Message.Chunk) chunk.message()).blob()).distinct())
-        .extracting(Blob::name)
+    Map<LogId, LogRecord> records = new HashMap<>();
+    log.stream()
+        .flatMap(packet -> ((Append) packet.message()).records().stream())
+        .map(LogRecord::decode)
+        .forEach(record -> records.put(record.id(), record));
+    assertThat(records.keySet().stream().map(LogId::epoch).distinct()).hasSize(2);
+    assertThat(records.values().stream().flatMap(record -> record.edit().parts().stream()))
+        .extracting(part -> part.blob().name())
+        .as("the names of parts")
         .doesNotHaveDuplicates();
     assertRecoversWith("batch1-0");
   }
