@@ -237,6 +237,7 @@ public final class Node implements Network.Listener, AutoCloseable {
         new LogEnd(store.last(), store.retainedAfter()),
         silentNanos,
         parts.coordination().isInTouch(),
+        store.isShortOfDisk(),
         post.role(),
         parts.freshness().isServing(),
         post.parent().map(Member::name).orElse(null));

@@ -286,6 +286,11 @@ public final class Store implements AutoCloseable {
     upkeep.start(this::leads);
   }
 
+  /** Whether a primary on this disk would refuse writes. */
+  public boolean isShortOfDisk() {
+    return host.room().isShort();
+  }
+
   public StoreStats stats() {
     Manifest newest = ledger().committed();
     return new StoreStats(

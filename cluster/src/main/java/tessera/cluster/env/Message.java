@@ -57,6 +57,7 @@ public sealed interface Message {
    * @param path the names from the primary down to the sender
    * @param session the subscription that the sender has for the prober, or 0
    * @param room whether it would take the prober as a child
+   * @param retainedAfter a child that is behind this must be copied
    * @param offers merge outputs to copy ahead
    */
   record Pulse(
@@ -67,6 +68,7 @@ public sealed interface Message {
       Roster roster,
       long session,
       boolean room,
+      Position retainedAfter,
       List<Blob> offers)
       implements Message {}
 
@@ -147,6 +149,7 @@ public sealed interface Message {
       LogEnd log,
       long silentNanos,
       boolean coordinated,
+      boolean shortOfDisk,
       Role role,
       boolean serving,
       @Nullable String parent)

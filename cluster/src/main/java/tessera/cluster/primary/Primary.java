@@ -45,6 +45,9 @@ public final class Primary implements Post {
 
   private static final Duration HANDOVER = Duration.ofSeconds(2);
 
+  /** With its own sync this far behind a standby's, the primary's disk is taken to hang. */
+  private static final Duration HUNG = Duration.ofSeconds(5);
+
   private record Handover(Member successor, long since, Pace repeat) {}
 
   private final Parts parts;
@@ -60,6 +63,8 @@ public final class Primary implements Post {
   private final Pace inviting;
   private final Pace reclaiming;
   private long confirmedAt;
+  private Position syncedTo = Position.START;
+  private long syncKeptUpAt;
   private @Nullable Handover handover;
   private boolean closed;
 
@@ -141,6 +146,7 @@ public final class Primary implements Post {
     if (handover != null) {
       advance(handover);
     }
+    watchOwnDisk();
   }
 
   @Override
@@ -195,12 +201,8 @@ public final class Primary implements Post {
     if (closed) {
       return;
     }
-    Position acknowledged = Position.START;
-    for (Child child : parts.children().all()) {
-      if (standbys.counts(child.member())) {
-        acknowledged = acknowledged.max(child.durable());
-      }
-    }
+    Position acknowledged =
+        countedStandbys().map(Child::durable).reduce(Position.START, Position::max);
     Position safe = acknowledged.min(store.durable());
     if (safe.isAfter(store.committed().position()) && store.epochAt(safe).equals(self.epoch())) {
       commit(safe);
@@ -240,6 +242,24 @@ public final class Primary implements Post {
           .forEach(node -> self.send(node, new Invite(self.roster())));
     }
     standbys.advance();
+  }
+
+  /** A primary whose sync hangs commits nothing but goes on vouching, so nobody else would act. */
+  private void watchOwnDisk() {
+    Optional<Child> ahead =
+        countedStandbys().filter(child -> child.durable().isAfter(store.durable())).findFirst();
+    if (ahead.isEmpty() || store.durable().isAfter(syncedTo)) {
+      syncedTo = store.durable();
+      syncKeptUpAt = self.now();
+    } else if (self.passed(HUNG, syncKeptUpAt)) {
+      LOG.warn("The log's sync hangs; asking {} to take over", ahead.get().member().name());
+      self.send(ahead.get().member(), new Succeed());
+      syncKeptUpAt = self.now();
+    }
+  }
+
+  private Stream<Child> countedStandbys() {
+    return parts.children().all().stream().filter(child -> standbys.counts(child.member()));
   }
 
   private void advance(Handover underWay) {

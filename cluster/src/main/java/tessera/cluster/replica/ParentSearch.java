@@ -22,15 +22,22 @@ final class ParentSearch {
   private static final Duration INVITATION = Duration.ofSeconds(1);
   private static final Duration SHUNNED = Duration.ofSeconds(3);
 
+  /**
+   * How long to look for a parent that has the next record, before taking one that must be copied.
+   */
+  private static final Duration BEFORE_COPYING = Duration.ofMillis(300);
+
   private final Self self;
   private final Pace idleLook;
   private final Map<Member, Long> shunnedAt = new HashMap<>();
   private List<Member> ranked = List.of();
   private @Nullable Member inviter;
   private long invitedAt;
+  private long settledAt;
 
   ParentSearch(Self self) {
     this.self = self;
+    this.settledAt = self.now();
     this.idleLook = new Pace(self, Duration.ofSeconds(1));
   }
 
@@ -59,8 +66,11 @@ final class ParentSearch {
    * better ones.
    */
   List<Member> worthProbing(Optional<Member> wellParent) {
-    if (wellParent.isPresent() && !idleLook.isDue()) {
-      return List.of();
+    if (wellParent.isPresent()) {
+      settledAt = self.now();
+      if (!idleLook.isDue()) {
+        return List.of();
+      }
     }
     ranked = RelayTree.parentsFor(self.name(), self.roster(), self.registry());
     return ranked.stream()
@@ -76,7 +86,12 @@ final class ParentSearch {
         !isStale(vouchAgeNanos)
             && !isStale(pulse.lagNanos())
             && !pulse.path().contains(self.name());
-    return well && pulse.room() && !isShunned(to) && isBetter(to, wellParent);
+    boolean continues = !pulse.retainedAfter().isAfter(self.store().committed().position());
+    return well
+        && pulse.room()
+        && !isShunned(to)
+        && isBetter(to, wellParent)
+        && (continues || self.passed(BEFORE_COPYING, settledAt));
   }
 
   private boolean isBetter(Member node, Optional<Member> wellParent) {

@@ -146,7 +146,10 @@ final class Vigil {
     Optional<Member> fittest =
         opinions.entrySet().stream()
             .filter(entry -> entry.getValue().coordinated())
-            .max(fitness)
+            .max(
+                Comparator.<Map.Entry<Member, Opinion>, Boolean>comparing(
+                        entry -> !entry.getValue().shortOfDisk())
+                    .thenComparing(fitness))
             .map(Map.Entry::getKey);
     Position bestRetainsAfter =
         Collections.max(opinions.entrySet(), fitness).getValue().log().retainedAfter();

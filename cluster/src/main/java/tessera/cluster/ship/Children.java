@@ -120,6 +120,7 @@ public final class Children {
             self.roster(),
             session,
             room,
+            self.store().retainedAfter(),
             above.offers()));
   }
 
