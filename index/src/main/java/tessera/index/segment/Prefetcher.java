@@ -68,6 +68,25 @@ public final class Prefetcher {
     }
   }
 
+  /** For {@link Segment#findFrom} of each slot. */
+  void ids(Segment segment, int[] slots, int slotCount) {
+    links = ArrayUtil.growNoCopy(links, slotCount + 1);
+    int count = 0;
+    for (int i = 0; i < slotCount; i++) {
+      links[count] = slots[i];
+      count += slots[i] == HashIndex.NONE ? 0 : 1;
+    }
+    for (int i = 0; i < count; i++) {
+      links[i] = segment.idIndex().place((int) links[i]);
+    }
+    for (int i = 0; i < count; i++) {
+      links[i] = segment.idOffset((int) links[i]);
+    }
+    for (int i = 0; i < count; i++) {
+      load(segment.bytes(), links[i], 1);
+    }
+  }
+
   /** The bytes affect no answer, so they need no verifying. */
   private void load(CheckedBytes bytes, long offset, int cacheLines) {
     long last = bytes.memory().byteSize() - 1;

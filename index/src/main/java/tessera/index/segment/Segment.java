@@ -84,8 +84,12 @@ public final class Segment {
   /** The position of the listing with this id, deleted or not, or -1. A miss is cheap. */
   public int find(byte[] id) {
     int hash = HashIndex.hash(id, 0, id.length);
-    int slot = HashIndex.NONE;
-    while ((slot = idIndex.nextSlot(hash, slot)) != HashIndex.NONE) {
+    return findFrom(idIndex.nextSlot(hash, HashIndex.NONE), hash, id);
+  }
+
+  /** As {@link #find}, given the id's hash and its first slot in the index. */
+  int findFrom(int firstSlot, int hash, byte[] id) {
+    for (int slot = firstSlot; slot != HashIndex.NONE; slot = idIndex.nextSlot(hash, slot)) {
       int position = idIndex.place(slot);
       if (ids.compare(position, id, 0, id.length) == 0) {
         return position;
@@ -183,6 +187,14 @@ public final class Segment {
 
   TermDictionary dictionary() {
     return dictionary;
+  }
+
+  HashIndex idIndex() {
+    return idIndex;
+  }
+
+  long idOffset(int position) {
+    return ids.offsetOf(position);
   }
 
   long storedOffset(int position) {

@@ -13,6 +13,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -41,6 +42,30 @@ class SegmentTest {
       Segment segment = RandomListings.open(bytes, arena);
       new SegmentModel(listings).check(segment, random);
       segment.verify();
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void idsAreFoundTogetherWhereEachIsFoundAlone(int seed) {
+    Random random = new Random(new Random(seed).nextLong());
+    List<Listing> listings = inRankOrder(new RandomListings(random).next(someSize(random, 2_000)));
+    try (Arena arena = Arena.ofConfined()) {
+      List<LiveSegment> segments = new ArrayList<>();
+      for (int end : new int[] {listings.size(), Math.ceilDiv(listings.size(), 2), 1}) {
+        segments.add(withSomeDeleted(listings.subList(0, end), random, arena));
+      }
+      List<byte[]> ids = listings.stream().map(Listing::id).toList();
+      IdFinder found = new IdFinder(segments, ids);
+      for (int i = 0; i < ids.size(); i++) {
+        byte[] id = ids.get(i);
+        OptionalInt first =
+            IntStream.range(0, 3).filter(each -> segments.get(each).find(id) >= 0).findFirst();
+        assertThat(found.segment(i)).isEqualTo(first.orElse(IdFinder.NOWHERE));
+        if (first.isPresent()) {
+          assertThat(found.position(i)).isEqualTo(segments.get(first.getAsInt()).find(id));
+        }
+      }
     }
   }
 

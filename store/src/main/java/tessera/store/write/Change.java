@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 import tessera.index.listing.Listing;
 import tessera.index.listing.Numeral;
 import tessera.index.segment.Document;
+import tessera.index.segment.IdFinder;
 
 /**
  * Where an id is live in a flush's base manifest, and what the flush has made of it: a listing that
@@ -23,12 +24,9 @@ record Change(
     @Nullable Listing listing,
     @Nullable Document document) {
 
-  private static final int NOWHERE = -1;
-
-  static final Change ABSENT = new Change(NOWHERE, NOWHERE, false, List.of(), null, null);
-
+  /** The segment is {@link IdFinder#NOWHERE} if no listing has the id. */
   static Change untouched(int segment, int position) {
-    return new Change(segment, position, true, List.of(), null, null);
+    return new Change(segment, position, segment != IdFinder.NOWHERE, List.of(), null, null);
   }
 
   boolean exists() {
@@ -36,7 +34,7 @@ record Change(
   }
 
   boolean removesOriginal() {
-    return !inPlace && segment != NOWHERE;
+    return !inPlace && segment != IdFinder.NOWHERE;
   }
 
   /** Of a listing that is in place. */

@@ -24,6 +24,7 @@ import tessera.index.listing.Listing;
 import tessera.index.listing.Numeral;
 import tessera.index.listing.Operation;
 import tessera.index.segment.Document;
+import tessera.index.segment.IdFinder;
 import tessera.index.segment.LiveSegment;
 import tessera.index.segment.PatchPolicy;
 import tessera.index.segment.PatchSet;
@@ -38,8 +39,8 @@ import tessera.store.part.PartId;
 import tessera.store.part.StoredSegment;
 
 /**
- * Turns batches into one commit on top of a manifest. One job resolves them, and then several build
- * its parts at once. It changes nothing outside itself.
+ * Turns batches into one commit on top of a manifest. Several jobs look up their ids, one resolves
+ * them, and several build its parts. It changes nothing outside itself.
  */
 final class Flush {
   /** Short patches can rewrite long listings, so a body's size does not bound its record's. */
@@ -51,7 +52,8 @@ final class Flush {
   /** Building is most of a flush. Beyond this many listings, about 15 ms of it, it is split. */
   private static final int LISTINGS_PER_SEGMENT = 1024;
 
-  private static final int MAX_SEGMENTS = 8;
+  private static final int LINES_PER_LOOK_UP = 1024;
+  private static final int MAX_JOBS = 8;
 
   /** What became of a batch. */
   sealed interface Verdict {
@@ -69,6 +71,8 @@ final class Flush {
   }
 
   private final Manifest base;
+  private final List<Batch> batches;
+  private final List<Batch.Line> lines = new ArrayList<>();
   private final Map<BytesRef, Change> changes = new LinkedHashMap<>();
   private final SortedMap<RequestKey, Receipt> receipts = new TreeMap<>();
   private final List<Verdict> verdicts = new ArrayList<>();
@@ -79,15 +83,31 @@ final class Flush {
   private long seq;
   private long sizeBytes;
 
-  Flush(Manifest base) {
+  Flush(Manifest base, List<Batch> batches) {
     this.base = base;
+    this.batches = batches;
     this.seq = base.seq();
+    batches.forEach(batch -> lines.addAll(batch.lines));
   }
 
-  /** Applies batches in order until it is full. Each that it takes gets a verdict. */
-  Flush resolve(List<Batch> batches) {
-    for (int i = 0; i < batches.size() && sizeBytes < FULL_BYTES; i++) {
-      verdicts.add(judge(batches.get(i)));
+  /** The jobs that find where each line's id is live, which may overlap. */
+  List<Callable<List<Change>>> lookUps() {
+    return shares(lines, LINES_PER_LOOK_UP).stream()
+        .<Callable<List<Change>>>map(share -> () -> lookUp(share))
+        .toList();
+  }
+
+  /**
+   * Applies batches in order until it is full. Each that it takes gets a verdict.
+   *
+   * @param found what {@link #lookUps} made, in their order
+   */
+  Flush resolve(List<List<Change>> found) {
+    List<Change> inBase = found.stream().flatMap(List::stream).toList();
+    for (int i = 0, from = 0; i < batches.size() && sizeBytes < FULL_BYTES; i++) {
+      Batch batch = batches.get(i);
+      verdicts.add(judge(batch, inBase.subList(from, from + batch.lines.size())));
+      from += batch.lines.size();
     }
     live = changes.values().stream().filter(change -> change.listing() != null).toList();
     removals = findRemovals();
@@ -107,10 +127,7 @@ final class Flush {
   /** The jobs that build its parts, which may overlap. */
   List<Callable<Built>> builds(Function<PartId.Kind, PartId> newId, long servedMillis) {
     List<Callable<Built>> builds = new ArrayList<>();
-    int segments = Math.min(MAX_SEGMENTS, Math.ceilDiv(live.size(), LISTINGS_PER_SEGMENT));
-    for (int i = 0; i < segments; i++) {
-      List<Change> share =
-          live.subList(live.size() * i / segments, live.size() * (i + 1) / segments);
+    for (List<Change> share : shares(live, LISTINGS_PER_SEGMENT)) {
       PartId id = newId.apply(PartId.Kind.SEGMENT);
       builds.add(() -> new Built(id, buildSegment(share)));
     }
@@ -129,7 +146,25 @@ final class Flush {
     return new Edit.Commit(base.seq() + 1, seq, servedMillis, segments, keys, removals, patchings);
   }
 
-  private Verdict judge(Batch batch) {
+  /** Even shares of at most the usual size, unless there would be too many. */
+  private static <T> List<List<T>> shares(List<T> all, int usualSize) {
+    int count = Math.min(MAX_JOBS, Math.ceilDiv(all.size(), usualSize));
+    return IntStream.range(0, count)
+        .mapToObj(i -> all.subList(all.size() * i / count, all.size() * (i + 1) / count))
+        .toList();
+  }
+
+  private List<Change> lookUp(List<Batch.Line> share) {
+    IdFinder found =
+        new IdFinder(
+            base.segments().stream().map(StoredSegment::live).toList(),
+            share.stream().map(line -> line.operation().id()).toList());
+    return IntStream.range(0, share.size())
+        .mapToObj(i -> Change.untouched(found.segment(i), found.position(i)))
+        .toList();
+  }
+
+  private Verdict judge(Batch batch, List<Change> inBase) {
     RequestKey key = batch.key;
     if (key != null) {
       Optional<Receipt> first = Optional.ofNullable(receipts.get(key)).or(() -> base.receipt(key));
@@ -139,7 +174,9 @@ final class Flush {
     }
     Draft draft = new Draft();
     try {
-      batch.lines.forEach(draft::apply);
+      for (int i = 0; i < batch.lines.size(); i++) {
+        draft.apply(batch.lines.get(i), inBase.get(i));
+      }
     } catch (Refusal refusal) {
       return new Verdict.Refused(refusal);
     }
@@ -211,11 +248,10 @@ final class Flush {
     final List<String> missing = new ArrayList<>();
     long resultBytes;
 
-    void apply(Batch.Line line) {
+    void apply(Batch.Line line, Change inBase) {
       Operation operation = line.operation();
       BytesRef id = new BytesRef(operation.id());
-      Change earlier = own.containsKey(id) ? own.get(id) : changes.get(id);
-      Change now = earlier != null ? earlier : locate(operation.id());
+      Change now = own.getOrDefault(id, changes.getOrDefault(id, inBase));
       if (!now.exists() && !(operation instanceof Operation.Put)) {
         missing.add(new String(operation.id(), UTF_8));
         return;
@@ -232,17 +268,6 @@ final class Flush {
             "line %d: the listings that this batch changes come to more than %d MiB; split it"
                 .formatted(operation.line(), MAX_BATCH_RESULT_BYTES >> 20));
       }
-    }
-
-    private Change locate(byte[] id) {
-      List<StoredSegment> segments = base.segments();
-      for (int segment = 0; segment < segments.size(); segment++) {
-        int position = segments.get(segment).live().find(id);
-        if (position >= 0) {
-          return Change.untouched(segment, position);
-        }
-      }
-      return Change.ABSENT;
     }
 
     private Change patched(Change now, Operation.Patch patch, @Nullable List<Numeral> numerals) {

@@ -126,16 +126,15 @@ final class Flusher {
   private final class Run {
     private final List<Request> requests;
     private final List<DataFile> files = tail.staged().files();
-    private final Flush flush = new Flush(tail.staged());
-    private final SortedMap<Integer, Flush.Built> built = new TreeMap<>();
+    private final Flush flush;
 
     Run(List<Request> requests) {
       this.requests = requests;
+      this.flush = new Flush(tail.staged(), requests.stream().map(Request::batch).toList());
     }
 
     void resolve() {
-      List<Batch> batches = requests.stream().map(Request::batch).toList();
-      step(files, () -> flush.resolve(batches), _ -> build());
+      steps(files, flush.lookUps(), found -> step(files, () -> flush.resolve(found), _ -> build()));
     }
 
     private void build() {
@@ -149,26 +148,10 @@ final class Flusher {
         return;
       }
       long millis = servedMillis.getAsLong();
-      List<Callable<Flush.Built>> builds = flush.builds(tail::newPartId, millis);
-      if (builds.isEmpty()) {
-        log(millis);
-      }
-      for (int i = 0; i < builds.size(); i++) {
-        int index = i;
-        step(
-            List.of(),
-            builds.get(i),
-            part -> {
-              built.put(index, part);
-              if (built.size() == builds.size()) {
-                log(millis);
-              }
-            });
-      }
+      steps(List.of(), flush.builds(tail::newPartId, millis), parts -> log(parts, millis));
     }
 
-    private void log(long millis) {
-      List<Flush.Built> parts = List.copyOf(built.values());
+    private void log(List<Flush.Built> parts, long millis) {
       try {
         tail.append(flush.commit(parts, millis), parts.stream().map(Flush.Built::bytes).toList());
       } catch (DiskFullException full) {
@@ -195,6 +178,26 @@ final class Flusher {
     void refuse(String why) {
       requests.forEach(request -> answers.refuse(request, UNAVAILABLE, why));
       running = null;
+    }
+
+    /** Runs jobs at once, and goes on with their results, in their order. */
+    private <T> void steps(List<DataFile> uses, List<Callable<T>> jobs, Consumer<List<T>> next) {
+      if (jobs.isEmpty()) {
+        next.accept(List.of());
+      }
+      SortedMap<Integer, T> results = new TreeMap<>();
+      for (int i = 0; i < jobs.size(); i++) {
+        int index = i;
+        step(
+            uses,
+            jobs.get(i),
+            result -> {
+              results.put(index, result);
+              if (results.size() == jobs.size()) {
+                next.accept(List.copyOf(results.values()));
+              }
+            });
+      }
     }
 
     private <T> void step(List<DataFile> uses, Callable<T> job, Consumer<T> next) {

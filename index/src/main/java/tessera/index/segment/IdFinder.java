@@ -1,0 +1,77 @@
+package tessera.index.segment;
+
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * Finds where many ids are live, as {@link LiveSegment#find} would in each segment in turn.
+ *
+ * <p>It goes segment by segment, so that each id is hashed once and a small segment's index stays
+ * in the cache. In a large one it overlaps the cache misses, as a {@link Prefetcher} does.
+ */
+public final class IdFinder {
+  public static final int NOWHERE = -1;
+
+  /** Few enough that what is prefetched for them stays in the cache. */
+  private static final int CHUNK = 512;
+
+  private final List<byte[]> ids;
+  private final int[] segments;
+  private final int[] positions;
+
+  // For the ids of a chunk that are not yet found: which they are, their hashes, and their slots.
+  private final int[] sought = new int[CHUNK];
+  private final int[] hashes = new int[CHUNK];
+  private final int[] slots = new int[CHUNK];
+  private final Prefetcher prefetcher = new Prefetcher();
+
+  /** It is quickest with the largest segments first. */
+  public IdFinder(List<LiveSegment> within, List<byte[]> ids) {
+    this.ids = ids;
+    segments = new int[ids.size()];
+    positions = new int[ids.size()];
+    Arrays.fill(segments, NOWHERE);
+    for (int from = 0; from < ids.size(); from += CHUNK) {
+      int count = Math.min(CHUNK, ids.size() - from);
+      for (int i = 0; i < count; i++) {
+        byte[] id = ids.get(from + i);
+        sought[i] = from + i;
+        hashes[i] = HashIndex.hash(id, 0, id.length);
+      }
+      for (int segment = 0; segment < within.size() && count > 0; segment++) {
+        count = search(within.get(segment), segment, count);
+      }
+    }
+  }
+
+  /** The index of the segment in which an id is live, or {@link #NOWHERE}. */
+  public int segment(int idIndex) {
+    return segments[idIndex];
+  }
+
+  public int position(int idIndex) {
+    return positions[idIndex];
+  }
+
+  /** Returns how many are still sought. */
+  private int search(LiveSegment live, int segment, int count) {
+    HashIndex index = live.segment().idIndex();
+    for (int i = 0; i < count; i++) {
+      slots[i] = index.nextSlot(hashes[i], HashIndex.NONE);
+    }
+    prefetcher.ids(live.segment(), slots, count);
+    int left = 0;
+    for (int i = 0; i < count; i++) {
+      int id = sought[i];
+      int position = live.segment().findFrom(slots[i], hashes[i], ids.get(id));
+      if (position >= 0 && live.isLive(position)) {
+        segments[id] = segment;
+        positions[id] = position;
+      } else {
+        sought[left] = id;
+        hashes[left++] = hashes[i];
+      }
+    }
+    return left;
+  }
+}
