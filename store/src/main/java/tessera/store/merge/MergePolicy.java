@@ -19,7 +19,10 @@ import tessera.store.part.PartId;
  */
 record MergePolicy(int width, long floorBytes, long maxInputBytes) {
   /** The share of all bytes that may belong to deleted listings before a part is rewritten. */
-  private static final double MAX_DEAD_SHARE = 0.25;
+  private static final double MAX_DEAD_SHARE = 0.15;
+
+  /** A tier that has fallen behind is merged whole, which saves its listings a later rewrite. */
+  private static final int MAX_WIDTHS_AT_ONCE = 4;
 
   private static final int MAX_TIDIED_AT_ONCE = 64;
 
@@ -46,7 +49,8 @@ record MergePolicy(int width, long floorBytes, long maxInputBytes) {
     free.removeIf(part -> part.liveBytes == 0);
     for (List<Candidate> tier : tiers(free).values()) {
       for (int from = 0; tier.size() - from >= width; ) {
-        List<Candidate> inputs = fitting(tier.subList(from, from + width));
+        int to = Math.min(tier.size(), from + MAX_WIDTHS_AT_ONCE * width);
+        List<Candidate> inputs = fitting(tier.subList(from, to));
         merges.add(inputs);
         free.removeAll(inputs);
         from += inputs.size();

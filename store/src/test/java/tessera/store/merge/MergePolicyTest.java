@@ -61,6 +61,13 @@ class MergePolicyTest {
   }
 
   @Test
+  void aTierThatIsBehindIsMergedWider() {
+    List<Candidate> parts = Stream.generate(() -> part(600)).limit(22).toList();
+
+    assertThat(policy.choose(parts)).extracting(List::size).containsExactly(16, 6);
+  }
+
+  @Test
   void partsTooLargeToMergeAreNoDebt() {
     assertThat(policy.debt(Stream.generate(() -> part(600_000)).limit(50).toList())).isZero();
     assertThat(policy.debt(Stream.generate(() -> part(600)).limit(50).toList())).isEqualTo(46);
