@@ -24,7 +24,7 @@ public record TesseraEngine(
   private static final int PORTS_PER_COORDINATOR = 3;
 
   /** An acknowledgement waits for a flush, so several flushes' worth must be on their way. */
-  private static final int SATURATING_UPDATES = 48_000;
+  private static final int SATURATING_UPDATES = 32_000;
 
   /** Starts a new cluster with the launcher of the given checkout. */
   public static Engine start(Http http, Site site, Path checkout, int replicas, String javaOptions)

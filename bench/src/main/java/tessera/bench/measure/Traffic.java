@@ -1,10 +1,14 @@
 package tessera.bench.measure;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.LongStream;
 import tessera.bench.engine.Engine;
+import tessera.bench.engine.Engine.Ack;
 import tessera.bench.engine.Engine.Server;
 import tessera.bench.engine.Query;
 import tessera.bench.engine.Update;
@@ -16,6 +20,8 @@ final class Traffic implements AutoCloseable {
   private static final int MAX_UPDATES_IN_FLIGHT = 1_000_000;
   private static final int MAX_READS_IN_FLIGHT_PER_REPLICA = 1_000;
   private static final int SATURATING_READS_PER_REPLICA = 64;
+
+  private static final int BACK_OFF_MILLIS = 250;
 
   /** When one class of query is wanted, each is the first of its class among so many. */
   private static final int QUERIES_PER_DRAW = 1_000;
@@ -102,10 +108,16 @@ final class Traffic implements AutoCloseable {
         LongStream.range(from, from + load.batchSize()).mapToObj(market::update).toList();
     return dueNanos -> {
       lateness.record(dueNanos, true);
-      return sample
-          .write(updates, "write-" + from)
-          .thenAccept(ack -> acks.record(dueNanos, ack.saved()));
+      return sample.write(updates, "write-" + from).thenCompose(ack -> answered(ack, dueNanos));
     };
+  }
+
+  /** Flat out, a refused batch keeps its place awhile, or refusing would be all the server did. */
+  private CompletableFuture<Ack> answered(Ack ack, long dueNanos) {
+    acks.record(dueNanos, ack.saved());
+    return ack.saved() || Double.isFinite(load.updatesPerSecond())
+        ? CompletableFuture.completedFuture(ack)
+        : new CompletableFuture<Ack>().completeOnTimeout(ack, BACK_OFF_MILLIS, MILLISECONDS);
   }
 
   private Flow.Ready read(long n) {
