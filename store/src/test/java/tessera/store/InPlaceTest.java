@@ -81,6 +81,19 @@ class InPlaceTest {
   }
 
   @Test
+  void aPatchThatWasNeverCommittedDoesNotShowBehindLaterOnes() {
+    rig.save(puts(0, 2, 1));
+    rig.commits = false;
+    rig.write(patch("k0", 5), null);
+    rig.writer.close();
+    rig.store.truncateAfter(rig.store.committed().position());
+    rig.commits = true;
+    rig.lead().save(patch("k1", 6));
+
+    assertThat(rig.stock().values()).containsExactly(1L, 6L);
+  }
+
+  @Test
   void aJournalIsFoldedInWhenEveryListingIsPatchedOverAndOver() {
     rig.save(puts(0, 500, 0));
     for (int round = 1; round <= 40; round++) {

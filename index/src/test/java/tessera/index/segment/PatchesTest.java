@@ -77,6 +77,21 @@ class PatchesTest {
   }
 
   @Test
+  void aRangeBeyondAllWrittenValuesFindsPatchedOnes() {
+    LiveSegment live = fresh(3).live;
+    PatchSet.Builder set = new PatchSet.Builder();
+    live.addPatch(0, new Numeral(STOCK, -4, 0), set);
+    live.addPatch(2, new Numeral(STOCK, 9, 0), set);
+    live.patches().apply(set.build());
+    NumericColumn stock = live.newest().numbers(STOCK);
+
+    assertThat(stock.keepInRange(new int[] {0, 1, 2}, 3, 1, 20)).isOne();
+    assertThat(stock.keepInRange(new int[] {0, 1, 2}, 3, -20, -1)).isOne();
+    assertThat(stock.removeInRange(new int[] {0, 1, 2}, 3, 0, 0)).isEqualTo(2);
+    assertThat(live.numbers(STOCK).keepInRange(new int[] {0, 1, 2}, 3, 0, 0)).isEqualTo(3);
+  }
+
+  @Test
   void aSetLongerThanOneRunLosesNothing() {
     State state = fresh(70_000);
     PatchSet.Builder set = new PatchSet.Builder();
