@@ -102,9 +102,10 @@ public final class Claimant implements Post {
     return List.of(self.name());
   }
 
+  /** Not until the claim has landed, or a node whose claims never do would hold all others back. */
   @Override
   public boolean isMakingHeadway() {
-    return true;
+    return self.roster().equals(claim);
   }
 
   @Override

@@ -115,6 +115,19 @@ class TakeoverTest extends Scenario {
   }
 
   @Test
+  void aNodeWhoseClaimsNeverLandHoldsNoOtherBack() {
+    start(3);
+    saveOnlyOn(s1);
+    cluster.heal();
+    var lost = impose(Fate.LOST, Kind.COMPARE_AND_SET, s1);
+    p.cutPower();
+    cluster.await("another takes over", () -> cluster.primary().equals(s2));
+
+    assertThat(lost.caught()).isPositive();
+    assertRecoversWith(W);
+  }
+
+  @Test
   void aFencedStandbyIgnoresTheOldPrimary() {
     start(4);
     cutFromCoordinator(p, s1);
