@@ -1,7 +1,9 @@
 package tessera.cluster.replica;
 
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -35,12 +37,16 @@ public final class Replica implements Post {
   private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
   private static final Duration HEARTBEAT = Duration.ofMillis(100);
 
+  /** Enough heartbeats to span the time that it takes to give up on a parent. */
+  private static final int REPEATED_REPORTS = 15;
+
   private final Parts parts;
   private final Self self;
   private final ParentSearch search;
   private final Vigil vigil;
   private final SentTimes probes;
   private final Pace heartbeat;
+  private final Deque<Optional<Position>> recentPins = new ArrayDeque<>();
   private @Nullable Uplink uplink;
 
   public Replica(Parts parts) {
@@ -166,12 +172,20 @@ public final class Replica implements Post {
     Optional<Position> pin =
         Stream.concat(uplink.takePin().stream(), parts.children().takeOldestReported().stream())
             .min(Comparator.naturalOrder());
+    recentPins.addLast(pin);
+    if (recentPins.size() > REPEATED_REPORTS) {
+      recentPins.removeFirst();
+    }
+    report(uplink, pin);
+  }
+
+  private void report(Uplink to, Optional<Position> pin) {
     List<Blob> held = offers();
     List<Blob> settled =
         parts.freshness().isServing()
             ? held.stream().filter(parts.children()::haveSettled).toList()
-            : uplink.offers();
-    probe(uplink.parent(), new Report(pin.orElse(null), held, settled));
+            : to.offers();
+    probe(to.parent(), new Report(pin.orElse(null), held, settled));
   }
 
   private void probe(Member node, @Nullable Report report) {
@@ -224,7 +238,8 @@ public final class Replica implements Post {
     leaveParent();
     LOG.info("Following {} from record {}", parent.name(), self.store().committed());
     uplink = new Uplink(parts, parent);
-    report();
+    // The last parent may have died with the latest reports.
+    report(uplink, recentPins.stream().flatMap(Optional::stream).min(Comparator.naturalOrder()));
   }
 
   private void leaveParent() {

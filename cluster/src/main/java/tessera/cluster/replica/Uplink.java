@@ -90,12 +90,12 @@ final class Uplink {
 
   /** The oldest position that this node needs others to keep. */
   Optional<Position> takePin() {
-    Position used = self.store().snapshots().takeOldestUsed();
     if (copy != null) {
       return copy.goal().map(LogId::position);
     }
     return subscription.isAccepted()
-        ? Optional.of(used.min(self.store().committed().position()))
+        ? Optional.of(
+            self.store().snapshots().takeOldestUsed().min(self.store().committed().position()))
         : Optional.empty();
   }
 

@@ -86,14 +86,30 @@ class PinsTest extends Scenario {
   }
 
   @Test
+  void aPageReadAsItsRelayDiesKeepsItsSnapshot() {
+    start(6, FOR_EVER, 0);
+    Machine leaf = leaf();
+    Machine relay = parentOf(leaf);
+    Token cursor = saveBatch();
+    writeFor(LEASE.minusMillis(600));
+    relay.cutPower();
+    assertKept(cursor, leaf);
+    writeFor(LEASE.minusMillis(400));
+
+    assertThat(parentOf(leaf)).isNotEqualTo(relay);
+    assertKept(cursor, leaf);
+  }
+
+  @Test
   void aNewPrimaryWaitsOutTheLeaseBeforeItReclaims() {
     start(4, FOR_EVER, 0);
     Token cursor = saveBatch();
     saveBatch();
     assertKept(cursor, r);
-    cluster.runFor(ofMillis(300));
+    // Too long ago for the replica to report it again when it moves.
+    cluster.runFor(ofSeconds(2));
     takeOver(s1);
-    writeFor(ofSeconds(2));
+    writeFor(ofMillis(800));
 
     assertKept(cursor, r);
   }
