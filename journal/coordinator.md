@@ -83,3 +83,14 @@ Writes went on meanwhile. The primary restored the roster 2 s after the new ense
 
 A call has one second, and a write needs two syncs of the ensemble's log in a row. Coordinators whose disk takes over half a second
 for *every* sync would never finish one, so nothing could take over. They should not share a saturated disk with a node.
+
+## A power cut that nothing else found
+
+The first run on separate machines cut the power of two coordinators ninety seconds after they were created. Neither started again:
+"No snapshot found, but there are log entries". ZooKeeper syncs its transaction log, but writes its snapshots without a sync, and
+its first one was still only in the page cache. The nodes, whose own files were all there, waited for ever. No kill, no simulation
+and no test on one machine could have shown it, since they all keep the page cache or replace ZooKeeper.
+
+`zookeeper.snapshot.trust.empty` would have let them start, but it also lets a member that has lost a *later* snapshot vote with part
+of its data. So `DurableData` syncs every snapshot, and the directory after each new file and each change of epoch. The same plan of
+power cuts then passed. An external ensemble has the same window after it is first created.
