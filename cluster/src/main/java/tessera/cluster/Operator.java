@@ -126,7 +126,8 @@ final class Operator {
     }
     Map.Entry<Member, Opinion> best =
         Collections.max(
-            opinions.entrySet(), Comparator.comparing(entry -> entry.getValue().log().last()));
+            opinions.entrySet(),
+            Comparator.comparing(entry -> entry.getValue().log(), LogEnd.WORST_FIRST));
     LogEnd log = best.getValue().log();
     if (log.last().compareTo(self.store().last()) > 0
         && log.retainedAfter().isAfter(self.store().committed().position())) {

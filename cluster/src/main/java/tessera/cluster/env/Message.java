@@ -1,5 +1,6 @@
 package tessera.cluster.env;
 
+import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tessera.cluster.Role;
@@ -156,7 +157,12 @@ public sealed interface Message {
       implements Message {}
 
   /** A log's last record, and the position after which its records can be read. */
-  record LogEnd(LogId last, Position retainedAfter) {}
+  record LogEnd(LogId last, Position retainedAfter) {
+    /** Of two that end alike, the one that reaches further back can bring more nodes level. */
+    public static final Comparator<LogEnd> WORST_FIRST =
+        Comparator.comparing(LogEnd::last)
+            .thenComparing(LogEnd::retainedAfter, Comparator.reverseOrder());
+  }
 
   /** A claimant asks a node to ignore older epochs, and to say where its log ends. */
   record Fence(Roster claim) implements Message {}

@@ -1,7 +1,6 @@
 package tessera.cluster.primary;
 
 import java.time.Duration;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -276,7 +275,7 @@ public final class Claimant implements Post {
 
   private List<Member> byBestLog() {
     return answers.entrySet().stream()
-        .sorted(Map.Entry.comparingByValue(Comparator.comparing(LogEnd::last).reversed()))
+        .sorted(Map.Entry.comparingByValue(LogEnd.WORST_FIRST.reversed()))
         .map(Map.Entry::getKey)
         .toList();
   }

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import tessera.cluster.Service;
 import tessera.cluster.env.Message.Ack;
 import tessera.cluster.env.Message.Append;
 import tessera.cluster.env.Message.AskChunk;
@@ -24,10 +25,14 @@ import tessera.sim.world.SimulatedNetwork;
 import tessera.sim.world.SimulatedNetwork.Packet;
 import tessera.sim.world.World;
 import tessera.store.Tuning;
+import tessera.store.env.Loop.Lane;
 import tessera.store.log.LogId;
 
 /** Bugs that random seeds found, as scripts: any change to the code gives a seed another run. */
 class FoundBySimulationTest {
+  private static final Tuning EVERY_MERGE_IS_A_FILE =
+      new Tuning(ofMillis(10), 32 << 10, 1, 2, 8 << 10);
+
   @AutoClose private final World world = new World(1);
 
   @Test
@@ -47,8 +52,7 @@ class FoundBySimulationTest {
 
   @Test
   void aReplicaCopiesAfreshWhenTheFileThatItAwaitsIsReclaimed() {
-    Tuning everyMergeIsAFile = new Tuning(ofMillis(10), 32 << 10, 1, 2, 8 << 10);
-    Cluster cluster = Cluster.running(world, Layout.of(4).with(everyMergeIsAFile));
+    Cluster cluster = Cluster.running(world, Layout.of(4).with(EVERY_MERGE_IS_A_FILE));
     Machine replica = cluster.replicas().getFirst();
     cluster.network().drop(sentBy(replica).and(carrying(AskChunk.class)));
     for (int i = 0; i < 20; i++) {
@@ -108,6 +112,27 @@ class FoundBySimulationTest {
 
     cluster.awaitPrimaryOtherThan(primary);
     cluster.save("kettle");
+  }
+
+  @Test
+  void aClaimantAdoptsTheOneOfTwoEqualLogsThatReachesBackFarEnough() {
+    Cluster cluster = Cluster.running(world, Layout.of(4));
+    Machine primary = cluster.primary();
+    Machine keeper = cluster.replicas().getFirst();
+    Machine other = cluster.standbys().getLast();
+    keeper.loop().stall(Lane.UPKEEP);
+    cluster.save("kettle");
+    cluster.runFor(ofSeconds(10));
+    assertThat(other.store().retainedAfter()).isGreaterThan(keeper.store().retainedAfter());
+
+    List<Machine> wiped = List.of(primary, cluster.standbys().getFirst());
+    wiped.forEach(Machine::wipe);
+    cluster.runFor(ofSeconds(2));
+    wiped.forEach(Machine::start);
+    cluster.network().slow(sentBy(keeper), ofMillis(20));
+    cluster.runFor(ofSeconds(2));
+    cluster.await(primary.call(Service::forceRecovery));
+    assertThat(cluster.holds(cluster.primary(), "kettle")).isTrue();
   }
 
   private static LogId logWithoutCommit(Cluster cluster, Machine holder, String id) {
