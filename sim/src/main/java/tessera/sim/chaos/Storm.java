@@ -91,6 +91,8 @@ final class Storm {
     List.copyOf(repairs).forEach(this::repair);
     cluster.heal();
     cluster.machines().forEach(machine -> machine.disk().keepPower());
+    // These are about to end, and must not do so after the last restart.
+    cluster.machines().stream().filter(each -> each.disk().hasFailedSync()).forEach(Machine::kill);
     cluster.machines().forEach(Machine::start);
   }
 

@@ -1,5 +1,6 @@
 package tessera.store.file;
 
+import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
 import java.time.Duration;
 import java.util.List;
@@ -51,7 +52,7 @@ public final class Jobs {
         lane,
         () -> call(job),
         result -> finish(lease, () -> done.accept(result)),
-        failure -> finish(lease, () -> failed.accept(failure)));
+        failure -> finish(lease, () -> fail(failure, failed)));
   }
 
   /** As {@link #run}, for a job that gives nothing and whose failure ends the process. */
@@ -102,6 +103,14 @@ public final class Jobs {
     } finally {
       running.readLock().unlock();
     }
+  }
+
+  /** A failed sync ends the process even if nobody wants the job's result any more. */
+  private static void fail(Exception failure, Consumer<Exception> failed) {
+    if (failure instanceof UncheckedIOException io) {
+      throw io;
+    }
+    failed.accept(failure);
   }
 
   private void finish(Lease lease, Runnable callback) {
