@@ -1,0 +1,83 @@
+# Simulating the code that ships
+
+## The problem
+
+A model check had shown the protocol's rules safe, but it left out files, merges, copies, timeouts and
+recovery, and said nothing of liveness. Tests on real processes get through a few faults a minute and
+cannot repeat one. We wanted thousands of faults a second on the real `Node` and `Store`, each repeatable.
+
+## What it found
+
+The first cluster run came within minutes of the store's first commit. Rates are from the fault mix of the time.
+
+| bug | how it showed | how often | fix |
+| --- | --- | --- | --- |
+| A node shunned a silent parent by name, and renewed that on every tick. When the parent restarted and claimed the epoch, its invitations were ignored for ever. | A two-node cluster never recovered. | 10 of 500 seeds | Shun one run of a node. |
+| A replica far behind was sent a whole log, and stopped at a merge whose file the parent then reclaimed. The parent had nothing more to send, so it never declined, and its heartbeats kept the stream alive. | One node never served again. | 1 of 3,000 | Subscribe again when the awaited file is missing. |
+| A restarted standby held a synced, committed record past what it knew to be committed. Its parent no longer had the records after that point, so it installed an image from the middle of its own log and dropped the record. | `SyncedIsKept`. No write was lost in that run. By reasoning, one old disk would then have lost it, inside the fault model. | 1 of 15,000 | Commit up to an image that the log already holds. |
+| A change of group landed after its primary had died. The survivors weighed evidence against the group they remembered, and nobody read the record while evidence was lacking. | The cluster waited for nodes that it did not need. | 3 of 29,000 | Read the record while waiting. |
+| A merge takes no seq, so one snapshot has several states, and a reader pins one. A revoked pin was reported as `snapshot_expired` even when the snapshot lived on, or was still the newest. | The checker's `PIN` rule. Two of the seeds had no fault at all. | 5 of 10,000 | Pin the same snapshot again, and pass on that answer. |
+| Of two logs that ended alike, a forced claimant with an empty disk adopted the one that no longer had its first records. | A forced recovery timed out. | 1 of 40,000 | Prefer the log that reaches further back. |
+| A merge whose writer had closed swallowed the failure of its sync. | `FailedSyncIsFatal`. | 1 of 40,000 | Any job's I/O failure ends the process. |
+
+All but the revoked pin are scripts in `FoundBySimulationTest` and `FailedSyncTest`, and each fails without
+its fix. The store simulation and the torn-merge test found no bug in the store.
+
+The only safety bug was seen by a white-box invariant. For a client to see it, a second rare fault would
+have had to follow the first. That is the case for invariants that fire when redundancy is lost, rather
+than when data is.
+
+## Is it strong enough?
+
+We broke one line at a time and ran up to 1,500 seeds, stopping at about 50 failures.
+
+| change | seeds that failed |
+| --- | --- |
+| the primary commits before its own sync | 62 of 64 |
+| a standby acknowledges before its sync | 55 of 100 |
+| the log never syncs its directory | 50 of 149 |
+| a new standby counts before it is listed | 52 of 340 |
+| a copied file is not synced | 52 of 477 |
+| a checkpoint is not synced | 50 of 1,045 |
+| any disk passes for the listed one | 41 of 1,500 |
+| lag is measured on the monotonic clock | 38 of 1,500 |
+| evidence on one pair is enough | 36 of 1,500 |
+| a vouch's age leaves out the probe's | 33 of 1,500 |
+| a standby is dropped without waiting | 30 of 1,500 |
+| a restarted node is evidence by itself | 7 of 1,500 |
+| a standby counts while it is being dropped | 3 of 1,500 |
+| the claimant ranks logs by length | **none** of 1,500 |
+
+The last one got through. Our guess, not tested, is that two other guards hide it: the node with the best
+log claims first, and a claimant never adopts a log that is worse than its own. It needs a script.
+
+## Choices
+
+- **One thread, and jobs that run whole.** Interleaving real threads would find data races, at the cost
+  of a scheduler under every lock. The loop owns all mutable state, so we took the cheap way. Reasoned, not tried.
+- **Arenas come from the loop.** Closing a shared arena stops every thread of the JVM, which here means
+  every other seed, and a killed process must have its memory freed for it. The simulated loop hands out
+  confined ones. We made this change before the first run, so its gain was never measured.
+- **A mapping is a copy in the caller's arena**, which later writes are copied into. It dies with the
+  arena as a real one does, and needs no real file.
+- **No trace unless asked.** A failed seed is run again with one. A test checks that tracing changes nothing.
+- **Each seed draws a few kinds of fault.** With every kind at once a run spends its time without a
+  primary. Later we added sets of faults that only do harm together, and faults aimed at the ends of a
+  message in flight. We did not measure the two mixes against each other.
+- **The fault model is checked against pending changes too.** A compare-and-set that has not landed may
+  yet list a node whose disk we are about to roll back.
+
+## Where the simulator was wrong
+
+- The lag invariant first counted records. Freshness is vouched for by seq, and a `GROUP` or `MERGE`
+  takes none, so 10 of 200 seeds failed for lacking a record that changes no answer. It now counts batches.
+- Runs without merges stalled the merge lane of a narrow store, which rightly refused writes for good.
+- A false hint of disconnection was once given to a node about itself, which no network does.
+- A slow job's rare long delay reached ten minutes and outlived the faults, and looked like leaked
+  checkpoints. Delays now stop at three seconds.
+- The search for leftover files took an image of a kept state, and the log files of restarts with no
+  write between them, for leaks.
+- A simulated get whose pin was revoked asked again for the same snapshot, where the server asks on the
+  request's own terms. The checker rightly objected to the `too_stale` that came of it.
+- A sync that failed just before the faults stopped ended its process just after, and nobody restarted it.
+- A node that cannot create its store on a full, empty disk exits. We first counted that as a crash.
