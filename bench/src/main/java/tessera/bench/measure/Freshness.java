@@ -3,9 +3,12 @@ package tessera.bench.measure;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.List;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.ToDoubleFunction;
 import tessera.bench.engine.Engine;
 import tessera.bench.engine.Engine.Ack;
@@ -13,32 +16,27 @@ import tessera.bench.engine.Engine.Server;
 
 /**
  * Times probes from when they were due until a search finds them, on every replica. The searches
- * start at the acknowledgement, so this is an upper bound. A replica is asked about one probe at a
- * time, so that a stale one is not buried in polls.
+ * start at the acknowledgement, so this is an upper bound.
  */
 final class Freshness implements AutoCloseable {
   /** Prime, so that probes fall evenly over the cycle of any flush or refresh. */
   static final int PROBES_PER_SECOND = 23;
 
   static final int GIVE_UP_SECONDS = 30;
-
-  private record Watch(Server server, ExecutorService thread, Timings timings) {}
+  private static final int POLL_MILLIS = 10;
 
   private final Engine engine;
   private final Sample sample;
   private final String prefix;
   private final List<Watch> watches;
+  private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
 
   Freshness(Engine engine, Sample sample, String prefix, Timings.Window window) {
     this.engine = engine;
     this.sample = sample;
     this.prefix = prefix;
     watches =
-        engine.readers().stream()
-            .map(
-                server ->
-                    new Watch(server, Executors.newSingleThreadExecutor(), new Timings(window)))
-            .toList();
+        engine.readers().stream().map(server -> new Watch(server, new Timings(window))).toList();
   }
 
   /** A probe that is refused is not timed: this is the freshness of what was accepted. */
@@ -47,19 +45,13 @@ final class Freshness implements AutoCloseable {
     return dueNanos ->
         sample
             .write(List.of(probe.put()), probe.word())
-            .thenCompose(
-                ack ->
-                    CompletableFuture.allOf(
-                        watches.stream()
-                            .filter(_ -> ack.saved())
-                            .map(watch -> time(watch, probe, ack, dueNanos))
-                            .toArray(CompletableFuture<?>[]::new)));
+            .thenCompose(ack -> timeEverywhere(probe, ack, dueNanos));
   }
 
   /** The highest figure of any replica. */
   double worst(ToDoubleFunction<Timings> figure) {
     return watches.stream()
-        .map(Watch::timings)
+        .map(watch -> watch.timings)
         .mapToDouble(figure)
         .filter(value -> !Double.isNaN(value))
         .max()
@@ -68,20 +60,72 @@ final class Freshness implements AutoCloseable {
 
   @Override
   public void close() {
-    watches.forEach(watch -> watch.thread.shutdownNow());
+    threads.shutdownNow();
   }
 
-  private CompletableFuture<?> time(Watch watch, Probe probe, Ack ack, long dueNanos) {
-    long deadlineNanos = dueNanos + SECONDS.toNanos(GIVE_UP_SECONDS);
-    return CompletableFuture.runAsync(
-        () -> {
-          try {
-            boolean found = probe.awaitOn(engine, watch.server, ack.token(), deadlineNanos);
-            watch.timings.record(dueNanos, found);
-          } catch (InterruptedException e) {
-            Thread.currentThread().interrupt();
+  private CompletableFuture<Void> timeEverywhere(Probe probe, Ack ack, long dueNanos) {
+    return CompletableFuture.allOf(
+        watches.stream()
+            .filter(_ -> ack.saved())
+            .map(
+                watch ->
+                    CompletableFuture.runAsync(() -> watch.time(probe, ack, dueNanos), threads))
+            .toArray(CompletableFuture<?>[]::new));
+  }
+
+  /**
+   * One replica's probes. So as not to bury a stale replica in searches, only the oldest is polled
+   * for; the others are tried again whenever one is found.
+   */
+  private final class Watch {
+    private final Server server;
+    private final Timings timings;
+    private final NavigableSet<Long> pendingDueNanos = new TreeSet<>();
+    private final AtomicLong ended = new AtomicLong();
+
+    Watch(Server server, Timings timings) {
+      this.server = server;
+      this.timings = timings;
+    }
+
+    void time(Probe probe, Ack ack, long dueNanos) {
+      begin(dueNanos);
+      try {
+        while (true) {
+          long endedBefore = ended.get();
+          boolean found = probe.isFound(engine, server, ack.token());
+          if (found || System.nanoTime() - dueNanos > SECONDS.toNanos(GIVE_UP_SECONDS)) {
+            timings.record(dueNanos, found);
+            return;
           }
-        },
-        watch.thread);
+          if (awaitTurn(dueNanos, endedBefore)) {
+            Thread.sleep(POLL_MILLIS);
+          }
+        }
+      } catch (InterruptedException e) {
+        Thread.currentThread().interrupt();
+      } finally {
+        end(dueNanos);
+      }
+    }
+
+    private synchronized void begin(long dueNanos) {
+      pendingDueNanos.add(dueNanos);
+    }
+
+    /** Returns true for the oldest probe, at once, and false when another has ended. */
+    private synchronized boolean awaitTurn(long dueNanos, long endedBefore)
+        throws InterruptedException {
+      while (ended.get() == endedBefore && pendingDueNanos.first() != dueNanos) {
+        wait();
+      }
+      return ended.get() == endedBefore;
+    }
+
+    private synchronized void end(long dueNanos) {
+      pendingDueNanos.remove(dueNanos);
+      ended.incrementAndGet();
+      notifyAll();
+    }
   }
 }

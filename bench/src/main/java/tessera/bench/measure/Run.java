@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -13,6 +14,7 @@ import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import tessera.bench.cluster.Await;
 import tessera.bench.engine.Engine;
 import tessera.bench.engine.Engine.Ack;
 import tessera.bench.engine.Engine.Server;
@@ -26,7 +28,7 @@ public final class Run {
   private static final int LOAD_BATCH_SIZE = 1_000;
   private static final int RETRY_MILLIS = 50;
   private static final int MAX_TRIES = 1_200;
-  private static final int MAX_WAIT_MINUTES = 30;
+  private static final Duration MAX_WAIT = Duration.ofMinutes(30);
   private static final int READS_AT_REST = 500;
   private static final int MOMENTS_PER_PROGRESS_LINE = 10;
 
@@ -133,11 +135,11 @@ public final class Run {
   }
 
   private void awaitEverywhere(Probe probe) throws InterruptedException {
-    long deadlineNanos = System.nanoTime() + MINUTES.toNanos(MAX_WAIT_MINUTES);
     for (Server server : engine.readers()) {
-      if (!probe.awaitOn(engine, server, "", deadlineNanos)) {
-        throw new IllegalStateException(server.http() + " never found the listing " + probe.word());
-      }
+      Await.until(
+          server.http() + " to find " + probe.word(),
+          MAX_WAIT,
+          () -> probe.isFound(engine, server, ""));
     }
   }
 
