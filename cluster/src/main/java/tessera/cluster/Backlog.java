@@ -10,6 +10,7 @@ import java.util.SequencedSet;
  */
 final class Backlog {
   private static final Duration MAX_WAIT = Duration.ofMillis(250);
+  private static final Duration CALM_AFTER = Duration.ofSeconds(1);
 
   /**
    * About two full flushes. So much is always let in: it keeps the writer busy while others are
@@ -30,15 +31,26 @@ final class Backlog {
 
   private final SequencedSet<Entry> entries = new LinkedHashSet<>();
   private long costBytes;
+  private double answeredBytes;
+  private long answeredNanos;
+  private long calmNanos = Long.MIN_VALUE;
 
-  /** Whether the oldest batch has waited too long, with much more behind it. */
-  boolean isStale(long nowNanos) {
-    if (costBytes <= ALWAYS_ALLOWED_BYTES) {
+  /**
+   * Whether to refuse a batch now. A burst is let in until its oldest batch has waited too long.
+   * From then on, until there is a calm, only so much is let in as has lately been answered in that
+   * time. Going by age alone, a flood would be let in whole each time that the backlog had cleared.
+   */
+  boolean sheds(long nowNanos) {
+    long behindBytes = entries.isEmpty() ? 0 : costBytes - entries.getFirst().costBytes;
+    if (behindBytes <= ALWAYS_ALLOWED_BYTES) {
       return false;
     }
-    Entry oldest = entries.getFirst();
-    return costBytes - oldest.costBytes > ALWAYS_ALLOWED_BYTES
-        && nowNanos - oldest.arrivedNanos > MAX_WAIT.toNanos();
+    boolean stale = nowNanos - entries.getFirst().arrivedNanos > MAX_WAIT.toNanos();
+    if (stale || (nowNanos < calmNanos && behindBytes > latelyAnsweredBytes(nowNanos))) {
+      calmNanos = nowNanos + CALM_AFTER.toNanos();
+      return true;
+    }
+    return false;
   }
 
   Entry add(byte[] body, long nowNanos) {
@@ -48,8 +60,16 @@ final class Backlog {
     return entry;
   }
 
-  void remove(Entry entry) {
+  void remove(Entry entry, long nowNanos) {
     entries.remove(entry);
     costBytes -= entry.costBytes;
+    answeredBytes = latelyAnsweredBytes(nowNanos) + (double) entry.costBytes;
+    answeredNanos = nowNanos;
+  }
+
+  /** Answers fade with their age, so that a steady rate sums to its bytes in {@link #MAX_WAIT}. */
+  private double latelyAnsweredBytes(long nowNanos) {
+    double age = (double) Math.max(0, nowNanos - answeredNanos) / (double) MAX_WAIT.toNanos();
+    return answeredBytes * StrictMath.exp(-age);
   }
 }

@@ -42,14 +42,14 @@ final class Intake {
       reply.accept(new Bounced(write.id()));
       return;
     }
-    if (backlog.isStale(self.now()) || !budget.tryTake(write.body())) {
+    if (backlog.sheds(self.now()) || !budget.tryTake(write.body())) {
       reply.accept(new Forwarded(write.id(), WriteBudget.SPENT));
       return;
     }
     Backlog.Entry entry = backlog.add(write.body(), self.now());
     Consumer<Message> finish =
         message -> {
-          backlog.remove(entry);
+          backlog.remove(entry, self.now());
           budget.giveBack(write.body());
           reply.accept(message);
         };
