@@ -91,9 +91,13 @@ public final class Run {
       throw new IllegalStateException("the cluster has been written to; a run needs a new one");
     }
     long startNanos = System.nanoTime();
+    double startCpuSeconds = driverCpuSeconds();
     writeAll("load-", load.listings(), market::load);
     double seconds = (double) (System.nanoTime() - startNanos) / 1e9;
-    progress.accept("loaded %,d listings in %.1f s".formatted(load.listings(), seconds));
+    double driverCores = (driverCpuSeconds() - startCpuSeconds) / seconds;
+    progress.accept(
+        "loaded %,d listings in %.1f s, the driver using %.1f cores"
+            .formatted(load.listings(), seconds, driverCores));
     engine.loaded();
     insist(List.of(LOADED.put()), LOADED.word(), MAX_TRIES).join();
     return (double) load.listings() / seconds;
@@ -162,7 +166,7 @@ public final class Run {
               traffic.acks.everServed() * load.batchSize(),
               traffic.searches.everServed(),
               traffic.freshness.worst(Timings::takeRecentWorstMillis),
-              Proc.cpuSeconds(ProcessHandle.current().pid()),
+              driverCpuSeconds(),
               Stream.concat(Stream.of(engine.primary()), engine.replicas().stream())
                   .map(this::stats)
                   .toList());
@@ -175,6 +179,10 @@ public final class Run {
       }
     }
     return timeline;
+  }
+
+  private static double driverCpuSeconds() {
+    return Proc.cpuSeconds(ProcessHandle.current().pid());
   }
 
   private Stats stats(Server server) {
