@@ -22,7 +22,8 @@ thread of a shared 32-core machine, and 102 s when that machine's load was over 
 
 Each entry also names what the failure must say, since a scenario can fail on its way to the situation. The
 first symptom for diverging histories, `committed 1:`, was worthless: every failure ends with a dump of the
-nodes that contains those words.
+nodes that contains those words. Running the set under other seeds then showed two scenarios that sometimes
+missed their situation and passed anyway. In one, the old primary had dropped its longer log before the takeover.
 
 ## What reading the code found
 
@@ -47,8 +48,8 @@ file connection alone stays broken keeps its parent, and falls behind until that
 
 ## Guards that cover each other
 
-These take more than one edit, because the code enforces the rule in several places. The overlaps were found by
-reading; the edits were not each tried alone.
+These take more than one edit, because the code enforces the rule in several places. Most overlaps were found by
+reading, and their edits were not each tried alone.
 
 | weakening | guards |
 | --- | --- |
@@ -57,10 +58,11 @@ reading; the edits were not each tried alone.
 | `UNCHECKED_FETCH` | The copy is taken only from the incarnation that answered, and must end at the reported record. |
 | `COMMIT_BEFORE_ACTIVATION` | Nobody counts before the listing, and no acknowledgement is looked at. |
 | `NEVER_STEP_DOWN` | A newer epoch ends the post, and so does the primary's look at the record every 5 s. |
+| `SURVIVE_FAILED_SYNC` | A failed sync of the log ends the process, and so does any job's I/O failure. The second came later, and made the single edit pass. |
 | `RECORD_BEFORE_FILE` | The subscription waits, and the store refuses. With both gone the node ends when it applies the record. |
 
 A node also checks for evidence before it claims, which hides a missing check after the claim (`NO_EVIDENCE`).
-Scenarios therefore urge a node to claim, as a handover does. One overlap was measured: repeating pins to a new
+Scenarios therefore urge a node to claim, as a handover does. Another overlap showed itself: repeating pins to a new
 parent made `NEW_PRIMARY_RECLAIMS_AT_ONCE` pass, until its scenario read the page earlier.
 
 ## Results

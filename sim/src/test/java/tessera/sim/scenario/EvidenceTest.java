@@ -122,9 +122,8 @@ class EvidenceTest extends Scenario {
     cluster.await(s1 + " opens its epoch", () -> s1.store().last().epoch().equals(abandoned));
     LogId conflict = s1.store().last();
 
-    cluster.await(s2 + " hears of it", () -> s2.store().promised().equals(abandoned));
     var unheard = drop(sentBy(s1).and(carrying(Fenced.class)));
-    var unlisted = drop(sentBy(r).and(carrying(Follow.class)));
+    var unlisted = drop(sentBy(p, r).and(carrying(Follow.class)));
     claim(s2);
     cluster.await(s1 + " drops its record", () -> !s1.store().contains(conflict));
     p.cutPower();

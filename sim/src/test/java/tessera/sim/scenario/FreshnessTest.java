@@ -71,6 +71,13 @@ class FreshnessTest extends Scenario {
   void aPulseThatWaitedInASocketIsAsOldAsItsProbe() {
     start(4);
     drop(logTo(r));
+    long seq = r.store().snapshots().newestSeq();
+    // Or a later pulse could overtake the old ones, and make them moot.
+    drop(
+        sentTo(r)
+            .and(
+                packet ->
+                    packet.message() instanceof Pulse pulse && pulse.vouch().token().seq() > seq));
     var socket = hold(sentTo(r).and(carrying(Pulse.class)));
     cluster.await("a pulse waits", () -> socket.caught() > 1);
     saveAndOutwaitTheLimit();

@@ -228,6 +228,8 @@ abstract class Scenario implements AutoCloseable {
 
   /** Returns once the record holds this node's claim to a new epoch. */
   void claim(Machine node) {
+    cluster.await(
+        node + " knows the epoch", () -> node.store().promised().equals(roster().epoch()));
     Epoch before = roster().epoch();
     urge(node);
     cluster.await(

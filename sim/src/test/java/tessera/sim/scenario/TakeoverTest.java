@@ -14,7 +14,6 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import tessera.cluster.env.Coordinator.Versioned;
-import tessera.cluster.env.Message;
 import tessera.cluster.env.Message.Ack;
 import tessera.cluster.env.Message.Append;
 import tessera.cluster.env.Message.Ask;
@@ -22,7 +21,6 @@ import tessera.cluster.env.Message.Fence;
 import tessera.cluster.env.Message.Fenced;
 import tessera.cluster.env.Message.Follow;
 import tessera.cluster.env.Message.Invite;
-import tessera.cluster.env.Message.Probe;
 import tessera.cluster.env.Message.Pulse;
 import tessera.cluster.env.Message.Succeed;
 import tessera.cluster.group.Roster;
@@ -36,6 +34,7 @@ import tessera.sim.world.SimulatedDisk.Backup;
 import tessera.sim.world.SimulatedNetwork.Packet;
 import tessera.store.env.Loop.Lane;
 import tessera.store.log.Epoch;
+import tessera.store.log.LogId;
 import tessera.store.log.Position;
 
 /** Each step of a takeover: claim, fence, check the claim, adopt the best log, list a group. */
@@ -134,15 +133,13 @@ class TakeoverTest extends Scenario {
     drop(around(p, s1).and(withinAFence().negate()));
     drop(around(p).and(withinAFence()));
     // The old primary must not learn of the new epoch, even from an answer.
-    drop(
-        sentTo(p)
-            .and(
-                carrying(Message.Outdated.class)
-                    .or(carrying(Probe.class))
-                    .or(carrying(Follow.class))
-                    .or(carrying(Message.Leave.class))));
-    takeOver(s2);
+    Epoch first = roster().epoch();
+    drop(sentTo(p).and(packet -> packet.envelope().epoch().isAfter(first)));
+    var late = hold(logTo(s1));
     Pending w = log(W);
+    takeOver(s2);
+    assertThat(late.caught()).isPositive();
+    late.lift();
     cluster.runFor(ofMillis(500));
 
     assertThat(hasLogged(s1, w.position())).isFalse();
@@ -204,14 +201,17 @@ class TakeoverTest extends Scenario {
     s1.kill();
     s2.kill();
     assertThat(cluster.standbys()).containsExactly(s2);
-    Position longer = p.store().last().position();
+    LogId longer = p.store().last();
+    // While the old primary's word on freshness is young, nodes would follow each other.
+    cluster.runFor(ofSeconds(2));
 
     reserveRecordFor(p);
     partition.lift();
     unaware.lift();
     boot(s1, s2);
-    cluster.await(p + " hears of the epoch", () -> p.store().promised().equals(roster().epoch()));
-    assertThat(List.of(s1, s2)).noneMatch(each -> hasLogged(each, longer));
+
+    assertThat(p.store().contains(longer)).isTrue();
+    assertThat(List.of(s1, s2)).noneMatch(each -> hasLogged(each, longer.position()));
     takeOver(p);
 
     assertRecoversWith(W);
