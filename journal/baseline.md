@@ -1,6 +1,7 @@
 # The baseline
 
-Commit `ab556f1` is the first at which the whole main job works and every test passes. It re-indexes a listing for each change of
+Commit `ab556f1` is the first at which the whole main job works on real processes. (One of its 9,600 simulation seeds fails, through
+a blind spot of the simulator that was closed later.) It re-indexes a listing for each change of
 price or stock, and stores listings uncompressed. Later measurements compare with it.
 
 ## Thirteen nodes on one machine

@@ -79,5 +79,7 @@ log claims first, and a claimant never adopts a log that is worse than its own. 
   write between them, for leaks.
 - A simulated get whose pin was revoked asked again for the same snapshot, where the server asks on the
   request's own terms. The checker rightly objected to the `too_stale` that came of it.
+- The check that committed records are synced looked at a node only between tasks. A primary that finished a
+  sync, sent the commit and lost power within one task seemed never to have synced. It now looks then too.
 - A sync that failed just before the faults stopped ended its process just after, and nobody restarted it.
 - A node that cannot create its store on a full, empty disk exits. We first counted that as a crash.

@@ -279,6 +279,10 @@ public final class Cluster {
         machines.stream().map(each -> "  " + each.describe()).collect(Collectors.joining("\n")));
   }
 
+  void taskInterrupted(Machine machine) {
+    invariants.forEach(invariant -> invariant.taskInterrupted(machine));
+  }
+
   void afterTask(Machine machine) {
     for (Invariant invariant : invariants) {
       invariant.afterTask(machine);

@@ -31,6 +31,18 @@ final class CommittedIsDurable implements Invariant {
 
   @Override
   public void afterTask(Machine machine) {
+    noteSynced(machine);
+    if (!history.last().equals(checked)) {
+      check();
+    }
+  }
+
+  @Override
+  public void taskInterrupted(Machine machine) {
+    noteSynced(machine);
+  }
+
+  private void noteSynced(Machine machine) {
     LogId synced = lastSynced(machine.store());
     machine
         .self()
@@ -38,9 +50,6 @@ final class CommittedIsDurable implements Invariant {
             self ->
                 syncedByIncarnation.merge(
                     self.incarnation(), synced, (a, b) -> a.compareTo(b) > 0 ? a : b));
-    if (!history.last().equals(checked)) {
-      check();
-    }
   }
 
   @Override

@@ -7,6 +7,11 @@ interface Invariant {
   /** The machine is up, and has just run a task or a job. */
   void afterTask(Machine machine);
 
+  /**
+   * The machine is about to end in the middle of a task, whose messages so far may still arrive.
+   */
+  default void taskInterrupted(Machine machine) {}
+
   /** The coordinator has just recorded this. */
   default void afterRoster(Roster roster) {}
 }

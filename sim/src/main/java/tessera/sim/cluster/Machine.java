@@ -122,8 +122,8 @@ public final class Machine {
     Coordinator coordinator = cluster.coordinator().connect(name(), next);
     loop = next;
     next.setJobTime(jobTime);
-    next.onPowerCut(() -> cutPower(Tear.any(world.dice())));
-    next.onFailedSync(() -> exit("ends after a failed sync"));
+    next.onPowerCut(() -> interruptTask(() -> cutPower(Tear.any(world.dice()))));
+    next.onFailedSync(() -> interruptTask(() -> exit("ends after a failed sync")));
     next.afterEachTask(this::afterTask);
     Environment environment =
         new Environment(
@@ -233,6 +233,13 @@ public final class Machine {
     disk.restore(backup);
     hasStore = false;
     lossByIncarnation.replaceAll((_, _) -> loss);
+  }
+
+  private void interruptTask(Runnable ending) {
+    if (node != null) {
+      cluster.taskInterrupted(this);
+    }
+    ending.run();
   }
 
   private void afterTask() {
