@@ -54,8 +54,23 @@ final class NumericValues {
     return presentCount;
   }
 
+  boolean isComplete() {
+    return presentCount == size;
+  }
+
   boolean has(int position) {
-    return presentCount == size || present.bit(position) != 0;
+    return isComplete() || present.bit(position) != 0;
+  }
+
+  /** Drops the positions that have no value, and returns how many are left. */
+  int keepPresent(int[] positions, int count) {
+    int kept = 0;
+    for (int i = 0; i < count; i++) {
+      int position = positions[i];
+      positions[kept] = position;
+      kept += present.bit(position);
+    }
+    return kept;
   }
 
   long get(int position) {

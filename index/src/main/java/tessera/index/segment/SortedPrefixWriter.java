@@ -62,12 +62,16 @@ final class SortedPrefixWriter {
 
   /** Gathering apart from offering lets the cache misses overlap, and serves both directions. */
   private int gather(PostingList list, int from, int to, NumericValues field) {
-    int count = 0;
-    for (int i = from; i < to; i++) {
-      int position = list.position(i);
-      positions[count] = position;
-      values[count] = field.get(position);
-      count += field.has(position) ? 1 : 0;
+    int count = to - from;
+    for (int i = 0; i < count; i++) {
+      positions[i] = list.position(from + i);
+    }
+    // Not in the loop below: the JIT hoists a check out of that branch, and recompiles without end.
+    if (!field.isComplete()) {
+      count = field.keepPresent(positions, count);
+    }
+    for (int i = 0; i < count; i++) {
+      values[i] = field.get(positions[i]);
     }
     return count;
   }
