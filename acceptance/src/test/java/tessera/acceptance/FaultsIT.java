@@ -41,6 +41,8 @@ class FaultsIT {
     List<String> command = new ArrayList<>(List.of(launcher.toString(), "faults"));
     command.add("--dir=" + directory.resolve("cluster"));
     command.addAll(List.of("--updates=500", "--reads=50", "--max-lag=3s", "--pin-lease=5s"));
+    // Nine JVMs that start at once on two cores take half a minute.
+    command.add("--heal-within=2m");
     command.addAll(List.of(faults));
     Path outputFile = directory.resolve("output");
     Process run =

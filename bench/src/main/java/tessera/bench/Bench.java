@@ -1,10 +1,12 @@
 package tessera.bench;
 
+import java.io.IOException;
 import java.time.Duration;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.ParseResult;
 import picocli.CommandLine.ScopeType;
 import picocli.CommandLine.TypeConversionException;
 import tessera.bench.compare.CompareCommand;
@@ -38,7 +40,18 @@ public final class Bench {
         new CommandLine(new Bench())
             .registerConverter(Duration.class, Bench::duration)
             .setCaseInsensitiveEnumValuesAllowed(true)
+            .setExecutionExceptionHandler(Bench::explain)
             .execute(arguments));
+  }
+
+  /** Trouble with a file or a program is the user's to mend, and needs no stack trace. */
+  private static int explain(Exception failure, CommandLine command, ParseResult unused)
+      throws Exception {
+    if (!(failure instanceof IOException)) {
+      throw failure;
+    }
+    command.getErr().println("tessera-bench: " + failure);
+    return 1;
   }
 
   private static Duration duration(String text) {

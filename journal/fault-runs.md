@@ -1,0 +1,68 @@
+# Faults on real processes
+
+The simulator runs the shipping protocol, but not TCP, ZooKeeper, memory-mapped files or the JVM's start-up. We wanted
+one command that does real harm to a real cluster, with no hook in the product, and that cannot pass by doing nothing.
+[Fault runs](../docs/fault-runs.md) has the result and the figures.
+
+## Cutting one process off when all share an address
+
+| option | outcome |
+| --- | --- |
+| TCP proxies in the driver | Reasoned, not built. It needs no root, but a proxy acknowledges what it then drops, so TCP never backs off or times out as it would. It also cannot tell who is calling, nor easily come between coordinators. |
+| A namespace for each server, on a bridge | Reasoned, not built. The servers would need other addresses, and so `--insecure`, and `cluster up` could not start them. |
+| One private namespace, with nftables on its loopback | Chosen. |
+
+The receiver is known by its port, but every sender is 127.0.0.1. So each server runs under a group id of its own, and
+a rule copies that into the mark of each connection that it opens. Clients' connections have no mark, so a node that is
+cut off stays within their reach, which is the only way to catch it serving stale data. The namespace also lets many
+clusters run side by side, and takes its rules and mounts with it however the run ends.
+
+The test kernel had neither netem nor tc's `fw` classifier. It had HTB, and nftables can put a packet in an HTB class
+directly. A slow link is therefore a narrow pipe with a long queue, and not a fixed delay.
+
+"One-way" turned out to be two faults. Dropping packets one way stalls a TCP connection both ways. Nodes send only on
+connections that they opened, so blocking *connections* one way is what leaves a node able to speak but not to hear.
+Both are played.
+
+## Making a fault bite
+
+Each script ends by showing evidence, and several did not bite as first thought out.
+
+- A node frees space by itself when its disk runs short, so the filler keeps taking whatever comes free.
+- Coordinators write nothing while all is well, so neither a full disk nor an old one touches them. Those scripts hand
+  the primary over to make them write. That is why `full-disk:coordinator` shows new epochs and a write gap.
+- A takeover, or the copy of a 5 MiB merge, is over in a fraction of a second. Polling the logs or the directory every
+  millisecond was quick enough for all 40 such faults, and each checks afterwards that it was in time.
+- A flipped byte is often merged away unread: 8 of 50 were. Those are played again.
+- One byte in 20 MiB is seldom in any search's answer. The first runs showed no wrong answer. We then asked the
+  victim for an export after each flip, and a run of 12 live flips served the damage in three exports.
+
+## What the runs found
+
+| finding | how it showed | outcome |
+| --- | --- | --- |
+| Damage was served. A block was verified at its first use and trusted afterwards. On a primary, a patch would have copied the bad byte to every node under a good checksum (reasoned, not seen). | `EXACT_EXPORT`, with a garbled listing | Each stored listing now has a CRC32C that every read checks. Checking its 16 KiB block each time would read some 40 times the bytes. Postings and columns are still trusted until the scrub; the fault model says so. |
+| An export on a node that gave up its log ended in `snapshot_expired`, which is final, though every other node had the snapshot. | `PIN`, 11 s early | The server pins again and says `too_stale`. |
+| A new primary was deposed by its own standby before it had first vouched. | A 5.1 s write gap, and 22 reads refused | Silence is counted afresh when the group changes. |
+| When a relay had just been copied, its healthy child copied from it too, though the primary still had the log that the child needed. | 1 to 3 reads refused by the child | A child first looks for a parent that has its next record. In 8 more such copies, no child copied or refused a read. |
+| With seven cold JVMs starved of CPU, a restart of everything went through four epochs before it settled. | One healing of 53 s, against a median of 19 s | Not changed. No promise broke. |
+
+We expected a clock that jumps an hour to expire pins and idempotency keys, since freshness counts such a jump as time
+that has passed. It did not: only freshness reads that clock.
+
+## Mistakes in the measuring
+
+- "Time until the next acknowledgement" would be near zero whenever one was already on its way at the strike. The write
+  gap is the longest silence between acknowledgements until the cluster is whole.
+- Some faults that touch no write showed one that waited 6 s. Those batches were still timing out on the *previous*
+  fault's victim. Only batches first sent from 0.5 s before the strike now count.
+- Bringing back the oldest cursor after every fault renewed its lease each time, and a cluster of 50,000 listings grew
+  to 6.5 GiB. The product was right. Only the oldest *key* is brought back now.
+- With every core taken, the write gap after killing the primary ran from 0.5 to 2.8 s. Restarted servers shared the
+  driver's scheduling group, and so one share of the machine. We dropped that run after four kills, and measured the
+  rows that have a target in milliseconds again on a calmer machine, and gave that group a higher priority. `none` is there to show what noise is left.
+
+## Overload keeps no history
+
+The oracle holds about a GiB for each million updates, and half an hour of overload made 27 million. So that run
+counts answers, and checks that the epoch stayed and that each acknowledged batch took exactly one seq.
