@@ -116,6 +116,8 @@ class FreshnessTest extends Scenario {
   @Test
   void aDeposedPrimaryFencesItselfAndItsChildren() {
     start(4);
+    awaitSent(r + " follows " + p, sentBy(r).and(sentTo(p)).and(Scenario::isHeartbeat));
+    cluster.runFor(ofMillis(200));
     cutFromCoordinator(p, r);
     drop(around(p, r));
     takeOver(s1);

@@ -258,6 +258,7 @@ class TakeoverTest extends Scenario {
     s1.rollBack(old.getLast());
     cutFromCoordinator(p, s1);
     drop(around(r, p, s1));
+    cluster.runFor(ofMillis(100));
     isolation.lift();
     boot(p, s1);
     List<Packet> answers = watch(sentTo(r).and(carrying(Fenced.class)));
