@@ -9,6 +9,9 @@ import tessera.index.schema.Field;
  * a position a value or takes one away.
  */
 public final class NumericColumn {
+  /** Marks a position of a batch as out of range. */
+  private static final int OUTSIDE = Integer.MIN_VALUE;
+
   private final int presentCount;
   private final long origin;
   private final long min;
@@ -70,7 +73,7 @@ public final class NumericColumn {
 
   /** The value, which is meaningless unless the position {@link #has} one. */
   public long get(int position) {
-    return written(position) + move(position);
+    return written(position) + (patches == null ? 0 : Slot.move(patches.slot(position, stamp)));
   }
 
   /** Whether any value may differ from the one that was written. */
@@ -101,8 +104,14 @@ public final class NumericColumn {
   /** Sets {@code values[i]} to the value of {@code batch[i]}, or to {@code ifAbsent}. */
   public void gather(int[] batch, int count, long[] values, long ifAbsent) {
     codes.require(batch, count);
+    int late = 0;
     for (int i = 0; i < count; i++) {
-      values[i] = getRequired(batch[i]);
+      long slot = newestSlot(batch[i]);
+      late |= stamp - Slot.stamp(slot);
+      values[i] = writtenRequired(batch[i]) + Slot.move(slot);
+    }
+    for (int i = 0; i < count && late < 0; i++) {
+      values[i] = get(batch[i]);
     }
     for (int i = 0; i < count && !complete; i++) {
       values[i] = has(batch[i]) ? values[i] : ifAbsent;
@@ -131,26 +140,51 @@ public final class NumericColumn {
     if (!complete) {
       absent.require(batch, count);
     }
+    if (!markOutsideByNewest(batch, count, low, high)) {
+      markOutside(batch, count, low, high);
+    }
     int kept = 0;
     for (int i = 0; i < count; i++) {
-      int position = batch[i];
-      long value = getRequired(position);
-      int outside = (int) isBelow(high - low, value - low);
-      if (!complete) {
-        outside |= (int) absent.getRequired(position);
-      }
-      batch[kept] = position;
-      kept += 1 ^ outside ^ invert;
+      int marked = batch[i];
+      batch[kept] = marked & ~OUTSIDE;
+      kept += 1 ^ (marked >>> (Integer.SIZE - 1)) ^ invert;
     }
     return kept;
   }
 
-  private long getRequired(int position) {
-    return origin + codes.getRequired(position) * step + move(position);
+  /**
+   * Returns false if it met a patch that the snapshot must not see. Going back in the journal is
+   * left to a second pass, since even a call that is never made keeps checks inside this loop.
+   */
+  private boolean markOutsideByNewest(int[] batch, int count, long low, long high) {
+    int late = 0;
+    for (int i = 0; i < count; i++) {
+      int position = batch[i];
+      long slot = newestSlot(position);
+      late |= stamp - Slot.stamp(slot);
+      int outside = (int) isBelow(high - low, writtenRequired(position) + Slot.move(slot) - low);
+      if (!complete) {
+        outside |= (int) absent.getRequired(position);
+      }
+      batch[i] = position | (OUTSIDE & -outside);
+    }
+    return late >= 0;
   }
 
-  private int move(int position) {
-    return patches == null ? 0 : Slot.move(patches.slot(position, stamp));
+  private void markOutside(int[] batch, int count, long low, long high) {
+    for (int i = 0; i < count; i++) {
+      int position = batch[i] & ~OUTSIDE;
+      long value = get(position);
+      batch[i] = has(position) && low <= value && value <= high ? position : position | OUTSIDE;
+    }
+  }
+
+  private long writtenRequired(int position) {
+    return origin + codes.getRequired(position) * step;
+  }
+
+  private long newestSlot(int position) {
+    return patches == null ? 0 : patches.newest(position);
   }
 
   /** 1 if {@code a < b} as unsigned, else 0: the borrow of a subtraction, and so not a branch. */
