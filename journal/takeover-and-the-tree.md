@@ -35,6 +35,11 @@ lacks. Giving up is the "empty disk" case, which the model already covers.
 parent, and moves only to one that has just answered in good health. Nodes need not agree on the tree, so nobody has to publish it.
 Degree 4 is a guess: it gives 13 nodes two levels and 1,000 five. It has not been measured against others.
 
+**A copy is paced by its window**, eight chunks of 512 KiB. We suspected that those 4 MiB, queued on the same link as the log,
+made the tail of acknowledgements, and tried three chunks of 256 KiB. With 12 replicas on separate machines at 60,000 updates/s it was
+worse: acknowledgement p99 went from 99 to 414 ms and searchable p99 from 262 to 529 ms, and some writes were refused. That is one run
+of each, on different primaries. Our guess is that slower copies held merges back. The large window stayed.
+
 ## What we got wrong
 
 None of these is in the model's rules. Each was found by a test, and has a regression scenario unless it says otherwise.
@@ -52,8 +57,11 @@ None of these is in the model's rules. Each was found by a test, and has a regre
 | Both standbys could be replaced at once for better zones. | With the coordinators down, nobody counted. | a scenario |
 | A new group did not count as a sign of life. | On a loaded machine, 2 of 12 new primaries were deposed before their first vouch. No scenario. | real processes |
 | A child went back to a relay that had just been copied. | It was copied too, and so on down the tree. | real processes |
+| Only the log's connection was watched. | A replica whose connection for files stayed broken kept its parent, and stopped serving. | reading, then a scenario |
+| A claim counted as headway before it had landed. | A node that could not write the record vetoed every takeover. | a scenario |
+| Pins were reported once, to the parent of the moment. | A page read just as its relay died expired before its lease. | a scenario |
 | A primary whose sync hangs still vouches. | Writes stopped, and nobody took over. | reading |
 | Replicas got three times the first standby's time to copy a merge ahead. | With 13 nodes on one busy disk, the second level fell 7 s behind. We took that for missed copies, without proving it, and made it eight times. No scenario. | the first soak |
 
-The pattern: two of the thirteen could give a wrong answer or lose a write inside the fault model, and both lay where the model has
+The pattern: two of these could give a wrong answer or lose a write inside the fault model, and both lay where the model has
 nothing (images, and timestamps that are forgotten). The rest stalled. Most of those were a timeout standing in for an ordering.

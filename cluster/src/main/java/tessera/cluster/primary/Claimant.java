@@ -109,7 +109,7 @@ public final class Claimant implements Post {
 
   @Override
   public void tick() {
-    if (self.passed(STALLED, movedAt)) {
+    if (self.passed(STALLED, movedAt) || parts.fetcher().isStalledFor(STALLED)) {
       giveUp("it stalled");
       return;
     }

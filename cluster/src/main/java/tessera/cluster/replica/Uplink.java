@@ -34,6 +34,9 @@ final class Uplink {
   private static final Duration STREAM_SILENT = Duration.ofSeconds(2);
   private static final Duration STREAM_DEAD = Duration.ofSeconds(10);
 
+  /** Longer, because leaving gives up the copy's image and its pin. */
+  private static final Duration COPY_SILENT = Duration.ofSeconds(30);
+
   private final Parts parts;
   private final Self self;
   private final Member parent;
@@ -81,11 +84,13 @@ final class Uplink {
     return !ParentSearch.isStale(self.now() - wellAt) && !self.isUnreachable(parent);
   }
 
-  /** Whether the parent answers probes but its stream has stopped. */
+  /** Whether the parent answers probes, but its records or its files have stopped coming. */
   boolean isStuck() {
-    return copy == null
-        && subscription.isOpen()
-        && self.passed(STREAM_SILENT, subscription.heardAt());
+    if (copy != null) {
+      return parts.fetcher().isStalledFor(COPY_SILENT);
+    }
+    return parts.fetcher().isStalledFor(STREAM_SILENT)
+        || (subscription.isOpen() && self.passed(STREAM_SILENT, subscription.heardAt()));
   }
 
   /** The oldest position that this node needs others to keep. */

@@ -25,6 +25,7 @@ public final class Fetcher {
   private static final int AT_ONCE = 3;
   private static final long WINDOW_BYTES = 8L * FileService.CHUNK_BYTES;
   private static final Duration FIRST_TIMEOUT = Duration.ofMillis(500);
+
   private static final Duration LAST_TIMEOUT = Duration.ofSeconds(8);
 
   /** What becomes of the blobs that were wanted. */
@@ -35,7 +36,7 @@ public final class Fetcher {
     /** The peer does not have the blob. */
     void missing(Blob blob);
 
-    /** The blob had a wrong checksum, or found no room. */
+    /** The blob had a wrong checksum or found no room. */
     void spoiled(Blob blob);
   }
 
@@ -65,6 +66,11 @@ public final class Fetcher {
     for (Blob blob : active) {
       transfers.computeIfAbsent(blob, _ -> new Transfer(peer, blob)).advance();
     }
+  }
+
+  /** Whether the peer has sent nothing of some wanted blob for this long. */
+  public boolean isStalledFor(Duration time) {
+    return transfers.values().stream().anyMatch(transfer -> self.passed(time, transfer.movedAt));
   }
 
   public void wantNothing() {
@@ -114,6 +120,7 @@ public final class Fetcher {
     private final NavigableMap<Long, byte[]> early = new TreeMap<>();
     private long askedUpTo;
     private long movedAt = self.now();
+    private long askedAt = movedAt;
     private Duration timeout = FIRST_TIMEOUT;
 
     Transfer(Member peer, Blob blob) {
@@ -137,10 +144,10 @@ public final class Fetcher {
       }
       long received = self.store().blobs().received(blob);
       early.headMap(received).clear();
-      if (self.passed(timeout, movedAt)) {
+      if (self.passed(timeout, Math.max(askedAt, movedAt))) {
         // Longer each time, so that repeats do not choke a link that is merely slow.
         timeout = Collections.min(List.of(timeout.multipliedBy(2), LAST_TIMEOUT));
-        movedAt = self.now();
+        askedAt = self.now();
         askedUpTo = received;
       }
       askedUpTo = Math.max(askedUpTo, received);

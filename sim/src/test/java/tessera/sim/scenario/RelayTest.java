@@ -10,6 +10,8 @@ import static tessera.sim.cluster.Cluster.sentTo;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import tessera.cluster.env.Message.AskChunk;
+import tessera.cluster.env.Message.Chunk;
 import tessera.cluster.env.Message.Pulse;
 import tessera.sim.cluster.Machine;
 import tessera.sim.world.SimulatedNetwork.Packet;
@@ -40,6 +42,19 @@ class RelayTest extends Scenario {
     assertThat(heartbeats.stream().map(Packet::from).distinct()).as("a cycle").hasSizeLessThan(2);
     cluster.save(W);
     assertRecoversWith(W);
+  }
+
+  @Test
+  void aReplicaWhoseParentSendsNoFilesMovesToAnother() {
+    start(4);
+    Machine parent = parentOf(r);
+    List<Packet> asked = watch(sentBy(r).and(carrying(AskChunk.class)));
+    drop(sentBy(parent).and(sentTo(r)).and(carrying(Chunk.class)));
+    writeFor(ofSeconds(6));
+    cluster.save(W);
+
+    assertThat(asked).extracting(Packet::to).contains(parent.name());
+    cluster.await(r + " serves the write", () -> r.isServing() && cluster.holds(r, W));
   }
 
   @Test
