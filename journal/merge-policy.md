@@ -45,6 +45,61 @@ We expected about 14 segments at width 8: three and a half in each of four tiers
 stay until they end, and at this rate a tier is merging much of the time, so each holds nearer eight. It follows, though we have not tried it, that
 faster merges would cut the count as surely as narrower ones, and for no more bytes.
 
-The default stays at 8, the middle of the trade. Width 4 has about 40% fewer segments for 30% more bytes, and may well be better;
+The default stayed at 8, the middle of the trade. Width 4 has about 40% fewer segments for 30% more bytes, and may well be better;
 choosing needs the cost of those segments to searches on an aged index, which was not measured here. No width comes near 1,000 bytes
 an update. Seven updates in ten change only a price or a stock level and still ship the whole listing, once for each tier.
+
+## After patches
+
+With price and stock changed in place, only about 29 updates in 100 are indexed, and 1,000 bytes an update came within reach. Three
+things then compete: bytes shipped, segments per search, and the size of the index with its dead listings, which should be under 530
+bytes a listing.
+
+Short real runs could not separate the settings. Three at the same moment (400,000 listings, 20,000 updates a second, 25 s, a load of 200) gave:
+
+| width | bytes an update | segments | pinned MB, mean / most, with a 2 s lease | a search through HTTP, µs of CPU |
+| --- | --- | --- | --- | --- |
+| 4 | 1,077 | 12 | 58 / 232 | 136 |
+| 8 | 1,104 | 22 | 56 / 137 | 163 |
+| 16 | 818 | 30 | 45 / 146 | 153 |
+
+One large merge falling inside a run or not decides its bytes. So the bytes come from a model, `experiments/MergeModel.java`: 4M listings,
+60,000 updates a second for twenty minutes, the same tiers, and our measured sizes and merge times. Pinned bytes were not modelled; they
+should follow the bytes shipped, being what was retired during one lease or export.
+
+| width | dead share allowed | flush, ms | bytes an update | segments | bytes a listing |
+| --- | --- | --- | --- | --- | --- |
+| 8 | 33% | 25 | 711 | 23 | 658 |
+| 8 | 25% | 25 | 758 | 23 | 610 |
+| 8 | 20% | 25 | 809 | 23 | 581 |
+| 8 | 15% | 25 | 885 | 23 | 556 |
+| 8 | 10% | 25 | 1,075 | 23 | 533 |
+| 4 | 15% | 20 | 1,240 | 15 | 549 |
+| 6 | 15% | 20 | 1,019 | 20 | 551 |
+| **8** | **15%** | **20** | **937** | **23** | **553** |
+| 16 | 10% | 20 | 967 | 34 | 534 |
+
+A real run of the chosen setting (2M listings, 60,000 a second, 100 s) wrote 971 bytes an update on a standby, and had 25 segments.
+With a 5 s lease it pinned 333 MB on average and 1,266 at most. Its files, less what was pinned, came to 648 bytes a listing. That is
+well above the model, which leaves out the log's files and merge output that is still being copied; we did not apportion the gap.
+
+The cost to searches was timed apart, in one thread that took turns between views of 1M listings, 500 searches at a time:
+
+| segments, as of width | 15, 4 | 23, 8 | 33, 16 |
+| --- | --- | --- | --- |
+| µs of CPU a search | 56 | 76 | 93 |
+
+| beside one segment of 400,000, each further one of | 350 listings | 2,800 | 20,000 |
+| --- | --- | --- | --- |
+| adds, µs a search | 0.5 | 1.0 | 2.0 |
+
+**Width 8 stays, as the narrowest tried that ships under 1,000 bytes.** Width 4 would make searches a quarter cheaper for a third more bytes:
+where the network has room it is the better setting. The dead share falls from 25% to 15%. No setting meets both the aim for bytes and
+that for size while the full stream runs: a segment is 480 bytes a listing, which leaves room for 9% dead, and holding that means
+rewriting ten live listings for each dead one.
+
+A tier that has fallen behind is now merged whole, up to 32 parts, where it used to take several merges of 8. The reasoning is that
+this skips a rewrite just when the processors are short. It was not measured by itself.
+
+Not built: small segments are the cheap ones to search, and every tier costs about the same to ship. So wide merges at the bottom and
+narrow ones at the top should beat any single width.

@@ -1,0 +1,77 @@
+# Profiling the write path
+
+## The problem
+
+The aims are 160,000 updates a second on six cores, and at 60,000 a second an acknowledgement within 50 ms at p99. One store took
+about 98,000 on many more cores than six, and a cluster's first load ran at about 50,000 listings a second.
+
+## Method
+
+A primary and two standbys as real processes, with files in memory, a throwaway HTTP driver, and async-profiler. The 32-core AMD EPYC
+was mostly at a load of 100 to 200 from other work. So the measure was CPU time an update, by thread, and compared builds ran at the
+same moment. These figures guided the work; the [benchmarks](../docs/benchmarks.md) are the ones to quote.
+
+| µs an update, reference mix, 1M listings | merge | flush | parse | network, copying | loop | JIT | all |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| At the start, offered 60,000 a second | 21.6 | 14.1 | 2.7 | 5.6 | 1.9 | 4.6 | 54.5 |
+| At the end, flat out | 7.2 | 6.5 | 3.0 | 1.6 | 0.7 | 0.5 | 20.4 |
+
+Most of that gain is from changing price and stock in place, which stopped 66 updates in 100 from being indexed and merged at all. The
+machine was also quieter for the second row.
+
+## What the profile showed, in order
+
+**The flush's serial step.** Only one flush resolves at a time, and over half of that job was finding ids: each was hashed again for
+each of 30 segments, and each hit was a chain of four cache misses. `IdFinder` hashes once, goes segment by segment, and overlaps
+the misses. That took the look-ups from 10.2% of the primary's CPU to 6.8%, less than we had hoped, so they also became jobs that run side by side
+before the serial one.
+
+**A heap that shrank.** Of two runs side by side, one had 276 collections and marking cycles and the other under 60. G1 had shrunk its heap to 260 MB,
+and with that heap's 2 MiB regions a log record is a humongous object, which started a marking cycle, which shrank the heap
+again. The heap now never shrinks and regions are 8 MiB. We did not see it again. On a quiet machine a pause is 3 to 4 ms, about once a second.
+
+**A loop that never stayed compiled.** Gathering values for sorted prefixes was up to 17% of the primary's CPU. We took that for
+cache misses, and made both sort directions share one gather. It was still 300 ns a value in a flush of 2,000 listings, which fits in the cache.
+The JIT's log gave the cause: the method had been compiled and thrown away 94 times in 20 s, each time for a failed `profile_predicate`. The
+loop had a branch for listings that lack the field, and the driver's probe was one such listing. Between compilations every merge thread
+ran profiling code. With the branch moved out of the loop the recompiling stopped, and a first load fell from 74.5 to 63.0 µs a listing. No
+single-threaded timing had shown it.
+
+**Queues bounded in bytes.** 64 MiB of short patches is seconds of work, and the store's limits refused a batch only after it had been
+parsed. The first fix refused at the door whenever the oldest unanswered batch had waited 250 ms. That oscillated: each time the backlog
+cleared, 250 ms of the whole flood came in. Offered 500,000 a second, a primary that could take 216,000 took 126,000, and acknowledged at a median of 441 ms.
+`Backlog` now goes on to admit only what it has answered in the last 250 ms. Offered 400,000 on a busier machine, it took
+117,000 where it could take 120,000. The median acknowledgement was 257 ms, and a refusal's 4 ms. The p99 was 1.25 s, which we put down to the first burst, since that is still let in whole.
+
+## What was not worth it
+
+- **Copies and checksums.** A record is copied several times between the log, the codec and the socket, and we expected that to matter. Once patches
+  had cut the bytes, all network and copying threads came to 1.6 µs an update, and CRC32C was never much above 1% of the primary. Left alone.
+- **Allocation** was 15 KB an update, but no site had more than 6% of it, and the collector takes 2% of the CPU.
+- **A lower priority for merges** was not tried: among other people's processes it could not have been judged.
+
+## Where it ended
+
+On a machine at a load of about 20. The primary was held to six cores, except in the first row and the last. The flash sale and the two after it were the driver's
+own imitations of the benchmark's, and ran for 6 to 12 s each.
+
+| traffic | a second | ack p50 / p99, ms | primary, µs each |
+| --- | --- | --- | --- |
+| Reference mix, 2M listings, 100 s | 60,000 | 22 / 40 | 30.5 |
+| Reference mix, flat out, 1M listings, 15 s | 202,000 | 111 / 180 | 20.4 |
+| Single listings with keys, 4,000 connections, 60,000 offered | 51,000 | behind | 70.6 |
+| Flash sale | 60,000 | 17 / 28 | 12.5 |
+| New listings and deletes | 60,000 | 28 / 52 | 40.0 |
+| Descriptions of 1 KB | 60,000 | 34 / 132 | 52.3 |
+| First load of 2M, from a cold JVM | 99,000 | | 55.4 |
+
+In the first row a write was searchable on a standby in 42 ms at p99 and 62 at worst, and a standby used 0.3 of a core.
+
+**The first load misses its aim of about 220,000 a second by half or more.** Six cores allow 27 µs a listing. It takes 10 to parse, analyse and
+compress, 13 to look up and flush, 18 in two or three merges, 6 to log and ship, and 4 in the JIT. No one function is much of any of these.
+The way on is to write each listing fewer times, with far larger flushes and deferred merges while loading, which would cost freshness.
+
+**Single-listing requests did not hold 60,000 a second.** They reached 51,000, 47,000 with 6,000 connections, and 34,000 from the benchmark's
+driver on a busier machine. Each costs about 70 µs: 30 in the HTTP threads, 18 of those in the kernel, and 8 on the loop. Yet the primary used
+only 2.5 to 3.6 cores, and every connection was busy. Our guess, not tested, is that the requests then move as one convoy, so that
+reading, flushing, answering and the driver take turns where they should overlap. Capping the requests in a flush would be the first thing to try.
