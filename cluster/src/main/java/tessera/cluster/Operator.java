@@ -64,15 +64,24 @@ final class Operator {
   }
 
   void handOver(@Nullable String name, CompletableFuture<String> result) {
-    Optional<Member> primary = self.primary();
+    pollAll(
+        opinions ->
+            workingPrimary(opinions)
+                .ifPresentOrElse(
+                    primary -> handOverFrom(primary, name, result),
+                    () ->
+                        result.completeExceptionally(
+                            Code.UNAVAILABLE.because("there is no primary to hand over"))));
+  }
+
+  private void handOverFrom(
+      Member primary, @Nullable String name, CompletableFuture<String> result) {
     List<Member> standbys = self.roster().standbys();
     Optional<Member> successor =
         standbys.stream()
             .filter(standby -> name == null || standby.name().equals(name))
             .findFirst();
-    if (primary.isEmpty()) {
-      result.completeExceptionally(Code.UNAVAILABLE.because("there is no primary to hand over"));
-    } else if (primary.get().name().equals(name)) {
+    if (primary.name().equals(name)) {
       result.complete(name);
     } else if (successor.isEmpty()) {
       result.completeExceptionally(
@@ -83,10 +92,10 @@ final class Operator {
                   + standbys.stream().map(Member::name).toList()));
     } else {
       HandOver request = new HandOver(successor.get());
-      if (primary.get().equals(self.member())) {
+      if (primary.equals(self.member())) {
         post.get().onMessage(self.member(), request);
       } else {
-        self.send(primary.get(), request);
+        self.send(primary, request);
       }
       awaitPrimaryAfter(self.epoch(), self.now(), result);
     }
@@ -121,7 +130,8 @@ final class Operator {
     if (opinions.size() < 2) {
       return Optional.of("recovery needs a second node, to be the standby");
     }
-    if (hasPrimary(opinions) || new Evidence(self.roster(), opinions.keySet()).suffices()) {
+    if (workingPrimary(opinions).isPresent()
+        || new Evidence(self.roster(), opinions.keySet()).suffices()) {
       return Optional.of("the cluster is not waiting for any node, so nothing need be given up");
     }
     Map.Entry<Member, Opinion> best =
@@ -155,10 +165,11 @@ final class Operator {
     parts.polls().ask(self.others().toList(), POLL, done);
   }
 
-  private boolean hasPrimary(Map<Member, Opinion> opinions) {
-    return self.primary().isPresent()
-        && opinions.values().stream()
-            .anyMatch(opinion -> opinion.silentNanos() < AT_WORK.toNanos());
+  /** The roster goes on naming a primary that has died, until another takes over. */
+  private Optional<Member> workingPrimary(Map<Member, Opinion> opinions) {
+    boolean heard =
+        opinions.values().stream().anyMatch(opinion -> opinion.silentNanos() < AT_WORK.toNanos());
+    return heard ? self.primary() : Optional.empty();
   }
 
   private ClusterStatus summarize(Map<Member, Opinion> opinions) {
@@ -179,7 +190,7 @@ final class Operator {
                     node.http(),
                     opinion.serving(),
                     opinion.parent())));
-    Optional<Member> primary = self.primary().filter(_ -> hasPrimary(opinions));
+    Optional<Member> primary = workingPrimary(opinions);
     List<Member> survivors =
         opinions.keySet().stream().filter(node -> !primary.equals(Optional.of(node))).toList();
     Evidence evidence = new Evidence(self.roster(), survivors);

@@ -2,6 +2,7 @@ package tessera.sim.scenario;
 
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static tessera.sim.cluster.Cluster.around;
 import static tessera.sim.cluster.Cluster.carrying;
 import static tessera.sim.cluster.Cluster.sentBy;
@@ -17,6 +18,7 @@ import tessera.cluster.env.Message.Append;
 import tessera.cluster.env.Message.Decline;
 import tessera.cluster.env.Message.Fenced;
 import tessera.cluster.env.Message.Follow;
+import tessera.index.Refusal;
 import tessera.index.Refusal.Code;
 import tessera.index.segment.CorruptDataException;
 import tessera.sim.cluster.Machine;
@@ -57,6 +59,18 @@ class EvidenceTest extends Scenario {
 
     assertWaits(s2, p, s1);
     assertRecoversWith(W);
+  }
+
+  @Test
+  void aHandoverToTheDeadPrimaryIsRefusedWhileTheClusterWaits() {
+    start(4);
+    s1.cutPower();
+    p.cutPower();
+    cluster.runFor(ofSeconds(2));
+
+    assertThatExceptionOfType(Refusal.class)
+        .isThrownBy(() -> cluster.await(s2.call(service -> service.handOver(p.name()))))
+        .withMessageContaining("no primary");
   }
 
   @Test
