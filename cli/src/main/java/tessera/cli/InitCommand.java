@@ -3,7 +3,6 @@ package tessera.cli;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.time.Duration;
-import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -12,7 +11,6 @@ import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 import tessera.cluster.group.ClusterRecord;
-import tessera.cluster.net.Address;
 import tessera.cluster.zookeeper.RecordKeeper;
 
 @Command(
@@ -20,13 +18,7 @@ import tessera.cluster.zookeeper.RecordKeeper;
     sortOptions = false,
     description = "Create a cluster on running coordinators. Safe to repeat.")
 final class InitCommand implements Callable<Integer> {
-  @Option(
-      names = "--coordinators",
-      required = true,
-      split = ",",
-      paramLabel = "HOST:PORT",
-      description = "Every coordinator.")
-  List<Address> coordinators;
+  @Mixin Coordinators coordinators;
 
   @Mixin ClusterOptions options;
 
@@ -47,7 +39,7 @@ final class InitCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    exposure.permit(coordinators);
+    exposure.permit(coordinators.addresses);
     ClusterRecord asked =
         clusterId == null ? options.newCluster(1) : options.firstRecord(clusterId, 1);
     ClusterRecord actual = create(asked);
@@ -68,7 +60,7 @@ final class InitCommand implements Callable<Integer> {
   }
 
   private ClusterRecord create(ClusterRecord first) throws InterruptedIOException {
-    var keeper = new RecordKeeper(coordinators);
+    var keeper = new RecordKeeper(coordinators.addresses);
     long deadlineNanos = System.nanoTime() + timeout.toNanos();
     do {
       try {

@@ -39,13 +39,7 @@ final class NodeCommand implements Callable<Integer> {
       description = "Where it keeps its index.")
   Path data;
 
-  @Option(
-      names = "--coordinators",
-      required = true,
-      split = ",",
-      paramLabel = "HOST:PORT",
-      description = "Every coordinator.")
-  List<Address> coordinators;
+  @Mixin Coordinators coordinators;
 
   @Option(
       names = "--http",
@@ -82,8 +76,8 @@ final class NodeCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     exposure.permit(List.of(http, peer));
-    exposure.permit(coordinators);
-    var options = new RunningNode.Options(settings(), data, peer, coordinators);
+    exposure.permit(coordinators.addresses);
+    var options = new RunningNode.Options(settings(), data, peer, coordinators.addresses);
     // The HTTP server starts last, and a node that cannot have it must not join first.
     http.requireFree();
     try (var node = RunningNode.start(options);

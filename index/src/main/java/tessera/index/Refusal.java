@@ -8,22 +8,28 @@ public final class Refusal extends RuntimeException {
 
   /** The closed set of reasons. */
   public enum Code {
-    INVALID_REQUEST(false),
-    NOT_FOUND(false),
-    SNAPSHOT_EXPIRED(false),
-    WRITE_LOST(false),
-    TOO_LARGE(false),
-    KEY_REUSED(false),
-    OVERLOADED(true),
-    TOO_STALE(true),
-    LAGGING(true),
-    UNAVAILABLE(true),
-    OUTCOME_UNKNOWN(true);
+    INVALID_REQUEST(400, false),
+    NOT_FOUND(404, false),
+    SNAPSHOT_EXPIRED(410, false),
+    WRITE_LOST(410, false),
+    TOO_LARGE(413, false),
+    KEY_REUSED(422, false),
+    OVERLOADED(429, true),
+    TOO_STALE(503, true),
+    LAGGING(503, true),
+    UNAVAILABLE(503, true),
+    OUTCOME_UNKNOWN(504, true);
 
+    private final int httpStatus;
     private final boolean retryable;
 
-    Code(boolean retryable) {
+    Code(int httpStatus, boolean retryable) {
+      this.httpStatus = httpStatus;
       this.retryable = retryable;
+    }
+
+    public int httpStatus() {
+      return httpStatus;
     }
 
     public boolean retryable() {

@@ -13,7 +13,7 @@ public record Problem(int status, String code, String detail, boolean retryable)
   private static final Logger LOG = LoggerFactory.getLogger(Problem.class);
 
   public static Problem of(Refusal.Code code, String detail) {
-    return new Problem(statusOf(code), code.wireName(), detail, code.retryable());
+    return new Problem(code.httpStatus(), code.wireName(), detail, code.retryable());
   }
 
   /** A refusal is passed on. Anything else is a bug, which is logged. */
@@ -46,18 +46,5 @@ public record Problem(int status, String code, String detail, boolean retryable)
     byte[] body = Json.MAPPER.writeValueAsBytes(toJson().setAll(more));
     Map<String, String> headers = retryable ? Map.of("Retry-After", "1") : Map.of();
     return new Response(status, code, "application/problem+json", headers, body, body.length);
-  }
-
-  private static int statusOf(Refusal.Code code) {
-    return switch (code) {
-      case INVALID_REQUEST -> 400;
-      case NOT_FOUND -> 404;
-      case SNAPSHOT_EXPIRED, WRITE_LOST -> 410;
-      case TOO_LARGE -> 413;
-      case KEY_REUSED -> 422;
-      case OVERLOADED -> 429;
-      case TOO_STALE, LAGGING, UNAVAILABLE -> 503;
-      case OUTCOME_UNKNOWN -> 504;
-    };
   }
 }

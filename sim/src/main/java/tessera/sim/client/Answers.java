@@ -25,7 +25,7 @@ final class Answers {
   }
 
   static Answer of(Refusal refusal) {
-    return Answer.of(status(refusal.code()), Json.bytes(problem(refusal)));
+    return Answer.of(refusal.code().httpStatus(), Json.bytes(problem(refusal)));
   }
 
   static Answer ofSearch(Token snapshot, ObjectNode page) {
@@ -45,22 +45,9 @@ final class Answers {
 
   static ObjectNode problem(Refusal refusal) {
     return Json.object()
-        .put("status", status(refusal.code()))
+        .put("status", refusal.code().httpStatus())
         .put("code", refusal.code().wireName())
         .put("detail", refusal.detail())
         .put("retryable", refusal.code().retryable());
-  }
-
-  private static int status(Refusal.Code code) {
-    return switch (code) {
-      case INVALID_REQUEST -> 400;
-      case NOT_FOUND -> 404;
-      case SNAPSHOT_EXPIRED, WRITE_LOST -> 410;
-      case TOO_LARGE -> 413;
-      case KEY_REUSED -> 422;
-      case OVERLOADED -> 429;
-      case TOO_STALE, LAGGING, UNAVAILABLE -> 503;
-      case OUTCOME_UNKNOWN -> 504;
-    };
   }
 }
