@@ -76,7 +76,8 @@ log claims first, and a claimant never adopts a log that is worse than its own. 
 - A slow job's rare long delay reached ten minutes and outlived the faults, and looked like leaked
   checkpoints. Delays now stop at three seconds.
 - The search for leftover files took an image of a kept state, and the log files of restarts with no
-  write between them, for leaks.
+  write between them, for leaks. The allowance that mended this went by the checkpoint, and with it a store
+  that stopped checkpointing passed 40 seeds of 40. The checkpoint must now have caught up too.
 - A simulated get whose pin was revoked asked again for the same snapshot, where the server asks on the
   request's own terms. The checker rightly objected to the `too_stale` that came of it.
 - The check that committed records are synced looked at a node only between tasks. A primary that finished a

@@ -231,7 +231,7 @@ public final class Machine {
     kill();
     note("gets a disk that is " + loss);
     disk.restore(backup);
-    hasStore = false;
+    hasStore = disk.list().stream().anyMatch(file -> file.startsWith("checkpoint-"));
     lossByIncarnation.replaceAll((_, _) -> loss);
   }
 

@@ -5,10 +5,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import tessera.index.segment.CorruptDataException;
 import tessera.sim.world.SimulatedDisk;
 import tessera.store.Blob;
 import tessera.store.Image;
 import tessera.store.Store;
+import tessera.store.log.Position;
 
 /** Finds what a store at rest, with every old snapshot reclaimed, has no reason to keep. */
 public final class Leftovers {
@@ -40,6 +43,10 @@ public final class Leftovers {
         && store.stats().oldestSnapshot() < store.stats().snapshot()) {
       leftovers.add("old snapshots: " + store.stats());
     }
+    // The allowances for images and log files go by the checkpoint, so it must have caught up.
+    if (!isCheckpointed(store)) {
+      leftovers.add("data in the log after the checkpoint at " + store.retainedAfter());
+    }
     // A small part stays in the log file in which it arrived, and each restart begins a new file.
     int smallParts = parts.size() - store.largeBlobs().size();
     long records = store.last().position().value() - store.retainedAfter().value();
@@ -53,6 +60,16 @@ public final class Leftovers {
       leftovers.add("deleted files that are still open or mapped");
     }
     return leftovers;
+  }
+
+  private static boolean isCheckpointed(Store store) {
+    try {
+      return LongStream.rangeClosed(
+              store.retainedAfter().value() + 1, store.committed().position().value())
+          .noneMatch(position -> store.read(new Position(position)).carriesData());
+    } catch (CorruptDataException stillToBeRepaired) {
+      return false;
+    }
   }
 
   private static boolean isOfKeptState(String image, Store store) {
