@@ -186,7 +186,11 @@ final class DiskFaults {
     // With no older snapshot ZooKeeper refuses to start, and this is the operator's remedy.
     DataFiles.empty(victim.data());
     restart(scene, victim);
-    return scene.outageOf(victim) + "; it refused its " + snapshot.getFileName() + " and was wiped";
+    return "%s; %s of %s, and was wiped"
+        .formatted(
+            scene.outageOf(victim),
+            scene.logged(victim, "Unable to load database"),
+            snapshot.getFileName());
   }
 
   private static long newestSnapshot(Scene scene) throws InterruptedException {

@@ -104,11 +104,13 @@ final class FaultRun {
     fail(aim + " missed its moment " + MAX_MISSES_IN_A_ROW + " times");
   }
 
-  /** All of the newest, and the oldest key that holds, which has been through the most faults. */
+  /** All of the newest, and the oldest key that holds with its token: they have met most faults. */
   private void bringBackKeepsakes() throws InterruptedException {
-    keepsakes.getLast().bringBack(driver);
+    keepsakes.getLast().bringBackKeyAndToken(driver);
+    keepsakes.getLast().bringBackSnapshotAndCursor(driver);
     for (Keepsake keepsake : keepsakes) {
-      if (keepsake.repeatBatch(driver)) {
+      if (keepsake.keyMustBeRemembered(driver)) {
+        keepsake.bringBackKeyAndToken(driver);
         return;
       }
     }

@@ -34,21 +34,24 @@ record Keepsake(long takenNanos, String id, SentBatch batch, Answer acknowledgem
         driver.search(Driver.anyOf(driver.nodes()), Json.object()));
   }
 
-  /** Returns false, and sends nothing, if the key may have been forgotten by now. */
-  boolean repeatBatch(Driver driver) throws InterruptedException {
-    if (driver.nowNanos() - takenNanos > KEY_LIFETIME.toNanos()) {
-      return false;
-    }
-    driver.commit(batch);
-    return true;
+  boolean keyMustBeRemembered(Driver driver) {
+    return driver.nowNanos() - takenNanos < KEY_LIFETIME.toNanos();
   }
 
-  /** The checker judges the answers. */
-  void bringBack(Driver driver) throws InterruptedException {
-    repeatBatch(driver);
+  /** This pins no old snapshot. The checker judges the answers. */
+  void bringBackKeyAndToken(Driver driver) throws InterruptedException {
+    if (keyMustBeRemembered(driver)) {
+      driver.commit(batch);
+    }
     for (String node : driver.nodes()) {
       driver.get(node, id, Json.object().put("token", acknowledgement.token()));
-      if (page.next() != null) {
+    }
+  }
+
+  /** This renews the snapshot's lease. */
+  void bringBackSnapshotAndCursor(Driver driver) {
+    if (page.next() != null) {
+      for (String node : driver.nodes()) {
         driver.get(node, id, Json.object().put("at", page.seq()));
         driver.search(node, Json.object().put("after", page.next()));
       }
