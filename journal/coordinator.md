@@ -6,7 +6,7 @@ A takeover needs two compare-and-sets of one small record, and writes must resum
 The machine that took the primary down may have held a coordinator too. So what matters is not ZooKeeper's throughput,
 but how soon a client gets an answer after the ensemble has lost its leader, and that the record never goes back.
 
-ZooKeeper itself was a given of the design: it embeds in the same JVM, and many operators already run one. No other
+ZooKeeper itself was chosen at the outset: it embeds in the same JVM, and many operators already run one. No other
 store was tried.
 
 ## Options, from the study made before the build

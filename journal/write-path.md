@@ -48,7 +48,7 @@ cleared, 250 ms of the whole flood came in. Offered 500,000 a second, a primary 
 - **Copies and checksums.** A record is copied several times between the log, the codec and the socket, and we expected that to matter. Once patches
   had cut the bytes, all network and copying threads came to 1.6 µs an update, and CRC32C was never much above 1% of the primary. Left alone.
 - **Allocation** was 15 KB an update, but no site had more than 6% of it, and the collector takes 2% of the CPU.
-- **A lower priority for merges** was not tried: among other people's processes it could not have been judged.
+- **A lower priority for merges** was not tried: on a machine so busy it could not have been judged.
 
 ## Where it ended
 
