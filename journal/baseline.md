@@ -26,4 +26,5 @@ The ten-minute run, at `47b78b4`, kept its data on tmpfs for that reason. The 32
 | violations | none |
 
 The commits between `47b78b4` and the baseline are fixes and tests. The last of them came from the test of a paused replica: its export ended in
-`lagging` where `snapshot_expired` is promised, because the server asked again for the snapshot and the lag fence answered first.
+`lagging` where `snapshot_expired` is promised, because the server asked again for the snapshot and the lag fence answered first. That fix left a race, which
+the same test found later: while a copy is swapped in, the node briefly knows no reclaim point.

@@ -39,7 +39,11 @@ final class Reads {
         return CompletableFuture.completedFuture(pin(terms));
       }
     } catch (Refusal refusal) {
-      return CompletableFuture.failedFuture(refusal);
+      // While the loop swaps in a copy there are no snapshots, and only it can tell whether one is
+      // gone for good.
+      if (terms.at().isEmpty() || !refusal.code().retryable()) {
+        return CompletableFuture.failedFuture(refusal);
+      }
     }
     Waiter waiter = new Waiter(terms);
     self.loop().execute(waiter::enter);
@@ -104,6 +108,12 @@ final class Reads {
     }
 
     void enter() {
+      try {
+        requireServing(terms);
+      } catch (Refusal refusal) {
+        refuse(refusal);
+        return;
+      }
       if (waiters.size() >= MOST_WAITING) {
         refuse(Code.OVERLOADED.because("too many reads are waiting for writes"));
         return;
