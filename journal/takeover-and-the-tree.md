@@ -60,6 +60,7 @@ None of these is in the model's rules. Each was found by a test, and has a regre
 | Only the log's connection was watched. | A replica whose connection for files stayed broken kept its parent, and stopped serving. | reading, then a scenario |
 | A claim counted as headway before it had landed. | A node that could not write the record vetoed every takeover. | a scenario |
 | Pins were reported once, to the parent of the moment. | A page read just as its relay died expired before its lease. | a scenario |
+| A child counted as level whenever it reached a goal, however long ago that goal was set. | At the network's limit, a standby that was far behind was listed and dropped every few seconds. No scenario. | separate machines |
 | A primary whose sync hangs still vouches. | Writes stopped, and nobody took over. | reading |
 | Replicas got three times the first standby's time to copy a merge ahead. | With 13 nodes on one busy disk, the second level fell 7 s behind. We took that for missed copies, without proving it, and made it eight times. No scenario. | the first soak |
 

@@ -18,10 +18,10 @@ final class StandbyChoice {
   private static final int WANTED = 2;
 
   /** A standby is kept until it has been silent or behind for this long. */
-  private static final Duration LAPSED = Duration.ofSeconds(2);
+  private static final Duration LAPSED = Duration.ofMillis(1500);
 
   /** A new one must have been level with the primary this recently. */
-  private static final Duration LEVEL = Duration.ofMillis(500);
+  private static final Duration LEVEL = Duration.ofSeconds(1);
 
   private static final Duration RECRUITMENT = Duration.ofSeconds(2);
 
@@ -48,7 +48,7 @@ final class StandbyChoice {
     List<Member> present = Stream.concat(listed.stream(), proposed.stream()).distinct().toList();
     List<Member> level =
         children.all().stream()
-            .filter(child -> child.hasCaughtUp() && child.keepsUpWithin(LEVEL))
+            .filter(child -> child.keepsUpWithin(LEVEL))
             .map(Child::member)
             .toList();
     keptUpAt.keySet().retainAll(present);

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import tessera.cluster.env.Message.Ack;
 import tessera.cluster.env.Message.Append;
 import tessera.cluster.env.Message.Decline;
@@ -46,8 +47,10 @@ public final class Child {
   /** The commit point as of when the child last caught up, which it must pass to do so again. */
   private Position goal;
 
-  private long caughtUpAt;
-  private boolean hasCaughtUp;
+  private long goalSetAt;
+
+  /** It holds all that was committed by this time. */
+  private OptionalLong caughtUpAt = OptionalLong.empty();
 
   Child(Self self, Member member, Follow follow) {
     this.self = self;
@@ -55,7 +58,7 @@ public final class Child {
     this.follow = follow;
     this.sent = follow.after().position();
     this.heardAt = self.now();
-    this.caughtUpAt = heardAt;
+    this.goalSetAt = heardAt;
     this.goal = self.store().committed().position();
   }
 
@@ -76,13 +79,9 @@ public final class Child {
     return !self.passed(time, heardAt);
   }
 
-  /** Whether it has, within this time, subscribed or held all that was committed shortly before. */
+  /** Whether it is known to hold all that was committed this long ago. */
   public boolean keepsUpWithin(Duration time) {
-    return !self.passed(time, caughtUpAt);
-  }
-
-  public boolean hasCaughtUp() {
-    return hasCaughtUp;
+    return caughtUpAt.isPresent() && !self.passed(time, caughtUpAt.getAsLong());
   }
 
   long session() {
@@ -101,9 +100,10 @@ public final class Child {
       inFlightBytes -= inFlight.removeFirst().bytes();
     }
     if (!goal.isAfter(ack.matched())) {
+      caughtUpAt = OptionalLong.of(goalSetAt);
+
       goal = self.store().committed().position();
-      caughtUpAt = heardAt;
-      hasCaughtUp = true;
+      goalSetAt = heardAt;
     }
   }
 
