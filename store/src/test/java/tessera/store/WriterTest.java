@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -110,6 +111,21 @@ class WriterTest {
     assertThat(saved(repeat.resultNow())).isEqualTo(first.resultNow());
     assertThat(code(other.resultNow())).isEqualTo(KEY_REUSED);
     assertThat(rig.store.stats().snapshot()).isEqualTo(1);
+  }
+
+  @Test
+  void repeatsAreFoundInEveryShareOfALargeFlush() {
+    var firsts =
+        IntStream.range(0, 1500).mapToObj(i -> rig.submit(put("a" + i, 1), "key" + 2 * i)).toList();
+    rig.loop.pass(Duration.ofMillis(100));
+    var mixed =
+        IntStream.range(0, 3000).mapToObj(i -> rig.submit(put("a" + i / 2, 1), "key" + i)).toList();
+    rig.loop.pass(Duration.ofMillis(100));
+
+    for (int i = 0; i < 1500; i++) {
+      assertThat(mixed.get(2 * i).resultNow()).isEqualTo(firsts.get(i).resultNow());
+      assertThat(saved(mixed.get(2 * i + 1).resultNow()).token().seq()).isEqualTo(1501 + i);
+    }
   }
 
   @Test

@@ -12,6 +12,7 @@ import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.LinkedTransferQueue;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -33,7 +34,8 @@ public final class ThreadLoop implements Loop, AutoCloseable {
   private final long startNanos = System.nanoTime();
   private final ElapsedClock elapsed =
       new ElapsedClock(this::nanos, () -> MILLISECONDS.toNanos(System.currentTimeMillis()));
-  private final ScheduledThreadPoolExecutor loop;
+  private final ThreadPoolExecutor loop;
+  private final ScheduledThreadPoolExecutor timers;
   private final Map<Lane, ThreadPoolExecutor> lanes = new EnumMap<>(Lane.class);
   private final Consumer<Throwable> fatal;
 
@@ -45,8 +47,12 @@ public final class ThreadLoop implements Loop, AutoCloseable {
   /** A loop that gives uncaught errors to {@code fatal}, for nodes that share a process. */
   public ThreadLoop(String name, Consumer<Throwable> fatal) {
     this.fatal = fatal;
-    loop = new ScheduledThreadPoolExecutor(1, threads(name + "-loop"), (_, _) -> {});
-    loop.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
+    // Every request passes through this queue several times, so it has neither a lock nor a heap.
+    loop =
+        new ThreadPoolExecutor(
+            1, 1, 0, SECONDS, new LinkedTransferQueue<>(), threads(name + "-loop"), (_, _) -> {});
+    timers = new ScheduledThreadPoolExecutor(1, threads(name + "-timer"), (_, _) -> {});
+    timers.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
     for (Lane lane : Lane.values()) {
       lanes.put(lane, pool(name + "-" + lane.name().toLowerCase(Locale.ROOT), workers(lane)));
     }
@@ -106,7 +112,7 @@ public final class ThreadLoop implements Loop, AutoCloseable {
 
   @Override
   public void schedule(Duration delay, Runnable task) {
-    var _ = loop.schedule(guarded(task), NANOSECONDS.convert(delay), NANOSECONDS);
+    var _ = timers.schedule(guarded(() -> execute(task)), NANOSECONDS.convert(delay), NANOSECONDS);
   }
 
   @Override
@@ -142,6 +148,7 @@ public final class ThreadLoop implements Loop, AutoCloseable {
    */
   public boolean stop() {
     loop.shutdown();
+    timers.shutdown();
     lanes.values().forEach(ExecutorService::shutdown);
     long deadline = nanos() + CLOSE_PATIENCE.toNanos();
     try {

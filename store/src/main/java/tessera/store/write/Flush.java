@@ -6,6 +6,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -39,8 +40,8 @@ import tessera.store.part.PartId;
 import tessera.store.part.StoredSegment;
 
 /**
- * Turns batches into one commit on top of a manifest. Several jobs look up their ids, one resolves
- * them, and several build its parts. It changes nothing outside itself.
+ * Turns batches into one commit on top of a manifest. Several jobs look up their ids and keys, one
+ * resolves them, and several build its parts. It changes nothing outside itself.
  */
 final class Flush {
   /** Short patches can rewrite long listings, so a body's size does not bound its record's. */
@@ -53,6 +54,7 @@ final class Flush {
   private static final int LISTINGS_PER_SEGMENT = 1024;
 
   private static final int LINES_PER_LOOK_UP = 1024;
+  private static final int KEYS_PER_LOOK_UP = 1024;
   private static final int MAX_JOBS = 8;
 
   /** What became of a batch. */
@@ -62,6 +64,9 @@ final class Flush {
 
     record Refused(Refusal refusal) implements Verdict {}
   }
+
+  /** What one job found in the base: a share of the lines' listings, or of the keys' receipts. */
+  record Found(List<Change> listings, Map<RequestKey, Receipt> receipts) {}
 
   /** An inline part, with its bytes. */
   record Built(Part part, byte[] bytes) {
@@ -75,6 +80,7 @@ final class Flush {
   private final List<Batch.Line> lines = new ArrayList<>();
   private final Map<BytesRef, Change> changes = new LinkedHashMap<>();
   private final SortedMap<RequestKey, Receipt> receipts = new TreeMap<>();
+  private final Map<RequestKey, Receipt> receiptsInBase = new HashMap<>();
   private final List<Verdict> verdicts = new ArrayList<>();
   private final BytesRefBuilder stored = new BytesRefBuilder();
   private List<Change> live = List.of();
@@ -90,11 +96,16 @@ final class Flush {
     batches.forEach(batch -> lines.addAll(batch.lines));
   }
 
-  /** The jobs that find where each line's id is live, which may overlap. */
-  List<Callable<List<Change>>> lookUps() {
-    return shares(lines, LINES_PER_LOOK_UP).stream()
-        .<Callable<List<Change>>>map(share -> () -> lookUp(share))
-        .toList();
+  /** The jobs that find where each line's id is live and which keys are known. They may overlap. */
+  List<Callable<Found>> lookUps() {
+    List<Callable<Found>> jobs = new ArrayList<>();
+    for (List<Batch.Line> share : shares(lines, LINES_PER_LOOK_UP)) {
+      jobs.add(() -> new Found(lookUp(share), Map.of()));
+    }
+    for (List<Batch> share : shares(batches, KEYS_PER_LOOK_UP)) {
+      jobs.add(() -> new Found(List.of(), lookUpKeys(share)));
+    }
+    return jobs;
   }
 
   /**
@@ -102,8 +113,9 @@ final class Flush {
    *
    * @param found what {@link #lookUps} made, in their order
    */
-  Flush resolve(List<List<Change>> found) {
-    List<Change> inBase = found.stream().flatMap(List::stream).toList();
+  Flush resolve(List<Found> found) {
+    List<Change> inBase = found.stream().flatMap(share -> share.listings.stream()).toList();
+    found.forEach(share -> receiptsInBase.putAll(share.receipts));
     for (int i = 0, from = 0; i < batches.size() && sizeBytes < FULL_BYTES; i++) {
       Batch batch = batches.get(i);
       verdicts.add(judge(batch, inBase.subList(from, from + batch.lines.size())));
@@ -164,12 +176,23 @@ final class Flush {
         .toList();
   }
 
+  private Map<RequestKey, Receipt> lookUpKeys(List<Batch> share) {
+    Map<RequestKey, Receipt> known = new HashMap<>();
+    for (Batch batch : share) {
+      RequestKey key = batch.key;
+      if (key != null) {
+        base.receipt(key).ifPresent(receipt -> known.put(key, receipt));
+      }
+    }
+    return known;
+  }
+
   private Verdict judge(Batch batch, List<Change> inBase) {
     RequestKey key = batch.key;
     if (key != null) {
-      Optional<Receipt> first = Optional.ofNullable(receipts.get(key)).or(() -> base.receipt(key));
-      if (first.isPresent()) {
-        return new Verdict.Logged(first.get());
+      Receipt first = receipts.getOrDefault(key, receiptsInBase.get(key));
+      if (first != null) {
+        return new Verdict.Logged(first);
       }
     }
     Draft draft = new Draft();
