@@ -71,7 +71,49 @@ In the first row a write was searchable on a standby in 42 ms at p99 and 62 at w
 compress, 13 to look up and flush, 18 in two or three merges, 6 to log and ship, and 4 in the JIT. No one function is much of any of these.
 The way on is to write each listing fewer times, with far larger flushes and deferred merges while loading, which would cost freshness.
 
-**Single-listing requests did not hold 60,000 a second.** They reached 51,000, 47,000 with 6,000 connections, and 34,000 from the benchmark's
+**Single-listing requests did not at first hold 60,000 a second.** They reached 51,000, 47,000 with 6,000 connections, and 34,000 from the benchmark's
 driver on a busier machine. Each costs about 70 µs: 30 in the HTTP threads, 18 of those in the kernel, and 8 on the loop. Yet the primary used
 only 2.5 to 3.6 cores, and every connection was busy. Our guess, not tested, is that the requests then move as one convoy, so that
 reading, flushing, answering and the driver take turns where they should overlap. Capping the requests in a flush would be the first thing to try.
+
+## Where a single-listing request waits
+
+The driver keeps at most 6,000 requests in flight, so 60,000 a second needs each to take under 100 ms, the driver's own share included.
+A throwaway probe timed every flush and one request in about 60. These are means over 5 s of
+`tessera-bench run --updates 60000 --batch 1 --listings 300000`, one run each, with the driver at its bound and the machine at a load of 20 to 30.
+
+| ms | before | after |
+| --- | --- | --- |
+| From an HTTP thread to the loop | 8.5 | 1.7 |
+| To a parser and back | 8.9 | 2.8 |
+| The request's own flush, of 1,800 to 2,000 requests | 34.3 | 26.5 |
+| - look-ups, with the way back to the loop | 7.9 | 7.9 |
+| - resolving | 8.5 | 7.8 |
+| - from there back to the loop | 5.9 | 1.0 |
+| - building, with the way back | 10.0 | 6.7 |
+| - logging | 1.9 | 2.0 |
+| From the log to the commit | 12.6 | 8.0 |
+| Waiting for the flush before, and for the answer's turn on the loop (by subtraction) | 25.5 | 20.8 |
+| The rest, mostly the answer's wait for its HTTP thread (by subtraction) | 3.6 | 6.0 |
+| In the server | 93.4 | 65.9 |
+
+No stage was slow. But each return to the loop took 6 to 9 ms, though the loop was idle much of the time, and a request waits for about ten of them, its
+own and those of two flushes. So the guess of a convoy was partly right, and the size of a flush was not what had to change. Two things did:
+
+- **The loop's queue** was a `ScheduledThreadPoolExecutor`, a heap under one lock, shared with six HTTP threads and six parsers. It is now a
+  `LinkedTransferQueue`, and a timer thread posts to it. A timer that is due now runs behind the tasks that were queued before it was posted.
+- **Keys** are looked up in jobs beside the ids. In a profile that is half as much work as all that remains in the serial step.
+
+They were measured together, so we do not know each one's share. Without the probe, in alternating runs of 15 s after 15 s of warm-up, at a load of 30 to 47:
+
+| | a second | ack p99, ms | primary cores |
+| --- | --- | --- | --- |
+| Before | 45,600 and 51,200 | seconds behind | 3.8 |
+| After | 59,800 and 60,100 | 144 and 119 | 4.5 |
+
+**The margin is thin, and the p99 misses its aim of 50 ms.** Working off a backlog, the primary took 72,000 a second. At a load of 50 to 60, two runs took 56,400
+and 60,100 and never made up the seconds that they had lost at the start. Batches of 100, flat out, ran side by side on the two halves
+of the machine and then swapped: 274,000 and 205,000 before, 306,000 and 170,000 after. The half mattered more than the build, so a small difference would not have shown.
+
+Not tried: capping the requests in a flush, answering a commit's waiters in one task, and parsing short batches without a hop. By the table the last can save
+3 ms at most. The flush, and the wait for the one before, are now most of the time.
