@@ -66,3 +66,17 @@ that has passed. It did not: only freshness reads that clock.
 
 The oracle holds about a GiB for each million updates, and half an hour of overload made 27 million. So that run
 counts answers, and checks that the epoch stayed and that each acknowledged batch took exactly one seq.
+
+## The flip that got through
+
+Twenty runs of every fault, on quiet machines, gave one violation in 1,240 faults. A byte was flipped in a segment under a running
+standby, and an export from that node, a few milliseconds later, had a wrong listing at place 5,428. The listing's own checksum was
+sound, so we take it that the byte lay in the rank column: verified long before, and trusted since.
+
+A merge already reads through a second view of each segment that trusts nothing. An export now does too. A test that flips each byte of
+a verified segment fails without that, and passes with it.
+
+Searches still trust a verified block. Checking anew for each search would mean a checksum over every block that it touches, which we
+estimate, without having measured it, at several times the search's own cost. Forgetting what was verified every few seconds would
+narrow the gap but not close it. What might close it cheaply is to forget only when the kernel has read pages back from the disk,
+since that is how real damage gets in. That is not built.
