@@ -25,6 +25,10 @@ The ten-minute run, at `47b78b4`, kept its data on tmpfs for that reason. The 32
 | after `cluster down` and `cluster up` | exact |
 | violations | none |
 
+With prices patched in place (`41ff175`) the same command fitted on the one real disk: 20,499 updates/s, 405 merges a minute, no
+violation, and exact after a restart. But searchable p99 was 1.4 s on the worst replica (p50 26 ms), and 5,325 tries were refused as
+`overloaded`. It had 18 of the cores, and builds and other clusters shared those and the disk, so we do not know what a quiet disk gives.
+
 The commits between `47b78b4` and the baseline are fixes and tests. The last of them came from the test of a paused replica: its export ended in
 `lagging` where `snapshot_expired` is promised, because the server asked again for the snapshot and the lag fence answered first. That fix left a race, which
 the same test found later: while a copy is swapped in, the node briefly knows no reclaim point.

@@ -43,8 +43,8 @@ passing with all of them in place.
 | Reports sent to a dead relay were gone. | A cursor used just then expired before its lease was out. | A new parent is told the last 1.5 s of them. |
 
 Two more were reproduced and needed a new rule, which they now have: a primary whose sync hangs went on
-vouching, so nobody took over; and a standby with a full disk could win a takeover. One is open: a replica whose
-file connection alone stays broken keeps its parent, and falls behind until that heals.
+vouching, so nobody took over; and a standby with a full disk could win a takeover. A third, fixed later: a replica whose
+file connection alone stayed broken kept its parent, and fell behind until that healed.
 
 ## Guards that cover each other
 
