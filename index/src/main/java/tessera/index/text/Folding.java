@@ -25,7 +25,6 @@ final class Folding {
 
   private static final UnicodeSet FRACTIONS = new UnicodeSet("[:dt=fraction:]").freeze();
   private static final UnicodeSet SKIN_TONES = new UnicodeSet("[:Emoji_Modifier:]").freeze();
-  private static final UnicodeSet UMLAUTS = new UnicodeSet("[äöüÄÖÜ\\u0308]").freeze();
 
   private static final Pattern NUMBER = Pattern.compile("\\d(?:[.,]?\\d)++");
   private static final Pattern ENGLISH = Pattern.compile("[1-9]\\d{0,2}(?:,\\d{3})++(?:\\.\\d+)?");
@@ -47,11 +46,12 @@ final class Folding {
 
   /** The text as typed on a keyboard without ä, ö and ü, if it has any. */
   static Optional<String> withUmlautsSpeltOut(String text) {
-    if (isAscii(text) || UMLAUTS.containsNone(text)) {
+    if (isAscii(text)) {
       return Optional.empty();
     }
     String lower = Normalizer2.getNFKCCasefoldInstance().normalize(prepare(text));
-    return Optional.of(lower.replace("ä", "ae").replace("ö", "oe").replace("ü", "ue"));
+    String speltOut = lower.replace("ä", "ae").replace("ö", "oe").replace("ü", "ue");
+    return speltOut.equals(lower) ? Optional.empty() : Optional.of(speltOut);
   }
 
   /** Deals with the characters that ICU would glue to a word, or drop from between two. */

@@ -11,6 +11,7 @@ import java.util.LinkedHashSet;
 import java.util.Set;
 import net.jqwik.api.Arbitraries;
 import net.jqwik.api.Arbitrary;
+import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.PropertyDefaults;
@@ -19,6 +20,9 @@ import net.jqwik.api.Tuple;
 
 @PropertyDefaults(tries = 5000)
 class AnalysisPropertiesTest {
+  /** So that a build repeats. This one reaches an umlaut inside a precomposed pair of marks. */
+  private static final String SEED = "6094837547172826754";
+
   /** Fragments that the rules act on, mixed with any character at all. */
   @Provide
   Arbitrary<String> texts() {
@@ -89,12 +93,12 @@ class AnalysisPropertiesTest {
         .map(parts -> String.join("", parts));
   }
 
-  @Property
+  @Property(seed = SEED)
   void textFindsItself(@ForAll("texts") String text) {
     assertThat(indexWords(text)).containsAll(queryWords(text));
   }
 
-  @Property
+  @Property(seed = SEED)
   void queryIsTheSumOfItsSpacedParts(@ForAll("texts") String text) {
     Set<String> ofParts = new LinkedHashSet<>();
     for (String part : text.split("(?U)\\s+", -1)) {
@@ -103,7 +107,7 @@ class AnalysisPropertiesTest {
     assertThat(queryWords(text)).containsExactlyElementsOf(ofParts);
   }
 
-  @Property
+  @Property(seed = SEED)
   void shortCutForPlainWordsChangesNothing(@ForAll("texts") String text) {
     Set<String> indexed = new HashSet<>();
     Analysis.indexRules(text, indexed::add);
@@ -114,13 +118,18 @@ class AnalysisPropertiesTest {
     assertThat(queryWords(text)).containsExactlyElementsOf(asked);
   }
 
-  @Property
+  @Example
+  void anUmlautCountsHoweverItIsComposed() {
+    assertThat(indexWords("a\u0344")).contains("ae");
+  }
+
+  @Property(seed = SEED)
   void unicodeFormDoesNotMatter(@ForAll("texts") String text) {
     assertThat(queryWords(Normalizer2.getNFDInstance().normalize(text)))
         .isEqualTo(queryWords(Normalizer2.getNFCInstance().normalize(text)));
   }
 
-  @Property
+  @Property(seed = SEED)
   void wordsAreBoundedUtf8(@ForAll("texts") String text) {
     for (String word : indexWords(text)) {
       assertThat(word.getBytes(UTF_8).length).isBetween(1, Analysis.MAX_WORD_BYTES);
