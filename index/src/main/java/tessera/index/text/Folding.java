@@ -14,6 +14,7 @@ import org.apache.lucene.analysis.icu.ICUFoldingFilter;
  */
 final class Folding {
   private static final Normalizer2 NFKC = Normalizer2.getNFKCInstance();
+  private static final Normalizer2 NFD = Normalizer2.getNFDInstance();
 
   /** Lucene's folding takes the voicing marks off kana, which makes バッグ (bag) パック (pack). */
   private static final Normalizer2 FOLD =
@@ -26,6 +27,7 @@ final class Folding {
   private static final UnicodeSet FRACTIONS = new UnicodeSet("[:dt=fraction:]").freeze();
   private static final UnicodeSet SKIN_TONES = new UnicodeSet("[:Emoji_Modifier:]").freeze();
 
+  private static final Pattern UMLAUT = Pattern.compile("[äöüÄÖÜ]|[aouAOU][\\u0308\\u0344]");
   private static final Pattern NUMBER = Pattern.compile("\\d(?:[.,]?\\d)++");
   private static final Pattern ENGLISH = Pattern.compile("[1-9]\\d{0,2}(?:,\\d{3})++(?:\\.\\d+)?");
   private static final Pattern GERMAN = Pattern.compile("\\d+(?:\\.\\d{3})*+,\\d+");
@@ -49,9 +51,10 @@ final class Folding {
     if (isAscii(text)) {
       return Optional.empty();
     }
-    String lower = Normalizer2.getNFKCCasefoldInstance().normalize(prepare(text));
-    String speltOut = lower.replace("ä", "ae").replace("ö", "oe").replace("ü", "ue");
-    return speltOut.equals(lower) ? Optional.empty() : Optional.of(speltOut);
+    // Nothing else may change, or one umlaut would alter the words of the whole text.
+    String speltOut =
+        UMLAUT.matcher(text).replaceAll(umlaut -> NFD.normalize(umlaut.group()).charAt(0) + "e");
+    return speltOut.equals(text) ? Optional.empty() : Optional.of(speltOut);
   }
 
   /** Deals with the characters that ICU would glue to a word, or drop from between two. */

@@ -20,7 +20,9 @@ import net.jqwik.api.Tuple;
 
 @PropertyDefaults(tries = 5000)
 class AnalysisPropertiesTest {
-  /** So that a build repeats. This one reaches an umlaut inside a precomposed pair of marks. */
+  /**
+   * So that a build repeats. This one reaches an umlaut beside marks that case folding reorders.
+   */
   private static final String SEED = "6094837547172826754";
 
   /** Fragments that the rules act on, mixed with any character at all. */
