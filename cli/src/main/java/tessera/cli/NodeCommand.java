@@ -16,6 +16,7 @@ import picocli.CommandLine.Option;
 import tessera.cluster.NodeSettings;
 import tessera.cluster.net.Address;
 import tessera.cluster.runtime.RunningNode;
+import tessera.server.Entrance;
 import tessera.server.HttpServer;
 
 @Command(
@@ -81,7 +82,7 @@ final class NodeCommand implements Callable<Integer> {
     // The HTTP server starts last, and a node that cannot have it must not join first.
     http.requireFree();
     try (var node = RunningNode.start(options);
-        var _ = HttpServer.start(http.resolve(), node.service(), node::io)) {
+        var _ = HttpServer.start(Entrance.open(http.resolve()), node.service(), node::io)) {
       LoggerFactory.getLogger(NodeCommand.class)
           .info("{} listens for clients on {} and for nodes on {}", name, http, peer);
       Thread.currentThread().join();

@@ -6,7 +6,6 @@ import static java.util.stream.Collectors.joining;
 
 import java.io.IOException;
 import java.io.InterruptedIOException;
-import java.net.URI;
 import java.net.URLEncoder;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -28,6 +27,7 @@ public final class NodeClient implements AutoCloseable {
 
   private final String address;
   private final Duration timeout;
+  private final Credentials credentials;
   private final HttpClient http;
 
   /** A client of the node at HOST:PORT, with a timeout of 30 seconds. */
@@ -37,10 +37,20 @@ public final class NodeClient implements AutoCloseable {
 
   /** The timeout covers the whole of a call, or one silence in an export. */
   public NodeClient(String address, Duration timeout) {
+    this(address, timeout, Credentials.NONE);
+  }
+
+  public NodeClient(String address, Credentials credentials) {
+    this(address, DEFAULT_TIMEOUT, credentials);
+  }
+
+  public NodeClient(String address, Duration timeout, Credentials credentials) {
+    this.credentials = credentials;
     this.address = address;
     this.timeout = timeout;
     this.http =
-        HttpClient.newBuilder()
+        credentials
+            .configure(HttpClient.newBuilder())
             .version(HttpClient.Version.HTTP_1_1)
             .proxy(HttpClient.Builder.NO_PROXY)
             .connectTimeout(timeout)
@@ -124,7 +134,7 @@ public final class NodeClient implements AutoCloseable {
   }
 
   private HttpRequest.Builder request(String target) {
-    return HttpRequest.newBuilder(URI.create("http://" + address + target));
+    return credentials.request(address, target);
   }
 
   private HttpRequest.Builder post(String target, String contentType, byte[] body) {

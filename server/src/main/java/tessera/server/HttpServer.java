@@ -18,22 +18,22 @@ public final class HttpServer implements AutoCloseable {
   private final Listener listener;
 
   HttpServer(
-      InetSocketAddress address,
-      Service service,
-      Supplier<IoTotals> io,
-      HttpLimits http,
-      ReadLimits reads)
+      Entrance entrance, Service service, Supplier<IoTotals> io, HttpLimits http, ReadLimits reads)
       throws IOException {
     this.searches = new Searches(service, reads);
     this.exports = new Exports(service, reads);
     this.listener =
-        new Listener(address, new Routes(service, searches, exports, new Metrics(io)), http);
+        new Listener(
+            entrance.address(),
+            entrance.encryption(),
+            new Routes(service, searches, exports, new Metrics(io), entrance.gate()),
+            http);
   }
 
   /** Listens at once. Port 0 takes any free port. */
-  public static HttpServer start(InetSocketAddress address, Service service, Supplier<IoTotals> io)
+  public static HttpServer start(Entrance entrance, Service service, Supplier<IoTotals> io)
       throws IOException {
-    return new HttpServer(address, service, io, HttpLimits.DEFAULT, ReadLimits.DEFAULT);
+    return new HttpServer(entrance, service, io, HttpLimits.DEFAULT, ReadLimits.DEFAULT);
   }
 
   /** Where it listens. */

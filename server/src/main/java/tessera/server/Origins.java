@@ -1,40 +1,73 @@
 package tessera.server;
 
 import io.netty.util.NetUtil;
+import java.net.InetSocketAddress;
 import java.util.List;
-import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import tessera.cluster.secrets.Access;
 import tessera.server.http.Exchange;
+import tessera.server.http.Guard;
 import tessera.server.http.Problem;
+import tessera.server.http.Response;
 
 /**
- * Keeps web pages from changing a cluster through their reader's browser, which can reach loopback.
- * A browser sends {@code Origin} with every such request, and other clients send none.
+ * Guards a node that has no keys from web pages, whose reader's browser can reach loopback.
+ *
+ * <p>A browser sends {@code Origin} with every request that could change something, and other
+ * clients send none. It hides the answer from a page of another origin, unless that page's site has
+ * pointed its own name at this node, which shows in {@code Host}.
  */
-final class Origins {
-  private static final Problem FORBIDDEN =
-      new Problem(403, "forbidden", "Origin: a web page may not change this cluster", false);
+public final class Origins implements Gate {
+  private static final Response FOREIGN_ORIGIN =
+      forbidden("Origin: a web page may not change this cluster");
+  private static final Response FOREIGN_HOST =
+      forbidden("Host: without secrets, a node on loopback must be called localhost or by address");
 
-  private Origins() {}
+  private final InetSocketAddress listening;
 
-  static Consumer<Exchange> guard(Consumer<Exchange> handler) {
-    return exchange -> {
-      List<String> hosts = exchange.headers("Host");
-      if (exchange.headers("Origin").stream().allMatch(origin -> isOwn(origin, hosts))) {
-        handler.accept(exchange);
-      } else {
-        exchange.respond(FORBIDDEN.toResponse());
-      }
-    };
+  public Origins(InetSocketAddress listening) {
+    this.listening = listening;
   }
 
-  /** A site can point its own name at this node, so agreeing on a name proves nothing. */
-  private static boolean isOwn(String origin, List<String> hosts) {
-    if (hosts.size() != 1 || !origin.equals("http://" + hosts.getFirst())) {
-      return false;
+  @Override
+  public Guard guard(Access needed) {
+    return exchange -> refusalOf(exchange, needed);
+  }
+
+  private @Nullable Response refusalOf(Exchange exchange, Access needed) {
+    List<String> hosts = exchange.headers("Host");
+    if (needed.includes(Access.WRITE)) {
+      for (String origin : exchange.headers("Origin")) {
+        if (hosts.size() != 1
+            || !origin.equals("http://" + hosts.getFirst())
+            || !isOwn(hosts.getFirst())) {
+          return FOREIGN_ORIGIN;
+        }
+      }
     }
-    String host = hosts.getFirst().replaceFirst(":[0-9]+$", "");
-    return host.equals("localhost")
-        || NetUtil.isValidIpV4Address(host)
+    // Elsewhere than on loopback, a node goes by names that it cannot know.
+    if (needed != Access.PUBLIC && listening.getAddress().isLoopbackAddress()) {
+      for (String host : hosts) {
+        if (!isOwn(host)) {
+          return FOREIGN_HOST;
+        }
+      }
+    }
+    return null;
+  }
+
+  /** Whether it is a name that no site can have pointed here. */
+  private boolean isOwn(String hostAndPort) {
+    int colon = hostAndPort.lastIndexOf(':');
+    String host =
+        colon > hostAndPort.lastIndexOf(']') ? hostAndPort.substring(0, colon) : hostAndPort;
+    return NetUtil.isValidIpV4Address(host)
+        || host.equalsIgnoreCase("localhost")
+        || host.equalsIgnoreCase(listening.getHostString())
         || NetUtil.isValidIpV6Address(host);
+  }
+
+  private static Response forbidden(String detail) {
+    return new Problem(403, "forbidden", detail, false).toResponse();
   }
 }

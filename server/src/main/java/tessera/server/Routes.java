@@ -1,5 +1,10 @@
 package tessera.server;
 
+import static tessera.cluster.secrets.Access.ADMIN;
+import static tessera.cluster.secrets.Access.EXPORT;
+import static tessera.cluster.secrets.Access.PUBLIC;
+import static tessera.cluster.secrets.Access.SEARCH;
+import static tessera.cluster.secrets.Access.WRITE;
 import static tessera.index.Refusal.Code.INVALID_REQUEST;
 import static tessera.index.Refusal.Code.NOT_FOUND;
 import static tessera.index.listing.Operations.MAX_BATCH_BYTES;
@@ -12,6 +17,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import tessera.cluster.Service;
+import tessera.cluster.secrets.Access;
 import tessera.server.http.Application;
 import tessera.server.http.Endpoint;
 import tessera.server.http.Exchange;
@@ -21,7 +27,7 @@ import tessera.server.read.Exports;
 import tessera.server.read.Gets;
 import tessera.server.read.Searches;
 
-/** The table of the API's paths and methods. */
+/** The table of the API's paths and methods, and of the role that each needs. */
 final class Routes implements Application {
   /** Stands for every path that goes on from it with an id. */
   private static final String LISTINGS = "/v1/listings/";
@@ -30,32 +36,33 @@ final class Routes implements Application {
 
   private final Map<String, Map<String, Endpoint>> byPathAndMethod = new HashMap<>();
   private final Metrics metrics;
+  private final Gate gate;
 
-  Routes(Service service, Searches searches, Exports exports, Metrics metrics) {
+  Routes(Service service, Searches searches, Exports exports, Metrics metrics, Gate gate) {
     this.metrics = metrics;
+    this.gate = gate;
     var gets = new Gets(service);
-    query("GET", LISTINGS, "get", exchange -> gets.get(exchange, idOf(exchange)));
-    query("GET", "/v1/search", "search", searches::search);
-    query("POST", "/v1/search", "search", searches::search);
-    query("POST", "/v1/export", "export", exports::export);
+    add(SEARCH, "GET", LISTINGS, "get", exchange -> gets.get(exchange, idOf(exchange)));
+    add(SEARCH, "GET", "/v1/search", "search", searches::search);
+    add(SEARCH, "POST", "/v1/search", "search", searches::search);
+    add(EXPORT, "POST", "/v1/export", "export", exports::export);
 
     var writes = new Writes(service);
-    change("POST", "/v1/writes", new Endpoint("writes", MAX_BATCH_BYTES, writes::batch));
+    add(WRITE, "POST", "/v1/writes", "writes", MAX_BATCH_BYTES, writes::batch);
     for (String method : Set.of("PUT", "PATCH", "DELETE")) {
       String verb = method.toLowerCase(Locale.ROOT);
       Consumer<Exchange> single = exchange -> writes.single(exchange, verb, idOf(exchange));
-      change(method, LISTINGS, new Endpoint(verb, MAX_LISTING_BYTES, single));
+      add(WRITE, method, LISTINGS, verb, MAX_LISTING_BYTES, single);
     }
 
     var admin = new Administration(service, metrics);
-    query("GET", "/v1/status", "status", admin::status);
-    query("GET", "/v1/cluster", "cluster", admin::cluster);
-    query("GET", "/health/live", "live", admin::live);
-    query("GET", "/health/ready", "ready", admin::ready);
-    query("GET", "/metrics", "metrics", admin::metrics);
-    change(
-        "POST", "/v1/cluster/handover", new Endpoint("handover", MAX_JSON_BYTES, admin::handOver));
-    change("POST", "/v1/cluster/recover", new Endpoint("recover", MAX_JSON_BYTES, admin::recover));
+    add(PUBLIC, "GET", "/health/live", "live", admin::live);
+    add(PUBLIC, "GET", "/health/ready", "ready", admin::ready);
+    add(SEARCH, "GET", "/v1/status", "status", admin::status);
+    add(SEARCH, "GET", "/v1/cluster", "cluster", admin::cluster);
+    add(SEARCH, "GET", "/metrics", "metrics", admin::metrics);
+    add(ADMIN, "POST", "/v1/cluster/handover", "handover", admin::handOver);
+    add(ADMIN, "POST", "/v1/cluster/recover", "recover", admin::recover);
   }
 
   @Override
@@ -79,24 +86,27 @@ final class Routes implements Application {
     metrics.record(route, code, elapsedNanos);
   }
 
-  private void query(String method, String path, String route, Consumer<Exchange> handler) {
-    add(method, path, new Endpoint(route, MAX_JSON_BYTES, handler));
+  private void add(
+      Access needed, String method, String path, String route, Consumer<Exchange> handler) {
+    add(needed, method, path, route, MAX_JSON_BYTES, handler);
   }
 
-  private void change(String method, String path, Endpoint open) {
-    add(
-        method,
-        path,
-        new Endpoint(open.route(), open.maxBodyBytes(), Origins.guard(open.handler())));
-  }
-
-  private void add(String method, String path, Endpoint endpoint) {
-    byPathAndMethod.computeIfAbsent(path, _ -> new TreeMap<>()).put(method, endpoint);
+  private void add(
+      Access needed,
+      String method,
+      String path,
+      String route,
+      int maxBodyBytes,
+      Consumer<Exchange> handler) {
+    byPathAndMethod
+        .computeIfAbsent(path, _ -> new TreeMap<>())
+        .put(method, new Endpoint(route, gate.guard(needed), maxBodyBytes, handler));
   }
 
   /** Takes any body that a right path would, so that a mistyped path is not called too large. */
-  private static Endpoint unknown(Response response) {
-    return new Endpoint("unknown", MAX_BATCH_BYTES, exchange -> exchange.respond(response));
+  private Endpoint unknown(Response response) {
+    return new Endpoint(
+        "unknown", gate.guard(SEARCH), MAX_BATCH_BYTES, exchange -> exchange.respond(response));
   }
 
   private static String idOf(Exchange exchange) {

@@ -214,7 +214,10 @@ class ConnectionTest extends ServerFixture {
 
   @Test
   void aTakenPortIsNamed() {
-    assertThatThrownBy(() -> HttpServer.start(server.address(), service, () -> new IoTotals(0, 0)))
+    assertThatThrownBy(
+            () ->
+                HttpServer.start(
+                    Entrance.open(server.address()), service, () -> new IoTotals(0, 0)))
         .isInstanceOf(IOException.class)
         .hasMessageContaining(":" + server.address().getPort());
   }

@@ -36,7 +36,8 @@ abstract class ServerFixture {
 
   private void start(HttpLimits http, ReadLimits reads) throws IOException {
     var anyPort = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
-    server = new HttpServer(anyPort, service, () -> new IoTotals(300, 40), http, reads);
+    server =
+        new HttpServer(Entrance.open(anyPort), service, () -> new IoTotals(300, 40), http, reads);
     client = new NodeClient("127.0.0.1:" + server.address().getPort());
   }
 

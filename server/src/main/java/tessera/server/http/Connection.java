@@ -36,6 +36,7 @@ import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
+import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -145,7 +146,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable failure) {
-    if (!(failure instanceof IOException)) {
+    if (!(failure instanceof IOException || failure.getCause() instanceof SSLException)) {
       LOG.error("Closing the connection from {}", channel.remoteAddress(), failure);
     }
     var _ = channel.close();
@@ -194,6 +195,11 @@ final class Connection extends ChannelInboundHandlerAdapter {
     deadline.start(limits.stall());
     try {
       requireWellFormed(head);
+      Response denial = endpoint.guard().refusalOf(exchange);
+      if (denial != null) {
+        refuseEarly(exchange, denial);
+        return;
+      }
       if (!head.headers().get(CONTENT_ENCODING, "identity").equalsIgnoreCase("identity")) {
         throw INVALID_REQUEST.because("Content-Encoding: send the body uncompressed");
       }
@@ -238,9 +244,13 @@ final class Connection extends ChannelInboundHandlerAdapter {
   }
 
   private void refuseEarly(Exchange exchange, Refusal refusal) {
+    refuseEarly(exchange, Problem.of(refusal).toResponse());
+  }
+
+  private void refuseEarly(Exchange exchange, Response response) {
     state = new Discarding();
     deadline.start(LINGER);
-    exchange.respond(Problem.of(refusal).toResponse());
+    exchange.respond(response);
   }
 
   void respond(Exchange exchange, Response response, ByteBuf content) {

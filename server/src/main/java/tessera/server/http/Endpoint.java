@@ -9,4 +9,4 @@ import java.util.function.Consumer;
  * @param handler called on the event loop once the body is whole; it must see that the exchange is
  *     answered, or throw
  */
-public record Endpoint(String route, int maxBodyBytes, Consumer<Exchange> handler) {}
+public record Endpoint(String route, Guard guard, int maxBodyBytes, Consumer<Exchange> handler) {}

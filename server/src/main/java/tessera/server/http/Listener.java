@@ -20,12 +20,14 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.concurrent.Semaphore;
+import tessera.cluster.net.Encryption;
 
 /** A listening socket, its connections, and one event loop for each core. */
 public final class Listener implements AutoCloseable {
   private static final int MAX_LINE_BYTES = 16 << 10;
   private static final int MAX_HEADER_BYTES = 32 << 10;
 
+  private final Encryption encryption;
   private final Application application;
   private final HttpLimits limits;
   private final Semaphore connectionSlots;
@@ -35,8 +37,10 @@ public final class Listener implements AutoCloseable {
   private final InetSocketAddress address;
 
   /** Listens at once. */
-  public Listener(InetSocketAddress wanted, Application application, HttpLimits limits)
+  public Listener(
+      InetSocketAddress wanted, Encryption encryption, Application application, HttpLimits limits)
       throws IOException {
+    this.encryption = encryption;
     this.application = application;
     this.limits = limits;
     this.connectionSlots = new Semaphore(limits.connections());
@@ -99,6 +103,7 @@ public final class Listener implements AutoCloseable {
       return;
     }
     var _ = channel.closeFuture().addListener(_ -> connectionSlots.release());
+    encryption.addTo(channel);
     var decoding =
         new HttpDecoderConfig()
             .setMaxInitialLineLength(MAX_LINE_BYTES)
