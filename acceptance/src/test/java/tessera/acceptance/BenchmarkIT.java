@@ -28,6 +28,7 @@ class BenchmarkIT {
             0,
             50,
             "",
+            new Load.Besides(1, 5_000, 1),
             Duration.ofSeconds(1),
             Duration.ofSeconds(3),
             0,
@@ -42,7 +43,14 @@ class BenchmarkIT {
     assertThat(result.faults()).isEmpty();
     assertThat(result.checked()).isGreaterThan(500);
     for (String name :
-        new String[] {"updates/CPU-s", "written B/update", "shipped B/update", "searches/s"}) {
+        new String[] {
+          "updates/CPU-s",
+          "written B/update",
+          "shipped B/update",
+          "searches/s",
+          "exported/s",
+          "heavy/s"
+        }) {
       assertThat(result.figures().get(name)).as(name).isPositive().isFinite();
     }
   }

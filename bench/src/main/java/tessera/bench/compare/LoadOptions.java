@@ -54,6 +54,19 @@ final class LoadOptions {
       description = "Send only keywords, filtered, sorted, faceted, browse or get.")
   String queryClass = "";
 
+  @Option(names = "--exports", description = "Running at once over all replicas, for 30 s each.")
+  int exports;
+
+  @Option(
+      names = "--export-rate",
+      converter = Rate.class,
+      defaultValue = "20000",
+      description = "The listings a second at which each export is read, or max.")
+  double exportRate;
+
+  @Option(names = "--heavy", description = "Whole counts and 1,000-hit pages running at once.")
+  int heavySearches;
+
   @Option(names = "--warm-up", description = "How long the traffic runs before it is measured.")
   Duration warmUp = Duration.ofSeconds(60);
 
@@ -61,9 +74,9 @@ final class LoadOptions {
   Duration duration = Duration.ofSeconds(90);
 
   Load load(int slice, int slices) {
-    if (listings < 1 || batchSize < 0 || duration.toSeconds() < 1) {
+    if (listings < 1 || batchSize < 0 || exportRate < 1 || duration.toSeconds() < 1) {
       throw new ParameterException(
-          spec.commandLine(), "--listings, --batch or --duration is too small");
+          spec.commandLine(), "--listings, --batch, --export-rate or --duration is too small");
     }
     if (slice < 0 || slice >= slices) {
       throw new ParameterException(spec.commandLine(), "--slice must be from 0 to --slices - 1");
@@ -76,6 +89,7 @@ final class LoadOptions {
         updatesInFlight,
         searchesPerSecond,
         queryClass,
+        new Load.Besides(exports, exportRate, heavySearches),
         Duration.ofSeconds(warmUp.toSeconds()),
         Duration.ofSeconds(duration.toSeconds()),
         slice,
@@ -89,7 +103,7 @@ final class LoadOptions {
 
   /** Runs are shown together just when they agree in this. */
   String describe() {
-    return "%s, %s listings, updates %s by %d%s, searches %s%s, %d+%d s"
+    return "%s, %s listings, updates %s by %d%s, searches %s%s%s%s, %d+%d s"
         .formatted(
             mix,
             Table.number((double) listings),
@@ -98,6 +112,8 @@ final class LoadOptions {
             updatesInFlight > 0 ? " with " + updatesInFlight + " in flight" : "",
             rate(searchesPerSecond),
             queryClass.isEmpty() ? "" : " " + queryClass,
+            exports > 0 ? ", " + exports + " exports at " + rate(exportRate) : "",
+            heavySearches > 0 ? ", " + heavySearches + " heavy" : "",
             warmUp.toSeconds(),
             duration.toSeconds());
   }

@@ -30,6 +30,7 @@ final class Plot {
       List.of(
           rate("updates a second", Moment::updates),
           rate("searches a second", Moment::searches),
+          new Panel("search p99, ms", (_, now) -> now.searchTimes().p99Millis()),
           new Panel("slowest send to searchable, ms", (_, now) -> now.worstSearchableMillis()),
           new Panel("segments", (_, now) -> now.primary().segments()),
           new Panel("index, MiB", (_, now) -> now.primary().indexBytes() / (1 << 20)),

@@ -110,6 +110,8 @@ final class Rig {
     Result result =
         new Run(engine, load, runSeed, line -> System.err.println(name + ": " + line)).run();
     result.faults().stream().limit(1).forEach(fault -> System.err.println("WRONG: " + fault));
+    Path seconds = out.resolve(name + "-" + runs.of(name).size() + ".csv");
+    Files.writeString(seconds, Seconds.csv(result.timeline()));
     runs.add(name, result);
     Files.writeString(out.resolve("table.txt"), Table.full(runs));
     Files.writeString(out.resolve("plot.svg"), Plot.svg(runs));

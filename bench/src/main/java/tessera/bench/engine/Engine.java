@@ -1,5 +1,8 @@
 package tessera.bench.engine;
 
+import static java.lang.Double.NaN;
+
+import java.io.IOException;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
@@ -41,7 +44,9 @@ public interface Engine {
       double writtenBytes,
       double receivedBytes,
       double segments,
-      double indexBytes) {}
+      double indexBytes) {
+    public static final Stats UNKNOWN = new Stats(NaN, NaN, NaN, NaN, NaN, NaN);
+  }
 
   Server primary();
 
@@ -62,6 +67,9 @@ public interface Engine {
   CompletableFuture<Ack> write(List<Update> updates, String idempotencyKey);
 
   CompletableFuture<Answer> read(Server server, Query query);
+
+  /** Starts an export. The request is in Tessera's form. */
+  Scan export(Server server, String request) throws IOException;
 
   Stats stats(Server server);
 

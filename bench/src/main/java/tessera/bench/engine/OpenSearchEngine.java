@@ -120,6 +120,11 @@ public record OpenSearchEngine(Http http, Server primary, List<Server> replicas)
   }
 
   @Override
+  public Scan export(Server server, String request) throws IOException {
+    return new OpenSearchScan(http, server, Json.parse(request));
+  }
+
+  @Override
   public Stats stats(Server server) {
     Request request = Request.get("/_nodes/_local/stats/indices,transport/store,segments");
     JsonNode node = http.call(server.http(), request).json().required("nodes").iterator().next();

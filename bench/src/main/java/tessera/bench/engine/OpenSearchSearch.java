@@ -17,13 +17,11 @@ import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
- * One of the workload's searches, as the cheapest requests to OpenSearch that give its answer.
- * Nothing is scored: every clause is a filter, and the index's own sort gives rank order.
+ * One search, as the cheapest requests to OpenSearch that give its answer. Its {@code fields} must
+ * be absent or have doc values. A cursor is a hit's sort values, and so needs a single order: a
+ * {@code sort}, or no {@code q}.
  */
 record OpenSearchSearch(Http http, Server server, JsonNode search) {
-  private static final int LIMIT = 20;
-  private static final int COUNT_UP_TO = 1_000;
-  private static final List<String> RETURNED = List.of("title", "price", "stock");
   private static final String TARGET =
       OpenSearchEngine.INDEX + "/_search?preference=_only_local&request_cache=true";
 
@@ -61,22 +59,36 @@ record OpenSearchSearch(Http http, Server server, JsonNode search) {
     return found.handle((all, failure) -> new Answer(failure == null, () -> answer(all)));
   }
 
+  private OpenSearchQuery query() {
+    return new OpenSearchQuery(search);
+  }
+
+  private int limit() {
+    return search.path("limit").asInt(20);
+  }
+
+  private int countUpTo() {
+    return search.path("count_up_to").isString()
+        ? Integer.MAX_VALUE
+        : search.path("count_up_to").asInt(1_000);
+  }
+
   /** For {@code best_match}, the matches in the headline come first, and others only if needed. */
   private CompletableFuture<Found> page(boolean counted) {
     if (search.has("sort") || !search.has("q")) {
-      return ask(hits("all", LIMIT, counted));
+      return ask(hits("all", limit(), counted));
     }
-    return ask(hits("head", LIMIT, counted))
+    return ask(hits("head", limit(), counted))
         .thenCompose(
             head -> {
-              if (head.hits.size() < LIMIT) {
-                ObjectNode rest = hits("all", LIMIT - head.hits.size(), counted);
-                rest.withObject("/query/bool").set("must_not", words("head"));
+              if (head.hits.size() < limit()) {
+                ObjectNode rest = hits("all", limit() - head.hits.size(), counted);
+                rest.withArray("/query/bool/must_not").add(query().words("head"));
                 return ask(rest).thenApply(head::followedBy);
               }
-              return !counted || head.total > COUNT_UP_TO
+              return !counted || head.total > countUpTo()
                   ? completedFuture(head)
-                  : ask(matching("all", 0).put("track_total_hits", COUNT_UP_TO))
+                  : ask(query().matching("all", 0).put("track_total_hits", countUpTo()))
                       .thenApply(head::countedBy);
             });
   }
@@ -86,73 +98,70 @@ record OpenSearchSearch(Http http, Server server, JsonNode search) {
   }
 
   private ObjectNode hits(String field, int size, boolean counted) {
-    ObjectNode body = matching(field, size).put("stored_fields", "_none_");
+    ObjectNode body = query().ordered(field, size);
     if (counted) {
-      body.put("track_total_hits", COUNT_UP_TO);
+      body.put("track_total_hits", countUpTo());
     } else {
       body.put("track_total_hits", false);
     }
-    RETURNED.forEach(body.putArray("docvalue_fields")::add);
-    ArrayNode sort = body.putArray("sort");
-    if (search.has("sort")) {
-      String[] order = search.path("sort").asString().split(":", 2);
-      sort.addObject().put(order[0], order[1]);
+    if (search.has("fields")) {
+      ArrayNode columns = body.put("stored_fields", "_none_").putArray("docvalue_fields");
+      search
+          .path("fields")
+          .valueStream()
+          .filter(name -> !name.asString().equals("id"))
+          .forEach(columns::add);
     }
-    sort.addObject().put("popularity", "desc");
-    sort.addObject().put("id", "asc");
+    if (search.has("after")) {
+      body.set("search_after", Json.parse(search.path("after").asString()));
+    }
     return body;
   }
 
   /** A request of its own, since stopping early would spoil the hits. It gives the total too. */
   private ObjectNode facets() {
-    ObjectNode body = matching("all", 0).put("terminate_after", COUNT_UP_TO + 1);
+    ObjectNode body = query().matching("all", 0);
+    boolean bounded = countUpTo() < Integer.MAX_VALUE;
+    if (bounded) {
+      body.put("terminate_after", countUpTo() + 1);
+    } else {
+      body.put("track_total_hits", true);
+    }
     ObjectNode aggregations = body.putObject("aggs");
     for (JsonNode field : search.path("facets")) {
       aggregations
           .putObject(field.asString())
           .putObject("terms")
           .put("field", field.asString())
-          .put("execution_hint", "map");
+          .put("size", search.path("facet_limit").asInt(10))
+          .put("execution_hint", bounded ? "map" : "global_ordinals");
     }
     return body;
   }
 
-  private ObjectNode matching(String field, int size) {
-    ObjectNode body = Json.object().put("size", size);
-    ArrayNode filters = body.withObject("/query/bool").putArray("filter");
-    if (search.has("q")) {
-      filters.add(words(field));
-    }
-    for (Map.Entry<String, JsonNode> entry : search.path("filter").properties()) {
-      String kind = entry.getValue().isObject() ? "range" : "term";
-      filters.addObject().putObject(kind).set(entry.getKey(), entry.getValue());
-    }
-    return body;
-  }
-
-  private ObjectNode words(String field) {
-    ObjectNode clause = Json.object();
-    clause.putObject("match").putObject(field).put("operator", "and").set("query", search.get("q"));
-    return clause;
-  }
-
-  private static JsonNode answer(Found found) {
+  private JsonNode answer(Found found) {
     ObjectNode answer = Json.object();
     ArrayNode hits = answer.putArray("hits");
-    for (JsonNode hit : found.hits) {
-      ObjectNode listing = hits.addObject().set("id", Json.values(hit.path("sort")).getLast());
-      hit.path("fields").forEachEntry((name, values) -> listing.set(name, values.get(0)));
-    }
+    found.hits.forEach(hit -> hits.add(hit.has("_source") ? hit.get("_source") : columnsOf(hit)));
     answer
         .putObject("total")
-        .put("value", Math.min(found.total, COUNT_UP_TO))
-        .put("exact", found.total <= COUNT_UP_TO);
+        .put("value", Math.min(found.total, countUpTo()))
+        .put("exact", found.total <= countUpTo());
     for (Map.Entry<String, JsonNode> aggregation : found.aggregations.properties()) {
       ArrayNode facet = answer.withObject("/facets").putArray(aggregation.getKey());
       for (JsonNode bucket : aggregation.getValue().path("buckets")) {
         facet.addObject().set("value", bucket.get("key")).set("count", bucket.get("doc_count"));
       }
     }
+    if (!hits.isEmpty() && hits.size() == limit()) {
+      answer.put("next", found.hits.getLast().path("sort").toString());
+    }
     return answer;
+  }
+
+  private static JsonNode columnsOf(JsonNode hit) {
+    ObjectNode listing = Json.object().set("id", Json.values(hit.path("sort")).getLast());
+    hit.path("fields").forEachEntry((name, values) -> listing.set(name, values.get(0)));
+    return listing;
   }
 }

@@ -1,5 +1,6 @@
 package tessera.bench.engine;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static java.util.stream.Collectors.joining;
 
 import java.io.IOException;
@@ -21,6 +22,7 @@ public record TesseraEngine(
     Http http, Server primary, List<Server> replicas, boolean hasSnapshots, int saturatingUpdates)
     implements Engine {
   private static final int COORDINATORS = 3;
+  private static final int STATS_TIMEOUT_SECONDS = 5;
   private static final int PORTS_PER_COORDINATOR = 3;
 
   /** An acknowledgement waits for a flush, so several flushes' worth must be on their way. */
@@ -146,9 +148,22 @@ public record TesseraEngine(
   }
 
   @Override
+  public Scan export(Server server, String request) throws IOException {
+    return TesseraScan.open(server, request);
+  }
+
+  /** A node that is down or paused tells nothing, and the run goes on. */
+  @Override
   public Stats stats(Server server) {
+    Reply reply =
+        http.send(server.http(), Request.get("/metrics"))
+            .completeOnTimeout(Http.NO_ANSWER, STATS_TIMEOUT_SECONDS, SECONDS)
+            .join();
+    if (!reply.isOk()) {
+      return Stats.UNKNOWN;
+    }
     Map<String, Double> metrics = new HashMap<>();
-    for (String line : http.call(server.http(), Request.get("/metrics")).text().lines().toList()) {
+    for (String line : reply.text().lines().toList()) {
       String[] words = line.split(" ", -1);
       if (words.length == 2 && !line.startsWith("#")) {
         metrics.put(words[0], Double.valueOf(words[1].replace("Inf", "Infinity")));

@@ -1,5 +1,7 @@
 package tessera.bench.measure;
 
+import tessera.bench.engine.Update;
+
 /**
  * Which of the workload's categories are watched, and which words belong to one category alone. A
  * listing never changes its category, so a search that names a watched category, or one of its own
@@ -18,6 +20,11 @@ final class Aisles {
   /** Takes a category such as {@code c65}, or an empty string for none. */
   static boolean isWatched(String category) {
     return !category.isEmpty() && Integer.parseInt(category.substring(1)) % WATCHED_ONE_IN == 1;
+  }
+
+  /** Whether the compact JSON of a listing, or of a search's filter, names a watched category. */
+  static boolean holds(String json) {
+    return isWatched(new Update(json).text("category"));
   }
 
   /** The only category whose listings have the word, or an empty string. */

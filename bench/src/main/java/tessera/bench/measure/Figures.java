@@ -60,6 +60,17 @@ final class Figures {
     }
   }
 
+  void addBesides(Load.Besides besides, Traffic traffic) {
+    if (besides.exports() > 0) {
+      put("exported/s", (double) (last.exported() - first.exported()) / seconds);
+      put("exports failed", (double) traffic.exporters.failures());
+    }
+    if (besides.heavySearches() > 0) {
+      put("heavy/s", (double) traffic.heavy.served() / seconds);
+      addTimings("heavy", traffic.heavy);
+    }
+  }
+
   void addProcesses(Traffic traffic) {
     put("primary cores", growth(0, Stats::cpuSeconds) / seconds);
     put("replica cores", replicaGrowths(Stats::cpuSeconds).max().orElse(Double.NaN) / seconds);

@@ -8,6 +8,7 @@ import java.time.Duration;
  * @param batchSize updates in a request
  * @param updatesInFlight when flat out; 0 for the engine's own choice
  * @param queryClass the only class of query to send, or an empty string for all
+ * @param besides what runs beside the searches
  * @param slice which of the drivers this is, from 0. The first loads the catalogue.
  */
 public record Load(
@@ -18,7 +19,15 @@ public record Load(
     int updatesInFlight,
     double searchesPerSecond,
     String queryClass,
+    Besides besides,
     Duration warmUp,
     Duration duration,
     int slice,
-    int slices) {}
+    int slices) {
+  /**
+   * The slowest requests. Counts are of those running at once, over all replicas.
+   *
+   * @param exportRate the listings a second at which each export is read
+   */
+  public record Besides(int exports, double exportRate, int heavySearches) {}
+}

@@ -69,6 +69,16 @@ final class Market {
     return Query.of(workload.query(n));
   }
 
+  /** By turns: facets and a count of every listing in stock, and a page of 1,000 whole listings. */
+  Query heavyQuery(long n) {
+    String members =
+        n % 2 == 0
+            ? "\"facets\":[\"brand\",\"category\"],\"count_up_to\":\"all\""
+            : "\"sort\":\"price:asc\",\"limit\":1000";
+    String filter = "{\"stock\":{\"gt\":0},\"price\":{\"gt\":" + n % 1_000 / 100.0 + "}}";
+    return new Query("heavy", "{\"filter\":" + filter + "," + members + "}");
+  }
+
   private Update plain(long n) {
     return Update.put(workload.listing(n));
   }

@@ -73,6 +73,7 @@ public final class Run {
       if (load.searchesPerSecond() > 0) {
         figures.addSearches(traffic);
       }
+      figures.addBesides(load.besides(), traffic);
       figures.addProcesses(traffic);
     }
     figures.put("first load/s", loadedPerSecond);
@@ -165,7 +166,10 @@ public final class Run {
               (double) (System.nanoTime() - startNanos) / 1e9,
               traffic.acks.everServed() * load.batchSize(),
               traffic.searches.everServed(),
-              traffic.freshness.worst(Timings::takeRecentWorstMillis),
+              traffic.exporters.listings(),
+              traffic.acks.takeRecent(),
+              traffic.searches.takeRecent(),
+              traffic.freshness.worst(timings -> timings.takeRecent().maxMillis()),
               driverCpuSeconds(),
               Stream.concat(Stream.of(engine.primary()), engine.replicas().stream())
                   .map(this::stats)

@@ -8,12 +8,14 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 import tessera.bench.engine.Engine;
 import tessera.bench.engine.Engine.Ack;
 import tessera.bench.engine.Engine.Answer;
@@ -33,17 +35,22 @@ import tools.jackson.databind.node.ObjectNode;
  */
 final class Sample {
   private static final int MAX_READS = 20_000;
+  private static final int MAX_EXPORTS = 6;
 
   /** The watched part of a batch, with the moments, by count of events, that it was in flight. */
   private record Written(List<Update> updates, Ack ack, long sentAt, long answeredAt) {}
 
   private record Read(Query query, Answer answer) {}
 
+  /** The watched listings that an export gave, before it ended or was left. */
+  record Export(long snapshot, List<String> listings, boolean whole) {}
+
   private final Engine engine;
   private final Set<String> watchedIds = ConcurrentHashMap.newKeySet();
   private final Oracle oracle = new Oracle(Schema.listings());
   private final List<Written> written = new ArrayList<>();
   private final List<Read> reads = new ArrayList<>();
+  private final List<Export> exports = new ArrayList<>();
   private long events;
   private long savedBatches;
   private long lastSeq;
@@ -81,6 +88,12 @@ final class Sample {
   synchronized void keep(Query query, Answer answer) {
     if (reads.size() < MAX_READS) {
       reads.add(new Read(query, answer));
+    }
+  }
+
+  synchronized void keep(Export export) {
+    if (exports.size() < MAX_EXPORTS) {
+      exports.add(export);
     }
   }
 
@@ -124,7 +137,28 @@ final class Sample {
   }
 
   synchronized List<Optional<String>> checkKeptReads() {
-    return reads.stream().map(read -> fault(read.query, read.answer)).toList();
+    return Stream.concat(
+            reads.stream().map(read -> fault(read.query, read.answer)),
+            exports.stream().map(this::fault))
+        .toList();
+  }
+
+  /** Says what is wrong with an export of the whole catalogue, if anything. */
+  Optional<String> fault(Export export) {
+    Iterator<ObjectNode> expected =
+        oracle
+            .export(engine.hasSnapshots() ? export.snapshot : oracle.seq(), Json.object())
+            .filter(listing -> Aisles.isWatched(listing.path("category").asString("")))
+            .iterator();
+    for (String listing : export.listings) {
+      JsonNode should = expected.hasNext() ? expected.next() : MissingNode.getInstance();
+      if (!Json.same(should, Json.parse(listing))) {
+        return Optional.of("an export should have " + should + " but has " + listing);
+      }
+    }
+    return export.whole && expected.hasNext()
+        ? Optional.of("an export lacks " + expected.next())
+        : Optional.empty();
   }
 
   /** Says what is wrong with the answer to a covered read, if anything. */
@@ -166,7 +200,7 @@ final class Sample {
   }
 
   private boolean watch(Update update) {
-    if (Aisles.isWatched(update.text("category"))) {
+    if (Aisles.holds(update.line())) {
       watchedIds.add(update.id());
       return true;
     }

@@ -2,9 +2,9 @@ package tessera.bench.measure;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import org.HdrHistogram.Histogram;
+import org.HdrHistogram.Recorder;
 import org.HdrHistogram.SynchronizedHistogram;
 
 /** How long one kind of request took, from its due time, if that fell in the measured window. */
@@ -22,7 +22,8 @@ final class Timings {
   private final Histogram servedMicros = new SynchronizedHistogram(SIGNIFICANT_DIGITS);
   private final Histogram refusedMicros = new SynchronizedHistogram(SIGNIFICANT_DIGITS);
   private final LongAdder everServed = new LongAdder();
-  private final AtomicLong recentWorstMicros = new AtomicLong(-1);
+  private final Recorder recentMicros = new Recorder(SIGNIFICANT_DIGITS - 1);
+  private final LongAdder recentlyRefused = new LongAdder();
   private long unsent;
 
   Timings(Window window) {
@@ -34,7 +35,9 @@ final class Timings {
     long micros = NANOSECONDS.toMicros(System.nanoTime() - dueNanos);
     if (served) {
       everServed.increment();
-      recentWorstMicros.accumulateAndGet(micros, Math::max);
+      recentMicros.recordValue(micros);
+    } else {
+      recentlyRefused.increment();
     }
     if (window.holds(dueNanos)) {
       (served ? servedMicros : refusedMicros).recordValue(micros);
@@ -55,10 +58,19 @@ final class Timings {
     return everServed.sum();
   }
 
-  /** The slowest served since the last call, or NaN. */
-  double takeRecentWorstMillis() {
-    long micros = recentWorstMicros.getAndSet(-1);
-    return micros < 0 ? Double.NaN : micros / 1e3;
+  /** Served in the window. */
+  long served() {
+    return servedMicros.getTotalCount();
+  }
+
+  /** The answers since the last call. */
+  Moment.Times takeRecent() {
+    Histogram micros = recentMicros.getIntervalHistogram();
+    return new Moment.Times(
+        recentlyRefused.sumThenReset(),
+        millisAt(micros, 50),
+        millisAt(micros, 99),
+        millisAt(micros, 100));
   }
 
   double missedPercent() {

@@ -29,7 +29,9 @@ final class Traffic implements AutoCloseable {
   final Timings acks;
   final Timings searches;
   final Map<String, Timings> searchesByClass = new ConcurrentSkipListMap<>();
+  final Timings heavy;
   final Freshness freshness;
+  final Exporters exporters;
 
   /** How long after its due time a request left, which is the driver's own share of the rest. */
   final Timings lateness;
@@ -50,6 +52,7 @@ final class Traffic implements AutoCloseable {
     this.window = window;
     acks = new Timings(window);
     searches = new Timings(window);
+    heavy = new Timings(window);
     lateness = new Timings(window);
     freshness = new Freshness(engine, sample, "probe" + load.slice() + "n", window);
     var probes =
@@ -57,16 +60,25 @@ final class Traffic implements AutoCloseable {
             load.updatesPerSecond() > 0 ? Freshness.PROBES_PER_SECOND : 0,
             Freshness.PROBES_PER_SECOND * Freshness.GIVE_UP_SECONDS,
             Long.MAX_VALUE);
+    Load.Besides besides = load.besides();
+    var heavyPace =
+        new Flow.Pace(
+            besides.heavySearches() > 0 ? Double.POSITIVE_INFINITY : 0,
+            besides.heavySearches(),
+            Long.MAX_VALUE);
+    exporters = new Exporters(engine, sample, besides.exports(), besides.exportRate());
     flows =
         List.of(
             new Flow(writePace(), this::batch),
             new Flow(readPace(), this::read),
+            new Flow(heavyPace, this::heavyRead),
             new Flow(probes, freshness::probe));
   }
 
   /** Sends nothing more, and waits for the answers to what was sent. */
   void finish() throws InterruptedException {
     flows.forEach(Flow::close);
+    exporters.finish();
     for (Flow flow : flows) {
       flow.join();
     }
@@ -77,6 +89,7 @@ final class Traffic implements AutoCloseable {
   @Override
   public void close() {
     flows.forEach(Flow::close);
+    exporters.close();
     freshness.close();
   }
 
@@ -123,7 +136,7 @@ final class Traffic implements AutoCloseable {
   private Flow.Ready read(long n) {
     Query query = query(sliced(n));
     boolean kept = engine.hasSnapshots() && sample.covers(query);
-    Server replica = engine.readers().get((int) (n % engine.readers().size()));
+    Server replica = replica(n);
     Timings ofClass = searchesByClass.computeIfAbsent(query.kind(), _ -> new Timings(window));
     return dueNanos -> {
       lateness.record(dueNanos, true);
@@ -138,6 +151,18 @@ final class Traffic implements AutoCloseable {
                 }
               });
     };
+  }
+
+  private Flow.Ready heavyRead(long n) {
+    Query query = market.heavyQuery(sliced(n));
+    // Each replica gets both kinds.
+    Server replica = replica(n / 2);
+    return dueNanos ->
+        engine.read(replica, query).thenAccept(answer -> heavy.record(dueNanos, answer.served()));
+  }
+
+  private Server replica(long n) {
+    return engine.readers().get((int) (n % engine.readers().size()));
   }
 
   private Query query(long n) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import tessera.bench.engine.Engine;
@@ -11,6 +12,7 @@ import tessera.bench.engine.Engine.Ack;
 import tessera.bench.engine.Engine.Answer;
 import tessera.bench.engine.Engine.Outcome;
 import tessera.bench.engine.Query;
+import tessera.bench.engine.Scan;
 import tessera.bench.engine.Update;
 import tessera.verify.oracle.Json;
 
@@ -29,6 +31,20 @@ class SampleTest {
     assertThat(sample.fault(BROWSE, answer(1, 20))).isEmpty();
     assertThat(sample.fault(BROWSE, answer(2, 10))).isEmpty();
     assertThat(sample.fault(BROWSE, answer(2, 20))).isPresent();
+  }
+
+  @Test
+  void anExportMustBeTheStartOfItsSnapshotAndAllOfItIfItEnded() {
+    Sample sample = twoOverlappingPuts(true, 1, 2);
+    List<String> first = List.of("{\"id\":\"a\",\"category\":\"c1\",\"stock\":10}");
+    sample.keep(new Sample.Export(1, first, true));
+    sample.keep(new Sample.Export(2, List.of(), false));
+    sample.keep(new Sample.Export(2, first, false));
+    sample.keep(new Sample.Export(2, List.of(), true));
+    sample.applyWrites();
+    assertThat(sample.checkKeptReads())
+        .map(Optional::isPresent)
+        .containsExactly(false, false, true, true);
   }
 
   @Test
@@ -90,6 +106,11 @@ class SampleTest {
 
     @Override
     public CompletableFuture<Answer> read(Server server, Query query) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public Scan export(Server server, String request) {
       throw new UnsupportedOperationException();
     }
 

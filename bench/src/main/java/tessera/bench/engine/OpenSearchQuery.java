@@ -1,0 +1,58 @@
+package tessera.bench.engine;
+
+import java.util.Map;
+import tessera.verify.oracle.Json;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * Which listings a search or an export matches, and their order, in OpenSearch's words. Nothing is
+ * scored: every clause is a filter, and the index's own sort gives rank order.
+ */
+record OpenSearchQuery(JsonNode search) {
+  /**
+   * A request for so many listings that have the words in the field {@code head} or {@code all}.
+   */
+  ObjectNode matching(String field, int size) {
+    ObjectNode body = Json.object().put("size", size);
+    ObjectNode bool = body.withObject("/query/bool");
+    ArrayNode filters = bool.putArray("filter");
+    if (search.has("q")) {
+      filters.add(words(field));
+    }
+    search.path("filter").properties().forEach(entry -> filters.add(condition(entry)));
+    search
+        .path("exclude")
+        .properties()
+        .forEach(entry -> bool.withArray("must_not").add(condition(entry)));
+    return body;
+  }
+
+  /** The same, in order. A hit's last sort value is its id. */
+  ObjectNode ordered(String field, int size) {
+    ObjectNode body = matching(field, size);
+    ArrayNode sort = body.putArray("sort");
+    String[] order = search.path("sort").asString("popularity:desc").split(":", 2);
+    sort.addObject().put(order[0], order[1]);
+    if (!order[0].equals("popularity")) {
+      sort.addObject().put("popularity", "desc");
+    }
+    sort.addObject().put("id", "asc");
+    return body;
+  }
+
+  ObjectNode words(String field) {
+    ObjectNode clause = Json.object();
+    clause.putObject("match").putObject(field).put("operator", "and").set("query", search.get("q"));
+    return clause;
+  }
+
+  private static ObjectNode condition(Map.Entry<String, JsonNode> entry) {
+    JsonNode value = entry.getValue();
+    String kind = value.isObject() ? "range" : value.isArray() ? "terms" : "term";
+    ObjectNode clause = Json.object();
+    clause.putObject(kind).set(entry.getKey(), value);
+    return clause;
+  }
+}
