@@ -20,6 +20,8 @@ import tessera.cluster.env.Message.Bounced;
 import tessera.cluster.env.Message.Chunk;
 import tessera.cluster.env.Message.Confirm;
 import tessera.cluster.env.Message.Confirmed;
+import tessera.cluster.env.Message.Count;
+import tessera.cluster.env.Message.Counted;
 import tessera.cluster.env.Message.Decline;
 import tessera.cluster.env.Message.Fence;
 import tessera.cluster.env.Message.Fenced;
@@ -75,6 +77,7 @@ public final class Node implements Network.Listener, AutoCloseable {
   private final Reads reads;
   private final Intake intake;
   private final Writes writes;
+  private final Census census;
   private final Service service;
   private Post post;
   private boolean closed;
@@ -103,8 +106,9 @@ public final class Node implements Network.Listener, AutoCloseable {
         new Intake(
             self, () -> post() instanceof Primary primary ? primary.writer() : Optional.empty());
     writes = new Writes(self, freshness, intake);
-    service =
-        new NodeService(parts, reads, writes, new Operator(parts, this::post), this::onDamage);
+    census = new Census(self, parts.children(), () -> Operator.entry(member(), opinion(0)));
+    Operator operator = new Operator(parts, census, this::post);
+    service = new NodeService(parts, reads, writes, operator, this::onDamage);
     post = new Replica(parts);
   }
 
@@ -146,6 +150,8 @@ public final class Node implements Network.Listener, AutoCloseable {
       case Probe probe -> parts.children().onProbe(from, probe);
       case Ask ask -> parts.polls().onAsk(from, ask);
       case Opinion opinion -> parts.polls().onOpinion(from, opinion);
+      case Count count -> census.onCount(from, count);
+      case Counted counted -> census.onCounted(from, counted);
       case AskLatest ask ->
           parts.latest().find(token -> self.send(from, new Latest(ask.id(), token)));
       case Forward write -> intake.take(write, reply -> self.send(from, reply));

@@ -36,11 +36,16 @@ final class Operator {
   /** A primary that has vouched for anyone within this time is at work. */
   private static final Duration AT_WORK = Duration.ofSeconds(1);
 
+  /** The group and the top of the tree. Any others are reached through them. */
+  private static final int MOST_POLLED = 24;
+
   private final Parts parts;
+  private final Census census;
   private final Self self;
   private final Supplier<Post> post;
 
-  Operator(Parts parts, Supplier<Post> post) {
+  Operator(Parts parts, Census census, Supplier<Post> post) {
+    this.census = census;
     this.parts = parts;
     this.self = parts.self();
     this.post = post;
@@ -60,11 +65,17 @@ final class Operator {
   }
 
   void cluster(CompletableFuture<ClusterStatus> result) {
-    pollAll(opinions -> result.complete(summarize(opinions)));
+    Consumer<List<ClusterStatus.Entry>> finish =
+        counted -> pollTop(opinions -> result.complete(summarize(counted, opinions)));
+    if (self.others().count() > MOST_POLLED) {
+      census.take(top(), finish);
+    } else {
+      finish.accept(List.of());
+    }
   }
 
   void handOver(@Nullable String name, CompletableFuture<String> result) {
-    pollAll(
+    pollTop(
         opinions ->
             workingPrimary(opinions)
                 .ifPresentOrElse(
@@ -161,6 +172,14 @@ final class Operator {
     }
   }
 
+  private List<Member> top() {
+    return self.others().limit(MOST_POLLED).toList();
+  }
+
+  private void pollTop(Consumer<Map<Member, Opinion>> done) {
+    parts.polls().ask(top(), POLL, done);
+  }
+
   private void pollAll(Consumer<Map<Member, Opinion>> done) {
     parts.polls().ask(self.others().toList(), POLL, done);
   }
@@ -172,7 +191,13 @@ final class Operator {
     return heard ? self.primary() : Optional.empty();
   }
 
-  private ClusterStatus summarize(Map<Member, Opinion> opinions) {
+  static ClusterStatus.Entry entry(Member node, Opinion opinion) {
+    return new ClusterStatus.Entry(
+        node.name(), opinion.role(), node.http(), opinion.serving(), opinion.parent());
+  }
+
+  private ClusterStatus summarize(
+      List<ClusterStatus.Entry> counted, Map<Member, Opinion> opinions) {
     Map<String, ClusterStatus.Entry> nodes = new TreeMap<>();
     self.others()
         .forEach(
@@ -180,16 +205,8 @@ final class Operator {
                 nodes.put(
                     node.name(),
                     new ClusterStatus.Entry(node.name(), Role.REPLICA, node.http(), false, null)));
-    opinions.forEach(
-        (node, opinion) ->
-            nodes.put(
-                node.name(),
-                new ClusterStatus.Entry(
-                    node.name(),
-                    opinion.role(),
-                    node.http(),
-                    opinion.serving(),
-                    opinion.parent())));
+    counted.forEach(entry -> nodes.put(entry.name(), entry));
+    opinions.forEach((node, opinion) -> nodes.put(node.name(), entry(node, opinion)));
     Optional<Member> primary = workingPrimary(opinions);
     List<Member> survivors =
         opinions.keySet().stream().filter(node -> !primary.equals(Optional.of(node))).toList();

@@ -18,6 +18,10 @@ public final class Coordination {
   private static final Logger LOG = LoggerFactory.getLogger(Coordination.class);
   private static final Duration POLL = Duration.ofSeconds(2);
   private static final Duration EAGER_POLL = Duration.ofMillis(250);
+
+  /** Eager polls are spaced so that all the nodes together make no more than 100 a second. */
+  private static final Duration EAGER_POLL_PER_NODE = Duration.ofMillis(10);
+
   private static final Duration OUT_OF_TOUCH = Duration.ofSeconds(5);
 
   private final Self self;
@@ -37,7 +41,7 @@ public final class Coordination {
 
   /** Polls, more often while the node is {@code adrift} and needs to find the others. */
   public void tick(boolean adrift) {
-    if (polling || !self.passed(adrift ? EAGER_POLL : POLL, polledAt)) {
+    if (polling || !self.passed(adrift ? eagerInterval() : POLL, polledAt)) {
       return;
     }
     polling = true;
@@ -89,6 +93,11 @@ public final class Coordination {
   public void compareAndSet(Versioned expected, Roster next, Consumer<Optional<Versioned>> done) {
     coordinator.compareAndSet(
         expected, expected.record().with(next), result -> learnAndPass(result, done));
+  }
+
+  private Duration eagerInterval() {
+    long shareNanos = EAGER_POLL_PER_NODE.toNanos() * self.registry().size();
+    return Duration.ofNanos(Math.clamp(shareNanos, EAGER_POLL.toNanos(), POLL.toNanos()));
   }
 
   private void learnAndPass(Optional<Versioned> result, Consumer<Optional<Versioned>> done) {

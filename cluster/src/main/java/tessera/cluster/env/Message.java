@@ -3,6 +3,7 @@ package tessera.cluster.env;
 import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import tessera.cluster.ClusterStatus;
 import tessera.cluster.Role;
 import tessera.cluster.group.Member;
 import tessera.cluster.group.Roster;
@@ -132,6 +133,13 @@ public sealed interface Message {
   record AskImage(long id) implements Message {}
 
   record Imaged(long id, Image image) implements Message {}
+
+  // The census.
+
+  /** Asks after a node and all below it, but for the subtrees of those that were {@code asked}. */
+  record Count(long id, List<String> asked, long patienceNanos) implements Message {}
+
+  record Counted(long id, List<ClusterStatus.Entry> nodes) implements Message {}
 
   // Takeover.
 

@@ -212,10 +212,17 @@ public final class Replica implements Post {
       } else {
         uplink.onPulse(pulse, ageNanos);
       }
-    } else if (search.shouldMove(from, pulse, ageNanos, wellParent()) && !isCopyingWell()) {
+    } else if (search.shouldMove(from, pulse, ageNanos, wellParent()) && mayLeave()) {
       follow(from);
     }
     advance();
+  }
+
+  private boolean mayLeave() {
+    if (uplink != null && uplink.isAnswering() && !uplink.isWell()) {
+      return search.hasWaitedFor(uplink.path());
+    }
+    return !isCopyingWell();
   }
 
   /** A copy that is going well is not worth restarting for a better place in the tree. */

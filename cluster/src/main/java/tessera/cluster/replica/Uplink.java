@@ -47,6 +47,7 @@ final class Uplink {
   private List<Blob> offers = List.of();
   private List<String> path = List.of();
   private long wellAt;
+  private long answeredAt;
   private boolean diverged;
 
   Uplink(Parts parts, Member parent) {
@@ -56,6 +57,7 @@ final class Uplink {
     this.resubscribing = new Pace(self, Duration.ofMillis(50));
     this.complaints = new Pace(self, Duration.ofSeconds(10));
     this.wellAt = self.now();
+    this.answeredAt = wellAt;
     this.subscription = new Subscription(self, parent, false, parts.host()::committed);
   }
 
@@ -81,7 +83,11 @@ final class Uplink {
   }
 
   boolean isWell() {
-    return !ParentSearch.isStale(self.now() - wellAt) && !self.isUnreachable(parent);
+    return isAnswering() && !ParentSearch.isStale(self.now() - wellAt, path);
+  }
+
+  boolean isAnswering() {
+    return !ParentSearch.isStale(self.now() - answeredAt, List.of()) && !self.isUnreachable(parent);
   }
 
   /** Whether the parent answers probes, but its records or its files have stopped coming. */
@@ -107,7 +113,8 @@ final class Uplink {
   void onPulse(Pulse pulse, long vouchAgeNanos) {
     path = pulse.path();
     offers = pulse.offers();
-    if (!ParentSearch.isStale(pulse.lagNanos())) {
+    answeredAt = self.now();
+    if (!ParentSearch.isStale(pulse.lagNanos(), path)) {
       wellAt = Math.max(wellAt, self.now() - vouchAgeNanos);
     }
     // Ids rise, so this probe went out after the subscription, and the parent has lost that.

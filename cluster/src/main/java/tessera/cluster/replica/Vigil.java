@@ -52,6 +52,7 @@ final class Vigil {
   private final Duration deference;
   private Duration patience = POLL;
   private OptionalLong deferringSince = OptionalLong.empty();
+  private long quietSince;
   private boolean busy;
   private boolean closed;
 
@@ -62,14 +63,17 @@ final class Vigil {
     this.rereading = new Pace(self, Duration.ofSeconds(1));
     this.complaints = new Pace(self, Duration.ofSeconds(10));
     this.deference = DEFERENCE.plus(self.jitter(DEFERENCE));
+    this.quietSince = self.now();
   }
 
   void tick() {
     if (!isSilent()) {
       deferringSince = OptionalLong.empty();
       patience = POLL;
-    } else if (!busy && parts.coordination().isInTouch() && polling.isDue()) {
+      quietSince = self.now();
+    } else if (!busy && parts.coordination().isInTouch() && polling.isDue() && hasHeldBack()) {
       busy = true;
+      quietSince = self.now();
       Roster roster = self.roster();
       parts.polls().ask(whomToAsk(), patience, opinions -> polled(roster, opinions));
     }
@@ -93,6 +97,11 @@ final class Vigil {
   private boolean isSilent() {
     Duration limit = self.roster().lists(self.name()) ? silence() : silence().plus(OUTSIDER_DELAY);
     return parts.freshness().silentNanos() >= limit.toNanos();
+  }
+
+  private boolean hasHeldBack() {
+    return self.passed(
+        new RelayTree(self.name(), self.roster(), self.registry()).reticence(), quietSince);
   }
 
   /** The group, and a few others that are not known to be down. */

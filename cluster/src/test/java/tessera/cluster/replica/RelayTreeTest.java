@@ -31,7 +31,8 @@ class RelayTreeTest {
     nodes.stream()
         .filter(node -> !node.equals(primary))
         .forEach(
-            node -> parents.put(node, RelayTree.parentsFor(node.name(), roster, nodes).getFirst()));
+            node ->
+                parents.put(node, new RelayTree(node.name(), roster, nodes).parents().getFirst()));
 
     assertThat(standbys).allMatch(standby -> parents.get(standby).equals(primary));
     assertThat(
