@@ -9,7 +9,7 @@ import java.util.Objects;
  * words. Its headline bits are a second such bitmap.
  */
 final class DensePostings extends ListedPostings {
-  private static final int MIN_SHARE = 32;
+  static final int MIN_SHARE = 32;
 
   DensePostings(ListContext context, Address address) {
     long bitmapBytes = (long) wordCount(context.segmentSize()) * Long.BYTES;

@@ -136,10 +136,12 @@ final class MergeSource implements Source {
     }
 
     boolean advance() {
-      if (!terms.next()) {
-        return false;
-      }
-      terms.updateKey(key);
+      do {
+        if (!terms.next()) {
+          return false;
+        }
+        terms.updateKey(key);
+      } while (Term.isStart(key.get())); // The output has start lists of its own.
       int missingBits = Byte.SIZE * Math.max(0, Long.BYTES - key.length());
       start =
           Long.reverseBytes((long) BitUtil.VH_LE_LONG.get(key.bytes(), 0)) & (-1L << missingBits);

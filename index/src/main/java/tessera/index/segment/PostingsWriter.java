@@ -1,6 +1,8 @@
 package tessera.index.segment;
 
 import java.io.IOException;
+import java.util.List;
+import java.util.function.IntToLongFunction;
 import org.apache.lucene.util.BytesRefBuilder;
 
 /**
@@ -25,16 +27,40 @@ final class PostingsWriter {
 
   /** Writes the list and appends its address. */
   void write(PostingList list, BytesRefBuilder address) throws IOException {
+    writeWithoutPrefixes(list, address);
+    prefixes.write(out, list);
+  }
+
+  void writeWithoutPrefixes(PostingList list, BytesRefBuilder address) throws IOException {
     ListedPostings.Headline headline = survey(list);
-    Varints.append(address, ((long) list.size() << ListedPostings.SIZE_SHIFT) | headline.code());
-    Varints.append(address, out.offset());
+    appendAddress(list.size(), headline, address);
     boolean headlineBits = headline == ListedPostings.Headline.SOME;
     if (DensePostings.suits(list.size(), segmentSize)) {
       DensePostings.write(out, list, segmentSize, headlineBits);
     } else {
       SparsePostings.write(out, list, segmentSize, headlineBits);
     }
-    prefixes.write(out, list);
+  }
+
+  /** As {@link #writeWithoutPrefixes}, for a dense list that is given 64 positions at a time. */
+  void writeBitmaps(
+      int size, IntToLongFunction members, IntToLongFunction headline, BytesRefBuilder address)
+      throws IOException {
+    appendAddress(size, ListedPostings.Headline.SOME, address);
+    for (IntToLongFunction bitmap : List.of(members, headline)) {
+      for (int word = 0; word < Math.ceilDiv(segmentSize, Long.SIZE); word++) {
+        out.writeLowBytes(bitmap.applyAsLong(word), Long.BYTES);
+      }
+    }
+  }
+
+  int segmentSize() {
+    return segmentSize;
+  }
+
+  private void appendAddress(int size, ListedPostings.Headline headline, BytesRefBuilder address) {
+    Varints.append(address, ((long) size << ListedPostings.SIZE_SHIFT) | headline.code());
+    Varints.append(address, out.offset());
   }
 
   /** Checks that the list ascends, and says how much of it is in headlines. */

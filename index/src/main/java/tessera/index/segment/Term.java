@@ -1,5 +1,6 @@
 package tessera.index.segment;
 
+import java.util.Arrays;
 import org.apache.lucene.util.BytesRef;
 import tessera.index.schema.Field;
 import tessera.index.schema.FieldType;
@@ -13,6 +14,9 @@ import tessera.index.schema.FieldType;
 public final class Term {
   static final int KIND_BYTES = 1;
   static final int WORD = 0;
+
+  /** Ends the key of a start. UTF-8 has no such byte, and none that sorts after it. */
+  private static final byte AND_MORE = (byte) 0xFF;
 
   private final byte[] key;
   private final int hash;
@@ -29,6 +33,16 @@ public final class Term {
     return new Term(WORD, word);
   }
 
+  /**
+   * Every word that starts so. A segment has this term only if very many of its words do; otherwise
+   * they are found through a {@link Lexicon}. Its list must not be asked for {@link Postings#best}.
+   */
+  public static Term start(BytesRef start) {
+    byte[] text = Arrays.copyOfRange(start.bytes, start.offset, start.offset + start.length + 1);
+    text[start.length] = AND_MORE;
+    return new Term(WORD, new BytesRef(text));
+  }
+
   /** One exact value, as UTF-8, of a keyword field. */
   public static Term keyword(Field field, BytesRef value) {
     if (field.type() != FieldType.KEYWORD) {
@@ -39,6 +53,10 @@ public final class Term {
 
   static int kindOf(BytesRef key) {
     return Byte.toUnsignedInt(key.bytes[key.offset]);
+  }
+
+  static boolean isStart(BytesRef key) {
+    return key.bytes[key.offset + key.length - 1] == AND_MORE;
   }
 
   byte[] key() {

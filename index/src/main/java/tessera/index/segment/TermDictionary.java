@@ -52,6 +52,24 @@ final class TermDictionary {
     return new Cursor(0);
   }
 
+  int blockCount() {
+    return Math.ceilDiv(termCount, TermDictionaryWriter.BLOCK_TERMS);
+  }
+
+  /** Whether a block's first key sorts at or before the first bytes of an array. */
+  boolean startsAtOrBefore(int block, byte[] key, int keyLength) {
+    CheckedBytes bytes = context.bytes();
+    long start = blockStarts.get(block);
+    bytes.require(blocksOffset + start, blockStarts.get(block + 1) - start);
+    Varints.Reader reader = new Varints.Reader(bytes, blocksOffset + start);
+    int length = reader.nextByte(); // A first key shares nothing, so the high half is 0.
+    length += length < TermDictionaryWriter.HALF_MAX ? 0 : reader.nextInt();
+    int same = bytes.commonPrefix(reader.offset(), key, 0, Math.min(length, keyLength));
+    return same == length
+        || (same < keyLength
+            && bytes.byteAt(reader.offset() + same) < Byte.toUnsignedInt(key[same]));
+  }
+
   private @Nullable Cursor find(Term term) {
     int slot = HashIndex.NONE;
     while ((slot = index.nextSlot(term.hash(), slot)) != HashIndex.NONE) {
@@ -74,7 +92,16 @@ final class TermDictionary {
     private long payloadOffset;
 
     private Cursor(int block) {
+      moveBefore(block);
+    }
+
+    void moveBefore(int block) {
       number = (block << TermDictionaryWriter.BLOCK_SHIFT) - 1;
+    }
+
+    /** The block of the current term; -1 before the first. */
+    int block() {
+      return number >> TermDictionaryWriter.BLOCK_SHIFT;
     }
 
     boolean next() {

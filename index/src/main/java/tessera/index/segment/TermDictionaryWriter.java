@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.lang.foreign.Arena;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes the sorted terms, front-coded in blocks of eight, each with its postings or their address.
@@ -39,12 +40,18 @@ final class TermDictionaryWriter {
   private final BytesRefBuilder previous = new BytesRefBuilder();
   private int termCount;
 
+  /** Null after the last word, and in a segment too small for them. */
+  private @Nullable StartLists starts;
+
   TermDictionaryWriter(PostingsWriter lists, Arena scratch) {
     this.lists = lists;
     this.scratch = scratch;
     blocks = new Spool(scratch);
     blockStarts = new Spool(scratch);
     hashes = new Spool(scratch);
+    if (lists.segmentSize() >= StartLists.MIN_SEGMENT_SIZE) {
+      starts = new StartLists(this, lists, scratch);
+    }
   }
 
   int termCount() {
@@ -53,19 +60,42 @@ final class TermDictionaryWriter {
 
   /** Takes the next term. Its list, if it needs one, is written now; its entry waits. */
   void add(BytesRef key, PostingList postings) throws IOException {
+    if (Term.kindOf(key) != Term.WORD) {
+      finishWords();
+    } else if (starts != null) {
+      starts.add(key, postings);
+    }
+    beginEntry(key);
+    appendPostings(postings);
+  }
+
+  /** Takes the next term, whose list has been written. */
+  void addListed(BytesRef key, BytesRef address) {
+    beginEntry(key);
+    appendPayload(address, EXTERNAL);
+  }
+
+  private void finishWords() throws IOException {
+    if (starts != null) {
+      starts.finish();
+      starts = null;
+    }
+  }
+
+  private void beginEntry(BytesRef key) {
     int shared = sharedWithPrevious(key);
     if (termCount % BLOCK_TERMS == 0) {
       startBlock();
       shared = 0;
     }
     appendKey(key, shared);
-    appendPostings(postings);
     hashes.addLong(HashIndex.hash(key.bytes, key.offset, key.length));
     previous.copyBytes(key);
     termCount = Math.incrementExact(termCount);
   }
 
   void finish(SegmentOutput out) throws IOException {
+    finishWords();
     startBlock();
     out.describe(termCount);
     out.describe(out.offset());
@@ -120,7 +150,11 @@ final class TermDictionaryWriter {
     } else {
       lists.write(postings, payload);
     }
-    Varints.append(block, ((long) payload.length() << LENGTH_SHIFT) | (inline ? 0 : EXTERNAL));
-    block.append(payload);
+    appendPayload(payload.get(), inline ? 0 : EXTERNAL);
+  }
+
+  private void appendPayload(BytesRef bytes, int kind) {
+    Varints.append(block, ((long) bytes.length << LENGTH_SHIFT) | kind);
+    block.append(bytes);
   }
 }

@@ -1,0 +1,147 @@
+package tessera.index.segment;
+
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.util.Arrays;
+import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.BytesRefBuilder;
+import tessera.index.text.Analysis;
+
+/**
+ * Adds to a dictionary the union of the lists of all words with one start, wherever so many words
+ * share it that a search should not visit them one by one. See {@link Term#start}.
+ *
+ * <p>Such a term sorts just after the last of its words, so one pass suffices: the postings under
+ * the current first letter are kept end to end, and those of each open start are a tail of them.
+ * The lists have no {@linkplain SortedPrefix sorted prefixes}, which would double a merge's time.
+ */
+final class StartLists {
+  /** A search for any other start reads fewer lists than this in a segment. */
+  static final int MIN_WORDS = 2_048;
+
+  /** A smaller segment has few enough words, and is merged away too soon to repay the work. */
+  static final int MIN_SEGMENT_SIZE = 16_384;
+
+  private final TermDictionaryWriter dictionary;
+  private final PostingsWriter lists;
+  private final int segmentSize;
+  private final Arena scratch;
+  private final PostingList listed;
+  private final BytesRefBuilder address = new BytesRefBuilder();
+
+  /** A bit for each possible posting. All clear between unions. */
+  private final Longs union;
+
+  private final BytesRefBuilder previous = new BytesRefBuilder();
+  private Ints pending;
+  private long pendingCapacity;
+  private long pendingCount;
+  private int wordCount;
+
+  // By the length of each start of the previous key: where its words and its postings begin.
+  private final int[] firstWord = new int[Term.KIND_BYTES + Analysis.MAX_WORD_BYTES + 1];
+  private final long[] firstPosting = new long[firstWord.length];
+
+  StartLists(TermDictionaryWriter dictionary, PostingsWriter lists, Arena scratch) {
+    this.dictionary = dictionary;
+    this.lists = lists;
+    segmentSize = lists.segmentSize();
+    this.scratch = scratch;
+    listed = new PostingList(segmentSize / DensePostings.MIN_SHARE, scratch);
+    union = Longs.allocate(2L * Math.ceilDiv(segmentSize, Long.SIZE), scratch);
+    pendingCapacity = 2L * segmentSize;
+    pending = Ints.allocate(pendingCapacity, scratch);
+  }
+
+  /** Takes the next word, before the dictionary does. */
+  void add(BytesRef key, PostingList postings) throws IOException {
+    int end = key.offset + key.length;
+    int shared =
+        Arrays.mismatch(previous.bytes(), 0, previous.length(), key.bytes, key.offset, end);
+    closeLongerThan(Math.max(shared, Term.KIND_BYTES));
+    for (int length = shared + 1; length <= key.length; length++) {
+      firstWord[length] = wordCount;
+      firstPosting[length] = pendingCount;
+    }
+    append(postings);
+    wordCount++;
+    previous.copyBytes(key);
+  }
+
+  /** Follows the last word. */
+  void finish() throws IOException {
+    closeLongerThan(Term.KIND_BYTES);
+  }
+
+  private void closeLongerThan(int kept) throws IOException {
+    for (int length = previous.length(); length > kept; length--) {
+      if (wordCount - firstWord[length] >= MIN_WORDS && endsOnLetter(length)) {
+        BytesRef start = new BytesRef(previous.bytes(), Term.KIND_BYTES, length - Term.KIND_BYTES);
+        dictionary.addListed(
+            new BytesRef(Term.start(start).key()), writeUnion(firstPosting[length]));
+      }
+    }
+    if (kept == Term.KIND_BYTES) {
+      pendingCount = 0;
+    }
+  }
+
+  private boolean endsOnLetter(int length) {
+    return length == previous.length() || (previous.byteAt(length) & 0xC0) != 0x80;
+  }
+
+  /** Writes the union of the pending postings from here on, and returns its address. */
+  private BytesRef writeUnion(long first) throws IOException {
+    for (long i = first; i < pendingCount; i++) {
+      union.setBit(pending.get(i));
+    }
+    int size = 0;
+    for (int word = 0; word < Math.ceilDiv(segmentSize, Long.SIZE); word++) {
+      size += Long.bitCount(members(word));
+    }
+    address.clear();
+    if (DensePostings.suits(size, segmentSize)) {
+      lists.writeBitmaps(size, this::members, word -> bits(word, 1), address);
+    } else {
+      lists.writeWithoutPrefixes(listed(size), address);
+    }
+    union.memory().fill((byte) 0);
+    return address.get();
+  }
+
+  private PostingList listed(int size) {
+    listed.clear();
+    for (int word = 0; listed.size() < size; word++) {
+      long headline = bits(word, 1);
+      for (long bits = members(word); bits != 0; bits &= bits - 1) {
+        int bit = Long.numberOfTrailingZeros(bits);
+        listed.add(PostingList.posting(word * Long.SIZE + bit, (int) (headline >>> bit) & 1));
+      }
+    }
+    return listed;
+  }
+
+  private long members(int word) {
+    return bits(word, 0) | bits(word, 1);
+  }
+
+  /** Which of 64 positions have a posting with this headline bit. */
+  private long bits(int word, int headlineBit) {
+    long alternate = 0x5555_5555_5555_5555L << headlineBit;
+    return Long.compress(union.get(2L * word), alternate)
+        | Long.compress(union.get(2L * word + 1), alternate) << Integer.SIZE;
+  }
+
+  private void append(PostingList postings) {
+    if (pendingCount + postings.size() > pendingCapacity) {
+      pendingCapacity *= 2;
+      Ints grown = Ints.allocate(pendingCapacity, scratch);
+      grown.memory().copyFrom(pending.memory());
+      pending = grown;
+    }
+    for (int i = 0; i < postings.size(); i++) {
+      pending.set(pendingCount + i, postings.get(i));
+    }
+    pendingCount += postings.size();
+  }
+}

@@ -1,0 +1,77 @@
+package tessera.index.segment;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
+import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.StringHelper;
+import org.junit.jupiter.api.Test;
+import tessera.index.listing.Listing;
+
+class StartListsTest {
+  private static final int SIZE = 2 * StartLists.MIN_SEGMENT_SIZE;
+
+  private final Arena arena = Arena.ofAuto();
+
+  @Test
+  void aStartOfManyWordsHasTheUnionOfTheirLists() {
+    Segment segment = RandomListings.open(build(0, SIZE), arena);
+
+    for (String start : List.of("a", "ab", "abx", "ж", "жж", "q", "qq")) {
+      Postings union = segment.postings(Term.start(new BytesRef(start)));
+      TreeSet<Integer> members = new TreeSet<>();
+      TreeSet<Integer> headline = new TreeSet<>();
+      Lexicon words = new Lexicon(segment);
+      for (boolean more = words.skipTo(new BytesRef(start));
+          more && StringHelper.startsWith(words.word(), new BytesRef(start));
+          more = words.next()) {
+        members.addAll(members(words.postings(), false));
+        headline.addAll(members(words.postings(), true));
+      }
+      assertThat(members(union, false)).as(start).isEqualTo(List.copyOf(members)).isNotEmpty();
+      assertThat(members(union, true)).as(start).isEqualTo(List.copyOf(headline));
+    }
+    assertThat(segment.postings(Term.start(new BytesRef("q"))).isDense()).isFalse();
+    assertThat(segment.postings(Term.start(new BytesRef("abx7")))).isNull();
+  }
+
+  @Test
+  void aMergeWritesThemAfresh() throws IOException {
+    List<LiveSegment> inputs = new ArrayList<>();
+    for (int from : List.of(0, SIZE / 2)) {
+      Segment half = RandomListings.open(build(from, from + SIZE / 2), arena);
+      inputs.add(new LiveSegment(half, Deletes.allocate(half.size(), arena), 0));
+    }
+    ByteArrayOutputStream merged = new ByteArrayOutputStream();
+    SegmentMerger.merge(inputs, RandomListings.SCHEMA, merged, arena);
+    assertThat(merged.toByteArray()).isEqualTo(build(0, SIZE));
+  }
+
+  private static byte[] build(int from, int to) {
+    return RandomListings.build(
+        IntStream.range(from, to).mapToObj(StartListsTest::listing).toList());
+  }
+
+  private static Listing listing(int n) {
+    String title = n % 3 == 0 ? "abx" + n : n % 5 == 0 ? "жж" + n : "plain";
+    String description = n % 2 == 0 ? "abx" + n + "y" : "also";
+    for (int i = 0; n % 64 == 0 && i < 5; i++) {
+      description += ", qqa" + n + "x" + i;
+    }
+    return RandomListings.parse(
+        "{\"id\":\"%d\",\"title\":\"%s\",\"description\":\"%s\"}".formatted(n, title, description));
+  }
+
+  private static List<Integer> members(Postings list, boolean inHeadline) {
+    int[] positions = new int[list.size()];
+    int count = list.decode(0, SIZE, positions, positions.length);
+    count = inHeadline ? list.keepHeadline(positions, count) : count;
+    return IntStream.of(positions).limit(count).boxed().toList();
+  }
+}
