@@ -13,6 +13,7 @@ import tessera.bench.compare.CompareCommand;
 import tessera.bench.compare.RunCommand;
 import tessera.bench.faults.FaultsCommand;
 import tessera.bench.faults.OverloadCommand;
+import tessera.bench.search.SearchCommand;
 
 /** The entry point of {@code bin/tessera-bench}. */
 @Command(
@@ -24,6 +25,7 @@ import tessera.bench.faults.OverloadCommand;
     subcommands = {
       WorkloadCommand.class,
       RunCommand.class,
+      SearchCommand.class,
       CompareCommand.class,
       SoakCommand.class,
       TextCommand.class,

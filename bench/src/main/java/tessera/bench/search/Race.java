@@ -1,0 +1,77 @@
+package tessera.bench.search;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.BytesRefBuilder;
+import tessera.bench.workload.Workload;
+import tessera.index.Json;
+import tools.jackson.databind.JsonNode;
+
+/** Puts the reference searches to the contestants in turns, and requires equal answers. */
+final class Race {
+  static final String ALL = "all";
+
+  /** Enough for a contestant to have the processor's caches to itself. */
+  private static final int SEARCHES_PER_TURN = 2_000;
+
+  private final Workload workload;
+  private final List<Contestant> contestants;
+  private final BytesRefBuilder json = new BytesRefBuilder();
+  private long drawn;
+
+  Race(Workload workload, List<Contestant> contestants) {
+    this.workload = workload;
+    this.contestants = contestants;
+  }
+
+  /** Goes on from where the last run stopped, so a warm-up's searches are not the timed ones. */
+  List<Times> run(int searches) throws IOException {
+    List<Times> times = contestants.stream().map(_ -> new Times()).toList();
+    for (int left = searches; left > 0; left -= SEARCHES_PER_TURN) {
+      List<JsonNode> reads = draw(Math.min(left, SEARCHES_PER_TURN));
+      List<BytesRef> first = turn(contestants.getFirst(), reads, times.getFirst());
+      for (int i = 1; i < contestants.size(); i++) {
+        compare(reads, first, turn(contestants.get(i), reads, times.get(i)));
+      }
+    }
+    return times;
+  }
+
+  private List<JsonNode> draw(int count) {
+    return Stream.generate(() -> Json.read(workload.query(drawn++).getBytes(UTF_8)))
+        .filter(read -> read.has("search"))
+        .limit(count)
+        .toList();
+  }
+
+  private List<BytesRef> turn(Contestant contestant, List<JsonNode> reads, Times times)
+      throws IOException {
+    List<BytesRef> answers = new ArrayList<>();
+    for (JsonNode read : reads) {
+      Contestant.Search search = contestant.prepare(read.path("search"));
+      json.clear();
+      long start = System.nanoTime();
+      search.answer(json);
+      long nanos = System.nanoTime() - start;
+      times.add(read.path("class").asString(), nanos);
+      times.add(ALL, nanos);
+      answers.add(json.toBytesRef());
+    }
+    return answers;
+  }
+
+  private static void compare(List<JsonNode> reads, List<BytesRef> some, List<BytesRef> others) {
+    for (int i = 0; i < reads.size(); i++) {
+      if (!some.get(i).equals(others.get(i))) {
+        throw new IllegalStateException(
+            "the answers to %s differ:%n%s%n%s"
+                .formatted(reads.get(i), some.get(i).utf8ToString(), others.get(i).utf8ToString()));
+      }
+    }
+  }
+}

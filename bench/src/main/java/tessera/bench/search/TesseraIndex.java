@@ -1,0 +1,132 @@
+package tessera.bench.search;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.BufferedOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.apache.lucene.util.BytesRefBuilder;
+import tessera.bench.workload.Workload;
+import tessera.index.listing.Numeral;
+import tessera.index.listing.Operation;
+import tessera.index.listing.Operations;
+import tessera.index.schema.Field;
+import tessera.index.schema.Schema;
+import tessera.index.search.SearchRequest;
+import tessera.index.search.Searcher;
+import tessera.index.segment.Deletes;
+import tessera.index.segment.Document;
+import tessera.index.segment.IndexView;
+import tessera.index.segment.LiveSegment;
+import tessera.index.segment.PatchSet;
+import tessera.index.segment.Patches;
+import tessera.index.segment.Segment;
+import tessera.index.segment.SegmentBuilder;
+import tessera.index.segment.SegmentMerger;
+import tools.jackson.databind.JsonNode;
+
+/** The catalogue in Tessera's segments, which are built once and kept as files. */
+final class TesseraIndex implements Contestant {
+  static final Schema SCHEMA = Schema.listings();
+
+  private static final Field PRICE = SCHEMA.field("price").orElseThrow();
+  private static final Field STOCK = SCHEMA.field("stock").orElseThrow();
+  private static final int FLUSH_LISTINGS = 25_000;
+
+  final IndexView view;
+  final Searcher searcher = new Searcher();
+
+  TesseraIndex(Catalogue catalogue, Path directory) throws IOException {
+    Files.createDirectories(directory);
+    List<Path> files = new ArrayList<>();
+    for (int i = 0; i < catalogue.segments(); i++) {
+      Path file = directory.resolve("segment-" + i);
+      if (!Files.exists(file)) {
+        build(catalogue.workload(), catalogue.first(i), catalogue.first(i + 1), file);
+      }
+      files.add(file);
+    }
+    view = new IndexView(SCHEMA, files.parallelStream().map(file -> aged(open(file))).toList());
+  }
+
+  @Override
+  public Search prepare(JsonNode body) {
+    SearchRequest request = SearchRequest.parse(body, SCHEMA);
+    return json -> searcher.search(view, request, null, () -> {}, json);
+  }
+
+  private static void build(Workload workload, int from, int to, Path file) throws IOException {
+    Path unfinished = file.resolveSibling("unfinished");
+    try (Arena scratch = Arena.ofShared();
+        OutputStream out = new BufferedOutputStream(Files.newOutputStream(unfinished))) {
+      List<LiveSegment> flushes =
+          IntStream.range(0, Math.ceilDiv(to - from, FLUSH_LISTINGS))
+              .parallel()
+              .map(i -> from + i * FLUSH_LISTINGS)
+              .mapToObj(n -> flush(workload, n, Math.min(to, n + FLUSH_LISTINGS), scratch))
+              .toList();
+      SegmentMerger.merge(flushes, SCHEMA, out, scratch);
+    }
+    Files.move(unfinished, file);
+  }
+
+  private static LiveSegment flush(Workload workload, int from, int to, Arena arena) {
+    List<Document> documents = new ArrayList<>();
+    for (int n = from; n < to; n++) {
+      byte[] line = ("{\"put\":" + workload.listing(n) + "}").getBytes(UTF_8);
+      Operation.Put put = (Operation.Put) Operations.parse(line, SCHEMA).getFirst();
+      documents.add(Document.of(put.listing(), SCHEMA));
+    }
+    byte[] bytes = SegmentBuilder.build(documents, SCHEMA);
+    MemorySegment memory = arena.allocate(bytes.length).copyFrom(MemorySegment.ofArray(bytes));
+    Segment segment = Segment.open("flush", memory, SCHEMA);
+    return new LiveSegment(segment, Deletes.allocate(segment.size(), arena), 0);
+  }
+
+  private static Segment open(Path file) {
+    try (FileChannel channel = FileChannel.open(file)) {
+      MemorySegment bytes =
+          channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), Arena.ofShared());
+      bytes.load();
+      Segment segment = Segment.open(file.toString(), bytes, SCHEMA);
+      segment.verify();
+      return segment;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static LiveSegment aged(Segment segment) {
+    Arena arena = Arena.ofShared();
+    Deletes deletes = Deletes.allocate(segment.size(), arena);
+    PatchSet.Builder changes = new PatchSet.Builder();
+    BytesRefBuilder id = new BytesRefBuilder();
+    for (int position = 0; position < segment.size(); position++) {
+      segment.id(position, id);
+      long cents = segment.numbers(PRICE).get(position);
+      long stock = segment.numbers(STOCK).get(position);
+      Catalogue.Fate fate = Catalogue.fate(id.get(), cents, stock);
+      if (fate.deleted()) {
+        deletes.add(position);
+      }
+      if (fate.cents() != cents) {
+        changes.add(position, cents, new Numeral(PRICE, fate.cents(), PRICE.places()));
+      }
+      if (fate.stock() != stock) {
+        changes.add(position, stock, new Numeral(STOCK, fate.stock(), 0));
+      }
+    }
+    Patches patches = Patches.allocate(segment.size(), arena);
+    patches.apply(changes.build());
+    return new LiveSegment(segment, deletes, 0, patches, 0).newest();
+  }
+}
