@@ -10,6 +10,11 @@
   <artifactId>tessera-client</artifactId>
   <description>The Java client</description>
 
+  <properties>
+    <!-- Applications run older Javas than the servers do. -->
+    <maven.compiler.release>17</maven.compiler.release>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>tools.jackson.core</groupId>

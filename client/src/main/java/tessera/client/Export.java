@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.BufferedReader;
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.InputStreamReader;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -12,22 +11,22 @@ import tools.jackson.databind.JsonNode;
 
 /** The lines of one export response. The node sends them at the pace at which they are read. */
 public final class Export implements AutoCloseable {
-  private final InputStream body;
+  private final PacedBody body;
   private final BufferedReader lines;
   private final @Nullable Reply refusal;
 
-  private Export(InputStream body, @Nullable Reply refusal) {
+  private Export(PacedBody body, @Nullable Reply refusal) {
     this.body = body;
     this.lines = new BufferedReader(new InputStreamReader(body, UTF_8));
     this.refusal = refusal;
   }
 
-  static Export of(int status, InputStream body) throws IOException {
+  static Export of(int status, PacedBody body) throws IOException {
     if (status == 200) {
       return new Export(body, null);
     }
     try (body) {
-      return new Export(InputStream.nullInputStream(), new Reply(status, body.readAllBytes()));
+      return new Export(body, new Reply(status, body.readAllBytes()));
     }
   }
 
@@ -54,7 +53,7 @@ public final class Export implements AutoCloseable {
 
   /** Abandons whatever is unread, which lets the node release its snapshot. */
   @Override
-  public void close() throws IOException {
+  public void close() {
     body.close();
   }
 }

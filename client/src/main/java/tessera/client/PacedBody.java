@@ -15,6 +15,7 @@ import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Flow;
+import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -79,7 +80,7 @@ final class PacedBody extends InputStream implements Flow.Subscriber<List<ByteBu
 
   @Override
   public void close() {
-    var _ = subscription.thenAccept(Flow.Subscription::cancel);
+    Future<?> unused = subscription.thenAccept(Flow.Subscription::cancel);
   }
 
   private @Nullable ByteBuffer nextBuffer() throws IOException {
@@ -94,12 +95,12 @@ final class PacedBody extends InputStream implements Flow.Subscriber<List<ByteBu
         }
         return null;
       }
-      switch (nextSignal()) {
-        case Data data -> {
-          unread.addAll(data.buffers());
-          subscription.join().request(1);
-        }
-        case End reached -> end = reached;
+      Signal signal = nextSignal();
+      if (signal instanceof Data data) {
+        unread.addAll(data.buffers());
+        subscription.join().request(1);
+      } else {
+        end = (End) signal;
       }
     }
   }

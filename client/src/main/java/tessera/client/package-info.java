@@ -1,11 +1,16 @@
 /**
- * How does a Java program talk to a node?
+ * How does a Java program use a cluster?
  *
- * <p>A refusal is an answer, so it comes back as a {@link tessera.client.Reply}. An {@link
- * java.io.IOException} means that no whole answer came, and so that a write may or may not have
- * been applied. No call waits without a limit.
+ * <p>Through {@link tessera.client.Tessera}, whose reads and writes are each one {@code Call}: a
+ * request sent to the nodes that {@code Nodes} chooses, until one of them settles it. {@link
+ * tessera.client.NodeClient} talks to a single node, for tools.
  *
- * <p>A client may be shared by any number of threads; an export is read by one.
+ * <p>Every try of a batch has the same key and bytes. A write is reported as not applied only if
+ * every try was refused or could not connect. An export never ends early without an exception. What
+ * the client believes about nodes affects only speed. No call waits without a limit.
+ *
+ * <p>Everything may be shared by any number of threads, except an export. The package runs on Java
+ * 17.
  */
 @NullMarked
 package tessera.client;

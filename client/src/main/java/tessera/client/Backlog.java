@@ -1,0 +1,79 @@
+package tessera.client;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * A writer's unsettled operations, and the rule that keeps their order: a batch is a prefix of the
+ * queue that shares no listing with a batch in flight. Guarded by its writer's lock.
+ */
+final class Backlog {
+  private static final int MAX_BATCH_OPERATIONS = 10_000;
+  private static final int MAX_BATCH_BYTES = 2 << 20;
+
+  /** An operation, and its place among all that the writer was given. */
+  record Entry(long number, Operation operation, CompletableFuture<Written> outcome) {}
+
+  private final Queue<Entry> queued = new ArrayDeque<>();
+  // A batch in flight is known by the number of its first entry.
+  private final TreeSet<Long> inFlight = new TreeSet<>();
+  private final Map<String, Long> batchById = new HashMap<>();
+  private long queuedBytes;
+  private long added;
+
+  /** Whether two whole batches are waiting. */
+  boolean isFull() {
+    return queued.size() >= 2 * MAX_BATCH_OPERATIONS || queuedBytes >= 2 * MAX_BATCH_BYTES;
+  }
+
+  CompletableFuture<Written> add(Operation operation) {
+    var entry = new Entry(added++, operation, new CompletableFuture<>());
+    queued.add(entry);
+    queuedBytes += operation.sizeBytes();
+    return entry.outcome;
+  }
+
+  long added() {
+    return added;
+  }
+
+  /** How many operations, from the first on, are settled. */
+  long settled() {
+    return inFlight.isEmpty() ? added - queued.size() : inFlight.first();
+  }
+
+  boolean hasBatch() {
+    Entry head = queued.peek();
+    return head != null && !batchById.containsKey(head.operation.id());
+  }
+
+  /** Requires {@link #hasBatch}. */
+  List<Entry> takeBatch() {
+    List<Entry> batch = new ArrayList<>();
+    Long name = queued.element().number;
+    long bytes = 0;
+    while (!queued.isEmpty() && batch.size() < MAX_BATCH_OPERATIONS && bytes < MAX_BATCH_BYTES) {
+      Operation next = queued.element().operation;
+      Long holder = batchById.putIfAbsent(next.id(), name);
+      if (holder != null && !holder.equals(name)) {
+        break;
+      }
+      batch.add(queued.remove());
+      bytes += next.sizeBytes();
+    }
+    queuedBytes -= bytes;
+    inFlight.add(name);
+    return batch;
+  }
+
+  void settle(List<Entry> batch) {
+    inFlight.remove(batch.get(0).number);
+    batch.forEach(entry -> batchById.remove(entry.operation.id()));
+  }
+}

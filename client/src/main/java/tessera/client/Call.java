@@ -1,0 +1,223 @@
+package tessera.client;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.stream.Collectors.toSet;
+
+import java.net.ConnectException;
+import java.net.http.HttpConnectTimeoutException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.LinkedBlockingQueue;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends one request to node after node, until one settles it or time runs out.
+ *
+ * <p>A try that hangs is not given up, since it may be a heavy one: another is started beside it.
+ * That is done soon if its node answers nothing at all, and late if the node is merely busy.
+ */
+final class Call {
+  private static final Duration WRITE_PATIENCE = Duration.ofSeconds(2);
+  private static final int BUSY_PATIENCE_FACTOR = 10;
+
+  /** A failure is mostly a node's own, but after these many it is probably the cluster's. */
+  private static final int TRIES_PER_ROUND = 3;
+
+  private enum Kind {
+    READ,
+    WRITE,
+    ONCE_EACH
+  }
+
+  private record Try(Node node, long startNanos, CompletableFuture<Reply> reply) {}
+
+  private final Cluster cluster;
+  private final Request request;
+  private final Kind kind;
+  private final Duration timeout;
+  private final long patienceNanos;
+  private final List<Try> open = new ArrayList<>();
+  private final BlockingQueue<Try> ended = new LinkedBlockingQueue<>();
+  private final Set<Node> tried = new HashSet<>();
+  private final Backoff backoff = new Backoff();
+  private int failures;
+  private @Nullable Exception lastFailure;
+  private boolean mayHaveTakenEffect;
+
+  private Call(Cluster cluster, Request request, Kind kind, Duration timeout, Duration patience) {
+    this.cluster = cluster;
+    this.request = request;
+    this.kind = kind;
+    this.timeout = timeout;
+    this.patienceNanos = patience.toNanos();
+  }
+
+  static Call read(Cluster cluster, Request request) {
+    return new Call(cluster, request, Kind.READ, cluster.timeouts.read(), cluster.timeouts.hedge());
+  }
+
+  /** The request must carry an idempotency key. */
+  static Call write(Cluster cluster, Request request) {
+    return new Call(cluster, request, Kind.WRITE, cluster.timeouts.write(), WRITE_PATIENCE);
+  }
+
+  /** A read that gives up when every node has failed once. */
+  static Call once(Cluster cluster, Request request) {
+    return new Call(cluster, request, Kind.ONCE_EACH, cluster.timeouts.read(), WRITE_PATIENCE);
+  }
+
+  /**
+   * The first successful answer.
+   *
+   * @throws RefusedException on a refusal that no other node would contradict
+   * @throws UnavailableException on running out of time, or an interrupt
+   */
+  Reply run() {
+    try {
+      return tryUntil(System.nanoTime() + timeout.toNanos());
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new UnavailableException("interrupted", e);
+    } finally {
+      open.forEach(this::abandon);
+    }
+  }
+
+  /** After a failure: whether some try may have reached a node and was not refused by it. */
+  boolean mayHaveTakenEffect() {
+    return mayHaveTakenEffect;
+  }
+
+  private Reply tryUntil(long deadlineNanos) throws InterruptedException {
+    long dueNanos = System.nanoTime();
+    for (long now = dueNanos; now - deadlineNanos < 0; now = System.nanoTime()) {
+      if (now - dueNanos >= 0) {
+        if (open.stream().allMatch(this::isHung)) {
+          startTry();
+        }
+        dueNanos = now + patienceNanos;
+      }
+      Try done = ended.poll(Math.min(dueNanos - now, deadlineNanos - now), NANOSECONDS);
+      if (done != null) {
+        Reply reply = settle(done);
+        if (reply != null) {
+          return reply;
+        }
+        dueNanos = System.nanoTime() + pauseNanos();
+      }
+    }
+    open.forEach(unanswered -> cluster.suspect(unanswered.node));
+    throw UnavailableException.after(timeout, lastFailure);
+  }
+
+  private boolean isHung(Try pending) {
+    long waitedNanos = System.nanoTime() - pending.startNanos;
+    if (waitedNanos >= patienceNanos && pending.node.isSilentSince(pending.startNanos)) {
+      cluster.suspect(pending.node);
+      return true;
+    }
+    return waitedNanos >= patienceNanos * BUSY_PATIENCE_FACTOR;
+  }
+
+  private long pauseNanos() {
+    int known = cluster.nodes.all().size();
+    failures++;
+    if (kind == Kind.ONCE_EACH && failures == known) {
+      throw new UnavailableException("could not reach the cluster", lastFailure);
+    }
+    return failures % Math.min(TRIES_PER_ROUND, known) == 0 ? backoff.nextNanos() : 0;
+  }
+
+  private void startTry() throws InterruptedException {
+    cluster.requireOpen();
+    if (Thread.interrupted()) {
+      throw new InterruptedException();
+    }
+    Optional<Node> next = choose(tried);
+    if (kind != Kind.ONCE_EACH && next.filter(node -> !node.suspect).isEmpty()) {
+      // A node that has refused is a better bet than one that is thought to be down, and may hang.
+      Set<Node> busy = open.stream().map(Try::node).collect(toSet());
+      Optional<Node> again = choose(busy);
+      if (next.isEmpty() || again.filter(node -> !node.suspect).isPresent()) {
+        tried.retainAll(busy);
+        next = again;
+      }
+    }
+    next.ifPresent(this::send);
+  }
+
+  private Optional<Node> choose(Set<Node> except) {
+    return kind == Kind.WRITE ? cluster.nodes.forWrite(except) : cluster.nodes.forRead(except);
+  }
+
+  private void send(Node node) {
+    var sent = new Try(node, System.nanoTime(), cluster.transport.start(node.address, request));
+    tried.add(node);
+    open.add(sent);
+    node.requests.incrementAndGet();
+    Future<?> unused = sent.reply.whenComplete((reply, failure) -> ended.add(sent));
+  }
+
+  /** The try's answer if it succeeded, or null if another try might. */
+  private @Nullable Reply settle(Try done) {
+    open.remove(done);
+    Node node = done.node;
+    node.requests.decrementAndGet();
+    Reply reply;
+    try {
+      reply = done.reply.join();
+    } catch (CompletionException e) {
+      Throwable cause = e.getCause();
+      mayHaveTakenEffect |=
+          !(cause instanceof ConnectException || cause instanceof HttpConnectTimeoutException);
+      lastFailure = new UnavailableException("no answer from " + node.address, cause);
+      cluster.suspect(node);
+      return null;
+    }
+    node.answered();
+    if (reply.isOk()) {
+      sample(done);
+      return reply;
+    }
+    var refusal = new RefusedException(node.address, reply);
+    mayHaveTakenEffect |= refusal.leavesOutcomeOpen();
+    if (refusal.isFinal()) {
+      sample(done);
+      throw refusal;
+    }
+    lastFailure = refusal;
+    steer(node, refusal);
+    return null;
+  }
+
+  private void steer(Node node, RefusedException refusal) {
+    if (refusal.code().equals("lagging")) {
+      cluster.suspect(node);
+    } else if (kind == Kind.READ) {
+      node.refusedRead();
+    } else if (!refusal.code().equals("overloaded")) {
+      cluster.doubt();
+    }
+  }
+
+  private void abandon(Try pending) {
+    mayHaveTakenEffect = true;
+    pending.reply.cancel(true);
+    pending.node.requests.decrementAndGet();
+    sample(pending);
+  }
+
+  private void sample(Try over) {
+    if (kind == Kind.READ) {
+      over.node.readTook(System.nanoTime() - over.startNanos);
+    }
+  }
+}

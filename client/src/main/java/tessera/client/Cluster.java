@@ -1,0 +1,148 @@
+package tessera.client;
+
+import static java.net.HttpURLConnection.HTTP_GONE;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.time.Duration;
+import java.util.Collection;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ThreadFactory;
+import java.util.function.Consumer;
+import tools.jackson.core.JacksonException;
+
+/**
+ * What a client's sessions share: the connections, and a view of the nodes that is kept current.
+ */
+final class Cluster implements AutoCloseable {
+  private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration TICK = Duration.ofMillis(500);
+  private static final Duration CHECK_TIMEOUT = Duration.ofSeconds(3);
+  private static final int TICKS_PER_REFRESH = 20;
+
+  final Nodes nodes;
+  final Transport transport;
+  final Timeouts timeouts;
+  private final ScheduledThreadPoolExecutor timer =
+      new ScheduledThreadPoolExecutor(1, daemons("tessera-client"));
+  private volatile boolean doubted;
+  private int ticks;
+
+  /**
+   * @param hedge how long a node may be silent before a read is also sent to another
+   */
+  record Timeouts(Duration read, Duration write, Duration hedge) {}
+
+  Cluster(Collection<String> seeds, Credentials credentials, Timeouts timeouts) {
+    this.nodes = new Nodes(seeds);
+    this.transport = new Transport(credentials, CONNECT_TIMEOUT);
+    this.timeouts = timeouts;
+    timer.setRemoveOnCancelPolicy(true);
+  }
+
+  static ThreadFactory daemons(String name) {
+    return task -> {
+      var thread = new Thread(task, name);
+      thread.setDaemon(true);
+      return thread;
+    };
+  }
+
+  /** Asks each seed at most once for the list of nodes, and from then on keeps it current. */
+  void discover() {
+    try {
+      nodes.update(Call.once(this, Request.CLUSTER).run().json());
+    } catch (JacksonException e) {
+      throw new UnavailableException("the address is not a Tessera node's HTTP address", null);
+    }
+    Future<?> unused = every(TICK, this::tick);
+  }
+
+  /** Keeps requests from the node until it passes a health check. */
+  void suspect(Node node) {
+    node.suspect = true;
+    doubt();
+  }
+
+  /** Has the list of nodes, and with it the primary, read again soon. */
+  void doubt() {
+    doubted = true;
+  }
+
+  /** Reads from the snapshot again and again, until cancelled or the snapshot has expired. */
+  Future<?> keepPinned(long snapshot, Duration period) {
+    Request touch = Request.search(Query.NOTHING.at(snapshot).toString());
+    var gone = new CompletableFuture<Reply>();
+    Consumer<Reply> onReply =
+        reply -> {
+          if (reply.status() == HTTP_GONE) {
+            gone.complete(reply);
+          }
+        };
+    Future<?> task =
+        every(period, () -> nodes.forRead(Set.of()).ifPresent(node -> check(node, touch, onReply)));
+    Future<?> unused = gone.thenRun(() -> task.cancel(false));
+    return task;
+  }
+
+  private Future<?> every(Duration period, Runnable task) {
+    return timer.scheduleWithFixedDelay(task, period.toMillis(), period.toMillis(), MILLISECONDS);
+  }
+
+  /** Sends a request that nobody waits for, and passes on its answer if one comes in time. */
+  private void check(Node node, Request request, Consumer<Reply> onReply) {
+    CompletableFuture<Reply> reply = transport.start(node.address, request);
+    Future<?> unusedExpiry =
+        timer.schedule(() -> reply.cancel(true), CHECK_TIMEOUT.toMillis(), MILLISECONDS);
+    Future<?> unusedOutcome =
+        reply.whenComplete(
+            (answer, failure) -> {
+              if (failure == null) {
+                onReply.accept(answer);
+              } else {
+                node.suspect = true;
+              }
+            });
+  }
+
+  void requireOpen() {
+    if (timer.isShutdown()) {
+      throw new IllegalStateException("the client is closed");
+    }
+  }
+
+  @Override
+  public void close() {
+    timer.shutdownNow();
+    transport.close();
+  }
+
+  private void tick() {
+    for (Node node : nodes.all()) {
+      if (node.suspect) {
+        check(node, Request.READY, reply -> reinstate(node, reply));
+      }
+    }
+    if (++ticks % TICKS_PER_REFRESH == 0 || doubted) {
+      // The doubt stands until an answer names a primary.
+      doubted = true;
+      nodes.forRead(Set.of()).ifPresent(node -> check(node, Request.CLUSTER, this::refresh));
+    }
+  }
+
+  private void reinstate(Node node, Reply ready) {
+    if (ready.isOk()) {
+      node.suspect = false;
+      doubt();
+    }
+  }
+
+  private void refresh(Reply cluster) {
+    if (cluster.isOk()) {
+      nodes.update(cluster.json());
+      doubted = nodes.all().stream().noneMatch(node -> node.primary && !node.suspect);
+    }
+  }
+}

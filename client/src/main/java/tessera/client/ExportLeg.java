@@ -1,0 +1,100 @@
+package tessera.client;
+
+import java.io.EOFException;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Optional;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
+
+/** The part of an export that one node sends, as typed lines. */
+final class ExportLeg implements AutoCloseable {
+  private static final String LISTING = "{\"listing\":";
+
+  sealed interface Line {}
+
+  record Item(Listing listing) implements Line {}
+
+  record Cursor(String text) implements Line {}
+
+  record Done() implements Line {}
+
+  final Node node;
+  final long snapshot;
+  final String token;
+  private final Export response;
+  private String upcoming = "";
+  private boolean closed;
+
+  /** Takes over the response, and the node's count of exports. */
+  private ExportLeg(Node node, Export response) throws IOException {
+    this.node = node;
+    this.response = response;
+    JsonNode opening = parse(readLine());
+    this.snapshot = opening.required("snapshot").asLong();
+    this.token = opening.required("token").asString();
+  }
+
+  static ExportLeg open(Transport transport, Node node, Query query, Duration silence)
+      throws IOException {
+    Export response = transport.stream(node.address, Request.export(query.toString()), silence);
+    try {
+      Optional<Reply> refusal = response.refusal();
+      if (refusal.isPresent()) {
+        throw new RefusedException(node.address, refusal.get());
+      }
+      return new ExportLeg(node, response);
+    } catch (IOException | RuntimeException e) {
+      response.close();
+      throw e;
+    }
+  }
+
+  /** Throws an error line as a {@link RefusedException}. */
+  Line next() throws IOException {
+    String line = upcoming.isEmpty() ? readLine() : upcoming;
+    upcoming = "";
+    if (line.startsWith(LISTING)) {
+      // A proxy may end a cut response as if it were whole. Another line proves that this one is.
+      upcoming = readLine();
+      return new Item(new Listing(line.substring(LISTING.length(), line.length() - 1)));
+    }
+    JsonNode json = parse(line);
+    if (json.has("error")) {
+      JsonNode problem = json.path("error");
+      throw new RefusedException(node.address, problem.path("status").asInt(), problem);
+    }
+    if (json.has("cursor")) {
+      return new Cursor(json.path("cursor").asString());
+    }
+    if (!json.path("done").asBoolean(false)) {
+      throw new IOException(node.address + " sent a line that is no part of an export");
+    }
+    return new Done();
+  }
+
+  @Override
+  public void close() {
+    if (!closed) {
+      closed = true;
+      node.exports.decrementAndGet();
+      response.close();
+    }
+  }
+
+  private String readLine() throws IOException {
+    String line = response.nextLine();
+    if (line == null) {
+      throw new EOFException(node.address + " ended an export without its last line");
+    }
+    return line;
+  }
+
+  private JsonNode parse(String line) throws IOException {
+    try {
+      return Reply.JSON.readTree(line);
+    } catch (JacksonException e) {
+      throw new IOException(node.address + " sent a broken line", e);
+    }
+  }
+}

@@ -1,0 +1,92 @@
+package tessera.client;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.net.http.HttpTimeoutException;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.Optional;
+import java.util.Set;
+
+/** Finds one export a node, each time it needs one, until it has got no further for too long. */
+final class ExportRoute {
+  private static final Duration FIRST_SILENCE = Duration.ofSeconds(2);
+
+  private final Cluster cluster;
+  private final Set<Node> tried = new HashSet<>();
+  private final Backoff backoff = new Backoff();
+  private Duration silence = FIRST_SILENCE;
+  private boolean stalled = true;
+  private long stalledNanos = System.nanoTime();
+
+  ExportRoute(Cluster cluster) {
+    this.cluster = cluster;
+  }
+
+  ExportLeg open(Query query) {
+    while (true) {
+      cluster.requireOpen();
+      Optional<Node> chosen = cluster.nodes.takeForExport(tried);
+      if (chosen.isEmpty()) {
+        awaitNextRound();
+        continue;
+      }
+      Node node = chosen.get();
+      try {
+        return ExportLeg.open(cluster.transport, node, query, silence);
+      } catch (IOException | RefusedException failure) {
+        node.exports.decrementAndGet();
+        survive(node, failure);
+      }
+    }
+  }
+
+  ExportLeg replace(ExportLeg broken, Exception failure, Query query) {
+    broken.close();
+    boolean silent = failure instanceof HttpTimeoutException;
+    if (silent && stalled) {
+      // Nodes are also silent while they look for rare matches. The snapshot's age limit ends this.
+      silence = silence.multipliedBy(2);
+    }
+    if (silent || !stalled) {
+      stalled = true;
+      stalledNanos = System.nanoTime();
+      tried.clear();
+    }
+    survive(broken.node, failure);
+    return open(query);
+  }
+
+  void progressed() {
+    stalled = false;
+  }
+
+  /** Returns if another try is worth making. */
+  private void survive(Node node, Exception failure) {
+    if (failure instanceof RefusedException refusal && refusal.isFinal()) {
+      throw refusal;
+    }
+    if (failure instanceof InterruptedIOException) {
+      throw new UnavailableException("interrupted", failure);
+    }
+    if (failure instanceof IOException) {
+      cluster.suspect(node);
+    }
+    tried.add(node);
+    if (System.nanoTime() - stalledNanos > cluster.timeouts.read().toNanos()) {
+      throw UnavailableException.after(cluster.timeouts.read(), failure);
+    }
+  }
+
+  private void awaitNextRound() {
+    tried.clear();
+    try {
+      NANOSECONDS.sleep(backoff.nextNanos());
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new UnavailableException("interrupted", e);
+    }
+  }
+}

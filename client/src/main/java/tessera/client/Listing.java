@@ -1,0 +1,77 @@
+package tessera.client;
+
+import com.fasterxml.jackson.annotation.JsonValue;
+import java.math.BigDecimal;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+
+/** A listing as the cluster returned it. */
+public final class Listing {
+  // An export's listings are often only passed on, so they are parsed when first asked about.
+  private final @Nullable String text;
+  private volatile @Nullable JsonNode json;
+
+  Listing(JsonNode json) {
+    this.text = null;
+    this.json = json;
+  }
+
+  Listing(String text) {
+    this.text = text;
+  }
+
+  public String id() {
+    return json().path("id").asString();
+  }
+
+  /** Binds the listing to a record or a bean, ignoring the fields that it lacks. */
+  public <T> T as(Class<T> type) {
+    return Reply.JSON.treeToValue(json(), type);
+  }
+
+  /** The field's value, or the first of a list. */
+  public Optional<String> string(String field) {
+    return strings(field).stream().findFirst();
+  }
+
+  /** The values of a field that may be a string or a list of strings. */
+  public List<String> strings(String field) {
+    JsonNode value = json().path(field);
+    if (value.isArray()) {
+      return value.valueStream().map(JsonNode::asString).toList();
+    }
+    return value.isMissingNode() ? List.of() : List.of(value.asString());
+  }
+
+  public Optional<BigDecimal> number(String field) {
+    return json().optional(field).map(JsonNode::decimalValue);
+  }
+
+  @JsonValue
+  public JsonNode json() {
+    JsonNode parsed = json;
+    if (parsed == null) {
+      parsed = Reply.JSON.readTree(text);
+      json = parsed;
+    }
+    return parsed;
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof Listing listing && json().equals(listing.json());
+  }
+
+  @Override
+  public int hashCode() {
+    return json().hashCode();
+  }
+
+  /** Its JSON, on one line. */
+  @Override
+  public String toString() {
+    return text != null ? text : json().toString();
+  }
+}

@@ -1,0 +1,111 @@
+package tessera.client;
+
+import static java.util.Comparator.comparing;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
+import tools.jackson.databind.JsonNode;
+
+/** The nodes that the client knows of, and its choice among them. */
+final class Nodes {
+  private final Set<String> seeds;
+  private volatile List<Node> all;
+
+  Nodes(Collection<String> seeds) {
+    this.seeds = Set.copyOf(seeds);
+    this.all = this.seeds.stream().map(Node::new).toList();
+  }
+
+  List<Node> all() {
+    return all;
+  }
+
+  /**
+   * Takes in an answer to {@code /v1/cluster}. A node that is cut off may list too few, so one that
+   * it leaves out is forgotten only after failing.
+   */
+  synchronized void update(JsonNode cluster) {
+    Map<String, Node> before = new LinkedHashMap<>();
+    all.forEach(node -> before.put(node.address, node));
+    Map<String, Node> after = new LinkedHashMap<>();
+    for (JsonNode entry : cluster.required("nodes")) {
+      String address = entry.path("http").asString("");
+      if (address.isEmpty()) {
+        continue;
+      }
+      Node node = before.get(address);
+      if (node == null) {
+        node = new Node(address);
+        node.suspect = !entry.path("serving").asBoolean(false);
+      }
+      node.listed = true;
+      node.primary = entry.path("name").equals(cluster.path("primary"));
+      after.put(address, node);
+    }
+    for (Node node : all) {
+      if (!after.containsKey(node.address) && (!node.suspect || seeds.contains(node.address))) {
+        node.listed = false;
+        node.primary = false;
+        after.put(node.address, node);
+      }
+    }
+    all = List.copyOf(after.values());
+  }
+
+  /** Draws two, and takes each with odds that fall with the square of its cost. */
+  Optional<Node> forRead(Set<Node> except) {
+    List<Node> candidates = bestTier(except);
+    if (candidates.size() < 2) {
+      return candidates.stream().findAny();
+    }
+    ThreadLocalRandom random = ThreadLocalRandom.current();
+    Node one = candidates.remove(random.nextInt(candidates.size()));
+    Node other = candidates.get(random.nextInt(candidates.size()));
+    double odds = Math.pow(other.cost() / one.cost(), 2);
+    return Optional.of(random.nextDouble() * (odds + 1) < odds ? one : other);
+  }
+
+  /** The primary, which saves a hop, or else any node that can pass a write on to it. */
+  Optional<Node> forWrite(Set<Node> except) {
+    return bestTier(except).stream()
+        .filter(node -> node.primary)
+        .findAny()
+        .or(() -> forRead(except));
+  }
+
+  /** The replica with the fewest of this client's exports, which the caller counts off again. */
+  synchronized Optional<Node> takeForExport(Set<Node> except) {
+    List<Node> candidates = bestTier(except);
+    Collections.shuffle(candidates);
+    Optional<Node> chosen =
+        candidates.stream()
+            .min(
+                comparing((Node node) -> node.primary)
+                    .thenComparingInt(node -> node.exports.get()));
+    chosen.ifPresent(node -> node.exports.incrementAndGet());
+    return chosen;
+  }
+
+  private List<Node> bestTier(Set<Node> except) {
+    List<Node> best = new ArrayList<>();
+    int bestTier = Integer.MAX_VALUE;
+    for (Node node : all) {
+      int tier = node.tier();
+      if (tier <= bestTier && !except.contains(node)) {
+        if (tier < bestTier) {
+          best.clear();
+          bestTier = tier;
+        }
+        best.add(node);
+      }
+    }
+    return best;
+  }
+}

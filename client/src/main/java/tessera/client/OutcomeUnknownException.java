@@ -1,0 +1,31 @@
+package tessera.client;
+
+import java.util.function.Supplier;
+
+/** A write may have been applied, or may yet be. {@link #repeat} finds out. */
+public final class OutcomeUnknownException extends TesseraException {
+  private static final long serialVersionUID = 1;
+
+  private final String idempotencyKey;
+  private final transient Supplier<Written> repeat;
+
+  OutcomeUnknownException(String idempotencyKey, Supplier<Written> repeat, Throwable cause) {
+    super("the write with the key " + idempotencyKey + " may or may not be applied", cause);
+    this.idempotencyKey = idempotencyKey;
+    this.repeat = repeat;
+  }
+
+  public String idempotencyKey() {
+    return idempotencyKey;
+  }
+
+  /**
+   * Tries the same batch under the same key for another write timeout. It is applied at most once.
+   *
+   * @throws OutcomeUnknownException if that fails in any way, or if the cluster might forget the
+   *     key before it ends: ten minutes after the first try
+   */
+  public Written repeat() {
+    return repeat.get();
+  }
+}

@@ -1,0 +1,144 @@
+package tessera.client;
+
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** What to search for or export. Immutable: each method returns a new query. */
+public final class Query {
+  private static final Query ALL = new Query(Reply.JSON.createObjectNode());
+
+  /** The cheapest read, which only names a snapshot. */
+  static final Query NOTHING = ALL.limit(0).countUpTo(0);
+
+  private final ObjectNode members;
+
+  private Query(ObjectNode members) {
+    this.members = members;
+  }
+
+  public static Query all() {
+    return ALL;
+  }
+
+  /** The listings that have every one of these words. */
+  public static Query of(String words) {
+    return ALL.with("q", words);
+  }
+
+  /**
+   * Keeps the listings whose field has any of the values: strings, numbers, times or {@link
+   * Range}s. Each field may be named once.
+   */
+  public Query where(String field, Object... anyOf) {
+    return where(field, Arrays.asList(anyOf));
+  }
+
+  public Query where(String field, Collection<?> anyOf) {
+    return withEntry("filter", field, anyOf);
+  }
+
+  /** Drops the listings whose field has any of the values. Each field may be named once. */
+  public Query exclude(String field, Object... anyOf) {
+    return exclude(field, Arrays.asList(anyOf));
+  }
+
+  public Query exclude(String field, Collection<?> anyOf) {
+    return withEntry("exclude", field, anyOf);
+  }
+
+  public Query ascending(String field) {
+    return with("sort", field + ":asc");
+  }
+
+  public Query descending(String field) {
+    return with("sort", field + ":desc");
+  }
+
+  public Query limit(int hits) {
+    return with("limit", hits);
+  }
+
+  /** Returns only these fields of each listing, and its id. */
+  public Query fields(String... names) {
+    return with("fields", names);
+  }
+
+  public Query facets(String... fields) {
+    return with("facets", fields);
+  }
+
+  public Query facetLimit(int values) {
+    return with("facet_limit", values);
+  }
+
+  public Query countUpTo(int matches) {
+    return with("count_up_to", matches);
+  }
+
+  public Query countAll() {
+    return with("count_up_to", "all");
+  }
+
+  /** Goes on from {@link Page#next}, in that page's snapshot. Null asks for the first page. */
+  public Query after(@Nullable String cursor) {
+    return with("after", cursor);
+  }
+
+  /** Makes {@link #after} go on in the newest snapshot, where a changed listing may repeat. */
+  public Query newest() {
+    return with("newest", true);
+  }
+
+  /** Sees every write that was acknowledged before the read, to any client. */
+  public Query fresh() {
+    return with("fresh", true);
+  }
+
+  /** Reads exactly this snapshot, which an earlier read named. */
+  public Query at(long snapshot) {
+    return with("at", snapshot);
+  }
+
+  /** Exports only one of so many disjoint slices, counted from 0. */
+  public Query part(int index, int parts) {
+    return with("part", List.of(index, parts));
+  }
+
+  /** Sets any member of the HTTP API's request. Null removes it. */
+  public Query with(String member, @Nullable Object value) {
+    ObjectNode copy = Reply.JSON.createObjectNode().setAll(members);
+    return new Query(
+        value == null ? copy.without(member) : copy.set(member, Reply.JSON.valueToTree(value)));
+  }
+
+  /** The request's JSON. */
+  @Override
+  public String toString() {
+    return members.toString();
+  }
+
+  /** Whether it chooses its snapshot itself, which may be older than the session's token. */
+  boolean hasOwnTerms() {
+    boolean pinnedByCursor = members.has("after") && !members.path("newest").asBoolean(false);
+    return pinnedByCursor || members.has("at") || members.has("token");
+  }
+
+  JsonNode members() {
+    return members;
+  }
+
+  private Query withEntry(String member, String field, Collection<?> values) {
+    ObjectNode entries = Reply.JSON.createObjectNode();
+    if (members.get(member) instanceof ObjectNode earlier) {
+      entries.setAll(earlier);
+    }
+    if (entries.replace(field, Reply.JSON.valueToTree(values)) != null) {
+      throw new IllegalArgumentException("the " + member + " already names " + field);
+    }
+    return with(member, entries);
+  }
+}

@@ -1,0 +1,75 @@
+package tessera.client;
+
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.MissingNode;
+
+/** The cluster said no, and would say so again. A write was not applied. */
+public final class RefusedException extends TesseraException {
+  private static final long serialVersionUID = 1;
+
+  private final int status;
+  private final JsonNode problem;
+
+  RefusedException(String address, Reply reply) {
+    this(address, reply.status(), problemIn(reply));
+  }
+
+  RefusedException(String address, int status, JsonNode problem) {
+    super(describe(address, status, problem), null);
+    this.status = status;
+    this.problem = problem;
+  }
+
+  /** The refusal of a batch that held only this operation. */
+  RefusedException(Operation operation, RefusedException ofBatch) {
+    super(
+        "listing " + operation.id() + ": " + ofBatch.detail().replaceFirst("^line 1: ", ""), null);
+    this.status = ofBatch.status;
+    this.problem = ofBatch.problem;
+  }
+
+  public int status() {
+    return status;
+  }
+
+  /** Such as {@code invalid_request}. Empty if the answer came from a proxy. */
+  public String code() {
+    return problem.path("code").asString("");
+  }
+
+  public String detail() {
+    return problem.path("detail").asString("");
+  }
+
+  /** The whole error body. */
+  public JsonNode problem() {
+    return problem;
+  }
+
+  /** An internal error may be one node's own, so it is not final. */
+  boolean isFinal() {
+    return status < 500 && status != 429 && !problem.path("retryable").asBoolean(false);
+  }
+
+  /** Of the statuses from 500, only a node's own 503 says that a write was not applied. */
+  boolean leavesOutcomeOpen() {
+    return status >= 500 && (status != 503 || code().isEmpty());
+  }
+
+  private static JsonNode problemIn(Reply reply) {
+    try {
+      return reply.json();
+    } catch (JacksonException notFromANode) {
+      return MissingNode.getInstance();
+    }
+  }
+
+  private static String describe(String address, int status, JsonNode problem) {
+    String cause =
+        problem.has("code")
+            ? problem.path("code").asString("") + ": " + problem.path("detail").asString("")
+            : "and does not seem to be a Tessera node";
+    return address + " answered " + status + " " + cause;
+  }
+}

@@ -1,0 +1,54 @@
+package tessera.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
+
+import java.net.URLEncoder;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** One of the API's requests, for whichever node. */
+record Request(String method, String target, Map<String, String> headers, byte[] body) {
+  private static final String CONTENT_TYPE = "Content-Type";
+  private static final String NDJSON = "application/x-ndjson";
+
+  static final Request CLUSTER = get("/v1/cluster");
+  static final Request READY = get("/health/ready");
+
+  static Request get(String target) {
+    return new Request("GET", target, Map.of(), new byte[0]);
+  }
+
+  static Request json(String method, String target, String json) {
+    return new Request(
+        method, target, Map.of(CONTENT_TYPE, "application/json"), json.getBytes(UTF_8));
+  }
+
+  static Request listing(String id, Map<String, ?> parameters) {
+    String query =
+        parameters.entrySet().stream()
+            .map(entry -> encode(entry.getKey()) + "=" + encode(String.valueOf(entry.getValue())))
+            .collect(joining("&"));
+    return get("/v1/listings/" + encode(id) + (query.isEmpty() ? "" : "?" + query));
+  }
+
+  static Request search(String json) {
+    return json("POST", "/v1/search", json);
+  }
+
+  static Request export(String json) {
+    return json("POST", "/v1/export", json);
+  }
+
+  static Request write(byte[] ndjson, @Nullable String idempotencyKey) {
+    Map<String, String> headers =
+        idempotencyKey == null
+            ? Map.of(CONTENT_TYPE, NDJSON)
+            : Map.of(CONTENT_TYPE, NDJSON, "Idempotency-Key", idempotencyKey);
+    return new Request("POST", "/v1/writes", headers, ndjson);
+  }
+
+  private static String encode(String text) {
+    return URLEncoder.encode(text, UTF_8).replace("+", "%20");
+  }
+}

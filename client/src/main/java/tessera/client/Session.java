@@ -1,0 +1,178 @@
+package tessera.client;
+
+import static java.util.stream.Collectors.joining;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * Reads and writes that belong together: each read sees all that the session has written, on
+ * whichever node answers it. A session holds only a token, so make as many as you like.
+ *
+ * <p>Any method may throw a {@link TesseraException}.
+ */
+public sealed class Session permits Tessera {
+  /** The seq of a token that came from outside, since tokens are opaque. */
+  private static final long UNKNOWN_SEQ = -1;
+
+  private record Mark(long seq, String token) {}
+
+  final Cluster cluster;
+  private final boolean followsReads;
+  private final AtomicReference<@Nullable Mark> mark;
+
+  Session(Cluster cluster, boolean followsReads, @Nullable String token) {
+    this.cluster = cluster;
+    this.followsReads = followsReads;
+    this.mark = new AtomicReference<>(token == null ? null : new Mark(UNKNOWN_SEQ, token));
+  }
+
+  /** What {@link Tessera#session(String)} needs to go on with this session in another process. */
+  public Optional<String> token() {
+    return Optional.ofNullable(mark.get()).map(Mark::token);
+  }
+
+  public Page search(Query query) {
+    return new Page(read(query, terms -> fetch(Request.search(terms.toString()))));
+  }
+
+  public Optional<Listing> get(String id) {
+    return get(id, Query.all());
+  }
+
+  /** Reads a listing on a query's terms: its {@code fields}, and {@code fresh} or {@code at}. */
+  public Optional<Listing> get(String id, Query terms) {
+    return read(terms, carried -> fetchListing(id, carried)).optional("listing").map(Listing::new);
+  }
+
+  /** For checkout: sees every write that was acknowledged before this call, to any client. */
+  public Optional<Listing> getFresh(String id) {
+    return get(id, Query.all().fresh());
+  }
+
+  /** Starts to stream every match of one snapshot, in rank order. The caller must close it. */
+  public ExportStream export(Query query) {
+    ExportStream export = carrying(query, carried -> new ExportStream(cluster, carried));
+    saw(query, export.snapshot(), export.token());
+    return export;
+  }
+
+  /** The newest snapshot of some node, for several reads to share through {@link Query#at}. */
+  public long snapshot() {
+    return search(Query.NOTHING).snapshot();
+  }
+
+  /** See {@link Operation#put}. */
+  public Written put(Object listing) {
+    return write(List.of(Operation.put(listing)));
+  }
+
+  /** See {@link Operation#patch}. */
+  public Written patch(String id, Object changes) {
+    return write(List.of(Operation.patch(id, changes)));
+  }
+
+  public Written delete(String id) {
+    return write(List.of(Operation.delete(id)));
+  }
+
+  /** Applies the operations in order, exactly once. They become visible together. */
+  public Written write(List<Operation> batch) {
+    return send(UUID.randomUUID().toString(), batch);
+  }
+
+  /**
+   * Writes under a key of the caller's, so that a repeat by another call or process within ten
+   * minutes applies nothing. A failure says nothing about what those other calls did.
+   */
+  public Written write(String idempotencyKey, List<Operation> batch) {
+    if (!idempotencyKey.matches("[!-~]([ -~]*[!-~])?")) {
+      throw new IllegalArgumentException("an idempotency key must be printable ASCII, unpadded");
+    }
+    // A repeat gives its first answer, which may be older than a token from outside.
+    Mark held = mark.get();
+    if (held != null && held.seq == UNKNOWN_SEQ) {
+      snapshot();
+    }
+    return send(idempotencyKey, batch);
+  }
+
+  /** A writer that keeps the order of all its operations. The caller must close it. */
+  public Writer writer() {
+    return writer(Writer.Options.DEFAULT);
+  }
+
+  public Writer writer(Writer.Options options) {
+    return new Writer(this::write, options);
+  }
+
+  private Written send(String key, List<Operation> batch) {
+    cluster.requireOpen();
+    return new Write(cluster, key, batch, done -> advance(done.seq(), done.token())).send();
+  }
+
+  private JsonNode read(Query query, Function<Query, JsonNode> sender) {
+    JsonNode answer = carrying(query, sender);
+    saw(query, answer.required("snapshot").asLong(), answer.required("token").asString());
+    return answer;
+  }
+
+  private <T> T carrying(Query query, Function<Query, T> sender) {
+    Mark held = mark.get();
+    if (held == null || query.hasOwnTerms()) {
+      return sender.apply(query);
+    }
+    try {
+      return sender.apply(query.with("token", held.token));
+    } catch (RefusedException refusal) {
+      // A token that was lost, or is another cluster's, is reported once and does not bar all
+      // reads.
+      if (refusal.code().equals("write_lost") || refusal.detail().startsWith("token:")) {
+        mark.compareAndSet(held, null);
+      }
+      throw refusal;
+    }
+  }
+
+  private JsonNode fetch(Request request) {
+    return Call.read(cluster, request).run().json();
+  }
+
+  private JsonNode fetchListing(String id, Query terms) {
+    Map<String, String> parameters = new LinkedHashMap<>();
+    terms.members().forEachEntry((name, value) -> parameters.put(name, asParameter(value)));
+    try {
+      return fetch(Request.listing(id, parameters));
+    } catch (RefusedException refusal) {
+      if (refusal.code().equals("not_found") && refusal.problem().has("snapshot")) {
+        return refusal.problem();
+      }
+      throw refusal;
+    }
+  }
+
+  private static String asParameter(JsonNode value) {
+    if (value.isArray()) {
+      return value.valueStream().map(Session::asParameter).collect(joining(","));
+    }
+    return value.isString() ? value.asString() : value.toString();
+  }
+
+  private void saw(Query query, long snapshot, String token) {
+    if (followsReads && !query.hasOwnTerms()) {
+      advance(snapshot, token);
+    }
+  }
+
+  private void advance(long seq, String token) {
+    var reached = new Mark(seq, token);
+    mark.updateAndGet(held -> held == null || held.seq < seq ? reached : held);
+  }
+}

@@ -1,0 +1,91 @@
+package tessera.client;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.net.http.HttpTimeoutException;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeoutException;
+
+/** Carries one request to one node, over a pool of connections. It repeats nothing. */
+final class Transport implements AutoCloseable {
+  private final Credentials credentials;
+  private final HttpClient http;
+
+  Transport(Credentials credentials, Duration connectTimeout) {
+    this.credentials = credentials;
+    HttpClient.Builder builder =
+        HttpClient.newBuilder()
+            .version(HttpClient.Version.HTTP_1_1)
+            .proxy(HttpClient.Builder.NO_PROXY)
+            .connectTimeout(connectTimeout);
+    credentials.configure(builder);
+    this.http = builder.build();
+  }
+
+  /** Has no time limit. Cancelling the future closes the request's connection. */
+  CompletableFuture<Reply> start(String address, Request request) {
+    return http.sendAsync(toHttp(address, request), BodyHandlers.ofByteArray())
+        .thenApply(response -> new Reply(response.statusCode(), response.body()));
+  }
+
+  Reply call(String address, Request request, Duration timeout) throws IOException {
+    return await(start(address, request), address, timeout);
+  }
+
+  /** Starts an export, which fails once the node has been silent for the timeout. */
+  Export stream(String address, Request request, Duration timeout) throws IOException {
+    var headers = http.sendAsync(toHttp(address, request), BodyHandlers.ofPublisher());
+    var response = await(headers, address, timeout);
+    var body = new PacedBody(timeout);
+    response.body().subscribe(body);
+    return Export.of(response.statusCode(), body);
+  }
+
+  /** Before Java 21, connections close only when their client is garbage. */
+  @Override
+  public void close() {
+    if (Runtime.version().feature() >= 21) {
+      try {
+        HttpClient.class.getMethod("shutdownNow").invoke(http);
+      } catch (ReflectiveOperationException e) {
+        throw new LinkageError("HttpClient.shutdownNow", e);
+      }
+    }
+  }
+
+  private HttpRequest toHttp(String address, Request request) {
+    HttpRequest.Builder builder = credentials.request(address, request.target());
+    request.headers().forEach(builder::header);
+    byte[] body = request.body();
+    return builder
+        .method(
+            request.method(),
+            body.length == 0 ? BodyPublishers.noBody() : BodyPublishers.ofByteArray(body))
+        .build();
+  }
+
+  // A request's own timeout ends with the headers, and a node can be paused after sending those.
+  private static <T> T await(CompletableFuture<T> response, String address, Duration timeout)
+      throws IOException {
+    try {
+      return response.get(timeout.toNanos(), NANOSECONDS);
+    } catch (ExecutionException e) {
+      throw e.getCause() instanceof IOException cause ? cause : new IOException(e);
+    } catch (TimeoutException e) {
+      response.cancel(true);
+      throw new HttpTimeoutException(address + " gave no answer in " + timeout.toMillis() + " ms");
+    } catch (InterruptedException e) {
+      response.cancel(true);
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("interrupted while waiting for " + address);
+    }
+  }
+}

@@ -1,0 +1,53 @@
+package tessera.client;
+
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One batch under one key. Once a try's outcome is unknown, only a success makes it known. */
+final class Write {
+  /** How long the cluster promises to remember a key. */
+  static final Duration KEY_LIFE = Duration.ofMinutes(10);
+
+  private final Cluster cluster;
+  private final String key;
+  private final Request request;
+  private final Consumer<Written> onWritten;
+  private final long startNanos = System.nanoTime();
+  private @Nullable OutcomeUnknownException unknown;
+
+  Write(Cluster cluster, String key, List<Operation> operations, Consumer<Written> onWritten) {
+    this.cluster = cluster;
+    this.key = key;
+    this.request = Request.write(ndjson(operations), key);
+    this.onWritten = onWritten;
+  }
+
+  synchronized Written send() {
+    Duration age = Duration.ofNanos(System.nanoTime() - startNanos);
+    if (unknown != null && age.plus(cluster.timeouts.write()).compareTo(KEY_LIFE) > 0) {
+      throw unknown;
+    }
+    Call call = Call.write(cluster, request);
+    try {
+      Written written = Written.of(call.run().json());
+      onWritten.accept(written);
+      return written;
+    } catch (RuntimeException failure) {
+      boolean definite = failure instanceof TesseraException && !call.mayHaveTakenEffect();
+      if (definite && unknown == null) {
+        throw failure;
+      }
+      unknown = new OutcomeUnknownException(key, this::send, failure);
+      throw unknown;
+    }
+  }
+
+  private static byte[] ndjson(List<Operation> operations) {
+    var lines = ByteBuffer.allocate(operations.stream().mapToInt(Operation::sizeBytes).sum());
+    operations.forEach(operation -> operation.writeTo(lines));
+    return lines.array();
+  }
+}

@@ -1,0 +1,20 @@
+package tessera.client;
+
+import java.util.List;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * A batch that is durable.
+ *
+ * @param seq its place in the commit order
+ * @param token makes any read that carries it see the batch
+ * @param missing the ids that a patch or a delete did not find, in order
+ */
+public record Written(long seq, String token, List<String> missing) {
+  static Written of(JsonNode answer) {
+    return new Written(
+        answer.required("seq").asLong(),
+        answer.required("token").asString(),
+        answer.path("missing").valueStream().map(JsonNode::asString).toList());
+  }
+}

@@ -1,0 +1,134 @@
+package tessera.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.stream.IntStream;
+import tools.jackson.databind.JsonNode;
+
+/** Three nodes that answer as a test tells them to. Node 0 is the primary. */
+final class FakeCluster implements AutoCloseable {
+  static final int NODES = 3;
+
+  /** Closes the connection without a word. */
+  static final Answer HANG_UP = new Answer(0, "");
+
+  static {
+    System.setProperty("sun.net.httpserver.nodelay", "true");
+  }
+
+  record Seen(int node, String target, String key, String body) {
+    JsonNode json() {
+      return Reply.JSON.readTree(body);
+    }
+  }
+
+  record Answer(int status, String body) {}
+
+  interface Script {
+    Answer answer(Seen request) throws InterruptedException;
+  }
+
+  /** Every read and write, in order of arrival. */
+  final List<Seen> seen = new CopyOnWriteArrayList<>();
+
+  volatile Script script = request -> page(1);
+  volatile int unready = -1;
+  private final List<HttpServer> servers = new ArrayList<>();
+  private final ExecutorService threads = Executors.newCachedThreadPool();
+
+  FakeCluster() throws IOException {
+    for (int i = 0; i < NODES; i++) {
+      int node = i;
+      var server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+      server.createContext("/", exchange -> serve(node, exchange));
+      server.setExecutor(threads);
+      server.start();
+      servers.add(server);
+    }
+  }
+
+  static Answer page(long snapshot) {
+    return new Answer(200, "{\"snapshot\":%d,\"token\":\"t%d\"}".formatted(snapshot, snapshot));
+  }
+
+  static Answer written(long seq) {
+    return new Answer(200, "{\"seq\":%d,\"token\":\"t%d\",\"missing\":[]}".formatted(seq, seq));
+  }
+
+  static Answer problem(int status, String code) {
+    boolean retryable = status == 429 || status > 500;
+    return new Answer(
+        status,
+        "{\"status\":%d,\"code\":\"%s\",\"detail\":\"line 1: no\",\"retryable\":%b}"
+            .formatted(status, code, retryable));
+  }
+
+  String address(int node) {
+    return "127.0.0.1:" + servers.get(node).getAddress().getPort();
+  }
+
+  Tessera.Builder client() {
+    return Tessera.builder(address(0));
+  }
+
+  long seenBy(int node) {
+    return seen.stream().filter(request -> request.node == node).count();
+  }
+
+  Seen last() {
+    return seen.get(seen.size() - 1);
+  }
+
+  @Override
+  public void close() {
+    threads.shutdownNow();
+    servers.forEach(server -> server.stop(0));
+  }
+
+  private void serve(int node, HttpExchange exchange) throws IOException {
+    var request =
+        new Seen(
+            node,
+            exchange.getRequestURI().toString(),
+            exchange.getRequestHeaders().getFirst("Idempotency-Key"),
+            new String(exchange.getRequestBody().readAllBytes(), UTF_8));
+    try (exchange) {
+      Answer answer = answer(request);
+      if (!answer.equals(HANG_UP)) {
+        exchange.sendResponseHeaders(answer.status, 0);
+        exchange.getResponseBody().write(answer.body.getBytes(UTF_8));
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private Answer answer(Seen request) throws InterruptedException {
+    if (request.target.equals("/health/ready")) {
+      return request.node == unready ? problem(503, "lagging") : new Answer(200, "{}");
+    }
+    if (request.target.equals("/v1/cluster")) {
+      String nodes =
+          IntStream.range(0, NODES)
+              .mapToObj(
+                  n ->
+                      "{\"name\":\"n%d\",\"http\":\"%s\",\"serving\":true}"
+                          .formatted(n, address(n)))
+              .collect(joining(","));
+      return new Answer(200, "{\"primary\":\"n0\",\"nodes\":[" + nodes + "]}");
+    }
+    seen.add(request);
+    return script.answer(request);
+  }
+}
