@@ -7,6 +7,7 @@ import java.util.Optional;
 import org.apache.lucene.util.BytesRefBuilder;
 import org.jspecify.annotations.Nullable;
 import tessera.index.segment.IndexView;
+import tessera.index.segment.Reading;
 
 /**
  * Every match of a request, in rank order. It holds one batch for each segment, however many
@@ -22,26 +23,27 @@ public final class Export {
     DONE
   }
 
+  private final IndexView view;
   private final ExportRequest request;
-  private final @Nullable Place after;
-  private final RankMerge merge;
+  private final Batch batch = new Batch();
   private final BytesRefBuilder stored = new BytesRefBuilder();
+  private @Nullable Place after;
+  private Reading reading;
+  private @Nullable RankMerge merge;
   private @Nullable Hit last;
 
   public Export(IndexView view, ExportRequest request, @Nullable Place after) {
+    this.view = view;
     this.request = request;
     this.after = after;
-    Batch batch = new Batch();
-    List<RankMerge.Lane> lanes = new ArrayList<>();
-    // An export reads much of the index, cold pages too, and can afford to check all that it reads.
-    for (Plan plan : Planner.plans(view.unverified(), request.query, batch, () -> {})) {
-      lanes.add(new RankMerge.Lane(plan, plan::read, after));
-    }
-    merge = new RankMerge(lanes, batch);
+    this.reading = new Reading(view.segments());
   }
 
   /** Moves to the next match, or as far towards it as one batch of candidates goes. */
   public Step advance() {
+    if (merge == null) {
+      merge = plan();
+    }
     if (merge.isDone()) {
       return Step.DONE;
     }
@@ -60,8 +62,34 @@ public final class Export {
     request.fields.write(stored.get(), json);
   }
 
+  /**
+   * Throws if what it has produced came from damaged bytes. Call it before any of that is sent, and
+   * when another method has thrown, since damage can make them throw anything.
+   */
+  public void confirm() {
+    try {
+      after = place().orElse(null);
+    } finally {
+      reading.confirm();
+    }
+    // Starting afresh keeps the next confirmation from checking all this again.
+    if (reading.isInPlace() && last != null) {
+      merge = null;
+      reading = new Reading(view.segments());
+    }
+    last = null;
+  }
+
   /** The place after the last listing reached; before the first, the one that it started from. */
   public Optional<Place> place() {
     return Optional.ofNullable(last == null ? after : Place.after(last, request.fingerprint));
+  }
+
+  private RankMerge plan() {
+    List<RankMerge.Lane> lanes = new ArrayList<>();
+    for (Plan plan : Planner.plans(view.with(reading.segments()), request.query, batch, () -> {})) {
+      lanes.add(new RankMerge.Lane(plan, plan::read, after));
+    }
+    return new RankMerge(lanes, batch);
   }
 }

@@ -33,6 +33,20 @@ public final class Searcher {
       @Nullable Place after,
       Runnable checkpoint,
       BytesRefBuilder json) {
+    return view.read(readers -> answer(readers, request, after, checkpoint, json));
+  }
+
+  /** Appends the listing with this id as a JSON object, or nothing if there is none. */
+  public boolean get(IndexView view, byte[] id, Projection fields, BytesRefBuilder json) {
+    return view.read(readers -> find(readers, id, fields, json));
+  }
+
+  private Optional<Place> answer(
+      IndexView view,
+      SearchRequest request,
+      @Nullable Place after,
+      Runnable checkpoint,
+      BytesRefBuilder json) {
     List<Matches> segments = new ArrayList<>(view.segments().size());
     for (Plan plan : Planner.plans(view, request.query, batch, checkpoint)) {
       segments.add(new Matches(plan, checkpoint));
@@ -57,8 +71,7 @@ public final class Searcher {
         : Optional.of(Place.after(hits.getLast(), request.fingerprint()));
   }
 
-  /** Appends the listing with this id as a JSON object, or nothing if there is none. */
-  public boolean get(IndexView view, byte[] id, Projection fields, BytesRefBuilder json) {
+  private boolean find(IndexView view, byte[] id, Projection fields, BytesRefBuilder json) {
     for (LiveSegment live : view.segments()) {
       int position = live.find(id);
       if (position >= 0) {

@@ -6,7 +6,7 @@ import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
 
 /**
- * A string of bytes for each position: the ids, or the stored listings.
+ * A string of bytes for each position.
  *
  * <pre>
  * section   the strings, end to end; {@link Packed} start of each, and the end of the last
@@ -76,7 +76,7 @@ final class BytesColumn {
   /** Verifies a position's string and returns its length. */
   private int requireFrom(long start, int position) {
     long end = starts.get(position + 1);
-    // The starts may have been damaged since their block was verified.
+    // A reader in place learns only afterwards that the starts were damaged.
     if (end < start || offset + end > bytes.memory().byteSize()) {
       throw new CorruptDataException(bytes.name(), "string " + position + " is out of bounds");
     }

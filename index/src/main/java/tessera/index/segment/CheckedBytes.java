@@ -3,93 +3,144 @@ package tessera.index.segment;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.nio.ByteOrder;
-import java.util.zip.CRC32C;
+import org.apache.lucene.search.DocIdSetIterator;
 import org.apache.lucene.util.BytesRefBuilder;
-import org.apache.lucene.util.FixedBitSet;
+import org.apache.lucene.util.SparseFixedBitSet;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A segment's bytes, as framed by {@link SegmentOutput}, and which of their blocks are verified.
+ * A segment's bytes, read so that damage to its file reaches no answer.
  *
- * <p>The getters check nothing: a reader first {@linkplain #require requires} every byte that can
- * affect its answer. Threads read the record of verified blocks without a lock, since a stale view
- * of it costs only a second checksum.
+ * <p>A mapped page can change at any moment: it is evicted and read back from a disk that has
+ * rotted, or something writes to the file. So a checksum speaks only for the moment it was taken,
+ * and there are two safe ways to read:
+ *
+ * <ul>
+ *   <li>{@linkplain #load Loaded}: from a verified copy in the process's own memory, with no more
+ *       checks. The copy leaves out the stored listings, which have checksums of their own.
+ *   <li>In place: through a {@linkplain #reader reader}, which verifies each block before its first
+ *       use and {@linkplain #confirm again} after its last.
+ * </ul>
+ *
+ * <p>The getters check nothing: code first {@linkplain #require requires} every byte that can
+ * affect its answer. Bytes that are neither loaded nor a reader's are verified at every such call.
  */
-final class CheckedBytes {
+public final class CheckedBytes {
   private static final ValueLayout.OfChar U16 =
       ValueLayout.JAVA_CHAR_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
-  private static final ValueLayout.OfInt U32 =
+  static final ValueLayout.OfInt U32 =
       ValueLayout.JAVA_INT_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
-  private static final ValueLayout.OfLong U64 =
+  static final ValueLayout.OfLong U64 =
       ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
 
-  private final String name;
-  private final MemorySegment memory;
-  private final long contentsOffset;
-  private final long checksumsOffset;
-  private final FixedBitSet verified;
-  private int unverifiedCount;
-
-  /** Checks the header and the trailer. No block is verified yet. */
-  CheckedBytes(String name, MemorySegment memory) {
-    this.name = name;
-    this.memory = memory;
-    long trailer = memory.byteSize() - SegmentOutput.TRAILER_BYTES;
-    check(trailer >= SegmentOutput.HEADER_BYTES, "it is too short to be a segment");
-    check(intAt(0) == SegmentOutput.MAGIC, "it does not start as a segment does");
-    int version = intAt(Integer.BYTES);
-    check(version == SegmentOutput.VERSION, "its format version, " + version + ", is unknown");
-    check(
-        checksum(trailer, 2 * Long.BYTES) == intAt(trailer + 2 * Long.BYTES),
-        "its trailer fails its checksum");
-    contentsOffset = longAt(trailer);
-    checksumsOffset = longAt(trailer + Long.BYTES);
-    long blockCount = Math.ceilDiv(checksumsOffset, SegmentOutput.BLOCK_BYTES);
-    check(
-        0 < contentsOffset
-            && contentsOffset < checksumsOffset
-            && checksumsOffset + blockCount * Integer.BYTES == trailer,
-        "its length is not the one that was written");
-    verified = new FixedBitSet((int) blockCount);
-    unverifiedCount = (int) blockCount;
+  /** Gives the memory for a copy. */
+  @FunctionalInterface
+  public interface Memory {
+    /** {@link HugePages} of this size, or null if what they will cost cannot be spared. */
+    @Nullable MemorySegment take(long sizeBytes, long costBytes);
   }
 
-  /** The same bytes, with no block verified. */
-  CheckedBytes unverified() {
-    return new CheckedBytes(name, memory);
+  private final Blocks blocks;
+  private final MemorySegment file;
+
+  /** The blocks that a reader has used. Null unless this is one. */
+  private final @Nullable SparseFixedBitSet used;
+
+  private MemorySegment memory;
+
+  /** As {@link #loaded}, but plain, so that it can be read once for a whole loop. */
+  private boolean readsCopy;
+
+  /** Written after {@link #memory}, so whoever sees it set reads the copy. */
+  private volatile boolean loaded;
+
+  /**
+   * Checks the header and the trailer.
+   *
+   * @param name what a {@link CorruptDataException} calls it
+   * @param file exactly the segment, at any alignment
+   */
+  public CheckedBytes(String name, MemorySegment file) {
+    this(Blocks.of(name, file), null);
+  }
+
+  private CheckedBytes(Blocks blocks, @Nullable SparseFixedBitSet used) {
+    this.blocks = blocks;
+    this.used = used;
+    this.file = blocks.file();
+    this.memory = file;
+  }
+
+  /** Copies and verifies all but the stored listings, unless that is done or memory is short. */
+  public synchronized void load(Memory from) {
+    MemorySegment copy = loaded ? null : from.take(file.byteSize(), loadedBytes());
+    if (copy != null) {
+      for (int block = Blocks.at(blocks.indexOffset()); block < blocks.count(); block++) {
+        blocks.copy(block, copy);
+      }
+      memory = copy;
+      readsCopy = true;
+      loaded = true;
+    }
+  }
+
+  public boolean isLoaded() {
+    return loaded;
+  }
+
+  /** The memory that loading takes. */
+  public long loadedBytes() {
+    long size = file.byteSize();
+    return HugePages.isLazy(size) ? size - Blocks.offsetOf(Blocks.at(blocks.indexOffset())) : size;
+  }
+
+  /** The same bytes in place, for one thread at a time. */
+  CheckedBytes reader() {
+    return new CheckedBytes(blocks, new SparseFixedBitSet(blocks.count()));
+  }
+
+  boolean isReader() {
+    return used != null;
+  }
+
+  /** Throws unless every block that this reader has used is still sound. */
+  void confirm() {
+    for (int block = nextUsed(0); block != DocIdSetIterator.NO_MORE_DOCS; ) {
+      blocks.verify(block);
+      block = nextUsed(block + 1);
+    }
   }
 
   String name() {
-    return name;
+    return blocks.name();
   }
 
+  /** What the getters read. */
   MemorySegment memory() {
     return memory;
   }
 
+  /** The file itself, for data that has a checksum of its own. */
+  MemorySegment file() {
+    return file;
+  }
+
   Varints.Reader contents() {
-    require(contentsOffset, checksumsOffset - contentsOffset);
-    return new Varints.Reader(this, contentsOffset);
+    require(blocks.contentsOffset(), blocks.checksumsOffset() - blocks.contentsOffset());
+    return new Varints.Reader(this, blocks.contentsOffset());
   }
 
-  boolean isAllVerified() {
-    return unverifiedCount == 0;
-  }
-
-  /** Verifies those blocks of the range that have not been. */
+  /** Makes a range that follows the stored listings safe to read. */
   void require(long offset, long length) {
-    if (!isAllVerified()) {
-      int first = (int) (offset >>> SegmentOutput.BLOCK_SHIFT);
-      int last = (int) ((offset + length - 1) >>> SegmentOutput.BLOCK_SHIFT);
-      if (first != last || !verified.get(first)) {
-        requireBlocks(first, last + 1);
-      }
+    if (!readsCopy) {
+      requireBlocks(Blocks.at(offset), Blocks.at(offset + length - 1));
     }
   }
 
-  /** Verifies every block again. A block that fails will fail its later readers too. */
+  /** Verifies every block of the file. */
   void verifyAll() {
-    for (int block = 0; block < verified.length(); block++) {
-      verify(block);
+    for (int block = 0; block < blocks.count(); block++) {
+      blocks.verify(block);
     }
   }
 
@@ -129,43 +180,17 @@ final class CheckedBytes {
     return same;
   }
 
-  private void requireBlocks(int from, int to) {
-    for (int block = from; block < to; block++) {
-      block = verified.nextClearBit(block, to);
-      if (block >= to) {
-        return;
+  private void requireBlocks(int first, int last) {
+    for (int block = first; block <= last; block++) {
+      if (used == null || !used.getAndSet(block)) {
+        blocks.verify(block);
       }
-      verify(block);
     }
   }
 
-  private void verify(int block) {
-    long offset = (long) block << SegmentOutput.BLOCK_SHIFT;
-    long length = Math.min(SegmentOutput.BLOCK_BYTES, checksumsOffset - offset);
-    boolean sound = checksum(offset, length) == intAt(checksumsOffset + (long) block * 4);
-    record(block, sound);
-    if (!sound) {
-      throw new CorruptDataException(name, "the block at byte " + offset + " fails its checksum");
-    }
-  }
-
-  private synchronized void record(int block, boolean sound) {
-    if (sound && !verified.getAndSet(block)) {
-      unverifiedCount--;
-    } else if (!sound && verified.getAndClear(block)) {
-      unverifiedCount++;
-    }
-  }
-
-  private int checksum(long offset, long length) {
-    CRC32C crc = new CRC32C();
-    crc.update(memory.asSlice(offset, length).asByteBuffer());
-    return (int) crc.getValue();
-  }
-
-  private void check(boolean holds, String problem) {
-    if (!holds) {
-      throw new CorruptDataException(name, problem);
-    }
+  private int nextUsed(int from) {
+    return used == null || from == used.length()
+        ? DocIdSetIterator.NO_MORE_DOCS
+        : used.nextSetBit(from);
   }
 }

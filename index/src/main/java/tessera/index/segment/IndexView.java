@@ -1,12 +1,18 @@
 package tessera.index.segment;
 
 import java.util.List;
+import java.util.function.Function;
 import tessera.index.schema.Schema;
 
 /** All that a read needs of one snapshot. Each id is live in at most one segment; largest first. */
 public record IndexView(Schema schema, List<LiveSegment> segments) {
-  /** The same snapshot, for a reader that trusts no block until it has verified it itself. */
-  public IndexView unverified() {
-    return new IndexView(schema, segments.stream().map(live -> live.unverified(schema)).toList());
+  /** The same snapshot, through other readers of its segments. */
+  public IndexView with(List<LiveSegment> readers) {
+    return new IndexView(schema, readers);
+  }
+
+  /** Does some work within a {@link Reading} of this snapshot. */
+  public <T> T read(Function<IndexView, T> work) {
+    return Reading.of(segments, readers -> work.apply(with(readers)));
   }
 }

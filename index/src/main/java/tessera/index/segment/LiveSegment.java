@@ -2,11 +2,11 @@ package tessera.index.segment;
 
 import java.lang.foreign.Arena;
 import java.util.BitSet;
+import java.util.List;
 import java.util.Objects;
 import org.apache.lucene.util.BytesRefBuilder;
 import tessera.index.listing.Numeral;
 import tessera.index.schema.Field;
-import tessera.index.schema.Schema;
 
 /**
  * A segment as one snapshot sees it: less the first {@code deleted} of its deletes, and with its
@@ -83,9 +83,9 @@ public record LiveSegment(
 
   /** The patches that turn the written segment into this one: the same bytes on every node. */
   public PatchSet allPatches() {
-    PatchSet.Builder all = new PatchSet.Builder();
-    forEachPatchAfter(0, (position, numeral) -> addPatch(position, numeral, all));
-    return all.build();
+    return patched == 0
+        ? PatchSet.EMPTY
+        : Reading.of(List.of(this), read -> read.getFirst().gatherPatches());
   }
 
   /** Adds a new value to a set that is meant for this segment. */
@@ -93,9 +93,15 @@ public record LiveSegment(
     to.add(position, segment.numbers(numeral.field()).get(position), numeral);
   }
 
-  /** See {@link Segment#unverified}. */
-  LiveSegment unverified(Schema expected) {
-    return new LiveSegment(segment.unverified(expected), deletes, deleted, patches, patched);
+  /** See {@link Segment#reader}. */
+  LiveSegment reader() {
+    return new LiveSegment(segment.reader(), deletes, deleted, patches, patched);
+  }
+
+  private PatchSet gatherPatches() {
+    PatchSet.Builder all = new PatchSet.Builder();
+    forEachPatchAfter(0, (position, numeral) -> addPatch(position, numeral, all));
+    return all.build();
   }
 
   private void visit(int ordinal, BitSet positions, int after, PatchVisitor visitor) {

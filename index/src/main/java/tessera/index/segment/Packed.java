@@ -55,7 +55,7 @@ final class Packed {
 
   /** Verifies a batch ahead, so that the loop over it need make no calls. */
   void require(int[] indexes, int count) {
-    for (int i = 0; i < count && !bytes.isAllVerified(); i++) {
+    for (int i = 0; i < count && !bytes.isLoaded(); i++) {
       require(indexes[i]);
     }
   }

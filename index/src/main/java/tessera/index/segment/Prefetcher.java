@@ -1,5 +1,7 @@
 package tessera.index.segment;
 
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
 import java.util.List;
 import org.apache.lucene.util.ArrayUtil;
 
@@ -37,7 +39,7 @@ public final class Prefetcher {
       links[i] = segments.get(i).dictionary().blockOffset((int) links[i]);
     }
     for (int i = 0; i < count; i++) {
-      load(segments.get(i).bytes(), links[i], BLOCK_LINES);
+      load(segments.get(i).bytes().memory(), links[i], BLOCK_LINES);
     }
   }
 
@@ -49,7 +51,7 @@ public final class Prefetcher {
       links[i] = segment.dictionary().blockOffset(block);
     }
     for (int i = 0; i < count; i++) {
-      load(segment.bytes(), links[i], BLOCK_LINES);
+      load(segment.bytes().memory(), links[i], BLOCK_LINES);
     }
   }
 
@@ -64,7 +66,7 @@ public final class Prefetcher {
       }
     }
     for (int i = 0; i < count; i++) {
-      load(segments.get(i).segment().bytes(), links[i], LISTING_LINES);
+      load(segments.get(i).segment().bytes().file(), links[i], LISTING_LINES);
     }
   }
 
@@ -83,15 +85,15 @@ public final class Prefetcher {
       links[i] = segment.idOffset((int) links[i]);
     }
     for (int i = 0; i < count; i++) {
-      load(segment.bytes(), links[i], 1);
+      load(segment.bytes().memory(), links[i], 1);
     }
   }
 
   /** The bytes affect no answer, so they need no verifying. */
-  private void load(CheckedBytes bytes, long offset, int cacheLines) {
-    long last = bytes.memory().byteSize() - 1;
+  private void load(MemorySegment bytes, long offset, int cacheLines) {
+    long last = bytes.byteSize() - 1;
     for (int line = 0; line < cacheLines; line++) {
-      loaded += bytes.byteAt(Math.min(last, offset + (long) line * LINE_BYTES));
+      loaded += bytes.get(ValueLayout.JAVA_BYTE, Math.min(last, offset + (long) line * LINE_BYTES));
     }
   }
 }

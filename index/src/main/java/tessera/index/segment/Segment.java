@@ -1,5 +1,6 @@
 package tessera.index.segment;
 
+import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,8 +15,9 @@ import tessera.index.schema.Schema;
 import tessera.index.text.Analysis;
 
 /**
- * An immutable set of listings in rank order, read in place. Thread-safe. Any method here, or of
- * what it returns, throws {@link CorruptDataException} if it meets a damaged block.
+ * An immutable set of listings in rank order. Thread-safe. Any method here, or of what it returns,
+ * throws {@link CorruptDataException} if it meets a damaged block. Whatever reads more than a value
+ * or two does so within a {@link Reading}.
  */
 public final class Segment {
   private final CheckedBytes bytes;
@@ -62,14 +64,19 @@ public final class Segment {
   }
 
   /**
-   * Opens in time independent of the segment's size; blocks are verified when first used.
+   * Opens in time independent of the segment's size.
    *
    * @param name what a {@link CorruptDataException} calls it
    * @param bytes exactly the segment, off the heap, at any alignment
    * @throws IllegalArgumentException if it is sound, but of another schema or analysis
    */
   public static Segment open(String name, MemorySegment bytes, Schema schema) {
-    return new Segment(new CheckedBytes(name, bytes), schema);
+    return open(new CheckedBytes(name, bytes), schema);
+  }
+
+  /** Opens bytes that may have been loaded ahead. */
+  public static Segment open(CheckedBytes bytes, Schema schema) {
+    return new Segment(bytes, schema);
   }
 
   /** The number of listings, deleted or not. */
@@ -78,7 +85,7 @@ public final class Segment {
   }
 
   public long sizeBytes() {
-    return bytes.memory().byteSize();
+    return bytes.file().byteSize();
   }
 
   /** The position of the listing with this id, deleted or not, or -1. A miss is cheap. */
@@ -162,14 +169,20 @@ public final class Segment {
     return Objects.requireNonNull(keywords[field.ordinal()], "not a keyword field");
   }
 
-  /** Checks every block afresh, which also brings it into memory. */
+  /** Checks every block of the file. */
   public void verify() {
     bytes.verifyAll();
   }
 
-  /** A second reader of the same bytes, which trusts no block that this one has verified. */
-  Segment unverified(Schema expected) {
-    return new Segment(bytes.unverified(), expected);
+  /** Loads it into an arena, however much memory that takes. */
+  public Segment load(Arena arena) {
+    bytes.load((sizeBytes, _) -> HugePages.allocate(sizeBytes, arena));
+    return this;
+  }
+
+  /** This if it is loaded or a reader already; otherwise a {@link CheckedBytes#reader}. */
+  Segment reader() {
+    return bytes.isLoaded() || bytes.isReader() ? this : new Segment(bytes.reader(), schema);
   }
 
   /** See {@link Listing#isLarge}. */
@@ -181,7 +194,7 @@ public final class Segment {
     return schema;
   }
 
-  CheckedBytes bytes() {
+  public CheckedBytes bytes() {
     return bytes;
   }
 

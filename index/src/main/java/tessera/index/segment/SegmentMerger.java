@@ -20,20 +20,24 @@ public final class SegmentMerger {
   }
 
   /**
-   * Streams the output, verifying afresh every block that it reads. The bytes are those that {@link
+   * Streams the output, which is to be discarded if this throws. The bytes are those that {@link
    * SegmentBuilder} would give for the same listings.
    *
    * @param scratch gives zeroed memory, as the JDK's arenas do
    */
   public static Moves merge(
       List<LiveSegment> inputs, Schema schema, OutputStream out, Arena scratch) throws IOException {
-    List<LiveSegment> unverified = inputs.stream().map(input -> input.unverified(schema)).toList();
+    return Reading.of(inputs, readers -> write(readers, schema, out, scratch));
+  }
+
+  private static Moves write(
+      List<LiveSegment> inputs, Schema schema, OutputStream out, Arena scratch) throws IOException {
     long liveCount = inputs.stream().mapToLong(LiveSegment::liveCount).sum();
     if (liveCount == 0) {
-      return new MergeOrder(unverified, 0, scratch);
+      return new MergeOrder(inputs, 0, scratch);
     }
-    MergeOrder order = new MergeOrder(unverified, SegmentWriter.checkSize(liveCount), scratch);
-    SegmentWriter.write(new MergeSource(unverified, order), schema, out, scratch);
+    MergeOrder order = new MergeOrder(inputs, SegmentWriter.checkSize(liveCount), scratch);
+    SegmentWriter.write(new MergeSource(inputs, order), schema, out, scratch);
     return order;
   }
 }

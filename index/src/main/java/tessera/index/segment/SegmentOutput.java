@@ -21,15 +21,16 @@ import org.apache.lucene.util.BytesRefBuilder;
  * contents   varints: what each section {@linkplain #describe says of itself}, in order
  * padding    64 zero bytes, so that no word or vector read of a section leaves the segment
  * checksums  u32 CRC32C of each 16 KiB block of all the above; the last block may be shorter
- * trailer    u64 offset of the contents, u64 offset of the checksums, u32 CRC32C of those two
+ * trailer    u64 offsets of the {@linkplain #beginIndex index}, the contents and the checksums;
+ *            u32 CRC32C of those three
  * </pre>
  */
 final class SegmentOutput {
   static final int MAGIC = 0x47455354; // "TSEG"
-  static final int VERSION = 2;
+  static final int VERSION = 3;
   static final int HEADER_BYTES = 2 * Integer.BYTES;
   static final int PADDING_BYTES = 64;
-  static final int TRAILER_BYTES = 2 * Long.BYTES + Integer.BYTES;
+  static final int TRAILER_BYTES = 3 * Long.BYTES + Integer.BYTES;
   static final int BLOCK_SHIFT = 14;
   static final int BLOCK_BYTES = 1 << BLOCK_SHIFT;
 
@@ -43,6 +44,7 @@ final class SegmentOutput {
 
   private int used;
   private long flushedBytes;
+  private long indexOffset = HEADER_BYTES;
   private long pendingBits;
   private int pendingBitCount;
 
@@ -56,6 +58,11 @@ final class SegmentOutput {
   /** The offset of the next byte. */
   long offset() {
     return flushedBytes + used;
+  }
+
+  /** Marks the end of the stored listings. What follows is what a node keeps in memory. */
+  void beginIndex() {
+    indexOffset = offset();
   }
 
   /** Adds a number to the contents. */
@@ -123,7 +130,8 @@ final class SegmentOutput {
       }
     }
     int trailer = tail.position();
-    tail.putLong(contentsOffset).putLong(checksumsOffset).putInt(checksum(trailer, 2 * Long.BYTES));
+    tail.putLong(indexOffset).putLong(contentsOffset).putLong(checksumsOffset);
+    tail.putInt(checksum(trailer, 3 * Long.BYTES));
     out.write(block, 0, tail.position());
   }
 

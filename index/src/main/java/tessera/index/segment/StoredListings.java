@@ -1,6 +1,8 @@
 package tessera.index.segment;
 
 import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
 import java.util.function.IntFunction;
 import java.util.zip.CRC32C;
 import org.apache.lucene.util.BitUtil;
@@ -8,53 +10,60 @@ import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
 
 /**
- * The stored listings: a {@link BytesColumn} in which each is followed by its u32 CRC32C.
+ * The stored listings. They are most of a segment and a search reads few, so they stay in the file
+ * when the rest is {@linkplain CheckedBytes#load loaded}, and each is verified as it is copied out.
  *
- * <p>That is checked at every read, where a block's checksum is checked only at the first. A page
- * may have been evicted and read again since, and a patch would copy its damage into a new segment,
- * under a good checksum, on every node.
+ * <pre>
+ * section   each listing and its u32 CRC32C; {@link Packed} offset of each, and the end of the last
+ * </pre>
  */
 final class StoredListings {
-  private final String segmentName;
-  private final BytesColumn column;
+  private final CheckedBytes bytes;
+  private final MemorySegment file;
+  private final Packed starts;
 
   StoredListings(Varints.Reader contents) {
-    segmentName = contents.bytes().name();
-    column = new BytesColumn(contents);
+    bytes = contents.bytes();
+    file = bytes.file();
+    starts = Packed.open(contents);
   }
 
   static void write(SegmentOutput out, int size, IntFunction<BytesRef> listings, Longs starts)
       throws IOException {
-    BytesRefBuilder sealed = new BytesRefBuilder();
-    IntFunction<BytesRef> withChecksum =
-        position -> {
-          sealed.copyBytes(listings.apply(position));
-          int length = sealed.length();
-          sealed.grow(length + Integer.BYTES);
-          BitUtil.VH_LE_INT.set(sealed.bytes(), length, checksum(sealed.bytes(), length));
-          sealed.setLength(length + Integer.BYTES);
-          return sealed.get();
-        };
-    BytesColumn.write(out, size, withChecksum, starts);
+    starts.set(0, out.offset());
+    for (int position = 0; position < size; position++) {
+      BytesRef listing = listings.apply(position);
+      out.writeBytes(listing);
+      out.writeLowBytes(checksum(listing.bytes, listing.offset, listing.length), Integer.BYTES);
+      starts.set(position + 1L, out.offset());
+    }
+    out.beginIndex();
+    Packed.write(out, size + 1, starts.get(size), starts::get);
   }
 
   void get(int position, BytesRefBuilder into) {
-    column.get(position, into);
-    int length = into.length() - Integer.BYTES;
-    if (length < 0
-        || checksum(into.bytes(), length) != (int) BitUtil.VH_LE_INT.get(into.bytes(), length)) {
-      throw new CorruptDataException(segmentName, "listing " + position + " fails its checksum");
+    long start = starts.get(position);
+    long end = starts.get(position + 1);
+    int length = (int) (end - start) - Integer.BYTES;
+    // A reader in place learns only afterwards that the starts were damaged.
+    if (length < 0 || end > file.byteSize()) {
+      throw new CorruptDataException(bytes.name(), "listing " + position + " is out of bounds");
+    }
+    into.growNoCopy(length + Integer.BYTES);
+    MemorySegment.copy(file, ValueLayout.JAVA_BYTE, start, into.bytes(), 0, length + Integer.BYTES);
+    if (checksum(into.bytes(), 0, length) != (int) BitUtil.VH_LE_INT.get(into.bytes(), length)) {
+      throw new CorruptDataException(bytes.name(), "listing " + position + " fails its checksum");
     }
     into.setLength(length);
   }
 
   long offsetOf(int position) {
-    return column.offsetOf(position);
+    return starts.get(position);
   }
 
-  private static int checksum(byte[] bytes, int length) {
+  private static int checksum(byte[] bytes, int from, int length) {
     CRC32C crc = new CRC32C();
-    crc.update(bytes, 0, length);
+    crc.update(bytes, from, length);
     return (int) crc.getValue();
   }
 }

@@ -16,7 +16,8 @@
  * <ul>
  *   <li>A segment's bytes are a function of its listings, however they came together.
  *   <li>No two listings of a segment have the same id.
- *   <li>No byte affects an answer, or a merge's output, before its block has passed its checksum.
+ *   <li>No damaged byte reaches an answer or a merge's output, whenever the damage is done: see
+ *       {@link tessera.index.segment.CheckedBytes}.
  *   <li>Readers and merges hold nothing on the heap for each listing or term.
  * </ul>
  *

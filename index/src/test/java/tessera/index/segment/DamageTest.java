@@ -163,7 +163,7 @@ class DamageTest {
   /** True if the check passes, and false if it meets damage. A wrong answer fails the test. */
   private static boolean isAnswered(byte[] bytes, Consumer<Segment> check) {
     try {
-      check.accept(Segment.open("s", MemorySegment.ofArray(bytes), SCHEMA));
+      check.accept(Segment.open("s", MemorySegment.ofArray(bytes), SCHEMA).reader());
       return true;
     } catch (CorruptDataException expected) {
       return false;

@@ -84,7 +84,7 @@ class LargeSegmentTest {
     try (SparseFile file = new SparseFile(dir.resolve("segment"));
         Arena arena = Arena.ofConfined()) {
       new SyntheticSource(size, words, stored).writeTo(file);
-      Segment segment = Segment.open("large", file.map(arena), RandomListings.SCHEMA);
+      Segment segment = Segment.open("large", file.map(arena), RandomListings.SCHEMA).reader();
 
       assertThat(segment.sizeBytes()).isGreaterThan(1L << 32);
       BytesRefBuilder found = new BytesRefBuilder();

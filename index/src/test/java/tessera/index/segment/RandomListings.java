@@ -57,7 +57,7 @@ final class RandomListings {
   /** Opens a copy off the heap, at an odd address and with nothing readable after it. */
   static Segment open(byte[] bytes, Arena arena) {
     MemorySegment memory = arena.allocate(bytes.length + 1L, 8).asSlice(1);
-    return Segment.open("test", memory.copyFrom(MemorySegment.ofArray(bytes)), SCHEMA);
+    return Segment.open("test", memory.copyFrom(MemorySegment.ofArray(bytes)), SCHEMA).load(arena);
   }
 
   List<Listing> next(int count) {

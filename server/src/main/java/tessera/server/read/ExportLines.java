@@ -39,12 +39,26 @@ final class ExportLines {
 
   /** The next whole lines, if any were found in time. Valid until the next call. */
   Answer nextSlice(IndexView view) {
-    // Planning can be slow, so it is done here, on the pool.
     if (export == null) {
       export = new Export(view, request, sent.place());
     }
-    long count = sent.count();
     slice.clear();
+    long count;
+    try {
+      count = fill(export, sent.count());
+    } catch (RuntimeException failure) {
+      export.confirm();
+      throw failure;
+    }
+    if (slice.length() > 0) {
+      export.confirm();
+    }
+    produced = new Progress(export.place().orElse(null), count);
+    return slice;
+  }
+
+  private long fill(Export export, long countBefore) {
+    long count = countBefore;
     long startNanos = System.nanoTime();
     while (!done && slice.length() < SLICE_BYTES && System.nanoTime() - startNanos < SLICE_NANOS) {
       switch (export.advance()) {
@@ -56,8 +70,7 @@ final class ExportLines {
         }
       }
     }
-    produced = new Progress(export.place().orElse(null), count);
-    return slice;
+    return count;
   }
 
   void markSent() {

@@ -49,6 +49,14 @@ public final class Reader {
 
   /** The export's next listings: fewer than {@code most} only at its end. */
   public static List<JsonNode> take(Export export, int most) {
+    try {
+      return takeUnconfirmed(export, most);
+    } finally {
+      export.confirm();
+    }
+  }
+
+  private static List<JsonNode> takeUnconfirmed(Export export, int most) {
     List<JsonNode> listings = new ArrayList<>();
     for (Export.Step step;
         listings.size() < most && (step = export.advance()) != Export.Step.DONE; ) {

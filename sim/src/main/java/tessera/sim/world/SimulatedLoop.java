@@ -19,6 +19,8 @@ import tessera.store.env.Loop;
  */
 public final class SimulatedLoop implements Loop {
   private static final long TASK_NANOS = 10_000;
+  private static final List<Long> INDEX_MEMORY_BYTES =
+      List.of(0L, 32L << 10, Long.MAX_VALUE, Long.MAX_VALUE);
 
   private final World world;
   private final Dice dice;
@@ -84,6 +86,12 @@ public final class SimulatedLoop implements Loop {
           world.afterNanos(dice.latencyNanos(usualNanos), () -> execute(() -> finish(callback)));
         };
     world.afterNanos(dice.latencyNanos(usualNanos), () -> work(lane, work));
+  }
+
+  /** Some processes load every segment, some a few, and some none. */
+  @Override
+  public long indexMemoryBytes() {
+    return INDEX_MEMORY_BYTES.get(Math.floorMod(elapsedOffsetNanos, INDEX_MEMORY_BYTES.size()));
   }
 
   /** Confined, since closing a shared arena would stop every other world's thread too. */

@@ -39,6 +39,11 @@ public interface Loop {
     return Arena.ofShared();
   }
 
+  /** The most memory that loaded segments may take. Any others are read in place, more slowly. */
+  default long indexMemoryBytes() {
+    return Long.MAX_VALUE;
+  }
+
   /** Kinds of slow job. Each has its own workers, so that none waits behind another kind. */
   enum Lane {
     /** Syncs of the log. */

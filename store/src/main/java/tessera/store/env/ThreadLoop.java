@@ -4,6 +4,8 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.sun.management.OperatingSystemMXBean;
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.EnumMap;
 import java.util.Locale;
@@ -103,6 +105,13 @@ public final class ThreadLoop implements Loop, AutoCloseable {
   @Override
   public long elapsedNanos() {
     return elapsed.nanos();
+  }
+
+  /** Half of what the heap leaves of the machine's memory, or the container's. */
+  @Override
+  public long indexMemoryBytes() {
+    var system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
+    return Math.max(0, system.getTotalMemorySize() - Runtime.getRuntime().maxMemory()) / 2;
   }
 
   @Override

@@ -5,6 +5,8 @@ import java.lang.foreign.MemorySegment;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import tessera.index.segment.CheckedBytes;
+import tessera.index.segment.HugePages;
 import tessera.store.env.Disk;
 
 /**
@@ -15,6 +17,8 @@ public final class DataFile {
   private final String name;
   private final Disk.File file;
   private final Supplier<Arena> newArena;
+  private final CopyBudget budget;
+  private long copiedBytes;
   private @Nullable Arena arena;
   private @Nullable MemorySegment mapping;
   private boolean closed;
@@ -24,10 +28,11 @@ public final class DataFile {
   int leases;
   boolean swept;
 
-  DataFile(String name, Disk.File file, Supplier<Arena> newArena) {
+  DataFile(String name, Disk.File file, Supplier<Arena> newArena, CopyBudget budget) {
     this.name = name;
     this.file = file;
     this.newArena = newArena;
+    this.budget = budget;
     this.usedBytes = new AtomicLong(file.length());
   }
 
@@ -88,6 +93,15 @@ public final class DataFile {
     return arena;
   }
 
+  /** See {@link CheckedBytes.Memory}. It lasts as long as the mapping. */
+  public synchronized @Nullable MemorySegment takeMemory(long sizeBytes, long costBytes) {
+    if (!budget.take(costBytes)) {
+      return null;
+    }
+    copiedBytes += costBytes;
+    return HugePages.allocate(sizeBytes, arena());
+  }
+
   public boolean isLeased() {
     return leases > 0;
   }
@@ -107,5 +121,6 @@ public final class DataFile {
     if (arena != null) {
       arena.close();
     }
+    budget.giveBack(copiedBytes);
   }
 }

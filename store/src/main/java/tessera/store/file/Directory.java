@@ -22,6 +22,7 @@ public final class Directory {
 
   private final Disk disk;
   private final Jobs jobs;
+  private final CopyBudget copyBudget;
   private final List<DataFile> open = new ArrayList<>();
   private final List<Arena> scratch = new ArrayList<>();
   private final List<Arena> spentScratch = new ArrayList<>();
@@ -32,6 +33,7 @@ public final class Directory {
   public Directory(Disk disk, Jobs jobs) {
     this.disk = disk;
     this.jobs = jobs;
+    this.copyBudget = new CopyBudget(jobs.indexMemoryBytes());
     names().forEach(this::open);
   }
 
@@ -56,6 +58,10 @@ public final class Directory {
   /** Makes creations durable. Any thread. */
   public void sync() {
     disk.syncDirectory();
+  }
+
+  public CopyBudget copyBudget() {
+    return copyBudget;
   }
 
   /** Memory that threads may share, until it is given to {@link #free}. */
@@ -122,7 +128,7 @@ public final class Directory {
   }
 
   private DataFile track(String name, Disk.File file) {
-    DataFile tracked = new DataFile(name, file, jobs::newArena);
+    DataFile tracked = new DataFile(name, file, jobs::newArena, copyBudget);
     open.add(tracked);
     return tracked;
   }

@@ -27,6 +27,10 @@ public final class Jobs {
   }
 
   /** Any thread. */
+  long indexMemoryBytes() {
+    return loop.indexMemoryBytes();
+  }
+
   Arena newArena() {
     return loop.newArena();
   }

@@ -148,11 +148,13 @@ final class Replay {
   }
 
   private StoredSegment openSegment(Part part) {
-    return StoredSegment.open(
-        part,
-        parts.locate(record, part),
-        parts.loadedJournals(part),
-        Objects.requireNonNull(settings).schema());
+    StoredSegment opened =
+        StoredSegment.open(
+            part,
+            parts.locate(record, part),
+            parts.loadedJournals(part),
+            Objects.requireNonNull(settings).schema());
+    return part.inline() ? opened.load() : opened;
   }
 
   private KeyRun openKeys(Part part) {

@@ -12,6 +12,7 @@ import tessera.index.schema.Schema;
 import tessera.index.segment.Deletes;
 import tessera.index.segment.LiveSegment;
 import tessera.index.segment.PatchSet;
+import tessera.index.segment.Reading;
 import tessera.index.segment.SegmentMerger;
 import tessera.store.manifest.Manifest;
 import tessera.store.part.StoredSegment;
@@ -99,10 +100,15 @@ final class SegmentRewrite implements Rewrite {
   }
 
   private PatchSet movedPatches(List<LiveSegment> now) {
+    List<LiveSegment> asMerged = inputs.stream().map(StoredSegment::live).toList();
+    return Reading.of(asMerged, then -> Reading.of(now, readers -> movedPatches(then, readers)));
+  }
+
+  private PatchSet movedPatches(List<LiveSegment> asMerged, List<LiveSegment> now) {
     PatchSet.Builder patches = new PatchSet.Builder();
     for (int i = 0; i < inputs.size(); i++) {
       int input = i;
-      LiveSegment merged = inputs.get(input).live();
+      LiveSegment merged = asMerged.get(input);
       LiveSegment.PatchVisitor carry =
           (position, numeral) -> {
             long written = merged.numbers(numeral.field()).get(position);

@@ -1,7 +1,8 @@
 package tessera.store.part;
 
+import tessera.index.segment.CheckedBytes;
 import tessera.index.segment.Deletes;
 import tessera.index.segment.Patches;
 
-/** All that changes about a segment once it is written. */
-public record Journals(Deletes deletes, Patches patches) {}
+/** All that changes about a segment once it is written, and the bytes that it changes. */
+public record Journals(CheckedBytes bytes, Deletes deletes, Patches patches) {}

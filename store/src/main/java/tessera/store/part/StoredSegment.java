@@ -14,6 +14,7 @@ import org.apache.lucene.store.DataOutput;
 import org.apache.lucene.store.OutputStreamDataOutput;
 import org.jspecify.annotations.Nullable;
 import tessera.index.schema.Schema;
+import tessera.index.segment.CheckedBytes;
 import tessera.index.segment.CorruptDataException;
 import tessera.index.segment.Deletes;
 import tessera.index.segment.LiveSegment;
@@ -48,8 +49,15 @@ public record StoredSegment(Part part, Extent extent, LiveSegment live) implemen
     out.write(FOOTER.encode(listings, count, patches.bytes().length, crc.getValue()));
   }
 
-  /** Starts a segment's journals from its trailer, in its file's arena. Any thread. */
+  /** Does the slow part of opening, and loads it if there is memory for that. Any thread. */
   public static Journals loadJournals(Extent extent) {
+    Journals journals = readJournals(extent.file().name(), extent);
+    journals.bytes().load(extent.file()::takeMemory);
+    return journals;
+  }
+
+  /** Starts a segment's journals from its trailer, in its file's arena. */
+  private static Journals readJournals(String name, Extent extent) {
     Trailer trailer = Trailer.of(extent);
     MemorySegment bytes = extent.bytes().asSlice(trailer.offset, trailer.lengthBytes);
     if (Checksums.of(bytes) != trailer.checksum) {
@@ -62,17 +70,23 @@ public record StoredSegment(Part part, Extent extent, LiveSegment live) implemen
     Patches patches = Patches.allocate(trailer.listings, extent.file().arena());
     MemorySegment patchBytes = bytes.asSlice((long) trailer.deletes * Integer.BYTES);
     patches.apply(new PatchSet(patchBytes.toArray(ValueLayout.JAVA_BYTE)));
-    return new Journals(deletes, patches);
+    MemorySegment segment = extent.bytes().asSlice(0, trailer.offset);
+    return new Journals(new CheckedBytes(name, segment), deletes, patches);
   }
 
   /** Opens a part, with what {@link #loadJournals} gave if that was done ahead. */
   public static StoredSegment open(
       Part part, Extent extent, @Nullable Journals loaded, Schema schema) {
-    MemorySegment bytes = extent.bytes().asSlice(0, Trailer.of(extent).offset);
-    Segment segment = Segment.open(part.id().name(), bytes, schema);
-    Journals journals = loaded != null ? loaded : loadJournals(extent);
+    Journals journals = loaded != null ? loaded : readJournals(part.id().name(), extent);
+    Segment segment = Segment.open(journals.bytes(), schema);
     LiveSegment asWritten = new LiveSegment(segment, journals.deletes(), 0, journals.patches(), 0);
     return new StoredSegment(part, extent, asWritten.newest());
+  }
+
+  /** See {@link CheckedBytes#load}. Any thread, while its file is leased. */
+  public StoredSegment load() {
+    live.segment().bytes().load(extent.file()::takeMemory);
+    return this;
   }
 
   /** Adds to the journal, of which this must see all. Older manifests go on seeing their prefix. */

@@ -37,6 +37,7 @@ public final class Upkeep {
   private final Checkpointer checkpointer;
   private final Images images;
   private final Scrubber scrubber;
+  private final Loader loader;
   private long ticks;
   private boolean stopped;
 
@@ -55,6 +56,7 @@ public final class Upkeep {
         new Checkpointer(host, diskId, ledger.log(), checkpoint, this::checkpointed);
     this.images = new Images(host, blobs);
     this.scrubber = new Scrubber(host, this::extents);
+    this.loader = new Loader(host);
   }
 
   public Ledger ledger() {
@@ -68,6 +70,7 @@ public final class Upkeep {
     sweep();
     host.room().refresh(true);
     scrubber.start();
+    loader.consider(ledger.committed());
     host.jobs().after(TICK, () -> tick(leads));
   }
 
@@ -86,6 +89,7 @@ public final class Upkeep {
     checkpointer.stop();
     images.stop();
     scrubber.stop();
+    loader.stop();
     ledger.log().abandon();
   }
 
@@ -94,6 +98,7 @@ public final class Upkeep {
       return;
     }
     host.jobs().after(TICK, () -> tick(leads));
+    loader.consider(ledger.committed());
     boolean settled = !checkpointer.isWriting() && !host.directory().isSweeping();
     // Or the ballast could take back the room that it gave to the checkpoint.
     host.room().refresh(!checkpointer.isWriting());

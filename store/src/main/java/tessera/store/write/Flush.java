@@ -29,6 +29,7 @@ import tessera.index.segment.IdFinder;
 import tessera.index.segment.LiveSegment;
 import tessera.index.segment.PatchPolicy;
 import tessera.index.segment.PatchSet;
+import tessera.index.segment.Reading;
 import tessera.index.segment.SegmentBuilder;
 import tessera.store.keys.KeyRuns;
 import tessera.store.keys.Receipt;
@@ -83,6 +84,7 @@ final class Flush {
   private final Map<RequestKey, Receipt> receiptsInBase = new HashMap<>();
   private final List<Verdict> verdicts = new ArrayList<>();
   private final BytesRefBuilder stored = new BytesRefBuilder();
+  private List<LiveSegment> segments = List.of();
   private List<Change> live = List.of();
   private List<Edit.Removal> removals = List.of();
   private List<Edit.Patching> patchings = List.of();
@@ -114,6 +116,11 @@ final class Flush {
    * @param found what {@link #lookUps} made, in their order
    */
   Flush resolve(List<Found> found) {
+    return Reading.of(liveSegments(), readers -> resolve(found, readers));
+  }
+
+  private Flush resolve(List<Found> found, List<LiveSegment> readers) {
+    segments = readers;
     List<Change> inBase = found.stream().flatMap(share -> share.listings.stream()).toList();
     found.forEach(share -> receiptsInBase.putAll(share.receipts));
     for (int i = 0, from = 0; i < batches.size() && sizeBytes < FULL_BYTES; i++) {
@@ -167,10 +174,8 @@ final class Flush {
   }
 
   private List<Change> lookUp(List<Batch.Line> share) {
-    IdFinder found =
-        new IdFinder(
-            base.segments().stream().map(StoredSegment::live).toList(),
-            share.stream().map(line -> line.operation().id()).toList());
+    List<byte[]> ids = share.stream().map(line -> line.operation().id()).toList();
+    IdFinder found = Reading.of(liveSegments(), readers -> new IdFinder(readers, ids));
     return IntStream.range(0, share.size())
         .mapToObj(i -> Change.untouched(found.segment(i), found.position(i)))
         .toList();
@@ -262,7 +267,11 @@ final class Flush {
   }
 
   private LiveSegment segmentOf(Change change) {
-    return base.segments().get(change.segment()).live();
+    return segments.get(change.segment());
+  }
+
+  private List<LiveSegment> liveSegments() {
+    return base.segments().stream().map(StoredSegment::live).toList();
   }
 
   /** One batch's changes, kept apart until all its lines have succeeded. */

@@ -83,6 +83,10 @@ final class Catalogue {
   private void add(byte[] bytes) {
     MemorySegment memory = arena.allocate(bytes.length).copyFrom(MemorySegment.ofArray(bytes));
     Segment segment = Segment.open("test", memory, SCHEMA);
+    // The rest are read in place, as on a node that is short of memory.
+    if (bytes.length % 8 != 0) {
+      segment.load(arena);
+    }
     segments.add(new LiveSegment(segment, Deletes.allocate(segment.size(), arena), 0));
   }
 

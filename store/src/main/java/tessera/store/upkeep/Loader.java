@@ -1,0 +1,53 @@
+package tessera.store.upkeep;
+
+import java.util.List;
+import tessera.index.segment.CheckedBytes;
+import tessera.store.env.Loop.Lane;
+import tessera.store.file.Host;
+import tessera.store.manifest.Manifest;
+import tessera.store.part.StoredSegment;
+
+/**
+ * Loads the segments that were not loaded as they arrived: those that the node started with, and
+ * those for which there was no memory at the time. Until then they are read in place.
+ */
+final class Loader {
+  private final Host host;
+  private boolean loading;
+  private boolean stopped;
+
+  Loader(Host host) {
+    this.host = host;
+  }
+
+  /** Starts on those of a manifest that there is room for, unless it is still at work. */
+  void consider(Manifest manifest) {
+    List<StoredSegment> wanted = manifest.segments().stream().filter(this::isWanted).toList();
+    if (loading || wanted.isEmpty()) {
+      return;
+    }
+    loading = true;
+    host.jobs()
+        .run(
+            Lane.UPKEEP,
+            wanted.stream().map(segment -> segment.extent().file()).toList(),
+            // Every search visits every segment, so the smallest give most for their memory.
+            () -> wanted.reversed().stream().map(StoredSegment::load).toList(),
+            _ -> loading = false,
+            failure -> {
+              loading = false;
+              if (!stopped) {
+                host.absorb(failure);
+              }
+            });
+  }
+
+  void stop() {
+    stopped = true;
+  }
+
+  private boolean isWanted(StoredSegment segment) {
+    CheckedBytes bytes = segment.live().segment().bytes();
+    return !bytes.isLoaded() && bytes.loadedBytes() <= host.directory().copyBudget().freeBytes();
+  }
+}
