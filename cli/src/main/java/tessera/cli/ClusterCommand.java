@@ -46,6 +46,12 @@ final class ClusterCommand {
         description = "The first of its 2N+11 ports. Default: a free range.")
     @Nullable Integer basePort;
 
+    @Option(
+        names = "--secrets",
+        paramLabel = "FILE",
+        description = "From 'secrets create': use TLS and require API keys. DIR remembers it.")
+    @Nullable Path secrets;
+
     @Mixin ClusterOptions options;
 
     @Option(
@@ -59,6 +65,9 @@ final class ClusterCommand {
     @Override
     public Integer call() throws IOException, InterruptedException {
       try (var cluster = LocalCluster.open(directory, replicas, basePort)) {
+        if (secrets != null) {
+          cluster.secureWith(secrets);
+        }
         ClusterRecord asked = options.newCluster(cluster.httpAddresses().size());
         options.requireAgreement(
             asked.config(), cluster.startCoordinators(asked, timeout).config());

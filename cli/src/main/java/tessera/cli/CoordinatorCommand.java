@@ -9,6 +9,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import tessera.cluster.net.Address;
 import tessera.cluster.zookeeper.CoordinatorServer;
+import tessera.cluster.zookeeper.CoordinatorTls;
 
 @Command(
     name = "coordinator",
@@ -45,8 +46,10 @@ final class CoordinatorCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     exposure.permit(ensemble);
-    try (var server =
-        CoordinatorServer.start(new CoordinatorServer.Options(id, ensemble, data, isNew))) {
+    var options =
+        new CoordinatorServer.Options(
+            id, ensemble, data, isNew, CoordinatorTls.own(exposure.secrets));
+    try (var server = CoordinatorServer.start(options)) {
       server.awaitStop();
       throw new Failure("the coordinator stopped by itself; the lines above say why");
     } catch (InterruptedException signal) {

@@ -1,27 +1,49 @@
 package tessera.cli;
 
-import java.net.UnknownHostException;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 import tessera.cluster.net.Address;
+import tessera.cluster.net.PeerTls;
+import tessera.cluster.secrets.SecretsFile;
 
 /** Keeps a cluster on loopback unless its operator says otherwise. */
 final class Exposure {
   @Option(
+      names = "--secrets",
+      paramLabel = "FILE",
+      description = "From 'secrets create': use TLS on every connection, and require API keys.")
+  @Nullable Path secrets;
+
+  @Option(
       names = "--insecure",
       description =
-          "Allow addresses other than loopback. Whoever can reach them can read and change everything.")
+          "Allow addresses other than loopback without --secrets. Whoever reaches them can read and change everything.")
   boolean insecure;
 
   /** Call it before listening on or connecting to the addresses. */
-  void permit(List<Address> addresses) throws UnknownHostException {
+  void permit(List<Address> addresses) throws IOException {
+    if (secrets != null) {
+      if (insecure) {
+        throw new Failure("give --secrets or --insecure, not both");
+      }
+      // ZooKeeper reads the file too, and would only say that it found no quorum.
+      SecretsFile.read(secrets);
+      return;
+    }
     for (Address address : addresses) {
       if (!insecure && !address.resolve().getAddress().isLoopbackAddress()) {
         throw new Failure(
             address
                 + " is not a loopback address, and nothing here is encrypted or authenticated;"
-                + " on a network that you trust, add --insecure");
+                + " add --secrets FILE or, on a network that you trust, --insecure");
       }
     }
+  }
+
+  PeerTls peerTls() throws IOException {
+    return secrets == null ? PeerTls.NONE : PeerTls.of(SecretsFile.read(secrets).authority());
   }
 }

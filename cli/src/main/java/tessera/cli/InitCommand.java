@@ -59,8 +59,8 @@ final class InitCommand implements Callable<Integer> {
     return 0;
   }
 
-  private ClusterRecord create(ClusterRecord first) throws InterruptedIOException {
-    var keeper = new RecordKeeper(coordinators.addresses);
+  private ClusterRecord create(ClusterRecord first) throws IOException {
+    var keeper = new RecordKeeper(coordinators.addresses, coordinators.tls(exposure.secrets));
     long deadlineNanos = System.nanoTime() + timeout.toNanos();
     do {
       try {
@@ -74,6 +74,6 @@ final class InitCommand implements Callable<Integer> {
     throw new Failure(
         "no quorum of the coordinators answered in "
             + Units.format(timeout)
-            + "; check that they run, and that a new ensemble was started with --new");
+            + "; check that they run, with these same secrets or none, and that a new ensemble was started with --new");
   }
 }

@@ -26,6 +26,7 @@ import tessera.cluster.net.Address;
     subcommands = {
       DemoCommand.class,
       ClusterCommand.class,
+      SecretsCommand.class,
       CoordinatorCommand.class,
       InitCommand.class,
       NodeCommand.class,

@@ -18,6 +18,7 @@ import tessera.cluster.net.Address;
 import tessera.cluster.runtime.RunningNode;
 import tessera.server.Entrance;
 import tessera.server.HttpServer;
+import tessera.server.Rotation;
 
 @Command(
     name = "node",
@@ -73,16 +74,25 @@ final class NodeCommand implements Callable<Integer> {
   String zone = "";
 
   @Mixin Exposure exposure;
+  @Mixin ClientTls clientTls;
 
   @Override
   public Integer call() throws IOException {
     exposure.permit(List.of(http, peer));
     exposure.permit(coordinators.addresses);
-    var options = new RunningNode.Options(settings(), data, peer, coordinators.addresses);
+    var options =
+        new RunningNode.Options(
+            settings(),
+            data,
+            peer,
+            exposure.peerTls(),
+            coordinators.addresses,
+            coordinators.tls(exposure.secrets));
     // The HTTP server starts last, and a node that cannot have it must not join first.
     http.requireFree();
-    try (var node = RunningNode.start(options);
-        var _ = HttpServer.start(Entrance.open(http.resolve()), node.service(), node::io)) {
+    try (Rotation rotation = clientTls.start(exposure.secrets, http, advertised(http));
+        var node = RunningNode.start(options);
+        var _ = HttpServer.start(entrance(rotation), node.service(), node::io)) {
       LoggerFactory.getLogger(NodeCommand.class)
           .info("{} listens for clients on {} and for nodes on {}", name, http, peer);
       Thread.currentThread().join();
@@ -90,6 +100,10 @@ final class NodeCommand implements Callable<Integer> {
       LoggerFactory.getLogger(NodeCommand.class).info("{} has stopped", name);
     }
     return 0;
+  }
+
+  private Entrance entrance(@Nullable Rotation rotation) throws UnknownHostException {
+    return rotation == null ? Entrance.open(http.resolve()) : rotation.entrance(http.resolve());
   }
 
   NodeSettings settings() throws UnknownHostException {

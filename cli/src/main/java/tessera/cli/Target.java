@@ -2,7 +2,10 @@ package tessera.cli;
 
 import java.io.IOException;
 import java.io.InterruptedIOException;
+import javax.net.ssl.SSLException;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import tessera.client.Credentials;
 import tessera.client.NodeClient;
 import tessera.client.Reply;
 import tessera.cluster.net.Address;
@@ -22,9 +25,12 @@ final class Target {
       description = "A node's HTTP address.")
   Address address;
 
+  @Mixin Login login;
+
   /** The answer, if the request succeeded. */
   JsonNode ask(Request request) throws IOException {
-    try (var client = new NodeClient(address.toString())) {
+    Credentials credentials = login.credentials();
+    try (var client = new NodeClient(address.toString(), credentials)) {
       Reply reply = request.send(client);
       if (!reply.isOk()) {
         throw new Failure(
@@ -36,6 +42,9 @@ final class Target {
       throw new Failure(address + " is not a Tessera node's HTTP address");
     } catch (InterruptedIOException e) {
       throw e;
+    } catch (SSLException e) {
+      throw new IOException(
+          "no TLS with " + address + ", which must run with --secrets and be trusted by --ca", e);
     } catch (IOException e) {
       throw new IOException("no answer from " + address, e);
     }

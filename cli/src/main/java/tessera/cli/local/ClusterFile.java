@@ -17,8 +17,12 @@ import tools.jackson.databind.json.JsonMapper;
 /**
  * {@code cluster.json}, for other programs to read. It exists once the cluster has been created.
  */
+@JsonInclude(JsonInclude.Include.NON_NULL)
 record ClusterFile(
-    @JsonProperty("base_port") int basePort, List<Entry> coordinators, List<Entry> nodes) {
+    @JsonProperty("base_port") int basePort,
+    @Nullable String secrets,
+    List<Entry> coordinators,
+    List<Entry> nodes) {
   private static final String NAME = "cluster.json";
   private static final JsonMapper JSON =
       JsonMapper.builder().enable(SerializationFeature.INDENT_OUTPUT).build();
@@ -36,7 +40,9 @@ record ClusterFile(
     try {
       var content = JSON.readTree(Files.readAllBytes(file));
       int replicas = content.required("nodes").size() - 1;
-      return Optional.of(new Layout(directory, replicas, content.required("base_port").asInt()));
+      Path secrets = content.has("secrets") ? Path.of(content.get("secrets").asString()) : null;
+      return Optional.of(
+          new Layout(directory, replicas, content.required("base_port").asInt(), secrets));
     } catch (JacksonException | IllegalArgumentException e) {
       throw new IOException(file + " is damaged", e);
     }

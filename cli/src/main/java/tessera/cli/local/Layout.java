@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import tessera.cluster.net.Address;
 import tessera.cluster.zookeeper.CoordinatorServer;
 
@@ -13,7 +14,7 @@ import tessera.cluster.zookeeper.CoordinatorServer;
  * The names, directories and ports of a cluster's servers. From the base port come the nodes' HTTP
  * ports, then their peer ports, then the coordinators'.
  */
-record Layout(Path directory, int replicas, int basePort) {
+record Layout(Path directory, int replicas, int basePort, @Nullable Path secrets) {
   static final int COORDINATORS = 3;
 
   private static final int MAX_REPLICAS = 999;
@@ -33,6 +34,14 @@ record Layout(Path directory, int replicas, int basePort) {
     if (basePort < 1 || basePort > lastBase) {
       throw new IllegalArgumentException("--base-port must be from 1 to " + lastBase);
     }
+  }
+
+  Layout(Path directory, int replicas, int basePort) {
+    this(directory, replicas, basePort, null);
+  }
+
+  Layout withSecrets(@Nullable Path file) {
+    return new Layout(directory, replicas, basePort, file);
   }
 
   private static int portCount(int replicas) {
@@ -69,7 +78,7 @@ record Layout(Path directory, int replicas, int basePort) {
         name,
         data,
         CoordinatorServer.ports(ensemble().get(id - 1)),
-        strings("coordinator", "--id", id, "--ensemble", ensembleOption(), "--data", data));
+        arguments("coordinator", "--id", id, "--ensemble", ensembleOption(), "--data", data));
   }
 
   private Server node(int number) {
@@ -81,7 +90,7 @@ record Layout(Path directory, int replicas, int basePort) {
         name,
         data,
         List.of(http, peer),
-        strings(
+        arguments(
             "node",
             "--name",
             name,
@@ -99,7 +108,8 @@ record Layout(Path directory, int replicas, int basePort) {
     return ensemble().stream().map(Address::toString).collect(joining(","));
   }
 
-  private static List<String> strings(Object... words) {
-    return Stream.of(words).map(String::valueOf).toList();
+  private List<String> arguments(Object... words) {
+    Stream<Object> common = secrets == null ? Stream.of() : Stream.of("--secrets", secrets);
+    return Stream.concat(Stream.of(words), common).map(String::valueOf).toList();
   }
 }

@@ -19,6 +19,8 @@ import tessera.cli.local.Layout.Server;
 import tessera.cluster.env.Coordinator.Versioned;
 import tessera.cluster.group.ClusterRecord;
 import tessera.cluster.net.Address;
+import tessera.cluster.secrets.SecretsFile;
+import tessera.cluster.zookeeper.CoordinatorTls;
 import tessera.cluster.zookeeper.RecordKeeper;
 import tessera.store.env.FileDisk;
 import tools.jackson.databind.JsonNode;
@@ -45,11 +47,11 @@ public final class LocalCluster implements AutoCloseable {
   /** Also the lock that keeps two commands from working on one cluster. */
   private final FileDisk files;
 
-  private final Layout layout;
   private final boolean isNew;
   private final @Nullable PortClaim ports;
   private final Map<Path, ProcessHandle> running;
   private final List<Child> children = new ArrayList<>();
+  private Layout layout;
   private boolean tied;
 
   private LocalCluster(FileDisk files, Layout layout, boolean isNew, @Nullable PortClaim ports) {
@@ -127,6 +129,15 @@ public final class LocalCluster implements AutoCloseable {
     files.create(UNFINISHED).close();
   }
 
+  /** From now on the cluster runs with this secrets file, which cluster.json names. */
+  public void secureWith(Path secrets) throws IOException {
+    Layout secured = layout.withSecrets(secrets.toAbsolutePath().normalize());
+    if (!secured.equals(layout) && !running.isEmpty()) {
+      throw new IOException("the cluster is running without those secrets; stop it first");
+    }
+    layout = secured;
+  }
+
   public List<Address> httpAddresses() {
     return layout.nodes().stream().map(Server::address).toList();
   }
@@ -146,6 +157,9 @@ public final class LocalCluster implements AutoCloseable {
   /** Returns the cluster's record, which is {@code first} if the cluster is new. */
   public ClusterRecord startCoordinators(ClusterRecord first, Duration timeout)
       throws IOException, InterruptedException {
+    if (layout.secrets() != null) {
+      SecretsFile.read(layout.secrets());
+    }
     // Found now, a taken port cannot let another cluster's server answer for one of these.
     for (Server server : layout.servers()) {
       requireFreePorts(server);
@@ -156,7 +170,7 @@ public final class LocalCluster implements AutoCloseable {
           JavaCommand.ofCoordinator(coordinator),
           isNew ? List.of("--new") : List.of());
     }
-    var keeper = new RecordKeeper(layout.ensemble());
+    var keeper = new RecordKeeper(layout.ensemble(), CoordinatorTls.own(layout.secrets()));
     ClusterRecord record =
         await(
             () ->
@@ -176,7 +190,7 @@ public final class LocalCluster implements AutoCloseable {
       start(node, nodeCommand(node), List.of());
     }
     writeFile();
-    try (var readiness = new Readiness(layout.nodes())) {
+    try (var readiness = new Readiness(layout.nodes(), layout.secrets())) {
       return await(readiness::check, timeout, readiness::complaint);
     }
   }
@@ -242,6 +256,7 @@ public final class LocalCluster implements AutoCloseable {
   private void writeFile() {
     new ClusterFile(
             layout.basePort(),
+            layout.secrets() == null ? null : layout.secrets().toString(),
             layout.coordinators().stream()
                 .map(server -> entry(server, null, JavaCommand.ofCoordinator(server)))
                 .toList(),

@@ -1,13 +1,18 @@
 package tessera.cli.local;
 
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import tessera.cli.local.Layout.Server;
+import tessera.client.Credentials;
 import tessera.client.NodeClient;
+import tessera.cluster.secrets.Secrets;
+import tessera.cluster.secrets.SecretsFile;
 import tools.jackson.databind.JsonNode;
 
 /** Decides when a cluster is up: every node serves and, given three, it could lose any one. */
@@ -17,9 +22,15 @@ final class Readiness implements AutoCloseable {
   private final Map<String, NodeClient> clients = new LinkedHashMap<>();
   private String complaint = "the nodes had not answered";
 
-  Readiness(List<Server> nodes) {
+  Readiness(List<Server> nodes, @Nullable Path secretsFile) throws IOException {
+    Credentials credentials = Credentials.NONE;
+    if (secretsFile != null) {
+      Secrets secrets = SecretsFile.read(secretsFile);
+      credentials =
+          Credentials.of(secrets.strongestKey().secret(), secrets.authority().memberContext());
+    }
     for (Server node : nodes) {
-      clients.put(node.name(), new NodeClient(node.address().toString(), PATIENCE));
+      clients.put(node.name(), new NodeClient(node.address().toString(), PATIENCE, credentials));
     }
   }
 

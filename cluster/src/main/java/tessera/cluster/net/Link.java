@@ -54,6 +54,7 @@ final class Link extends SimpleChannelInboundHandler<ByteBuf> {
   }
 
   private final String peer;
+  private final Encryption encryption;
   private final EventLoop thread;
   private final Codec<Envelope> codec;
   private final long maxIdleBeats;
@@ -66,8 +67,15 @@ final class Link extends SimpleChannelInboundHandler<ByteBuf> {
   private long idleBeats;
   private boolean ended;
 
-  Link(String peer, EventLoop thread, Codec<Envelope> codec, Duration idle, Consumer<End> onEnd) {
+  Link(
+      String peer,
+      Encryption encryption,
+      EventLoop thread,
+      Codec<Envelope> codec,
+      Duration idle,
+      Consumer<End> onEnd) {
     this.peer = peer;
+    this.encryption = encryption;
     this.thread = thread;
     this.codec = codec;
     this.maxIdleBeats = idle.toMillis() / BEAT_MILLIS;
@@ -118,6 +126,7 @@ final class Link extends SimpleChannelInboundHandler<ByteBuf> {
       end(End.REFUSED);
       return;
     }
+    encryption.addTo(channel);
     Future<?> watching =
         thread.scheduleWithFixedDelay(this::beat, BEAT_MILLIS, BEAT_MILLIS, MILLISECONDS);
     var _ = channel.closeFuture().addListener(_ -> watching.cancel(false));

@@ -39,6 +39,7 @@ public final class PeerNetwork implements Network, AutoCloseable {
 
   private record Route(String peer, Message.Channel channel) {}
 
+  private final PeerTls tls;
   private final Executor loop;
   private final Duration idleLimit;
   private final LongAdder receivedBytes = new LongAdder();
@@ -56,19 +57,21 @@ public final class PeerNetwork implements Network, AutoCloseable {
 
   private volatile @Nullable Listener listener;
 
-  private PeerNetwork(Executor loop, Duration idleLimit) {
+  private PeerNetwork(PeerTls tls, Executor loop, Duration idleLimit) {
+    this.tls = tls;
     this.loop = loop;
     this.idleLimit = idleLimit;
   }
 
   /** Listens at once, but drops what arrives until {@link #deliverTo} is called. */
-  public static PeerNetwork bind(Address address, Executor loop) throws IOException {
-    return bind(address, loop, IDLE_LIMIT);
+  public static PeerNetwork bind(Address address, PeerTls tls, Executor loop) throws IOException {
+    return bind(address, tls, loop, IDLE_LIMIT);
   }
 
-  static PeerNetwork bind(Address address, Executor loop, Duration idleLimit) throws IOException {
+  static PeerNetwork bind(Address address, PeerTls tls, Executor loop, Duration idleLimit)
+      throws IOException {
     InetSocketAddress resolved = address.resolve();
-    var network = new PeerNetwork(loop, idleLimit);
+    var network = new PeerNetwork(tls, loop, idleLimit);
     ChannelFuture bound = network.server().bind(resolved).awaitUninterruptibly();
     if (!bound.isSuccess()) {
       network.close();
@@ -86,6 +89,7 @@ public final class PeerNetwork implements Network, AutoCloseable {
             new ChannelInitializer<SocketChannel>() {
               @Override
               protected void initChannel(SocketChannel channel) {
+                tls.accepting().addTo(channel);
                 channel
                     .pipeline()
                     .addLast(new Inbound(CODEC, loop, PeerNetwork.this::received, receivedBytes));
@@ -115,7 +119,14 @@ public final class PeerNetwork implements Network, AutoCloseable {
   }
 
   private Link open(Route route) {
-    var link = new Link(route.peer, senderFor(route), CODEC, idleLimit, end -> ended(route, end));
+    var link =
+        new Link(
+            route.peer,
+            tls.connecting(),
+            senderFor(route),
+            CODEC,
+            idleLimit,
+            end -> ended(route, end));
     link.open(justFailed.contains(route) ? RECONNECT_DELAY : Duration.ZERO);
     return link;
   }

@@ -14,6 +14,8 @@ import tessera.cluster.NodeSettings;
 import tessera.cluster.Service;
 import tessera.cluster.net.Address;
 import tessera.cluster.net.PeerNetwork;
+import tessera.cluster.net.PeerTls;
+import tessera.cluster.zookeeper.CoordinatorTls;
 import tessera.cluster.zookeeper.ZooKeeperCoordinator;
 import tessera.store.env.FileDisk;
 import tessera.store.env.ThreadLoop;
@@ -22,7 +24,12 @@ import tessera.store.env.ThreadLoop;
 public final class RunningNode implements AutoCloseable {
   /** {@code listenForPeers} is the address to bind; the settings hold those to advertise. */
   public record Options(
-      NodeSettings settings, Path data, Address listenForPeers, List<Address> coordinators) {}
+      NodeSettings settings,
+      Path data,
+      Address listenForPeers,
+      PeerTls peerTls,
+      List<Address> coordinators,
+      CoordinatorTls coordinatorTls) {}
 
   private final FileDisk disk;
   private final ThreadLoop loop;
@@ -33,8 +40,9 @@ public final class RunningNode implements AutoCloseable {
   private RunningNode(Options options, FileDisk disk) throws IOException {
     this.disk = disk;
     loop = new ThreadLoop(options.settings.name());
-    network = PeerNetwork.bind(options.listenForPeers, loop::execute);
-    coordinator = new ZooKeeperCoordinator(options.coordinators, loop::execute);
+    network = PeerNetwork.bind(options.listenForPeers, options.peerTls, loop::execute);
+    coordinator =
+        new ZooKeeperCoordinator(options.coordinators, options.coordinatorTls, loop::execute);
     var environment = new Environment(loop, disk, network, coordinator, new SecureRandom());
     node =
         CompletableFuture.supplyAsync(

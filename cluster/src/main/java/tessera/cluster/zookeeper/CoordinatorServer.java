@@ -56,7 +56,8 @@ public final class CoordinatorServer implements AutoCloseable {
    * @param id its place in the ensemble, from 1
    * @param isNew whether it may vote with no data, as only a new ensemble's members may
    */
-  public record Options(int id, List<Address> ensemble, Path data, boolean isNew) {
+  public record Options(
+      int id, List<Address> ensemble, Path data, boolean isNew, CoordinatorTls tls) {
     public Options {
       if (id < 1 || id > ensemble.size()) {
         throw new IllegalArgumentException("the id must be from 1 to " + ensemble.size());
@@ -147,11 +148,13 @@ public final class CoordinatorServer implements AutoCloseable {
   private static QuorumPeerConfig configure(Options options) throws IOException {
     var properties = new Properties();
     properties.putAll(SETTINGS);
+    properties.putAll(options.tls.serverSettings(options.self()));
     properties.setProperty("dataDir", options.data.toAbsolutePath().toString());
     for (int id = 1; id <= options.ensemble.size(); id++) {
       Address member = options.ensemble.get(id - 1);
+      String plainPort = options.tls.isOn() ? "" : ";" + member;
       properties.setProperty(
-          "server." + id, member.plus(1) + ":" + member.plus(2).port() + ";" + member);
+          "server." + id, member.plus(1) + ":" + member.plus(2).port() + plainPort);
     }
     try {
       var config = new QuorumPeerConfig();

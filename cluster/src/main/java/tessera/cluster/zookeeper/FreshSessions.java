@@ -13,7 +13,6 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeoutException;
 import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.ZooKeeper;
-import org.apache.zookeeper.client.ZKClientConfig;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.cluster.net.Address;
@@ -40,20 +39,15 @@ final class FreshSessions {
   private record Server(Address address, Semaphore openSessions) {}
 
   private final List<Server> servers;
+  private final CoordinatorTls tls;
   private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
 
-  FreshSessions(List<Address> addresses) {
+  FreshSessions(List<Address> addresses, CoordinatorTls tls) {
+    this.tls = tls;
     servers =
         addresses.stream()
             .map(address -> new Server(address, new Semaphore(MAX_OPEN_PER_SERVER)))
             .toList();
-  }
-
-  static ZKClientConfig clientConfig() {
-    var config = new ZKClientConfig();
-    // Trying SASL costs a reverse look-up of the server's name on every connection.
-    config.setProperty(ZKClientConfig.ENABLE_CLIENT_SASL_KEY, "false");
-    return config;
   }
 
   <T> T race(Call<T> call) throws IOException {
@@ -89,7 +83,8 @@ final class FreshSessions {
     server.openSessions.acquire();
     ZooKeeper session;
     try {
-      session = new ZooKeeper(server.address.toString(), SESSION_MILLIS, _ -> {}, clientConfig());
+      session =
+          new ZooKeeper(server.address.toString(), SESSION_MILLIS, _ -> {}, tls.clientConfig());
     } catch (IOException | RuntimeException e) {
       server.openSessions.release();
       throw e;

@@ -1,7 +1,6 @@
 package tessera.cluster.zookeeper;
 
 import static org.apache.zookeeper.CreateMode.PERSISTENT;
-import static org.apache.zookeeper.ZooDefs.Ids.OPEN_ACL_UNSAFE;
 
 import java.io.IOException;
 import java.util.List;
@@ -11,6 +10,7 @@ import java.util.concurrent.BlockingQueue;
 import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.KeeperException.Code;
 import org.apache.zookeeper.ZooKeeper;
+import org.apache.zookeeper.data.ACL;
 import org.apache.zookeeper.data.Stat;
 import tessera.cluster.env.Coordinator.Versioned;
 import tessera.cluster.group.ClusterRecord;
@@ -33,9 +33,11 @@ public final class RecordKeeper {
   private static final Codec<ClusterRecord> CODEC = new Codec<>(ClusterRecord.class);
 
   private final FreshSessions sessions;
+  private final List<ACL> acl;
 
-  public RecordKeeper(List<Address> coordinators) {
-    sessions = new FreshSessions(coordinators);
+  public RecordKeeper(List<Address> coordinators, CoordinatorTls tls) {
+    sessions = new FreshSessions(coordinators, tls);
+    acl = tls.acl();
   }
 
   /** The first comparison of records links code, which a takeover should not have to wait for. */
@@ -108,10 +110,10 @@ public final class RecordKeeper {
     }
   }
 
-  private static void create(ZooKeeper session, String path, byte[] data)
+  private void create(ZooKeeper session, String path, byte[] data)
       throws KeeperException, InterruptedException {
     try {
-      session.create(path, data, OPEN_ACL_UNSAFE, PERSISTENT);
+      session.create(path, data, acl, PERSISTENT);
     } catch (KeeperException.NodeExistsException e) {
       // The first creation stands.
     }

@@ -18,6 +18,7 @@ import org.apache.zookeeper.CreateMode;
 import org.apache.zookeeper.Op;
 import org.apache.zookeeper.OpResult;
 import org.apache.zookeeper.ZooKeeper;
+import org.apache.zookeeper.data.ACL;
 import org.apache.zookeeper.data.Stat;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -43,6 +44,7 @@ final class Registry implements AutoCloseable {
   private record Entry(Member member, long createdZxid, long sessionId) {}
 
   private final CuratorFramework curator;
+  private final List<ACL> acl;
   private final Map<String, Entry> entries = new HashMap<>();
   private SortedMap<String, Entry> newestByName = new TreeMap<>();
   private @Nullable Stat listedAt;
@@ -50,11 +52,12 @@ final class Registry implements AutoCloseable {
   private boolean mayDisplace;
   private long refreshesDisplaced;
 
-  Registry(List<Address> coordinators, Duration session) {
+  Registry(List<Address> coordinators, CoordinatorTls tls, Duration session) {
+    acl = tls.acl();
     curator =
         CuratorFrameworkFactory.builder()
             .connectString(coordinators.stream().map(Address::toString).collect(joining(",")))
-            .zkClientConfig(FreshSessions.clientConfig())
+            .zkClientConfig(tls.clientConfig())
             .sessionTimeoutMs(Math.toIntExact(session.toMillis()))
             .connectionTimeoutMs(CONNECT_MILLIS)
             .retryPolicy(new RetryNTimes(0, 0))
@@ -151,6 +154,7 @@ final class Registry implements AutoCloseable {
         .create()
         .creatingParentsIfNeeded()
         .withMode(CreateMode.EPHEMERAL)
+        .withACL(acl, /* applyToParents= */ true)
         .forPath(PATH + "/" + childName(member), CODEC.encode(member));
   }
 

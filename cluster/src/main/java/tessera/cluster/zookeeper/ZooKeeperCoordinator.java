@@ -43,15 +43,16 @@ public final class ZooKeeperCoordinator implements Coordinator, AutoCloseable {
 
   private long upkeepDueNanos = System.nanoTime();
 
-  public ZooKeeperCoordinator(List<Address> coordinators, Executor loop) {
-    this(coordinators, loop, SESSION);
+  public ZooKeeperCoordinator(List<Address> coordinators, CoordinatorTls tls, Executor loop) {
+    this(coordinators, tls, loop, SESSION);
   }
 
-  ZooKeeperCoordinator(List<Address> coordinators, Executor loop, Duration session) {
+  ZooKeeperCoordinator(
+      List<Address> coordinators, CoordinatorTls tls, Executor loop, Duration session) {
     this.loop = loop;
-    this.record = new RecordKeeper(coordinators);
+    this.record = new RecordKeeper(coordinators, tls);
     RecordKeeper.warmUp();
-    this.registry = new Registry(coordinators, session);
+    this.registry = new Registry(coordinators, tls, session);
     var _ = registryThread.scheduleWithFixedDelay(this::keepUp, 500, 500, MILLISECONDS);
   }
 

@@ -45,7 +45,7 @@ class PeerNetworkTest {
 
     Peer(Address address, Duration idleLimit) throws IOException {
       this.address = address;
-      network = PeerNetwork.bind(address, loop::add, idleLimit);
+      network = PeerNetwork.bind(address, PeerTls.NONE, loop::add, idleLimit);
       network.deliverTo(this);
       peers.add(this);
     }
@@ -210,7 +210,7 @@ class PeerNetworkTest {
   @Test
   void aTakenPortIsNamed() throws Exception {
     Peer a = new Peer();
-    assertThatThrownBy(() -> PeerNetwork.bind(a.address, Runnable::run))
+    assertThatThrownBy(() -> PeerNetwork.bind(a.address, PeerTls.NONE, Runnable::run))
         .isInstanceOf(IOException.class)
         .hasMessage("cannot listen on " + a.address);
   }

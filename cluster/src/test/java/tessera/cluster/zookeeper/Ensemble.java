@@ -24,7 +24,7 @@ final class Ensemble implements AutoCloseable {
       start(id, data(id), true);
     }
     for (Address address : addresses) {
-      var keeper = new RecordKeeper(List.of(address));
+      var keeper = new RecordKeeper(List.of(address), CoordinatorTls.NONE);
       eventually(address + " serves", () -> keeper.read().isEmpty());
     }
   }
@@ -35,7 +35,9 @@ final class Ensemble implements AutoCloseable {
 
   void start(int id, Path data, boolean isNew) throws IOException {
     running.put(
-        id, CoordinatorServer.start(new CoordinatorServer.Options(id, addresses, data, isNew)));
+        id,
+        CoordinatorServer.start(
+            new CoordinatorServer.Options(id, addresses, data, isNew, CoordinatorTls.NONE)));
   }
 
   void stop(int id) {

@@ -39,7 +39,7 @@ class RecordKeeperTest {
   @BeforeEach
   void create() throws Exception {
     ensemble = new Ensemble(directory);
-    keeper = new RecordKeeper(ensemble.addresses);
+    keeper = new RecordKeeper(ensemble.addresses, CoordinatorTls.NONE);
     eventually("the record is created", () -> keeper.createIfAbsent(FIRST).equals(FIRST));
   }
 
@@ -95,9 +95,11 @@ class RecordKeeperTest {
   void aFrozenServerIsNotWaitedFor() throws Exception {
     try (var frozen = new CuttableLink(ensemble.addresses.get(0))) {
       frozen.cut();
-      var through = new RecordKeeper(List.of(frozen.address(), ensemble.addresses.get(1)));
+      var through =
+          new RecordKeeper(
+              List.of(frozen.address(), ensemble.addresses.get(1)), CoordinatorTls.NONE);
       assertThat(answered(() -> through.compareAndSet(CREATED, claimedBy("a")))).isPresent();
-      assertThatThrownBy(new RecordKeeper(List.of(frozen.address()))::read)
+      assertThatThrownBy(new RecordKeeper(List.of(frozen.address()), CoordinatorTls.NONE)::read)
           .isInstanceOf(IOException.class);
     }
   }

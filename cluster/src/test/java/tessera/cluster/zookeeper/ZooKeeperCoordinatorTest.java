@@ -41,7 +41,7 @@ class ZooKeeperCoordinatorTest {
   }
 
   private ZooKeeperCoordinator client(List<Address> addresses, Duration session) {
-    clients.add(new ZooKeeperCoordinator(addresses, Runnable::run, session));
+    clients.add(new ZooKeeperCoordinator(addresses, CoordinatorTls.NONE, Runnable::run, session));
     return clients.getLast();
   }
 

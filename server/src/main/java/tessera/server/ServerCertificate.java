@@ -1,0 +1,68 @@
+package tessera.server;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
+import java.util.List;
+import java.util.Set;
+import javax.net.ssl.SSLException;
+import tessera.cluster.secrets.Authority;
+import tessera.cluster.secrets.Certificates;
+
+/** Where the certificate that a node shows its clients comes from. */
+public sealed interface ServerCertificate {
+  /** A value that changes when {@link #load} would give a newer certificate. */
+  Object version() throws IOException;
+
+  SslContext load() throws IOException;
+
+  /** One that the node makes itself each day, for the names and addresses that it goes by. */
+  record Own(Authority authority, Set<String> hosts) implements ServerCertificate {
+    @Override
+    public Object version() {
+      return LocalDate.now(ZoneOffset.UTC);
+    }
+
+    @Override
+    public SslContext load() throws SSLException {
+      Certificates.Issued issued = Certificates.issue(authority, hosts);
+      return build(SslContextBuilder.forServer(issued.key(), issued.certificate()));
+    }
+  }
+
+  /** The operator's, in PEM files: the chain with the node's own first, and its key. */
+  record Given(Path chain, Path key) implements ServerCertificate {
+    @Override
+    public Object version() throws IOException {
+      return List.of(Files.readString(chain, ISO_8859_1), Files.readString(key, ISO_8859_1));
+    }
+
+    @Override
+    public SslContext load() throws IOException {
+      try {
+        SslContext context = build(SslContextBuilder.forServer(contentOf(chain), contentOf(key)));
+        Handshakes.rehearse(context);
+        return context;
+      } catch (IllegalArgumentException | SSLException e) {
+        throw new IOException(
+            chain + " and " + key + " are not a PEM certificate and its unencrypted key");
+      }
+    }
+
+    private static InputStream contentOf(Path file) throws IOException {
+      return new ByteArrayInputStream(Files.readAllBytes(file));
+    }
+  }
+
+  private static SslContext build(SslContextBuilder builder) throws SSLException {
+    return builder.protocols("TLSv1.3", "TLSv1.2").build();
+  }
+}
