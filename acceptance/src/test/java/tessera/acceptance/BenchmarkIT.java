@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.io.CleanupMode.ON_SUCCESS;
 
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tessera.bench.cluster.LocalCluster;
@@ -29,6 +30,7 @@ class BenchmarkIT {
             50,
             "",
             new Load.Besides(1, 5_000, 1),
+            new Load.Features(Pattern.compile(".*"), Duration.ofMillis(40)),
             Duration.ofSeconds(1),
             Duration.ofSeconds(3),
             0,
@@ -41,7 +43,8 @@ class BenchmarkIT {
     }
 
     assertThat(result.faults()).isEmpty();
-    assertThat(result.checked()).isGreaterThan(500);
+    assertThat(result.checked()).isGreaterThan(750);
+    assertThat(result.figures()).containsKeys("browse/s", "50-pages/s", "export/s");
     for (String name :
         new String[] {
           "updates/CPU-s",

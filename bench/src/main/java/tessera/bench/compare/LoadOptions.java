@@ -1,6 +1,7 @@
 package tessera.bench.compare;
 
 import java.time.Duration;
+import java.util.regex.Pattern;
 import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -67,6 +68,15 @@ final class LoadOptions {
   @Option(names = "--heavy", description = "Whole counts and 1,000-hit pages running at once.")
   int heavySearches;
 
+  @Option(
+      names = "--features",
+      paramLabel = "REGEX",
+      description = "Afterwards, time each feature whose name matches, by itself. '.*' for all.")
+  Pattern features = Pattern.compile("");
+
+  @Option(names = "--each", description = "How long each of those is measured.")
+  Duration each = Duration.ofSeconds(4);
+
   @Option(names = "--warm-up", description = "How long the traffic runs before it is measured.")
   Duration warmUp = Duration.ofSeconds(60);
 
@@ -90,6 +100,7 @@ final class LoadOptions {
         searchesPerSecond,
         queryClass,
         new Load.Besides(exports, exportRate, heavySearches),
+        new Load.Features(features, each),
         Duration.ofSeconds(warmUp.toSeconds()),
         Duration.ofSeconds(duration.toSeconds()),
         slice,
@@ -103,7 +114,7 @@ final class LoadOptions {
 
   /** Runs are shown together just when they agree in this. */
   String describe() {
-    return "%s, %s listings, updates %s by %d%s, searches %s%s%s%s, %d+%d s"
+    return "%s, %s listings, updates %s by %d%s, searches %s%s%s%s, %d+%d s%s"
         .formatted(
             mix,
             Table.number((double) listings),
@@ -115,7 +126,10 @@ final class LoadOptions {
             exports > 0 ? ", " + exports + " exports at " + rate(exportRate) : "",
             heavySearches > 0 ? ", " + heavySearches + " heavy" : "",
             warmUp.toSeconds(),
-            duration.toSeconds());
+            duration.toSeconds(),
+            features.pattern().isEmpty()
+                ? ""
+                : ", then " + features + " " + each.toMillis() + " ms each");
   }
 
   private static String rate(double perSecond) {

@@ -22,6 +22,8 @@ import tessera.bench.measure.Run;
 final class Rig {
   static final Path HOME = Path.of(System.getProperty("tessera.home", "."));
 
+  private static final int FAULTS_SHOWN = 3;
+
   /** Starts an engine, with nothing in it. */
   interface Starter {
     Engine start(Http http, Site site) throws IOException, InterruptedException;
@@ -109,7 +111,12 @@ final class Rig {
     long runSeed = seed + runs.of(name).size();
     Result result =
         new Run(engine, load, runSeed, line -> System.err.println(name + ": " + line)).run();
-    result.faults().stream().limit(1).forEach(fault -> System.err.println("WRONG: " + fault));
+    for (Result earlier : runs.all()) {
+      result = result.checkedAgainst(earlier);
+    }
+    result.faults().stream()
+        .limit(FAULTS_SHOWN)
+        .forEach(fault -> System.err.println("WRONG: " + fault));
     Path seconds = out.resolve(name + "-" + runs.of(name).size() + ".csv");
     Files.writeString(seconds, Seconds.csv(result.timeline()));
     runs.add(name, result);

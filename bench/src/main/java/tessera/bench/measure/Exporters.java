@@ -1,7 +1,6 @@
 package tessera.bench.measure;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.io.IOException;
@@ -9,19 +8,22 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import tessera.bench.engine.Engine;
 import tessera.bench.engine.Engine.Server;
 import tessera.bench.engine.Scan;
 
-/** Keeps some exports of the catalogue running. Each is read for 30 s, and then another starts. */
-final class Exporters implements AutoCloseable {
+/** Keeps some exports running. Each is read for 30 s, and then another starts. */
+final class Exporters implements Sender {
   private static final long READ_NANOS = SECONDS.toNanos(30);
   private static final int LISTINGS_PER_PAUSE = 200;
-  private static final int RETRY_MILLIS = 250;
+  private static final long RETRY_NANOS = MILLISECONDS.toNanos(250);
 
   private final Engine engine;
   private final Sample sample;
+  private final String request;
   private final double listingsPerSecond;
   private final List<Thread> threads;
   private final AtomicInteger started = new AtomicInteger();
@@ -30,9 +32,10 @@ final class Exporters implements AutoCloseable {
   private volatile boolean stopping;
 
   /** Starts at once. The rate is each one's, and may be infinite. */
-  Exporters(Engine engine, Sample sample, int count, double listingsPerSecond) {
+  Exporters(Engine engine, Sample sample, String request, int count, double listingsPerSecond) {
     this.engine = engine;
     this.sample = sample;
+    this.request = request;
     this.listingsPerSecond = listingsPerSecond;
     threads =
         IntStream.range(0, count)
@@ -51,8 +54,8 @@ final class Exporters implements AutoCloseable {
     return failures.sum();
   }
 
-  void finish() throws InterruptedException {
-    close();
+  @Override
+  public void join() throws InterruptedException {
     for (Thread thread : threads) {
       thread.join();
     }
@@ -63,42 +66,44 @@ final class Exporters implements AutoCloseable {
     stopping = true;
   }
 
-  private void run() {
-    try {
-      while (!stopping) {
-        Server replica = engine.readers().get(started.getAndIncrement() % engine.readers().size());
-        try (Scan scan = engine.export(replica, "{}")) {
-          read(scan);
-        } catch (IOException e) {
-          failures.increment();
-          MILLISECONDS.sleep(RETRY_MILLIS);
-        }
+  /** Reads to the end, or until told not to go on after so many listings. */
+  static Sample.Export read(Scan scan, String request, LongPredicate goOn) throws IOException {
+    List<String> watched = new ArrayList<>();
+    for (long count = 1; ; count++) {
+      String listing = scan.next();
+      if (listing != null && Aisles.holds(listing)) {
+        watched.add(listing);
       }
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
+      if (listing == null || !goOn.test(count)) {
+        return new Sample.Export(request, scan.snapshot(), watched, listing == null);
+      }
     }
   }
 
-  private void read(Scan scan) throws IOException, InterruptedException {
-    long startNanos = System.nanoTime();
-    List<String> watched = new ArrayList<>();
-    long count = 0;
-    String listing;
-    while ((listing = scan.next()) != null) {
-      listings.increment();
-      if (Aisles.holds(listing)) {
-        watched.add(listing);
-      }
-      if (++count % LISTINGS_PER_PAUSE == 0) {
-        long elapsedNanos = System.nanoTime() - startNanos;
-        if (stopping || elapsedNanos > READ_NANOS) {
-          break;
+  private void run() {
+    while (!stopping) {
+      Server replica = engine.readers().get(started.getAndIncrement() % engine.readers().size());
+      try (Scan scan = engine.export(replica, request)) {
+        long startNanos = System.nanoTime();
+        Sample.Export export = read(scan, request, count -> keepPace(startNanos, count));
+        if (engine.hasSnapshots()) {
+          sample.keep(export);
         }
-        NANOSECONDS.sleep((long) (1e9 * (double) count / listingsPerSecond) - elapsedNanos);
+      } catch (IOException e) {
+        failures.increment();
+        LockSupport.parkNanos(RETRY_NANOS);
       }
     }
-    if (engine.hasSnapshots()) {
-      sample.keep(new Sample.Export(scan.snapshot(), watched, listing == null));
+  }
+
+  /** Waits if the reading is ahead, and says whether to go on. */
+  private boolean keepPace(long startNanos, long count) {
+    listings.increment();
+    if (count % LISTINGS_PER_PAUSE != 0) {
+      return true;
     }
+    long elapsedNanos = System.nanoTime() - startNanos;
+    LockSupport.parkNanos((long) (1e9 * (double) count / listingsPerSecond) - elapsedNanos);
+    return !stopping && elapsedNanos < READ_NANOS;
   }
 }

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * it is due, on one of a few threads. Past a bound on those in flight they go late, but their due
  * times stand. Flat out, a request is due as soon as there is room for it.
  */
-final class Flow implements AutoCloseable {
+final class Flow implements Sender {
   private static final long STOP_CHECK_MILLIS = 100;
   private static final long DRAIN_SECONDS = 120;
 
@@ -39,20 +39,25 @@ final class Flow implements AutoCloseable {
   private final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
   private volatile boolean stopping;
 
-  /** Starts at once. */
+  /** For requests that take long to make, on a thread for each core. */
   Flow(Pace pace, LongFunction<Ready> maker) {
+    this(pace, Runtime.getRuntime().availableProcessors(), maker);
+  }
+
+  /** A thread that oversleeps sends all that is due by then, so fewer threads cost less. */
+  Flow(Pace pace, int threadCount, LongFunction<Ready> maker) {
     this.pace = pace;
     this.maker = maker;
     slots = new Semaphore(pace.maxInFlight);
     threads =
         Stream.generate(() -> Thread.ofPlatform().daemon().unstarted(this::run))
-            .limit(pace.perSecond > 0 ? Runtime.getRuntime().availableProcessors() : 0)
+            .limit(pace.perSecond > 0 ? threadCount : 0)
             .toList();
     threads.forEach(Thread::start);
   }
 
-  /** Waits until all is sent and answered, and throws if making or sending a request did. */
-  void join() throws InterruptedException {
+  @Override
+  public void join() throws InterruptedException {
     for (Thread thread : threads) {
       thread.join();
     }
@@ -65,7 +70,6 @@ final class Flow implements AutoCloseable {
     }
   }
 
-  /** Sends nothing more. */
   @Override
   public void close() {
     stopping = true;

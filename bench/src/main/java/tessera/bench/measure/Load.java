@@ -1,6 +1,7 @@
 package tessera.bench.measure;
 
 import java.time.Duration;
+import java.util.regex.Pattern;
 
 /**
  * What one driver sends in a run. An infinite rate means flat out.
@@ -9,6 +10,7 @@ import java.time.Duration;
  * @param updatesInFlight when flat out; 0 for the engine's own choice
  * @param queryClass the only class of query to send, or an empty string for all
  * @param besides what runs beside the searches
+ * @param features what is timed afterwards, while the updates go on
  * @param slice which of the drivers this is, from 0. The first loads the catalogue.
  */
 public record Load(
@@ -20,6 +22,7 @@ public record Load(
     double searchesPerSecond,
     String queryClass,
     Besides besides,
+    Features features,
     Duration warmUp,
     Duration duration,
     int slice,
@@ -30,4 +33,7 @@ public record Load(
    * @param exportRate the listings a second at which each export is read
    */
   public record Besides(int exports, double exportRate, int heavySearches) {}
+
+  /** The features whose whole names match, each for so long. */
+  public record Features(Pattern names, Duration each) {}
 }

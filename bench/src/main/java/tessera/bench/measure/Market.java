@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.joining;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import tessera.bench.engine.Query;
 import tessera.bench.engine.Update;
@@ -67,6 +68,16 @@ final class Market {
 
   Query query(long n) {
     return Query.of(workload.query(n));
+  }
+
+  Query query(long n, String kind) {
+    return Query.of(workload.query(n, kind));
+  }
+
+  Draw draw(long n) {
+    SplittableRandom random = random(n).split();
+    Supplier<Update> listing = () -> plain(random.nextLong(listings));
+    return new Draw(listing.get(), random, listing);
   }
 
   /** By turns: facets and a count of every listing in stock, and a page of 1,000 whole listings. */

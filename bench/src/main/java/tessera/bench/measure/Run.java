@@ -8,6 +8,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -44,6 +45,7 @@ public final class Run {
   private final Consumer<String> progress;
   private final Market market;
   private final Sample sample;
+  private final Tour tour;
 
   public Run(Engine engine, Load load, long seed, Consumer<String> progress) {
     this.engine = engine;
@@ -52,12 +54,14 @@ public final class Run {
     this.progress = progress;
     market = new Market(load.mix(), seed, load.listings());
     sample = new Sample(engine, market.saleId());
+    tour = new Tour(engine, load.features(), market, sample);
   }
 
   public Result run() throws InterruptedException {
     double loadedPerSecond = load.slice() == 0 ? loadCatalogue() : Double.NaN;
     awaitEverywhere(LOADED);
     double loadedBytes = stats(engine.primary()).indexBytes();
+    Map<String, Long> digests = tour.digests();
 
     long startNanos = System.nanoTime() + load.warmUp().toNanos();
     var window = new Timings.Window(startNanos, startNanos + load.duration().toNanos());
@@ -65,7 +69,9 @@ public final class Run {
     Figures figures;
     try (var traffic = new Traffic(engine, load, market, sample, window)) {
       timeline = watch(traffic, startNanos);
-      traffic.finish();
+      traffic.finishReads();
+      Map<String, Double> featureRates = tour.time();
+      traffic.finishWrites();
       figures = new Figures(timeline.stream().filter(moment -> moment.seconds() >= 0).toList());
       if (load.updatesPerSecond() > 0) {
         figures.addWrites(traffic);
@@ -74,6 +80,7 @@ public final class Run {
         figures.addSearches(traffic);
       }
       figures.addBesides(load.besides(), traffic);
+      featureRates.forEach((name, rate) -> figures.put(name + "/s", rate));
       figures.addProcesses(traffic);
     }
     figures.put("first load/s", loadedPerSecond);
@@ -82,7 +89,7 @@ public final class Run {
 
     List<Optional<String>> checks = load.slice() == 0 ? check() : List.of();
     List<String> faults = checks.stream().flatMap(Optional::stream).toList();
-    return new Result(seed, figures.byName(), timeline, checks.size(), faults);
+    return new Result(seed, figures.byName(), timeline, checks.size(), faults, digests);
   }
 
   /** Returns the listings acknowledged a second. */
@@ -217,6 +224,7 @@ public final class Run {
       Server server = engine.readers().get(checks.size() % engine.readers().size());
       checks.add(sample.fault(query, engine.read(server, query).orTimeout(1, MINUTES).join()));
     }
+    checks.addAll(tour.check());
     return checks;
   }
 }

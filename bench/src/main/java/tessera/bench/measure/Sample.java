@@ -43,7 +43,7 @@ final class Sample {
   private record Read(Query query, Answer answer) {}
 
   /** The watched listings that an export gave, before it ended or was left. */
-  record Export(long snapshot, List<String> listings, boolean whole) {}
+  record Export(String request, long snapshot, List<String> listings, boolean whole) {}
 
   private final Engine engine;
   private final Set<String> watchedIds = ConcurrentHashMap.newKeySet();
@@ -143,11 +143,12 @@ final class Sample {
         .toList();
   }
 
-  /** Says what is wrong with an export of the whole catalogue, if anything. */
+  /** Says what is wrong with an export of whole listings, if anything. */
   Optional<String> fault(Export export) {
     Iterator<ObjectNode> expected =
         oracle
-            .export(engine.hasSnapshots() ? export.snapshot : oracle.seq(), Json.object())
+            .export(
+                engine.hasSnapshots() ? export.snapshot : oracle.seq(), Json.parse(export.request))
             .filter(listing -> Aisles.isWatched(listing.path("category").asString("")))
             .iterator();
     for (String listing : export.listings) {

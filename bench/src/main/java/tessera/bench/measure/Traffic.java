@@ -23,8 +23,7 @@ final class Traffic implements AutoCloseable {
 
   private static final int BACK_OFF_MILLIS = 250;
 
-  /** When one class of query is wanted, each is the first of its class among so many. */
-  private static final int QUERIES_PER_DRAW = 1_000;
+  private static final int READS_PER_THREAD_SECOND = 25_000;
 
   final Timings acks;
   final Timings searches;
@@ -41,7 +40,8 @@ final class Traffic implements AutoCloseable {
   private final Market market;
   private final Sample sample;
   private final Timings.Window window;
-  private final List<Flow> flows;
+  private final List<Sender> writers;
+  private final List<Sender> readers;
 
   /** Starts at once. */
   Traffic(Engine engine, Load load, Market market, Sample sample, Timings.Window window) {
@@ -61,36 +61,34 @@ final class Traffic implements AutoCloseable {
             Freshness.PROBES_PER_SECOND * Freshness.GIVE_UP_SECONDS,
             Long.MAX_VALUE);
     Load.Besides besides = load.besides();
-    var heavyPace =
-        new Flow.Pace(
-            besides.heavySearches() > 0 ? Double.POSITIVE_INFINITY : 0,
-            besides.heavySearches(),
-            Long.MAX_VALUE);
-    exporters = new Exporters(engine, sample, besides.exports(), besides.exportRate());
-    flows =
-        List.of(
-            new Flow(writePace(), this::batch),
-            new Flow(readPace(), this::read),
-            new Flow(heavyPace, this::heavyRead),
-            new Flow(probes, freshness::probe));
+    exporters = new Exporters(engine, sample, "{}", besides.exports(), besides.exportRate());
+    writers = List.of(new Flow(writePace(), this::batch), new Flow(probes, freshness::probe));
+    readers = List.of(shoppers(), new Circuit(besides.heavySearches(), this::heavyRead), exporters);
   }
 
-  /** Sends nothing more, and waits for the answers to what was sent. */
-  void finish() throws InterruptedException {
-    flows.forEach(Flow::close);
-    exporters.finish();
-    for (Flow flow : flows) {
-      flow.join();
-    }
-    acks.expect(writePace().perSecond());
+  /** Sends no more reads, and waits for the answers to those that were sent. */
+  void finishReads() throws InterruptedException {
+    finish(readers);
     searches.expect(load.searchesPerSecond());
+  }
+
+  void finishWrites() throws InterruptedException {
+    finish(writers);
+    acks.expect(writePace().perSecond());
   }
 
   @Override
   public void close() {
-    flows.forEach(Flow::close);
-    exporters.close();
+    readers.forEach(Sender::close);
+    writers.forEach(Sender::close);
     freshness.close();
+  }
+
+  private static void finish(List<Sender> senders) throws InterruptedException {
+    senders.forEach(Sender::close);
+    for (Sender sender : senders) {
+      sender.join();
+    }
   }
 
   private Flow.Pace writePace() {
@@ -103,11 +101,14 @@ final class Traffic implements AutoCloseable {
         Long.MAX_VALUE);
   }
 
-  private Flow.Pace readPace() {
-    boolean paced = Double.isFinite(load.searchesPerSecond());
-    int perReplica = paced ? MAX_READS_IN_FLIGHT_PER_REPLICA : SATURATING_READS_PER_REPLICA;
-    return new Flow.Pace(
-        load.searchesPerSecond(), perReplica * engine.readers().size(), Long.MAX_VALUE);
+  private Sender shoppers() {
+    double perSecond = load.searchesPerSecond();
+    int replicas = engine.readers().size();
+    if (Double.isInfinite(perSecond)) {
+      return new Circuit(SATURATING_READS_PER_REPLICA * replicas, this::read);
+    }
+    var pace = new Flow.Pace(perSecond, MAX_READS_IN_FLIGHT_PER_REPLICA * replicas, Long.MAX_VALUE);
+    return new Flow(pace, (int) Math.ceil(perSecond / READS_PER_THREAD_SECOND), this::read);
   }
 
   /** The number, among all the drivers' requests, of this one's n-th. */
@@ -166,14 +167,6 @@ final class Traffic implements AutoCloseable {
   }
 
   private Query query(long n) {
-    if (load.queryClass().isEmpty()) {
-      return market.query(n);
-    }
-    return LongStream.range(n * QUERIES_PER_DRAW, (n + 1) * QUERIES_PER_DRAW)
-        .mapToObj(market::query)
-        .filter(query -> query.kind().equals(load.queryClass()))
-        .findFirst()
-        .orElseThrow(
-            () -> new IllegalArgumentException("no query is of class " + load.queryClass()));
+    return load.queryClass().isEmpty() ? market.query(n) : market.query(n, load.queryClass());
   }
 }

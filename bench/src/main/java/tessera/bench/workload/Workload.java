@@ -4,9 +4,14 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.Function;
 
 /** The reference marketplace workload. Every line is a pure function of the seed and its number. */
 public final class Workload {
+  /** The classes of query in the mix. */
+  public static final List<String> CLASSES =
+      List.of("keywords", "filtered", "sorted", "faceted", "browse", "get");
+
   private static final int CATEGORIES = 2_000;
   private static final int CATEGORIES_PER_DEPARTMENT = 50;
   private static final int COMMON_WORDS = 200_000;
@@ -110,32 +115,47 @@ public final class Workload {
   /** One request with its class. 70% of searches repeat with Zipf skew; 30% are drawn afresh. */
   public String query(long n) {
     SplittableRandom draw = random(4, n, 0);
-    if (draw.nextInt(10) == 0) {
-      return "{\"class\":\"get\",\"id\":\"" + id(pick(draw)) + "\"}";
-    }
+    return draw.nextInt(10) == 0 ? get(draw) : search(draw, Workload::classInMix);
+  }
+
+  /** A request of one of the {@link #CLASSES}, drawn as the mix's are. */
+  public String query(long n, String kind) {
+    SplittableRandom draw = random(4, n, 0);
+    return kind.equals("get") ? get(draw) : search(draw, _ -> kind);
+  }
+
+  private String get(SplittableRandom draw) {
+    return "{\"class\":\"get\",\"id\":\"" + id(pick(draw)) + "\"}";
+  }
+
+  private String search(SplittableRandom draw, Function<SplittableRandom, String> kindOf) {
     SplittableRandom r =
         draw.nextInt(10) < 7 ? random(5, zipf(draw, REPEATED_QUERIES, 0.9), 0) : draw;
     Listing wanted = listing(r.nextLong(catalog), 0);
     String q = "\"q\":\"" + keywords(r, wanted) + "\",";
-    int kind = r.nextInt(90);
-    if (kind < 40) {
-      return search("keywords", q);
-    }
-    if (kind < 65) {
-      return search("filtered", q + filter(r, wanted));
-    }
-    if (kind < 77) {
-      return search("sorted", q + sort(r));
-    }
-    if (kind < 85) {
-      return search("faceted", q + "\"facets\":[\"brand\",\"category\",\"condition\"],");
-    }
-    String aisle = "\"filter\":{\"category\":\"c" + wanted.category() + "\",\"stock\":{\"gt\":0}},";
-    return search("browse", aisle + (r.nextBoolean() ? sort(r) : ""));
+    String kind = kindOf.apply(r);
+    String members =
+        switch (kind) {
+          case "keywords" -> q;
+          case "filtered" -> q + filter(r, wanted);
+          case "sorted" -> q + sort(r);
+          case "faceted" -> q + "\"facets\":[\"brand\",\"category\",\"condition\"],";
+          case "browse" -> aisle(wanted) + (r.nextBoolean() ? sort(r) : "");
+          default -> throw new IllegalArgumentException("no query is of class " + kind);
+        };
+    return "{\"class\":\"" + kind + "\",\"search\":{" + members + FIELDS + "}}";
   }
 
-  private static String search(String kind, String members) {
-    return "{\"class\":\"" + kind + "\",\"search\":{" + members + FIELDS + "}}";
+  private static String classInMix(SplittableRandom r) {
+    int share = r.nextInt(90);
+    if (share < 65) {
+      return share < 40 ? "keywords" : "filtered";
+    }
+    return share < 77 ? "sorted" : share < 85 ? "faceted" : "browse";
+  }
+
+  private static String aisle(Listing wanted) {
+    return "\"filter\":{\"category\":\"c" + wanted.category() + "\",\"stock\":{\"gt\":0}},";
   }
 
   private static String sort(SplittableRandom r) {

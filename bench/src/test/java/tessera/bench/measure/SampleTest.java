@@ -37,10 +37,10 @@ class SampleTest {
   void anExportMustBeTheStartOfItsSnapshotAndAllOfItIfItEnded() {
     Sample sample = twoOverlappingPuts(true, 1, 2);
     List<String> first = List.of("{\"id\":\"a\",\"category\":\"c1\",\"stock\":10}");
-    sample.keep(new Sample.Export(1, first, true));
-    sample.keep(new Sample.Export(2, List.of(), false));
-    sample.keep(new Sample.Export(2, first, false));
-    sample.keep(new Sample.Export(2, List.of(), true));
+    sample.keep(new Sample.Export("{}", 1, first, true));
+    sample.keep(new Sample.Export("{}", 2, List.of(), false));
+    sample.keep(new Sample.Export("{}", 2, first, false));
+    sample.keep(new Sample.Export("{}", 2, List.of(), true));
     sample.applyWrites();
     assertThat(sample.checkKeptReads())
         .map(Optional::isPresent)

@@ -1,0 +1,207 @@
+package tessera.bench.measure;
+
+import static java.util.concurrent.TimeUnit.MINUTES;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.LongFunction;
+import java.util.function.LongSupplier;
+import java.util.stream.LongStream;
+import tessera.bench.engine.Engine;
+import tessera.bench.engine.Engine.Answer;
+import tessera.bench.engine.Engine.Server;
+import tessera.bench.engine.Query;
+import tessera.bench.engine.Scan;
+import tessera.verify.oracle.Json;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * Times features one after another, flat out, on the first replica.
+ *
+ * <p>The oracle holds too few listings to judge a search for a common word. So each feature is
+ * checked twice: as it is timed, by comparing the engines' answers before any update; and at the
+ * end, on the aged index, by the oracle, with a filter that confines it to a watched category.
+ */
+final class Tour {
+  private static final int CHECKED_SEARCHES = 8;
+  private static final int CHECKED_LISTINGS = 20_000;
+  private static final int IN_FLIGHT_OF_MIX = 64;
+
+  /** Beyond any query of the mix that a run can reach. */
+  private static final long FIRST_TIMED = 1L << 59;
+
+  private final Engine engine;
+  private final Server replica;
+  private final Market market;
+  private final Sample sample;
+  private final List<Feature> features;
+  private final Duration each;
+
+  Tour(Engine engine, Load.Features wanted, Market market, Sample sample) {
+    this.engine = engine;
+    this.replica = engine.readers().getFirst();
+    this.market = market;
+    this.sample = sample;
+    this.features = Features.matching(wanted.names());
+    this.each = wanted.each();
+    if (features.isEmpty() && !wanted.names().pattern().isEmpty()) {
+      throw new IllegalArgumentException("no feature's name matches " + wanted.names());
+    }
+  }
+
+  /** By search, a hash of its answer. Call it before any update. */
+  Map<String, Long> digests() {
+    Map<String, CompletableFuture<Answer>> answers = new LinkedHashMap<>();
+    for (Feature feature : features) {
+      if (feature instanceof Feature.Search search && search.compared()) {
+        LongStream.range(0, CHECKED_SEARCHES)
+            .mapToObj(n -> search.body().apply(market.draw(n)))
+            .forEach(body -> answers.put(body, walk(search, body, () -> {})));
+        answers.values().forEach(Tour::await);
+      }
+    }
+    Map<String, Long> digests = new LinkedHashMap<>();
+    answers.forEach((body, answer) -> digests.put(body, digest(body, await(answer))));
+    return digests;
+  }
+
+  /** By feature, its searches or its exported listings a second. */
+  Map<String, Double> time() throws InterruptedException {
+    Map<String, Double> rates = new LinkedHashMap<>();
+    for (Feature feature : features) {
+      var served = new LongAdder();
+      double perSecond =
+          switch (feature) {
+            case Feature.OfMix(String kind) ->
+                rate(IN_FLIGHT_OF_MIX, served, n -> read(market.query(n, kind), served::increment));
+            case Feature.Search search ->
+                rate(
+                    search.inFlight(),
+                    served,
+                    n -> walk(search, search.body().apply(market.draw(n)), served::increment));
+            case Feature.Export(String _, String request) -> {
+              var exporter = new Exporters(engine, sample, request, 1, Double.POSITIVE_INFINITY);
+              yield rate(exporter, exporter::listings);
+            }
+          };
+      rates.put(feature.name(), perSecond);
+    }
+    return rates;
+  }
+
+  /** What is wrong with each answer checked, if anything. The writes must have stopped. */
+  List<Optional<String>> check() {
+    List<Optional<String>> checks = new ArrayList<>();
+    for (Feature feature : features) {
+      switch (feature) {
+        case Feature.OfMix _ -> {}
+        case Feature.Search search -> {
+          if (search.compared() || engine.hasSnapshots()) {
+            LongStream.iterate(0, n -> n + 1)
+                .mapToObj(market::draw)
+                .filter(draw -> Aisles.holds(draw.listing().line()))
+                .limit(CHECKED_SEARCHES)
+                .forEach(draw -> checks.add(check(search, draw)));
+          }
+        }
+        case Feature.Export export -> checks.add(check(export));
+      }
+    }
+    return checks;
+  }
+
+  private double rate(int inFlight, LongAdder served, LongFunction<CompletableFuture<?>> send)
+      throws InterruptedException {
+    return rate(new Circuit(inFlight, n -> _ -> send.apply(FIRST_TIMED + n)), served::sum);
+  }
+
+  /** Half as long again goes first, to warm what the feature alone uses. */
+  private double rate(Sender sender, LongSupplier count) throws InterruptedException {
+    double perSecond;
+    try (sender) {
+      NANOSECONDS.sleep(each.toNanos() / 2);
+      long startNanos = System.nanoTime();
+      long before = count.getAsLong();
+      NANOSECONDS.sleep(each.toNanos());
+      perSecond = (double) (count.getAsLong() - before) * 1e9 / (System.nanoTime() - startNanos);
+    }
+    sender.join();
+    return perSecond;
+  }
+
+  private CompletableFuture<Answer> read(Query query, Runnable onServed) {
+    return engine
+        .read(replica, query)
+        .thenApply(
+            answer -> {
+              if (answer.served()) {
+                onServed.run();
+              }
+              return answer;
+            });
+  }
+
+  /** The first page's answer, with the hits of all the pages. */
+  private CompletableFuture<Answer> walk(Feature.Search search, String body, Runnable onServed) {
+    if (search.pages() == 1) {
+      return read(new Query(search.name(), body), onServed);
+    }
+    return walk((ObjectNode) Json.parse(body), search.pages(), Json.object(), onServed);
+  }
+
+  private CompletableFuture<Answer> walk(
+      ObjectNode request, int pages, ObjectNode whole, Runnable onServed) {
+    return read(new Query("page", request.toString()), onServed)
+        .thenCompose(
+            answer -> {
+              JsonNode page = answer.served() ? answer.body().get() : Json.object();
+              if (whole.isEmpty()) {
+                whole.setAll((ObjectNode) page);
+              } else if (page.get("hits") instanceof ArrayNode hits) {
+                whole.withArray("hits").addAll(hits);
+              }
+              return pages > 1 && page.has("next")
+                  ? walk(request.set("after", page.get("next")), pages - 1, whole, onServed)
+                  : CompletableFuture.completedFuture(new Answer(answer.served(), () -> whole));
+            });
+  }
+
+  private static long digest(String body, Answer answer) {
+    if (!answer.served()) {
+      throw new IllegalStateException(body + " was refused");
+    }
+    ObjectNode agreed = ((ObjectNode) answer.body().get()).retain("hits", "total", "facets");
+    // Past the bound on counting, the peers take their facets from other matches than Tessera does.
+    return Json.hash(agreed.at("/total/exact").asBoolean() ? agreed : agreed.without("facets"));
+  }
+
+  private Optional<String> check(Feature.Search search, Draw draw) {
+    var confined = (ObjectNode) Json.parse(search.body().apply(draw));
+    confined.withObject("/filter").put("category", draw.text("category"));
+    Answer answer = await(walk(search, confined.toString(), () -> {}));
+    confined.put("limit", search.pages() * confined.path("limit").asInt(20));
+    return sample.fault(new Query(search.name(), confined.toString()), answer);
+  }
+
+  private Optional<String> check(Feature.Export export) {
+    try (Scan scan = engine.export(replica, export.request())) {
+      return sample.fault(Exporters.read(scan, export.request(), n -> n < CHECKED_LISTINGS));
+    } catch (IOException e) {
+      return Optional.of(export.name() + " failed: " + e.getMessage());
+    }
+  }
+
+  private static Answer await(CompletableFuture<Answer> answer) {
+    return answer.orTimeout(2, MINUTES).join();
+  }
+}
