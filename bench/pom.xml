@@ -16,6 +16,11 @@
       <artifactId>tessera-verify</artifactId>
     </dependency>
     <dependency>
+      <!-- Only to read a secrets file. -->
+      <groupId>tessera</groupId>
+      <artifactId>tessera-cluster</artifactId>
+    </dependency>
+    <dependency>
       <groupId>info.picocli</groupId>
       <artifactId>picocli</artifactId>
     </dependency>
@@ -38,6 +43,8 @@
             <bannedDependencies>
               <includes>
                 <include>tessera:tessera-index</include>
+                <include>tessera:tessera-store</include>
+                <include>tessera:tessera-cluster</include>
                 <include>tessera:tessera-client</include>
                 <include>tessera:tessera-verify</include>
               </includes>

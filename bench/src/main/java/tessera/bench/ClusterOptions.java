@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
@@ -12,6 +13,8 @@ import picocli.CommandLine.Spec;
 import tessera.bench.cluster.Address;
 import tessera.bench.cluster.ClusterLimits;
 import tessera.bench.cluster.LocalCluster;
+import tessera.bench.cluster.SecretsOption;
+import tessera.client.Credentials;
 
 /** The flags that say which cluster a command drives. */
 final class ClusterOptions {
@@ -43,21 +46,24 @@ final class ClusterOptions {
   @Option(names = "--max-pinned-mib", description = "0 leaves it to the cluster.")
   long maxPinnedMib = 0;
 
+  @Mixin SecretsOption secrets;
+
   ClusterLimits limits() {
     return new ClusterLimits(maxLag, pinLease, maxPinAge, maxPinnedMib << 20);
   }
 
   /** The nodes of a running cluster, or none if one is to be started. */
-  List<Address> runningNodes() {
+  List<Address> runningNodes() throws IOException {
+    Credentials credentials = secrets.security().credentials();
     return running == null || directory != null
         ? List.of()
-        : running.stream().map(http -> new Address(http, http)).toList();
+        : running.stream().map(http -> new Address(http, http, credentials)).toList();
   }
 
   LocalCluster start() throws IOException, InterruptedException {
     if (directory == null || running != null) {
       throw new ParameterException(spec.commandLine(), "Give either --dir or --to");
     }
-    return LocalCluster.create(directory, replicas, limits());
+    return LocalCluster.create(directory, replicas, limits(), secrets.security());
   }
 }

@@ -38,7 +38,7 @@ final class Exposure {
         throw new Failure(
             address
                 + " is not a loopback address, and nothing here is encrypted or authenticated;"
-                + " add --secrets FILE or, on a network that you trust, --insecure");
+                + " add --secrets FILE; or, on a network that you trust, add --insecure");
       }
     }
   }

@@ -18,17 +18,25 @@ public final class LocalCluster implements AutoCloseable {
 
   private final Path directory;
   private final List<String> upCommand;
+  private final Security security;
   private final Thread killOnExit = new Thread(this::killAll);
   private volatile List<LocalProcess> coordinators = List.of();
   private volatile List<LocalProcess> nodes = List.of();
 
-  private LocalCluster(Path directory, List<String> upCommand) {
+  private LocalCluster(Path directory, List<String> upCommand, Security security) {
+    this.security = security;
     this.directory = directory;
     this.upCommand = upCommand;
   }
 
   /** Creates a primary and its replicas in a new or empty directory, and waits until all serve. */
   public static LocalCluster create(Path directory, int replicas, ClusterLimits limits)
+      throws IOException, InterruptedException {
+    return create(directory, replicas, limits, Security.NONE);
+  }
+
+  public static LocalCluster create(
+      Path directory, int replicas, ClusterLimits limits, Security security)
       throws IOException, InterruptedException {
     Files.createDirectories(directory);
     try (Stream<Path> files = Files.list(directory)) {
@@ -38,7 +46,8 @@ public final class LocalCluster implements AutoCloseable {
     }
     List<String> up = new ArrayList<>(List.of("up", "--replicas=" + replicas));
     up.addAll(limits.flags());
-    LocalCluster cluster = new LocalCluster(directory.toAbsolutePath(), up);
+    up.addAll(security.flags());
+    LocalCluster cluster = new LocalCluster(directory.toAbsolutePath(), up, security);
     Runtime.getRuntime().addShutdownHook(cluster.killOnExit);
     try {
       cluster.up();
@@ -51,6 +60,10 @@ public final class LocalCluster implements AutoCloseable {
 
   public Path directory() {
     return directory;
+  }
+
+  public Security security() {
+    return security;
   }
 
   public List<LocalProcess> coordinators() {
@@ -66,7 +79,9 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   public List<Address> addresses() {
-    return nodes.stream().map(LocalProcess::address).toList();
+    return nodes.stream()
+        .map(node -> new Address(node.name(), node.address().http(), security.credentials()))
+        .toList();
   }
 
   /** Starts again what the directory holds, and waits until all serve. */

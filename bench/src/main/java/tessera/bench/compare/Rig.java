@@ -5,10 +5,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Spec;
+import tessera.bench.cluster.SecretsOption;
+import tessera.bench.cluster.Security;
 import tessera.bench.engine.Cores;
 import tessera.bench.engine.Engine;
 import tessera.bench.engine.Site;
@@ -29,9 +32,13 @@ final class Rig {
     Engine start(Http http, Site site) throws IOException, InterruptedException;
   }
 
-  record Contender(String name, String javaOptions, Starter starter) {
+  record Contender(String name, String javaOptions, Security security, Starter starter) {
+    Contender(String name, String javaOptions, Starter starter) {
+      this(name, javaOptions, Security.NONE, starter);
+    }
+
     String describe() {
-      return (name + " " + javaOptions).strip();
+      return (name + " " + javaOptions).strip() + (security.tls() == null ? "" : " with TLS");
     }
   }
 
@@ -66,10 +73,13 @@ final class Rig {
       description = "Of an engine's first run. Each later run takes the next.")
   long seed = 1;
 
-  Contender tessera(String name, Path checkout, String options) {
+  @Mixin SecretsOption secrets;
+
+  Contender tessera(String name, Path checkout, String options) throws IOException {
     return new Contender(
         name,
         options,
+        secrets.security(),
         (http, site) -> TesseraEngine.start(http, site, checkout, replicas, options));
   }
 
@@ -93,7 +103,7 @@ final class Rig {
       for (Contender contender : contenders) {
         Path logs =
             out.resolve("logs").resolve(contender.name + "-" + runs.of(contender.name).size());
-        try (var http = new Http();
+        try (var http = new Http(contender.security);
             var site = new Site(scratch, logs, cores)) {
           measure(contender.name, contender.starter.start(http, site), load, runs);
         }

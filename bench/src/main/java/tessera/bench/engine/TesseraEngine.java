@@ -12,6 +12,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import tessera.bench.cluster.Security;
 import tessera.bench.http.Http;
 import tessera.bench.http.Request;
 import tessera.client.Reply;
@@ -32,7 +33,7 @@ public record TesseraEngine(
   public static Engine start(Http http, Site site, Path checkout, int replicas, String javaOptions)
       throws IOException, InterruptedException {
     String launcher = checkout.resolve("bin/tessera").toAbsolutePath().toString();
-    String coordinators = startCoordinators(site, launcher);
+    String coordinators = startCoordinators(site, launcher, http.security());
     List<Server> nodes = new ArrayList<>();
     for (int i = 0; i <= replicas; i++) {
       int port = site.ports(2);
@@ -45,7 +46,7 @@ public record TesseraEngine(
               "--coordinators=" + coordinators,
               "--http=" + Site.loopback(port),
               "--peer=" + Site.loopback(port + 1));
-      long pid = site.startServer(i, "-Xmx4g " + javaOptions, command);
+      long pid = site.startServer(i, "-Xmx4g " + javaOptions, http.security().addTo(command));
       nodes.add(new Server(Site.loopback(port), OptionalLong.of(pid)));
       if (i == 1) {
         // Only while there are two is the first node sure to be the primary or its standby.
@@ -71,7 +72,8 @@ public record TesseraEngine(
     return new TesseraEngine(http, primaries.getFirst(), replicas, true, SATURATING_UPDATES);
   }
 
-  private static String startCoordinators(Site site, String launcher) throws IOException {
+  private static String startCoordinators(Site site, String launcher, Security security)
+      throws IOException {
     List<String> members = new ArrayList<>();
     for (int i = 0; i < COORDINATORS; i++) {
       members.add(Site.loopback(site.ports(PORTS_PER_COORDINATOR)));
@@ -82,10 +84,13 @@ public record TesseraEngine(
       String data = "--data=" + site.data(name);
       site.startHelper(
           name,
-          List.of(launcher, "coordinator", "--id=" + id, "--ensemble=" + ensemble, data, "--new"));
+          security.addTo(
+              List.of(
+                  launcher, "coordinator", "--id=" + id, "--ensemble=" + ensemble, data, "--new")));
     }
     site.startHelper(
-        "init", List.of(launcher, "init", "--coordinators=" + ensemble, "--timeout=5m"));
+        "init",
+        security.addTo(List.of(launcher, "init", "--coordinators=" + ensemble, "--timeout=5m")));
     return ensemble;
   }
 
@@ -149,7 +154,7 @@ public record TesseraEngine(
 
   @Override
   public Scan export(Server server, String request) throws IOException {
-    return TesseraScan.open(server, request);
+    return TesseraScan.open(server, http.security().credentials(), request);
   }
 
   /** A node that is down or paused tells nothing, and the run goes on. */

@@ -8,8 +8,10 @@ import java.io.InputStreamReader;
 import java.io.OutputStream;
 import java.net.HttpURLConnection;
 import java.net.URI;
+import javax.net.ssl.HttpsURLConnection;
 import org.jspecify.annotations.Nullable;
 import tessera.bench.engine.Engine.Server;
+import tessera.client.Credentials;
 import tessera.verify.oracle.Json;
 
 /** Reads an export from a blocking socket, without the cost of parsing its listings. */
@@ -18,9 +20,15 @@ record TesseraScan(HttpURLConnection connection, BufferedReader lines, long snap
   private static final String LISTING = "{\"listing\":";
   private static final int TIMEOUT_MILLIS = 30_000;
 
-  static Scan open(Server server, String request) throws IOException {
-    URI address = URI.create("http://" + server.http() + "/v1/export");
+  static Scan open(Server server, Credentials credentials, String request) throws IOException {
+    URI address = URI.create(credentials.url(server.http(), "/v1/export"));
     var connection = (HttpURLConnection) address.toURL().openConnection();
+    credentials
+        .authorization()
+        .ifPresent(key -> connection.setRequestProperty("Authorization", key));
+    if (connection instanceof HttpsURLConnection https) {
+      credentials.tls().ifPresent(tls -> https.setSSLSocketFactory(tls.getSocketFactory()));
+    }
     connection.setConnectTimeout(TIMEOUT_MILLIS);
     connection.setReadTimeout(TIMEOUT_MILLIS);
     connection.setDoOutput(true);

@@ -11,6 +11,7 @@ import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
@@ -18,6 +19,7 @@ import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 import tessera.bench.cluster.ClusterLimits;
 import tessera.bench.cluster.LocalCluster;
+import tessera.bench.cluster.SecretsOption;
 import tessera.bench.traffic.Plan;
 
 /** {@code bin/tessera-bench faults}. */
@@ -83,6 +85,8 @@ public final class FaultsCommand implements Callable<Integer> {
   @Option(names = "--seed", description = "Decides the writes, and the faults' order and details.")
   long seed = 1;
 
+  @Mixin SecretsOption secrets;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     List<Aim> aims = aims();
@@ -99,7 +103,8 @@ public final class FaultsCommand implements Callable<Integer> {
     }
     ClusterLimits limits = new ClusterLimits(maxLag, pinLease, MAX_PIN_AGE, 0);
     Timing timing = new Timing(maxLag, Optional.ofNullable(hold), healLimit);
-    try (LocalCluster cluster = LocalCluster.create(directory, replicas, limits);
+    try (LocalCluster cluster =
+            LocalCluster.create(directory, replicas, limits, secrets.security());
         Stage stage = new Stage(cluster)) {
       stage.prepareFor(kinds, sandbox);
       FaultReport report =

@@ -50,7 +50,7 @@ final class Flood implements AutoCloseable {
   private volatile boolean stopping;
 
   Flood(List<Address> addresses, Workload workload) {
-    nodes = addresses.stream().map(node -> new NodeClient(node.http(), CALL_TIMEOUT)).toList();
+    nodes = addresses.stream().map(node -> node.client(CALL_TIMEOUT)).toList();
     this.workload = workload;
   }
 

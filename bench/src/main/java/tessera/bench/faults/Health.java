@@ -9,6 +9,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import javax.net.SocketFactory;
+import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 import tessera.bench.cluster.Await;
 import tessera.bench.cluster.LocalCluster;
@@ -32,7 +34,7 @@ final class Health implements AutoCloseable {
   Health(LocalCluster cluster, Driver driver) {
     this.cluster = cluster;
     this.driver = driver;
-    operator = new NodeClient(cluster.addresses().getFirst().http(), CALL_TIMEOUT);
+    operator = cluster.addresses().getFirst().client(CALL_TIMEOUT);
   }
 
   /**
@@ -113,9 +115,16 @@ final class Health implements AutoCloseable {
   }
 
   /** Whether the answer to ZooKeeper's own status command has this text. */
-  private static boolean says(LocalProcess coordinator, String text) {
+  private boolean says(LocalProcess coordinator, String text) {
+    SocketFactory sockets =
+        cluster
+            .security()
+            .credentials()
+            .tls()
+            .<SocketFactory>map(SSLContext::getSocketFactory)
+            .orElseGet(SocketFactory::getDefault);
     try (Socket socket =
-        new Socket(InetAddress.getLoopbackAddress(), Ports.ofCoordinator(coordinator))) {
+        sockets.createSocket(InetAddress.getLoopbackAddress(), Ports.ofCoordinator(coordinator))) {
       socket.setSoTimeout(COORDINATOR_TIMEOUT_MILLIS);
       socket.getOutputStream().write("srvr".getBytes(US_ASCII));
       return new String(socket.getInputStream().readAllBytes(), US_ASCII).contains(text);

@@ -6,10 +6,12 @@ import java.time.Duration;
 import java.util.LongSummaryStatistics;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import tessera.bench.cluster.Await;
 import tessera.bench.cluster.ClusterLimits;
 import tessera.bench.cluster.LocalCluster;
+import tessera.bench.cluster.SecretsOption;
 import tessera.bench.traffic.Driver;
 import tessera.bench.workload.Workload;
 
@@ -45,9 +47,12 @@ public final class OverloadCommand implements Callable<Integer> {
   @Option(names = "--seed")
   long seed = 1;
 
+  @Mixin SecretsOption secrets;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
-    try (LocalCluster cluster = LocalCluster.create(directory, replicas, LIMITS);
+    try (LocalCluster cluster =
+            LocalCluster.create(directory, replicas, LIMITS, secrets.security());
         Driver driver = new Driver(cluster.addresses(), PATIENCE);
         Health health = new Health(cluster, driver);
         Flood flood = new Flood(cluster.addresses(), new Workload(seed, listings))) {

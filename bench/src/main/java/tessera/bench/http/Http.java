@@ -19,6 +19,7 @@ import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpClientCodec;
 import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.URI;
 import java.util.Deque;
@@ -27,6 +28,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import org.jspecify.annotations.Nullable;
+import tessera.bench.cluster.Security;
 import tessera.client.Reply;
 
 /** Opens as many connections to a server as it has requests in flight, which callers bound. */
@@ -37,14 +39,24 @@ public final class Http implements AutoCloseable {
   private static final int MAX_ANSWER_BYTES = 64 << 20;
   private static final int CALL_TIMEOUT_SECONDS = 120;
 
+  private final Security security;
   private final EventLoopGroup loops;
   private final Map<String, Deque<Connection>> idleByAddress = new ConcurrentHashMap<>();
 
   public Http() {
+    this(Security.NONE);
+  }
+
+  public Http(Security security) {
+    this.security = security;
     int threads = Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 2);
     loops =
         new MultiThreadIoEventLoopGroup(
             threads, new DefaultThreadFactory("http", true), NioIoHandler.newFactory());
+  }
+
+  public Security security() {
+    return security;
   }
 
   /** Sends to HOST:PORT. The future never fails, and has no time limit. */
@@ -52,6 +64,10 @@ public final class Http implements AutoCloseable {
     Deque<Connection> idle =
         idleByAddress.computeIfAbsent(address, _ -> new ConcurrentLinkedDeque<>());
     FullHttpRequest encoded = request.encode(address);
+    security
+        .credentials()
+        .authorization()
+        .ifPresent(key -> encoded.headers().add("Authorization", key));
     Connection connection = idle.pollFirst();
     while (connection != null && !connection.connected.channel().isActive()) {
       connection = idle.pollFirst();
@@ -89,6 +105,14 @@ public final class Http implements AutoCloseable {
                   new ChannelInitializer<>() {
                     @Override
                     protected void initChannel(Channel channel) {
+                      SslContext tls = security.tls();
+                      if (tls != null) {
+                        channel
+                            .pipeline()
+                            .addLast(
+                                tls.newHandler(
+                                    channel.alloc(), server.getHost(), server.getPort()));
+                      }
                       var aggregator = new HttpObjectAggregator(MAX_ANSWER_BYTES);
                       channel
                           .pipeline()

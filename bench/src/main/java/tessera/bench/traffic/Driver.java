@@ -55,7 +55,7 @@ public final class Driver implements AutoCloseable {
 
   /** A call with no answer within the timeout is recorded as having none. */
   public Driver(List<Address> addresses, Duration timeout) {
-    addresses.forEach(node -> clients.put(node.name(), new NodeClient(node.http(), timeout)));
+    addresses.forEach(node -> clients.put(node.name(), node.client(timeout)));
     nodes = List.copyOf(clients.keySet());
   }
 
