@@ -3,6 +3,7 @@ package tessera.cluster;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
+import tessera.store.env.FadingSum;
 
 /**
  * The batches that a primary has taken and not yet answered, wherever they wait: to be parsed, to
@@ -31,8 +32,7 @@ final class Backlog {
 
   private final SequencedSet<Entry> entries = new LinkedHashSet<>();
   private long costBytes;
-  private double answeredBytes;
-  private long answeredNanos;
+  private final FadingSum answeredBytes = new FadingSum(MAX_WAIT);
   private long calmNanos = Long.MIN_VALUE;
 
   /**
@@ -46,7 +46,7 @@ final class Backlog {
       return false;
     }
     boolean stale = nowNanos - entries.getFirst().arrivedNanos > MAX_WAIT.toNanos();
-    if (stale || (nowNanos < calmNanos && behindBytes > latelyAnsweredBytes(nowNanos))) {
+    if (stale || (nowNanos < calmNanos && behindBytes > answeredBytes.at(nowNanos))) {
       calmNanos = nowNanos + CALM_AFTER.toNanos();
       return true;
     }
@@ -63,13 +63,6 @@ final class Backlog {
   void remove(Entry entry, long nowNanos) {
     entries.remove(entry);
     costBytes -= entry.costBytes;
-    answeredBytes = latelyAnsweredBytes(nowNanos) + (double) entry.costBytes;
-    answeredNanos = nowNanos;
-  }
-
-  /** Answers fade with their age, so that a steady rate sums to its bytes in {@link #MAX_WAIT}. */
-  private double latelyAnsweredBytes(long nowNanos) {
-    double age = (double) Math.max(0, nowNanos - answeredNanos) / (double) MAX_WAIT.toNanos();
-    return answeredBytes * StrictMath.exp(-age);
+    answeredBytes.add(entry.costBytes, nowNanos);
   }
 }

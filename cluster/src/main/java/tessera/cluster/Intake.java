@@ -10,6 +10,7 @@ import tessera.cluster.env.Message.Bounced;
 import tessera.cluster.env.Message.Forward;
 import tessera.cluster.env.Message.Forwarded;
 import tessera.cluster.env.Self;
+import tessera.cluster.primary.Primary;
 import tessera.index.Refusal;
 import tessera.index.Refusal.Code;
 import tessera.index.schema.Schema;
@@ -25,21 +26,27 @@ import tessera.store.write.Writer;
  */
 final class Intake {
   private static final Logger LOG = LoggerFactory.getLogger(Intake.class);
+  private static final WriteOutcome STANDBY_BEHIND =
+      new WriteOutcome.Refused(Code.OVERLOADED, "a standby is falling behind");
 
   private final Self self;
-  private final Supplier<Optional<Writer>> writer;
+  private final Supplier<Optional<Primary>> primary;
   private final WriteBudget budget = new WriteBudget();
   private final Backlog backlog = new Backlog();
 
-  Intake(Self self, Supplier<Optional<Writer>> writer) {
+  Intake(Self self, Supplier<Optional<Primary>> primary) {
     this.self = self;
-    this.writer = writer;
+    this.primary = primary;
   }
 
   /** Replies exactly once, with {@link Forwarded} or {@link Bounced}. */
   void take(Forward write, Consumer<Message> reply) {
-    if (writer.get().isEmpty()) {
+    if (writer().isEmpty()) {
       reply.accept(new Bounced(write.id()));
+      return;
+    }
+    if (primary.get().filter(Primary::isOutrunningAStandby).isPresent()) {
+      reply.accept(new Forwarded(write.id(), STANDBY_BEHIND));
       return;
     }
     if (backlog.sheds(self.now()) || !budget.tryTake(write.body())) {
@@ -63,11 +70,14 @@ final class Intake {
   }
 
   private void submit(long id, Batch batch, Consumer<Message> finish) {
-    writer
-        .get()
+    writer()
         .ifPresentOrElse(
             open -> open.submit(batch, outcome -> finish.accept(new Forwarded(id, outcome))),
             () -> finish.accept(new Bounced(id)));
+  }
+
+  private Optional<Writer> writer() {
+    return primary.get().flatMap(Primary::writer);
   }
 
   private Schema schema() {

@@ -104,7 +104,8 @@ public final class Node implements Network.Listener, AutoCloseable {
     reads = new Reads(self, freshness, latest);
     intake =
         new Intake(
-            self, () -> post() instanceof Primary primary ? primary.writer() : Optional.empty());
+            self,
+            () -> post() instanceof Primary primary ? Optional.of(primary) : Optional.empty());
     writes = new Writes(self, freshness, intake);
     census = new Census(self, parts.children(), () -> Operator.entry(member(), opinion(0)));
     Operator operator = new Operator(parts, census, this::post);

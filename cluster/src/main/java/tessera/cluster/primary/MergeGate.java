@@ -21,11 +21,14 @@ final class MergeGate {
    */
   private static final int GRACE_FACTOR = 8;
 
+  private static final Duration BUSY = Duration.ofSeconds(2);
+
   private final Self self;
   private final Children children;
   private final Standbys standbys;
   private final Map<Blob, Long> offeredAt = new HashMap<>();
   private final Map<Blob, Long> deadlines = new HashMap<>();
+  private boolean waitsOvertime;
 
   MergeGate(Self self, Children children, Standbys standbys) {
     this.self = self;
@@ -33,14 +36,25 @@ final class MergeGate {
     this.standbys = standbys;
   }
 
-  /** Those of the present offers that may be logged now. */
-  List<Blob> passing(List<Blob> offers) {
+  /**
+   * Those of the present offers that may be logged now.
+   *
+   * @param patient whether a standby that is busy copying may take longer than its grace. Merges
+   *     then pile up, which slows the writes to what it can take.
+   */
+  List<Blob> passing(List<Blob> offers, boolean patient) {
+    waitsOvertime = false;
     offeredAt.keySet().retainAll(offers);
     deadlines.keySet().retainAll(offers);
-    return offers.stream().filter(this::passes).toList();
+    return offers.stream().filter(offer -> passes(offer, patient)).toList();
   }
 
-  private boolean passes(Blob offer) {
+  /** Whether, at the last call, a busy standby lacked an offer whose grace was over. */
+  boolean waitsOvertime() {
+    return waitsOvertime;
+  }
+
+  private boolean passes(Blob offer, boolean patient) {
     long now = self.now();
     long tookNanos = now - offeredAt.computeIfAbsent(offer, _ -> now);
     if (children.all().stream()
@@ -51,6 +65,15 @@ final class MergeGate {
     long deadline =
         deadlines.computeIfAbsent(
             offer, _ -> now + Math.max(LEAST_GRACE.toNanos(), GRACE_FACTOR * tookNanos));
-    return now >= deadline || children.haveSettled(offer);
+    boolean settled = children.haveSettled(offer);
+    boolean overtime = !settled && now >= deadline && isAwaitedByBusyStandby(offer);
+    waitsOvertime |= overtime;
+    return !(overtime && patient) && (now >= deadline || settled);
+  }
+
+  private boolean isAwaitedByBusyStandby(Blob offer) {
+    return children.all().stream()
+        .filter(child -> standbys.counts(child.member()) && child.hasCopiedWithin(BUSY))
+        .anyMatch(child -> !child.report().held().contains(offer));
   }
 }

@@ -56,6 +56,7 @@ public final class Primary implements Post {
   private final Writer writer;
   private final Standbys standbys;
   private final StandbyChoice choice;
+  private final Stragglers stragglers;
   private final MergeGate merges;
   private final PinLeases pins;
   private final SentTimes confirmations;
@@ -84,6 +85,7 @@ public final class Primary implements Post {
         store.lead(
             claim.record().config(), roster.forcedIn().equals(roster.epoch()), this::onAppend);
     this.standbys = new Standbys(parts, roster, store.last().position(), new Regrouping());
+    this.stragglers = new Stragglers(self);
     this.merges = new MergeGate(self, parts.children(), standbys);
     store.sync(this::commit);
   }
@@ -127,6 +129,13 @@ public final class Primary implements Post {
         : Optional.empty();
   }
 
+  /**
+   * Whether new batches are to be refused, so that a standby which is falling behind stays fresh.
+   */
+  public boolean isOutrunningAStandby() {
+    return stragglers.holdUpWrites();
+  }
+
   @Override
   public void tick() {
     regroup();
@@ -137,7 +146,9 @@ public final class Primary implements Post {
       askLatest(self.nextId());
     }
     commit();
-    merges.passing(writer.offers()).forEach(writer::logMerge);
+    stragglers.judge(
+        countedStandbys().toList(), merges.waitsOvertime() && writer.areMergesBehind());
+    merges.passing(writer.offers(), stragglers.hasPatience()).forEach(writer::logMerge);
     if (reclaiming.isDue()) {
       pins.report(store.snapshots().takeOldestUsed());
       parts.children().takeOldestReported().ifPresent(pins::report);

@@ -34,6 +34,7 @@ public final class Child {
   private final Member member;
   private final Follow follow;
   private final Deque<InFlight> inFlight = new ArrayDeque<>();
+  private final Uptake uptake;
   private long inFlightBytes;
   private Position sent;
   private Position toldCommitted = Position.START;
@@ -43,6 +44,7 @@ public final class Child {
   private Position durable = Position.START;
   private Report report = Report.EMPTY;
   private long heardAt;
+  private OptionalLong copiedAt = OptionalLong.empty();
 
   /** The commit point as of when the child last caught up, which it must pass to do so again. */
   private Position goal;
@@ -56,6 +58,7 @@ public final class Child {
     this.self = self;
     this.member = member;
     this.follow = follow;
+    this.uptake = new Uptake(self);
     this.sent = follow.after().position();
     this.heardAt = self.now();
     this.goalSetAt = heardAt;
@@ -75,6 +78,15 @@ public final class Child {
     return report;
   }
 
+  public Uptake uptake() {
+    return uptake;
+  }
+
+  /** Whether it has come to hold another offer within this time. */
+  public boolean hasCopiedWithin(Duration time) {
+    return copiedAt.isPresent() && !self.passed(time, copiedAt.getAsLong());
+  }
+
   public boolean isHeardWithin(Duration time) {
     return !self.passed(time, heardAt);
   }
@@ -89,6 +101,9 @@ public final class Child {
   }
 
   void onReport(Report latest) {
+    if (!report.held().containsAll(latest.held())) {
+      copiedAt = OptionalLong.of(self.now());
+    }
     report = latest;
     heardAt = self.now();
   }
@@ -97,6 +112,7 @@ public final class Child {
     heardAt = self.now();
     durable = durable.max(ack.durable());
     while (!inFlight.isEmpty() && !inFlight.getFirst().upTo().isAfter(ack.matched())) {
+      uptake.add(inFlight.getFirst().bytes());
       inFlightBytes -= inFlight.removeFirst().bytes();
     }
     if (!goal.isAfter(ack.matched())) {

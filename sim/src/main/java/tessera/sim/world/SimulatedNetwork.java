@@ -26,6 +26,15 @@ public final class SimulatedNetwork {
     public Message message() {
       return envelope.message();
     }
+
+    public long payloadBytes() {
+      return switch (message()) {
+        case Message.Append append ->
+            append.records().stream().mapToLong(record -> record.length).sum();
+        case Message.Chunk chunk -> chunk.bytes().length;
+        default -> 0;
+      };
+    }
   }
 
   private record Link(String from, String to, Message.Channel channel) {}
@@ -107,6 +116,18 @@ public final class SimulatedNetwork {
   /** Delays the packets, and all that follow them on their channel. */
   public Rule slow(Predicate<Packet> chosen, Duration delay) {
     return new Rule(chosen, (_, packet) -> transmit(packet, delay.toNanos()));
+  }
+
+  /** Makes the packets share one link of this many bytes a second, of records and of files. */
+  public Rule throttle(Predicate<Packet> chosen, long bytesPerSecond) {
+    long[] freeNanos = {0};
+    return new Rule(
+        chosen,
+        (_, packet) -> {
+          long busyNanos = packet.payloadBytes() * 1_000_000_000 / bytesPerSecond;
+          freeNanos[0] = Math.max(freeNanos[0], world.nanos()) + busyNanos;
+          transmit(packet, freeNanos[0] - world.nanos());
+        });
   }
 
   public void liftAll() {

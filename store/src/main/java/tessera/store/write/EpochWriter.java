@@ -93,6 +93,11 @@ public final class EpochWriter implements Writer {
   }
 
   @Override
+  public boolean areMergesBehind() {
+    return merges.isBehind();
+  }
+
+  @Override
   public List<Blob> offers() {
     return merges.offers();
   }

@@ -24,6 +24,9 @@ public interface Writer {
   /** Whether no batch is queued, being flushed or uncommitted. */
   boolean isDrained();
 
+  /** Whether it is refusing batches because so many parts await merging. */
+  boolean areMergesBehind();
+
   /** Merge outputs that are held here and wait to be copied ahead, oldest first. */
   List<Blob> offers();
 
