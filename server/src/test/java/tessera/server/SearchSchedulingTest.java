@@ -4,11 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.Set;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executors;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import tessera.client.Reply;
 import tessera.server.http.HttpLimits;
 import tessera.server.read.ReadLimits;
 import tools.jackson.databind.JsonNode;
@@ -90,6 +94,31 @@ class SearchSchedulingTest extends ServerFixture {
     awaitNoPins();
     pause(Duration.ofMillis(200));
     assertThat(client.metrics().text()).contains("{code=\"client_gone\",route=\"search\"} 1.0");
+  }
+
+  @Test
+  void aLoopThatIsAlwaysBehindShedsReadsAndRecovers() throws Exception {
+    limit(AMPLE, AMPLE);
+    service.onIndexUse = () -> pause(Duration.ofNanos(300_000));
+    var shed = new CompletableFuture<Reply>();
+    Callable<Void> shopper =
+        () -> {
+          try (Wire wire = connect()) {
+            while (!shed.isDone()) {
+              Reply reply = wire.send(Wire.request("POST /v1/search", SHOPPER)).reply();
+              if (!reply.isOk()) {
+                shed.complete(reply);
+              }
+            }
+          }
+          return null;
+        };
+    try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      threads.invokeAll(
+          Collections.nCopies(80 * Runtime.getRuntime().availableProcessors(), shopper));
+    }
+    assertProblem(shed.resultNow(), 429, "overloaded", "more reads than it can answer");
+    ok(client.search(SHOPPER));
   }
 
   private void holdHeavySearches() {

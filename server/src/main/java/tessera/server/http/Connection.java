@@ -74,6 +74,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private final Application application;
   private final HttpLimits limits;
   private final Semaphore bodyBudgetBytes;
+  private final Pressure pressure;
   private final Deadline deadline = new Deadline();
 
   /** What a client sent ahead. Reading stops while it holds anything, so it is one read at most. */
@@ -84,15 +85,24 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private volatile boolean closed;
 
   Connection(
-      Channel channel, Application application, HttpLimits limits, Semaphore bodyBudgetBytes) {
+      Channel channel,
+      Application application,
+      HttpLimits limits,
+      Semaphore bodyBudgetBytes,
+      Pressure pressure) {
     this.channel = channel;
     this.application = application;
     this.limits = limits;
     this.bodyBudgetBytes = bodyBudgetBytes;
+    this.pressure = pressure;
   }
 
   EventLoop loop() {
     return channel.eventLoop();
+  }
+
+  Pressure pressure() {
+    return pressure;
   }
 
   boolean isClosed() {

@@ -1,5 +1,7 @@
 package tessera.server.http;
 
+import static tessera.index.Refusal.Code.OVERLOADED;
+
 import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
@@ -13,6 +15,9 @@ import java.util.function.Function;
 
 /** One request, and the means to answer it once. */
 public final class Exchange {
+  private static final Response SHED =
+      Problem.of(OVERLOADED, "this node is sent more reads than it can answer").toResponse();
+
   private final Connection connection;
   private final HttpRequest head;
   private final Target target;
@@ -44,6 +49,18 @@ public final class Exchange {
   /** Whether the client has gone. Cheap, and safe on any thread. */
   public boolean isAbandoned() {
     return connection.isClosed();
+  }
+
+  /**
+   * Answers {@code overloaded}, and returns true, if the event loop has no time for this request.
+   * Call it on the loop, before any work.
+   */
+  public boolean shed() {
+    if (connection.pressure().admit()) {
+      return false;
+    }
+    respond(SHED);
+    return true;
   }
 
   /** Answers, from any thread. */

@@ -7,6 +7,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.group.ChannelGroup;
@@ -19,6 +20,8 @@ import io.netty.handler.codec.http.HttpResponseEncoder;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import tessera.cluster.net.Encryption;
 
@@ -33,6 +36,11 @@ public final class Listener implements AutoCloseable {
   private final Semaphore connectionSlots;
   private final Semaphore bodyBudgetBytes;
   private final EventLoopGroup loops;
+
+  /** Apart from the loops, or a client that connects would wait behind their requests, unseen. */
+  private final EventLoopGroup acceptor = loopsOf("accept", 1);
+
+  private final Map<EventLoop, Pressure> pressures = new ConcurrentHashMap<>();
   private final ChannelGroup channels;
   private final InetSocketAddress address;
 
@@ -45,11 +53,7 @@ public final class Listener implements AutoCloseable {
     this.limits = limits;
     this.connectionSlots = new Semaphore(limits.connections());
     this.bodyBudgetBytes = new Semaphore(limits.bodyBytes());
-    this.loops =
-        new MultiThreadIoEventLoopGroup(
-            Runtime.getRuntime().availableProcessors(),
-            new DefaultThreadFactory("http"),
-            NioIoHandler.newFactory());
+    this.loops = loopsOf("http", Runtime.getRuntime().availableProcessors());
     this.channels = new DefaultChannelGroup(loops.next(), /* stayClosed= */ true);
     ChannelFuture bound = bootstrap().bind(wanted).awaitUninterruptibly();
     if (!bound.isSuccess()) {
@@ -79,13 +83,19 @@ public final class Listener implements AutoCloseable {
     stopLoops();
   }
 
+  private static EventLoopGroup loopsOf(String name, int threads) {
+    return new MultiThreadIoEventLoopGroup(
+        threads, new DefaultThreadFactory(name), NioIoHandler.newFactory());
+  }
+
   private void stopLoops() {
+    var _ = acceptor.shutdownGracefully(0, 5, SECONDS).awaitUninterruptibly();
     var _ = loops.shutdownGracefully(0, 5, SECONDS).awaitUninterruptibly();
   }
 
   private ServerBootstrap bootstrap() {
     return new ServerBootstrap()
-        .group(loops)
+        .group(acceptor, loops)
         .channel(NioServerSocketChannel.class)
         .option(ChannelOption.SO_REUSEADDR, true)
         .childHandler(
@@ -104,6 +114,9 @@ public final class Listener implements AutoCloseable {
     }
     var _ = channel.closeFuture().addListener(_ -> connectionSlots.release());
     encryption.addTo(channel);
+    Pressure pressure =
+        pressures.computeIfAbsent(
+            channel.eventLoop(), loop -> new Pressure(loop, System::nanoTime));
     var decoding =
         new HttpDecoderConfig()
             .setMaxInitialLineLength(MAX_LINE_BYTES)
@@ -114,7 +127,7 @@ public final class Listener implements AutoCloseable {
         .addLast(
             new HttpRequestDecoder(decoding),
             new HttpResponseEncoder(),
-            new Connection(channel, application, limits, bodyBudgetBytes));
+            new Connection(channel, application, limits, bodyBudgetBytes, pressure));
     channels.add(channel);
   }
 }

@@ -60,7 +60,11 @@ final class ExportLines {
   private long fill(Export export, long countBefore) {
     long count = countBefore;
     long startNanos = System.nanoTime();
-    while (!done && slice.length() < SLICE_BYTES && System.nanoTime() - startNanos < SLICE_NANOS) {
+    var courtesy = new Courtesy();
+    for (long now = startNanos;
+        !done && slice.length() < SLICE_BYTES && now - startNanos < SLICE_NANOS;
+        now = System.nanoTime()) {
+      courtesy.giveWay(now);
       switch (export.advance()) {
         case LISTING -> appendListing(export, ++count);
         case WORKING -> {}

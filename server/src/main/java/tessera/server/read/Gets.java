@@ -25,6 +25,9 @@ public final class Gets {
   }
 
   public void get(Exchange exchange, String id) {
+    if (exchange.shed()) {
+      return;
+    }
     Arguments arguments = Arguments.of(exchange);
     ReadTerms terms = Terms.take(arguments, null, /* newest= */ false);
     List<String> fields = arguments.takeTexts("fields");

@@ -5,7 +5,8 @@ import java.time.Duration;
 /**
  * How much of a node reads may take.
  *
- * @param loopSlice how long a search may hold its event loop before it starts again on a pool
+ * @param loopSlice the least time that a search may hold its event loop before it starts again on a
+ *     pool
  * @param deadline how long a search may take in all, queueing included
  * @param threads of each pool
  * @param queuedSearches that may wait for each pool

@@ -3,6 +3,7 @@ package tessera.server.read;
 import static tessera.index.Refusal.Code.OVERLOADED;
 
 import java.util.Optional;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import tessera.cluster.ReadTerms;
 import tessera.cluster.Service;
@@ -42,6 +43,9 @@ public final class Searches implements AutoCloseable {
   }
 
   public void search(Exchange exchange) {
+    if (exchange.shed()) {
+      return;
+    }
     Arguments arguments = Arguments.of(exchange);
     Cursor cursor = Terms.takeCursor(arguments);
     ReadTerms terms = Terms.take(arguments, cursor, arguments.takeFlag("newest"));
@@ -53,28 +57,43 @@ public final class Searches implements AutoCloseable {
     var page = new Page(request, cursor == null ? null : request.place(cursor.place()));
     long startNanos = System.nanoTime();
     if (request.isHeavy()) {
-      heavy.execute(() -> read.run(_ -> answerOrShed(read, page, startNanos)));
-    } else if (!answerBy(read, page, startNanos + limits.loopSlice().toNanos())) {
-      overrun.execute(() -> read.run(_ -> answerOrShed(read, page, startNanos)));
+      var courtesy = new Courtesy();
+      heavy.execute(() -> read.run(_ -> answerOrShed(read, page, startNanos, courtesy::giveWay)));
+    } else if (!answerOnLoop(read, page, startNanos)) {
+      overrun.execute(() -> read.run(_ -> answerOrShed(read, page, startNanos, _ -> {})));
     }
   }
 
-  private void answerOrShed(Read read, Page page, long startNanos) {
-    if (!answerBy(read, page, startNanos + limits.deadline().toNanos())) {
+  private boolean answerOnLoop(Read read, Page page, long startNanos) {
+    Slice slice = Workspace.ofThisThread().slice();
+    long sliceNanos = slice.nanos(limits.loopSlice().toNanos());
+    boolean answered = answerBy(read, page, startNanos + sliceNanos, _ -> {});
+    slice.record(Math.min(sliceNanos, System.nanoTime() - startNanos));
+    return answered;
+  }
+
+  private void answerOrShed(Read read, Page page, long startNanos, LongConsumer meanwhile) {
+    if (!answerBy(read, page, startNanos + limits.deadline().toNanos(), meanwhile)) {
       throw OVERLOADED.because("the search took over " + limits.deadline().toMillis() + " ms");
     }
   }
 
-  /** Answers the read, or returns false if the time came first. */
-  private boolean answerBy(Read read, Page page, long dueNanos) {
+  /**
+   * Answers the read, or returns false if the time came first.
+   *
+   * @param meanwhile is told the time between batches of work
+   */
+  private boolean answerBy(Read read, Page page, long dueNanos, LongConsumer meanwhile) {
     try (Workspace workspace = Workspace.ofThisThread()) {
       Answer answer = workspace.answer().open(read.token()).append(",");
       Runnable checkpoint =
           () -> {
             read.check();
-            if (System.nanoTime() - dueNanos > 0) {
+            long nowNanos = System.nanoTime();
+            if (nowNanos - dueNanos > 0) {
               throw new OutOfTime();
             }
+            meanwhile.accept(nowNanos);
           };
       Optional<Place> next =
           workspace

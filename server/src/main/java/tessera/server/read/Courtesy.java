@@ -1,0 +1,20 @@
+package tessera.server.read;
+
+/**
+ * Has heavy work offer its core to others. Left to itself, the kernel lets it run for milliseconds
+ * while an event loop that has woken waits. Java's thread priorities do nothing on Linux.
+ */
+final class Courtesy {
+  private static final long TURN_NANOS = 100_000;
+
+  private long turnStartNanos = System.nanoTime();
+
+  /** Call it often. */
+  @SuppressWarnings("ThreadPriorityCheck") // Only latency rests on it.
+  void giveWay(long nowNanos) {
+    if (nowNanos - turnStartNanos > TURN_NANOS) {
+      Thread.yield();
+      turnStartNanos = System.nanoTime();
+    }
+  }
+}
