@@ -85,12 +85,9 @@ log claims first, and a claimant never adopts a log that is worse than its own. 
 - A sync that failed just before the faults stopped ended its process just after, and nobody restarted it.
 - A node that cannot create its store on a full, empty disk exits. We first counted that as a crash.
 
-## One seed in 100,000 that still fails
+## One seed in 100,000
 
-At `41ff175` seeds 0 to 99,999 all passed. At `25799c8` the same seeds play other runs, and 68656 fails. Two separate faults flip a
-byte in the same key file, on two nodes that are down. Neither is noticed at start-up. The cluster recovers with those two as primary and
-standby, and the simulator, satisfied, goes on to look for leftover files. Then the scrub finds both flips, both nodes give up their
-logs within two seconds, and the cluster waits for an operator, as it must when a pair has lost both disks.
-
-No answer was wrong and nothing was lost, and the simulator ought to expect that wait. We have left it failing, because it also shows what
-"damage costs the whole log" costs: three other nodes held a sound copy of the one bad file, and fetching just that would have needed no operator.
+At `41ff175` seeds 0 to 99,999 all passed. At `25799c8` the same seeds played other runs, and 68656 failed. Two separate faults flipped a
+byte in the same key file, on two nodes that were down. The cluster recovered with those two as primary and standby. Then the scrub found
+both flips, both nodes gave up their logs within two seconds, and the cluster waited for an operator, although three other nodes held a
+sound copy of the one bad file. That led to [mending in place](mending-damage.md).

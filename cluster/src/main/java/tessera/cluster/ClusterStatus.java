@@ -11,7 +11,15 @@ public record ClusterStatus(
     boolean canFailOver,
     List<String> waitingFor,
     List<Entry> nodes) {
-  /** One node. {@code parent} is the node that it takes the log from. */
+  /**
+   * One node. {@code parent} is the node that it takes the log from, and {@code trouble} is why it
+   * stands aside.
+   */
   public record Entry(
-      String name, Role role, String http, boolean serving, @Nullable String parent) {}
+      String name,
+      Role role,
+      String http,
+      boolean serving,
+      @Nullable String parent,
+      @Nullable String trouble) {}
 }

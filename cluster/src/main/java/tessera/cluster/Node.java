@@ -2,7 +2,6 @@ package tessera.cluster;
 
 import java.time.Duration;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -46,11 +45,13 @@ import tessera.cluster.env.Self;
 import tessera.cluster.fresh.Freshness;
 import tessera.cluster.fresh.LatestQueries;
 import tessera.cluster.group.Member;
+import tessera.cluster.post.Aside;
 import tessera.cluster.post.Host;
 import tessera.cluster.post.Parts;
 import tessera.cluster.post.Post;
 import tessera.cluster.primary.Claimant;
 import tessera.cluster.primary.Primary;
+import tessera.cluster.replica.Mender;
 import tessera.cluster.replica.Replica;
 import tessera.cluster.ship.Children;
 import tessera.cluster.ship.Fetcher;
@@ -60,7 +61,6 @@ import tessera.store.Image;
 import tessera.store.Store;
 import tessera.store.env.DiskFullException;
 import tessera.store.env.Loop;
-import tessera.store.log.LogId;
 
 /**
  * One member of a cluster: it routes messages and time to its parts, and holds one {@link Post}.
@@ -99,7 +99,7 @@ public final class Node implements Network.Listener, AutoCloseable {
             freshness,
             latest,
             new Children(self, freshness, this::post, this::onDamage),
-            new Fetcher(self, this::post));
+            new Fetcher(self, store.blobs(), this::post));
     files = new FileService(self);
     reads = new Reads(self, freshness, latest);
     intake =
@@ -110,7 +110,7 @@ public final class Node implements Network.Listener, AutoCloseable {
     census = new Census(self, parts.children(), () -> Operator.entry(member(), opinion(0)));
     Operator operator = new Operator(parts, census, this::post);
     service = new NodeService(parts, reads, writes, operator, this::onDamage);
-    post = new Replica(parts);
+    post = store.isWrecked() ? new Mender(parts) : new Replica(parts);
   }
 
   /** Recovers the store and joins the cluster, always as a replica. Call it on the loop. */
@@ -134,6 +134,11 @@ public final class Node implements Network.Listener, AutoCloseable {
     return store;
   }
 
+  /** Whether it is out of the protocol, for checkers, on the loop. */
+  public boolean standsAside() {
+    return post instanceof Aside;
+  }
+
   /** This run of the node, for checkers, on the loop. */
   public Member member() {
     return self.member();
@@ -147,6 +152,9 @@ public final class Node implements Network.Listener, AutoCloseable {
     Member from = envelope.from();
     self.heardFrom(from);
     self.promise(envelope.epoch());
+    if (post instanceof Aside && Aside.ignores(envelope.message())) {
+      return;
+    }
     switch (envelope.message()) {
       case Probe probe -> parts.children().onProbe(from, probe);
       case Ask ask -> parts.polls().onAsk(from, ask);
@@ -160,6 +168,7 @@ public final class Node implements Network.Listener, AutoCloseable {
       case AskChunk ask -> files.onAskChunk(from, ask);
       case AskListing ask -> files.onAskListing(from, ask);
       case AskImage ask -> files.onAskImage(from, ask);
+      case Chunk chunk when post instanceof Mender mender -> mender.onChunk(from, chunk);
       case Chunk chunk -> parts.fetcher().onChunk(from, chunk);
       case Outdated _ -> {}
       case Follow _,
@@ -238,26 +247,43 @@ public final class Node implements Network.Listener, AutoCloseable {
 
   private Opinion opinion(long id) {
     long silentNanos = post.isMakingHeadway() ? 0 : parts.freshness().silentNanos();
+    String trouble = post instanceof Aside aside ? aside.trouble() : null;
     return new Opinion(
         id,
         self.roster(),
-        new LogEnd(store.last(), store.retainedAfter()),
+        trouble == null ? new LogEnd(store.last(), store.retainedAfter()) : LogEnd.NONE,
         silentNanos,
-        parts.coordination().isInTouch(),
+        trouble == null && parts.coordination().isInTouch(),
         store.isShortOfDisk(),
         post.role(),
         parts.freshness().isServing(),
-        post.parent().map(Member::name).orElse(null));
+        post.parent().map(Member::name).orElse(null),
+        trouble);
   }
 
   /** Any thread. */
   private void onDamage(CorruptDataException damage) {
     loop.execute(
         () -> {
-          if (!closed && !store.last().equals(LogId.START)) {
-            parts.host().startOver(Objects.toString(damage.getMessage()));
+          if (!closed) {
+            mend(damage);
           }
         });
+  }
+
+  private void mend(CorruptDataException damage) {
+    store.repairs().examine(damage);
+    if (!(post instanceof Mender)) {
+      LOG.error("Standing aside for a repair: {}", damage.getMessage());
+      parts.freshness().forget();
+      moveTo(new Mender(parts));
+    }
+  }
+
+  private void moveTo(Post next) {
+    post.close();
+    parts.children().dropAll();
+    post = next;
   }
 
   private final class News implements Self.Listener {
@@ -315,6 +341,20 @@ public final class Node implements Network.Listener, AutoCloseable {
     }
 
     @Override
+    public void mended() {
+      if (store.isWrecked()) {
+        store.reopen();
+      }
+      if (store.diskId() != self.member().diskId()) {
+        renew();
+      }
+      if (!store.isWrecked()) {
+        LOG.info("Nothing is damaged any more; the log ends at {}", store.last());
+        follow();
+      }
+    }
+
+    @Override
     public void startOver(String reason) {
       LOG.error("Giving up this node's log, to copy it again: {}", reason);
       reads.rememberFloor();
@@ -325,9 +365,7 @@ public final class Node implements Network.Listener, AutoCloseable {
     }
 
     private void follow() {
-      post.close();
-      parts.children().dropAll();
-      post = new Replica(parts);
+      moveTo(new Replica(parts));
     }
 
     /**

@@ -19,8 +19,10 @@ import tessera.cluster.env.Self;
 import tessera.cluster.group.Evidence;
 import tessera.cluster.group.Member;
 import tessera.cluster.group.Roster;
+import tessera.cluster.post.Aside;
 import tessera.cluster.post.Parts;
 import tessera.cluster.post.Post;
+import tessera.cluster.replica.Mender;
 import tessera.index.Refusal.Code;
 import tessera.store.log.Epoch;
 
@@ -120,12 +122,19 @@ final class Operator {
             result.completeExceptionally(Code.INVALID_REQUEST.because(objection.get()));
             return;
           }
+          if (post.get() instanceof Mender) {
+            parts.host().startOver("an operator is forcing a recovery");
+            forceRecovery(result);
+            return;
+          }
           Roster polled = self.roster();
           parts
               .coordination()
               .read(
                   read -> {
-                    if (read.isEmpty() || !read.get().record().roster().equals(polled)) {
+                    if (read.isEmpty()
+                        || !read.get().record().roster().equals(polled)
+                        || post.get() instanceof Aside) {
                       result.completeExceptionally(
                           Code.UNAVAILABLE.because(
                               "the coordinators did not answer, or a takeover has begun"));
@@ -142,7 +151,7 @@ final class Operator {
       return Optional.of("recovery needs a second node, to be the standby");
     }
     if (workingPrimary(opinions).isPresent()
-        || new Evidence(self.roster(), opinions.keySet()).suffices()) {
+        || new Evidence(self.roster(), Opinion.witnesses(opinions)).suffices()) {
       return Optional.of("the cluster is not waiting for any node, so nothing need be given up");
     }
     Map.Entry<Member, Opinion> best =
@@ -193,7 +202,12 @@ final class Operator {
 
   static ClusterStatus.Entry entry(Member node, Opinion opinion) {
     return new ClusterStatus.Entry(
-        node.name(), opinion.role(), node.http(), opinion.serving(), opinion.parent());
+        node.name(),
+        opinion.role(),
+        node.http(),
+        opinion.serving(),
+        opinion.parent(),
+        opinion.trouble());
   }
 
   private ClusterStatus summarize(
@@ -204,12 +218,15 @@ final class Operator {
             node ->
                 nodes.put(
                     node.name(),
-                    new ClusterStatus.Entry(node.name(), Role.REPLICA, node.http(), false, null)));
+                    new ClusterStatus.Entry(
+                        node.name(), Role.REPLICA, node.http(), false, null, null)));
     counted.forEach(entry -> nodes.put(entry.name(), entry));
     opinions.forEach((node, opinion) -> nodes.put(node.name(), entry(node, opinion)));
     Optional<Member> primary = workingPrimary(opinions);
     List<Member> survivors =
-        opinions.keySet().stream().filter(node -> !primary.equals(Optional.of(node))).toList();
+        Opinion.witnesses(opinions).stream()
+            .filter(node -> !primary.equals(Optional.of(node)))
+            .toList();
     Evidence evidence = new Evidence(self.roster(), survivors);
     boolean canFailOver =
         primary.isPresent()

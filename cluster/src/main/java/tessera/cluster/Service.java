@@ -38,6 +38,6 @@ public interface Service {
    */
   CompletableFuture<String> forceRecovery();
 
-  /** A reader met a bad checksum. The node stops serving and copies the data again. */
+  /** A reader met a bad checksum. The node stops serving until it has mended the data. */
   void reportDamage(CorruptDataException damage);
 }

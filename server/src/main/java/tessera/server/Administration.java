@@ -114,7 +114,8 @@ final class Administration {
           .put("role", nameOf(node.role()))
           .put("http", node.http())
           .put("serving", node.serving())
-          .put("parent", node.parent());
+          .put("parent", node.parent())
+          .put("trouble", node.trouble());
     }
     return Response.json(json);
   }

@@ -25,8 +25,10 @@ class AdministrationTest extends ServerFixture {
     String expected =
         """
         {"epoch":3,"primary":"n0","can_fail_over":false,"waiting_for":["n2"],"nodes":[
-          {"name":"n0","role":"primary","http":"127.0.0.1:1","serving":true,"parent":null},
-          {"name":"n1","role":"replica","http":"127.0.0.1:2","serving":false,"parent":"n0"}]}
+          {"name":"n0","role":"primary","http":"127.0.0.1:1","serving":true,"parent":null,
+           "trouble":null},
+          {"name":"n1","role":"replica","http":"127.0.0.1:2","serving":false,"parent":"n0",
+           "trouble":"needs a sound copy of keys-3-9"}]}
         """;
     assertThat(ok(client.cluster())).isEqualTo(json(expected));
   }

@@ -184,8 +184,9 @@ final class FakeService implements Service {
   public CompletableFuture<ClusterStatus> cluster() {
     var nodes =
         List.of(
-            new ClusterStatus.Entry("n0", Role.PRIMARY, "127.0.0.1:1", true, null),
-            new ClusterStatus.Entry("n1", Role.REPLICA, "127.0.0.1:2", false, "n0"));
+            new ClusterStatus.Entry("n0", Role.PRIMARY, "127.0.0.1:1", true, null, null),
+            new ClusterStatus.Entry(
+                "n1", Role.REPLICA, "127.0.0.1:2", false, "n0", "needs a sound copy of keys-3-9"));
     return completedFuture(new ClusterStatus(EPOCH, "n0", false, List.of("n2"), nodes));
   }
 

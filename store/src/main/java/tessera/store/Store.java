@@ -30,7 +30,9 @@ import tessera.store.part.Part;
 import tessera.store.part.Stored;
 import tessera.store.read.KeptStates;
 import tessera.store.read.Snapshots;
+import tessera.store.upkeep.Holdings;
 import tessera.store.upkeep.Recovery;
+import tessera.store.upkeep.Repairs;
 import tessera.store.upkeep.Upkeep;
 import tessera.store.write.EpochWriter;
 import tessera.store.write.Writer;
@@ -50,7 +52,14 @@ public final class Store implements AutoCloseable {
   private final BlobStore blobs;
   private final KeptStates kept;
   private final Recovery recovery;
+  private final Repairs repairs;
   private Upkeep upkeep;
+
+  /**
+   * What the disk holds, while damage keeps it from being recovered. The store then seems empty.
+   */
+  private @Nullable Holdings wreck;
+
   private @Nullable EpochWriter writer;
   private long merges;
 
@@ -75,13 +84,14 @@ public final class Store implements AutoCloseable {
     if (identity.diskId() == 0) {
       recovery.switchToEmpty();
     }
-    upkeep =
-        recovery.recoverOrStartEmpty(damage -> LOG.warn("Starting empty: {}", damage.getMessage()));
+    repairs = new Repairs(host, blobs, () -> wreck != null ? wreck : upkeep());
+    upkeep = recover();
   }
 
   /**
-   * Recovers what the disk holds, and applies the records that it knows to be committed. If it
-   * finds that it has lost records, it does as {@link #reset} does.
+   * Recovers what the disk holds, and applies the records that it knows to be committed. If damage
+   * prevents that, the store {@linkplain #isWrecked is wrecked}; and if no peer could help, it does
+   * as {@link #reset} does.
    *
    * @param onDamage told when a checksum fails in the background, or in a call on the loop
    */
@@ -92,9 +102,28 @@ public final class Store implements AutoCloseable {
       Tuning tuning,
       Consumer<CorruptDataException> onDamage) {
     Store store = new Store(disk, loop, random, tuning, onDamage);
-    store.blobs.survey();
-    store.upkeep.start(store::leads);
+    store.startUnlessWrecked();
     return store;
+  }
+
+  /**
+   * Whether recovery waits for {@link #repairs}. Until then the store seems empty, though it keeps
+   * its disk id and its files, and nothing may be appended or installed.
+   */
+  public boolean isWrecked() {
+    return wreck != null;
+  }
+
+  /**
+   * Recovers a wrecked store again, once nothing is wanted for its repair. It may find more damage.
+   */
+  public void reopen() {
+    upkeep = recover();
+    startUnlessWrecked();
+  }
+
+  public Repairs repairs() {
+    return repairs;
   }
 
   /** The cluster that this disk belongs to, or 0 before {@link #join}. */
@@ -281,6 +310,8 @@ public final class Store implements AutoCloseable {
     requireNoWriter();
     recovery.switchToEmpty();
     upkeep.stop();
+    wreck = null;
+    repairs.forget();
     upkeep = recovery.recover();
     blobs.survey();
     upkeep.start(this::leads);
@@ -314,6 +345,34 @@ public final class Store implements AutoCloseable {
     host.jobs().stop(host.directory()::close);
     host.room().close();
     identity.close();
+  }
+
+  private Upkeep recover() {
+    wreck = null;
+    try {
+      return recovery.recover();
+    } catch (CorruptDataException damage) {
+      wreck = recovery.wreck();
+      if (repairs.examineNow(damage)) {
+        LOG.error("Recovery waits for a repair: {}", damage.getMessage());
+        return recovery.placeholder();
+      }
+      LOG.warn("Starting empty: {}", damage.getMessage());
+      wreck = null;
+      recovery.switchToEmpty();
+      return recovery.recover();
+    }
+  }
+
+  private void startUnlessWrecked() {
+    if (wreck == null) {
+      blobs.survey();
+      upkeep.start(this::leads);
+    }
+  }
+
+  private Upkeep upkeep() {
+    return upkeep;
   }
 
   private Ledger ledger() {

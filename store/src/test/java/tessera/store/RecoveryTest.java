@@ -23,6 +23,7 @@ import tessera.store.env.Loop.Lane;
 import tessera.store.log.Epoch;
 import tessera.store.log.LogId;
 import tessera.store.log.LogRecord;
+import tessera.store.log.Position;
 
 class RecoveryTest {
   private Rig rig;
@@ -98,12 +99,14 @@ class RecoveryTest {
     flip(log, offsetOf(last, log) + 20);
     rig.open();
 
-    assertStartedEmpty();
+    assertThat(rig.store.isWrecked()).isTrue();
+    assertThat(rig.store.diskId()).isEqualTo(diskId);
+    assertThat(rig.store.repairs().wanted()).extracting(Blob::name).containsExactly("record-3");
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"segment", "checkpoint", "log"})
-  void aMissingFileIsDamage(String kind) throws IOException {
+  @ValueSource(strings = {"checkpoint", "log"})
+  void aMissingFileThatNoPeerCouldHaveEmptiesTheStore(String kind) throws IOException {
     load();
     rig.store.close();
     Files.delete(rig.path.resolve(rig.files(kind).getLast()));
@@ -117,10 +120,54 @@ class RecoveryTest {
   void theScrubFindsAFlippedByte(String kind) throws IOException {
     load();
     rig.save(put("a", 1));
-    flip(rig.files(kind).getLast(), 40);
+    String file = rig.files(kind).getLast();
+    byte[] last = rig.store.read(rig.store.last().position()).bytes();
+    flip(file, kind.equals("log") ? offsetOf(last, file) + 5 : 40);
     rig.loop.pass(Duration.ofSeconds(6));
 
     assertThat(rig.damage).isNotEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {-1, 0, 5000})
+  void aSegmentThatIsGoneOrCutShortIsMendedFromACopy(int lengthLeft) throws IOException {
+    load();
+    Map<String, Long> stock = rig.stock();
+    Blob segment = rig.store.largeBlobs().getFirst();
+    Path file = rig.path.resolve(segment.name());
+    byte[] copy = Files.readAllBytes(file);
+    rig.store.close();
+    Files.delete(file);
+    if (lengthLeft >= 0) {
+      Files.write(file, Arrays.copyOf(copy, lengthLeft));
+    }
+
+    rig.open();
+    assertThat(rig.store.repairs().wanted()).containsExactly(segment);
+    rig.store.repairs().write(segment, copy, () -> {});
+    rig.loop.settle();
+    rig.store.reopen();
+
+    assertThat(rig.stock()).isEqualTo(stock);
+    assertThat(rig.store.diskId()).isEqualTo(diskId);
+    assertThat(rig.files("scratch")).isEmpty();
+  }
+
+  @Test
+  void damageToARecordThatTheCheckpointHasPassedCostsNothing() throws IOException {
+    byte[] first = rig.store.read(new Position(2)).bytes();
+    rig.save(put("a", 1));
+    rig.save(put("b", 1));
+    rig.rest();
+    assertThat(rig.store.retainedAfter()).isGreaterThan(new Position(2));
+    String log = rig.files("log").getLast();
+    flip(log, offsetOf(first, log) + 20);
+
+    rig.restart();
+    rig.loop.pass(Duration.ofSeconds(6));
+
+    assertThat(rig.damage).isEmpty();
+    assertThat(rig.stock()).containsOnlyKeys("a", "b");
   }
 
   @Test

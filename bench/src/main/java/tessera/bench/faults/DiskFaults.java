@@ -16,7 +16,8 @@ import tessera.verify.oracle.Json;
 
 /** Scripts that lose, roll back, damage or fill one server's files. */
 final class DiskFaults {
-  private static final String DAMAGE = "Giving up this node's log|Starting empty|Discarding ";
+  private static final String DAMAGE =
+      "Standing aside for a repair|Recovery waits for a repair|Starting empty|Discarding ";
 
   /** A coordinator's log has a few kilobytes to spare in its last page. */
   private static final int MAX_CHANGES_TO_FILL_A_PAGE = 40;

@@ -2,6 +2,7 @@ package tessera.cluster.env;
 
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import tessera.cluster.ClusterStatus;
 import tessera.cluster.Role;
@@ -151,6 +152,7 @@ public sealed interface Message {
    *
    * @param silentNanos for how long it has seen no sign of a working primary
    * @param coordinated whether it reaches the coordinator, and so could take over
+   * @param trouble why it stands aside, if it does
    */
   record Opinion(
       long id,
@@ -161,11 +163,22 @@ public sealed interface Message {
       boolean shortOfDisk,
       Role role,
       boolean serving,
-      @Nullable String parent)
-      implements Message {}
+      @Nullable String parent,
+      @Nullable String trouble)
+      implements Message {
+    /** Those of the nodes that would answer a fence. */
+    public static List<Member> witnesses(Map<Member, Opinion> opinions) {
+      return opinions.entrySet().stream()
+          .filter(entry -> entry.getValue().trouble == null)
+          .map(Map.Entry::getKey)
+          .toList();
+    }
+  }
 
   /** A log's last record, and the position after which its records can be read. */
   record LogEnd(LogId last, Position retainedAfter) {
+    public static final LogEnd NONE = new LogEnd(LogId.START, Position.START);
+
     /** Of two that end alike, the one that reaches further back can bring more nodes level. */
     public static final Comparator<LogEnd> WORST_FIRST =
         Comparator.comparing(LogEnd::last)

@@ -14,6 +14,7 @@ import tessera.cluster.group.Member;
 import tessera.cluster.group.Roster;
 import tessera.cluster.group.RosterCodec;
 import tessera.store.Store;
+import tessera.store.Tuning;
 import tessera.store.env.Loop;
 import tessera.store.log.Epoch;
 
@@ -75,6 +76,10 @@ public final class Self {
         settings.peer(),
         settings.http(),
         settings.zone());
+  }
+
+  public Tuning tuning() {
+    return settings.tuning();
   }
 
   public Store store() {

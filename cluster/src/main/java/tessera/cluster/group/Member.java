@@ -9,4 +9,9 @@ package tessera.cluster.group;
  * @param http HOST:PORT, where clients reach it
  */
 public record Member(
-    String name, long incarnation, long diskId, String peer, String http, String zone) {}
+    String name, long incarnation, long diskId, String peer, String http, String zone) {
+  /** The node as it would be after giving up its log. */
+  public Member emptied() {
+    return new Member(name, ~incarnation, ~diskId, peer, http, zone);
+  }
+}

@@ -22,6 +22,9 @@ public interface Host {
   /** Replaces the store's log with an image, as a new incarnation. */
   void install(Image image);
 
+  /** Nothing is known to be damaged any more. Becomes a replica, unless recovery finds more. */
+  void mended();
+
   /** Gives up the store's log, and starts again as a new incarnation and a replica. */
   void startOver(String reason);
 }

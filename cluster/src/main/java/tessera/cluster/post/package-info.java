@@ -1,11 +1,13 @@
 /**
- * What the three posts have in common. A node holds exactly one, and moves only like this:
+ * What the posts have in common. A node holds exactly one, and moves only like this:
  *
  * <pre>
  * replica  -> claimant   the primary is silent, or asks it to succeed, or an operator forces it
  * claimant -> primary    it has evidence, and has adopted the best log
  * claimant -> replica    its claim failed, stalled or was superseded
- * primary  -> replica    it learned of a newer epoch, or found its own data damaged
+ * primary  -> replica    it learned of a newer epoch
+ * any      -> mender     it found its own data damaged
+ * mender   -> replica    the damage is mended, or it has given up its log
  * </pre>
  */
 @NullMarked

@@ -128,7 +128,7 @@ final class Vigil {
       deferringSince = OptionalLong.empty();
       return;
     }
-    Evidence evidence = new Evidence(roster, opinions.keySet());
+    Evidence evidence = new Evidence(roster, Opinion.witnesses(opinions));
     if (!evidence.suffices() || opinions.size() < 2) {
       // The links may be slow rather than the nodes away.
       patience = Collections.min(List.of(patience.plus(POLL), LONGEST_POLL));

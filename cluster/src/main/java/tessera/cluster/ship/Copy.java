@@ -22,7 +22,9 @@ import tessera.store.log.LogId;
  * the last round, which fetches the rest of one image, holds anything back on other nodes.
  */
 public final class Copy {
-  private static final long LAST_ROUND_BYTES = 256L << 20;
+  /** The last round may be as large as this many log files: 256 MiB as a rule. */
+  private static final int LAST_ROUND_LOG_FILES = 8;
+
   private static final int MOST_UNPINNED_ROUNDS = 8;
   private static final Duration REPEAT = Duration.ofSeconds(1);
 
@@ -75,7 +77,9 @@ public final class Copy {
   public void onListing(Message.Listing listing) {
     if (stage instanceof Asking asking && asking.id() == listing.id()) {
       long lackingBytes = lacking(listing.blobs()).stream().mapToLong(Blob::lengthBytes).sum();
-      boolean last = lackingBytes <= LAST_ROUND_BYTES || ++rounds > MOST_UNPINNED_ROUNDS;
+      boolean last =
+          lackingBytes <= LAST_ROUND_LOG_FILES * self.tuning().logFileBytes()
+              || ++rounds > MOST_UNPINNED_ROUNDS;
       stage = last ? asking(true) : new Unpinned(listing.blobs());
     }
   }

@@ -41,25 +41,23 @@ public final class Fetcher {
   }
 
   private final Self self;
+  private final Blobs blobs;
   private final Supplier<Listener> listener;
   private final Map<Blob, Transfer> transfers = new LinkedHashMap<>();
   private final Set<Blob> writing = new HashSet<>();
 
-  public Fetcher(Self self, Supplier<Listener> listener) {
+  public Fetcher(Self self, Blobs blobs, Supplier<Listener> listener) {
     this.self = self;
+    this.blobs = blobs;
     this.listener = listener;
   }
 
   /**
    * Works on the first few of these that are not yet held, and on no others. Call it every tick.
    */
-  public void want(Member peer, List<Blob> blobs) {
+  public void want(Member peer, List<Blob> wanted) {
     List<Blob> active =
-        blobs.stream()
-            .filter(blob -> !self.store().blobs().holds(blob))
-            .distinct()
-            .limit(AT_ONCE)
-            .toList();
+        wanted.stream().filter(blob -> !blobs.holds(blob)).distinct().limit(AT_ONCE).toList();
     transfers
         .values()
         .removeIf(transfer -> !transfer.peer.equals(peer) || !active.contains(transfer.blob));
@@ -90,7 +88,7 @@ public final class Fetcher {
   }
 
   private void write(Blob blob, byte[] bytes) {
-    Blobs blobs = self.store().blobs();
+
     long before = blobs.received(blob);
     writing.add(blob);
     blobs.write(
@@ -139,10 +137,10 @@ public final class Fetcher {
         movedAt = self.now();
         return;
       }
-      if (self.store().blobs().holds(blob)) {
+      if (blobs.holds(blob)) {
         return;
       }
-      long received = self.store().blobs().received(blob);
+      long received = blobs.received(blob);
       early.headMap(received).clear();
       if (self.passed(timeout, Math.max(askedAt, movedAt))) {
         // Longer each time, so that repeats do not choke a link that is merely slow.

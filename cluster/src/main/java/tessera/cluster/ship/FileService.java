@@ -22,7 +22,7 @@ public final class FileService {
   public void onAskChunk(Member from, AskChunk ask) {
     int length = (int) Math.min(CHUNK_BYTES, ask.blob().lengthBytes() - ask.offset());
     self.store()
-        .blobs()
+        .repairs()
         .read(
             ask.blob(),
             ask.offset(),

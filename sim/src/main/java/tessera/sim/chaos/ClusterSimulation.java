@@ -1,7 +1,10 @@
 package tessera.sim.chaos;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import tessera.cluster.ClusterStatus;
 import tessera.cluster.Service;
@@ -11,6 +14,8 @@ import tessera.sim.cluster.Layout;
 import tessera.sim.cluster.Machine;
 import tessera.sim.world.Dice;
 import tessera.sim.world.World;
+import tessera.store.Blob;
+import tessera.store.file.Checksums;
 
 /** One seed: clients on a cluster through a storm, and then the calm in which it must recover. */
 public final class ClusterSimulation {
@@ -26,6 +31,7 @@ public final class ClusterSimulation {
                   "merges that carry patches over",
                   "images installed",
                   "files copied",
+                  "repairs that kept the log",
                   "truncations",
                   "exports resumed",
                   "exports cut: snapshot_expired",
@@ -107,12 +113,42 @@ public final class ClusterSimulation {
     if (status.waitingFor().isEmpty()) {
       throw cluster.stuck("there can be no evidence, but the cluster waits for nobody: " + status);
     }
+    requireNothingMendable();
     world.coverage().count("waits for evidence");
     if (dice.chance(0.5)) {
       status.waitingFor().forEach(name -> cluster.machine(name).start());
       return recoversByItself();
     }
     return false;
+  }
+
+  /** A node may wait for a piece only if no node that is up could give it a sound one. */
+  private void requireNothingMendable() {
+    for (Machine needy : cluster.running()) {
+      List<Blob> wanted = new ArrayList<>(needy.store().repairs().wanted());
+      if (!wanted.isEmpty()) {
+        // It may have found the damage only now.
+        world.runFor(WAITING);
+        wanted.retainAll(needy.store().repairs().wanted());
+      }
+      for (Blob piece : wanted) {
+        for (Machine peer : cluster.running()) {
+          CompletableFuture<Optional<byte[]>> read = new CompletableFuture<>();
+          peer.loop()
+              .execute(
+                  () ->
+                      peer.store()
+                          .repairs()
+                          .read(piece, 0, (int) piece.lengthBytes(), read::complete));
+          if (cluster
+              .await(read)
+              .filter(bytes -> Checksums.of(bytes, bytes.length) == (int) piece.checksum())
+              .isPresent()) {
+            throw cluster.stuck("%s waits for %s, which %s has".formatted(needy, piece, peer));
+          }
+        }
+      }
+    }
   }
 
   /** False once evidence has been out of reach for a while. Fails if it is at hand and unused. */

@@ -22,6 +22,8 @@ enum Fault {
   EMPTY_DISK,
   OLD_DISK,
   FLIPPED_BYTE,
+  /** One segment or run of keys has a byte flipped on several nodes, and never on all. */
+  ROTTEN_FILE,
   ISOLATION,
   PARTITION,
   ONE_WAY_PARTITION,

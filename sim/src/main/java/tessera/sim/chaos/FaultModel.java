@@ -33,8 +33,10 @@ record FaultModel(Cluster cluster) {
 
   private boolean isEvidence(Member primary, Member standby) {
     List<Member> pair = List.of(primary, standby);
-    return pair.stream().anyMatch(member -> cluster.machine(member).is(member))
-        || (pair.stream().allMatch(member -> cluster.machine(member).isUp())
+    List<Member> present =
+        pair.stream().filter(member -> cluster.machine(member).takesPart()).toList();
+    return present.stream().anyMatch(member -> cluster.machine(member).is(member))
+        || (present.equals(pair)
             && pair.stream()
                 .anyMatch(member -> cluster.machine(member).store().diskId() == member.diskId()));
   }

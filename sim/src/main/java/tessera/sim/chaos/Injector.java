@@ -65,7 +65,7 @@ final class Injector {
     boolean possible =
         switch (fault) {
           case PAUSE, SUSPEND, CLOCK_JUMP, STALL, HANDOVER -> victim.isRunning();
-          case EMPTY_DISK -> model.allows(victim, Loss.EMPTY);
+          case EMPTY_DISK, ROTTEN_FILE -> model.allows(victim, Loss.EMPTY);
           case OLD_DISK, FLIPPED_BYTE -> model.allows(victim, Loss.OLD);
           default -> true;
         };
@@ -90,6 +90,7 @@ final class Injector {
       case EMPTY_DISK -> stop(victim, victim::wipe);
       case OLD_DISK -> stop(victim, () -> victim.rollBack(oldDisk(victim)));
       case FLIPPED_BYTE -> stop(victim, victim::flipByte);
+      case ROTTEN_FILE -> rot(victim, other);
       case ISOLATION -> cut(around(victim));
       case PARTITION -> cut(around(side(victim)));
       case ONE_WAY_PARTITION -> cut(dice.chance(0.5) ? oneWay(side(victim)) : oneWay(victim));
@@ -164,6 +165,27 @@ final class Injector {
   private Runnable fill(Machine victim) {
     victim.disk().fill(dice.chance(0.3) ? 0 : dice.spread(512, 256 << 10));
     return victim.disk()::makeRoom;
+  }
+
+  private Runnable rot(Machine victim, Machine spared) {
+    List<String> files =
+        victim.disk().list().stream()
+            .filter(name -> name.startsWith("segment-") || name.startsWith("keys-"))
+            .toList();
+    if (files.isEmpty()) {
+      return () -> {};
+    }
+    String file = dice.pick(files);
+    List<Machine> hit =
+        Stream.of(side(victim))
+            .filter(each -> !each.equals(spared) && model.allows(each, Loss.EMPTY))
+            .filter(each -> each.disk().list().contains(file) && each.disk().length(file) > 0)
+            .toList();
+    for (Machine machine : hit) {
+      machine.kill();
+      machine.flipByte(file, dice.nextInt(machine.disk().length(file)));
+    }
+    return () -> hit.forEach(Machine::start);
   }
 
   /** One from long ago, or only without what it had not synced. */

@@ -44,6 +44,7 @@ public final class Machine {
   private @Nullable Node node;
   private Duration jobTime = Duration.ofNanos(500_000);
   private boolean everDamaged;
+  private boolean everRotted;
 
   /** Whether a node has started on this disk. From then on, one must even if it is full. */
   private boolean hasStore;
@@ -74,6 +75,11 @@ public final class Machine {
 
   public boolean isServing() {
     return isUp() && service().isServing();
+  }
+
+  /** Whether it is up, and takes part in the protocol. */
+  public boolean takesPart() {
+    return isUp() && !node().standsAside();
   }
 
   /** The loop of its latest process. */
@@ -203,14 +209,24 @@ public final class Machine {
             });
   }
 
+  /** Damages one byte of a file that has a checksum of its own, whether or not a process is up. */
+  public void flipByte(String file, int offset) {
+    note("has byte %d flipped in %s".formatted(offset, file));
+    disk.flipByte(file, offset);
+    everRotted = true;
+  }
+
   /** What faults have done to the disk since it belonged to this run of the node. */
   public Loss lossSince(Member member) {
     // Damage may be found at any later time, so it never stops counting.
-    return everDamaged ? Loss.OLD : lossByIncarnation.getOrDefault(member.incarnation(), Loss.NONE);
+    Loss loss =
+        everDamaged ? Loss.OLD : lossByIncarnation.getOrDefault(member.incarnation(), Loss.NONE);
+    // A damaged part never passes for an older one. At worst the node gives up its log.
+    return everRotted && loss == Loss.NONE ? Loss.EMPTY : loss;
   }
 
   public boolean wasEverDamaged() {
-    return everDamaged;
+    return everDamaged || everRotted;
   }
 
   private void startNode(Environment environment) {
@@ -284,7 +300,11 @@ public final class Machine {
     return "%s: %s, promised %s, last %s, durable %s, committed %s, retained after %s, %s"
         .formatted(
             name(),
-            !isRunning() ? "paused" : isServing() ? "serving" : "not serving",
+            !isRunning()
+                ? "paused"
+                : !takesPart()
+                    ? "wanting " + store.repairs().wanted()
+                    : isServing() ? "serving" : "not serving",
             store.promised(),
             store.last(),
             store.durable(),

@@ -16,6 +16,7 @@ final class Milestones implements Invariant {
   private final Coverage coverage;
   private final Map<Machine, Seen> seen = new HashMap<>();
   private final Map<SimulatedLoop, Long> mergesByProcess = new HashMap<>();
+  private final Map<SimulatedLoop, Long> diskIdsInRepair = new HashMap<>();
   private Roster roster = Roster.INITIAL;
 
   Milestones(Cluster cluster) {
@@ -33,6 +34,7 @@ final class Milestones implements Invariant {
   @Override
   public void afterTask(Machine machine) {
     Store store = machine.store();
+    countRepair(machine);
     Seen now = new Seen(machine.loop(), store.diskId(), store.last(), store.committed());
     Seen before = seen.put(machine, now);
     if (before == null || before.equals(now)) {
@@ -53,6 +55,18 @@ final class Milestones implements Invariant {
         || (before.last().position().isAfter(store.retainedAfter())
             && !store.epochAt(before.last().position()).equals(before.last().epoch()))) {
       coverage.count("truncations");
+    }
+  }
+
+  private void countRepair(Machine machine) {
+    if (machine.takesPart()) {
+      Long before = diskIdsInRepair.remove(machine.loop());
+      if (before != null) {
+        coverage.count(
+            before == machine.store().diskId() ? "repairs that kept the log" : "repairs given up");
+      }
+    } else {
+      diskIdsInRepair.putIfAbsent(machine.loop(), machine.store().diskId());
     }
   }
 

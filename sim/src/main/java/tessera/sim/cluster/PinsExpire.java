@@ -42,6 +42,7 @@ final class PinsExpire implements Invariant {
     if (!primary.equals(watched)
         || nowNanos - seenNanos > STALL_NANOS
         || machine.disk().isFilled()
+        || !machine.takesPart()
         || !store.committed().epoch().equals(store.promised())) {
       watch(primary, store);
     } else if (due == null && nowNanos - sinceNanos > limitNanos) {

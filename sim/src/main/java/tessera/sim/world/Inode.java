@@ -45,6 +45,17 @@ final class Inode {
     change(new Change.Resize(length), length, visible.length());
   }
 
+  void flip(int offset) {
+    byte[] one = new byte[1];
+    visible.read(offset, MemorySegment.ofArray(one));
+    one[0] ^= (byte) 0xFF;
+    Change.Write flipped = new Change.Write(offset, one);
+    if (offset < durable.length()) {
+      flipped.applyTo(durable);
+    }
+    change(flipped, offset, offset + 1);
+  }
+
   MemorySegment map(Arena arena) {
     MemorySegment mapping = arena.allocate(visible.length(), 64);
     visible.read(0, mapping);

@@ -1,5 +1,6 @@
 package tessera.sim.world;
 
+import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
@@ -10,6 +11,7 @@ import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
@@ -219,6 +221,16 @@ public final class SimulatedDisk implements Disk {
     boolean flipped = file.getValue().flipByte(dice);
     restore(damaged);
     return flipped ? Optional.of(file.getKey()) : Optional.empty();
+  }
+
+  /** Inverts one byte of this file, on the medium and under any process that has it mapped. */
+  public void flipByte(String name, int offset) {
+    Objects.requireNonNull(visible.get(name), name).flip(offset);
+  }
+
+  /** The length of a file that is there. */
+  public int length(String name) {
+    return Objects.requireNonNull(visible.get(name), name).content().length();
   }
 
   /** The files that are open or mapped. After a store has closed, each is a leak. */

@@ -95,14 +95,20 @@ class EvidenceTest extends Scenario {
   @Test
   void aStandbyThatGaveUpItsDamagedLogIsNoLongerAWitness() {
     start(3);
-    // The invariants would not know why a disk that they take for sound has lost records.
-    cluster.leaveFaultModel();
+    writeFor(ofSeconds(1));
+    cluster.runFor(A_WHILE);
+    String file = s1.store().largeBlobs().getFirst().name();
     saveOnlyOn(s1);
-    p.cutPower();
+    cutFromCoordinator(p);
     long diskId = s1.store().diskId();
-    s1.service().reportDamage(new CorruptDataException("a file", "wrong checksum"));
+    // The primary is there to be asked, so the log can go, but nobody has a sound copy.
+    cluster.machines().forEach(each -> each.flipByte(file, 300));
+    s1.service().reportDamage(new CorruptDataException(file, "wrong checksum"));
     cluster.await(s1 + " starts over", () -> s1.store().diskId() != diskId);
+    p.cutPower();
     cluster.heal();
+    // Flipped back, before the scrub can find it.
+    Stream.of(p, s2).forEach(each -> each.flipByte(file, 300));
 
     assertWaits(s2, p);
     assertRecoversWith(W);

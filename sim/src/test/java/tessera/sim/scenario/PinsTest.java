@@ -20,6 +20,7 @@ import tessera.sim.cluster.Layout;
 import tessera.sim.cluster.Machine;
 import tessera.sim.probe.Reader;
 import tessera.sim.world.SimulatedNetwork.Packet;
+import tessera.store.Blob;
 import tessera.store.Limits;
 import tessera.store.StoreStats;
 import tessera.store.Token;
@@ -256,6 +257,46 @@ class PinsTest extends Scenario {
     slowly.lift();
     writeFor(TWO_LEASES.multipliedBy(2));
     assertThat(r.isServing()).isTrue();
+  }
+
+  @Test
+  void aLargeCopyPinsNothingUntilItsLastRound() {
+    start(4, FOR_EVER, 0);
+    r.wipe();
+    long lastRoundBytes = 8 * cluster.layout().tuning().logFileBytes();
+    while (p.store().largeBlobs().stream().mapToLong(Blob::lengthBytes).sum()
+        < 2 * lastRoundBytes) {
+      writeFor(TWO_LEASES);
+    }
+    var slowly = drop(sentTo(r).and(onChannel(Channel.BULK)));
+    r.start();
+    cluster.await(r + " asks for a file", () -> slowly.caught() > 0);
+    Token then = saveBatch();
+    writeFor(TWO_LEASES);
+
+    assertThat(p.store().stats().oldestSnapshot())
+        .as("the oldest snapshot, early in a copy")
+        .isGreaterThan(then.seq());
+    slowly.lift();
+    writeFor(TWO_LEASES);
+    assertThat(r.isServing()).isTrue();
+  }
+
+  @Test
+  void aReplicaWithAFullDiskDropsItsOwnOldSnapshotsAndGoesOn() {
+    start(4, FOR_EVER, 0);
+    Token first = saveBatch();
+    try (Snapshot _ = cluster.read(p, at(first))) {
+      writeFor(TWO_LEASES);
+      r.disk().fill(0);
+      saveBatch();
+      cluster.save(W);
+      cluster.runFor(TWO_LEASES);
+
+      assertThat(cluster.holds(r, W)).as("a full replica goes on").isTrue();
+      assertThat(refusalOf(r, at(first))).contains(Code.TOO_STALE);
+      assertThat(refusalOf(s1, at(first))).isEmpty();
+    }
   }
 
   private void start(int nodes, Duration maxPinAge, long maxPinnedBytes) {

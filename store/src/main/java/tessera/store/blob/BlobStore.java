@@ -27,6 +27,7 @@ import tessera.store.file.Host;
 import tessera.store.log.LogId;
 import tessera.store.part.Journals;
 import tessera.store.part.PartId;
+import tessera.store.part.Piece;
 
 /**
  * The parts that have a file of their own.
@@ -62,8 +63,17 @@ public final class BlobStore implements Blobs {
   @Override
   public void read(Blob blob, long offset, int length, Consumer<Optional<byte[]>> done) {
     Held own = find(blob);
-    Extent extent = own != null ? own.extent : lent.get(blob);
-    if (extent == null || offset < 0 || length < 0 || offset > extent.lengthBytes()) {
+    read(own != null ? own.extent : lent.get(blob), offset, length, done);
+  }
+
+  /** As {@link Blobs#read}, of any extent. */
+  public void read(
+      @Nullable Extent extent, long offset, int length, Consumer<Optional<byte[]>> done) {
+    if (extent == null
+        || !extent.isPresent()
+        || offset < 0
+        || length < 0
+        || offset > extent.lengthBytes()) {
       host.jobs().later(() -> done.accept(Optional.empty()));
       return;
     }
@@ -146,14 +156,24 @@ public final class BlobStore implements Blobs {
     return journals;
   }
 
+  /** Whether {@link #read} would find it. */
+  public boolean serves(Blob blob) {
+    return holds(blob) || lent.containsKey(blob);
+  }
+
   /** Lets peers read these parts too, which lie in the log. */
   public void lend(Map<Blob, Extent> parts) {
     lent = parts;
   }
 
   /** The blobs that are held. */
-  public List<Extent> extents() {
-    return held.values().stream().map(own -> own.extent).toList();
+  public List<Piece> pieces() {
+    return held.values().stream().map(own -> new Piece(own.blob, own.extent)).toList();
+  }
+
+  /** Stops holding a blob, unless a record or checkpoint has named it. */
+  public void dropIfSpare(Blob blob) {
+    held.values().removeIf(own -> !own.claimed && own.blob.equals(blob));
   }
 
   /** Tells it how far the log has been applied, by which it judges spare blobs. */

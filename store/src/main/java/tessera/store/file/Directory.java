@@ -18,7 +18,7 @@ import tessera.store.env.Loop.Lane;
  */
 public final class Directory {
   private static final Pattern OURS =
-      Pattern.compile("(log|checkpoint|segment|keys|image)(-[0-9a-f]+)+");
+      Pattern.compile("(log|checkpoint|segment|keys|image|scratch)(-[0-9a-f]+)+");
 
   private final Disk disk;
   private final Jobs jobs;
@@ -28,6 +28,7 @@ public final class Directory {
   private final List<Arena> spentScratch = new ArrayList<>();
   private List<DataFile> closing = List.of();
   private List<Arena> closingScratch = List.of();
+  private long scratchFiles;
 
   /** Opens every file that is there, so that the first sweep removes the ones that nobody wants. */
   public Directory(Disk disk, Jobs jobs) {
@@ -53,6 +54,11 @@ public final class Directory {
   public DataFile create(String name) {
     disk.delete(name);
     return track(name, disk.create(name));
+  }
+
+  /** Creates a file that nothing will name, and which so lasts only while it is leased. */
+  public DataFile createScratch() {
+    return create("scratch-" + ++scratchFiles);
   }
 
   /** Makes creations durable. Any thread. */
@@ -105,6 +111,13 @@ public final class Directory {
     if (isSweeping()) {
       jobs.runOrDie(Lane.UPKEEP, List.of(), () -> close(dead, arenas), this::forgetClosed);
     }
+  }
+
+  /** Sweeps one scratch file, for a store that cannot tell which of its other files it needs. */
+  public void discard(DataFile scratchFile) {
+    Set<DataFile> others = new HashSet<>(open);
+    others.remove(scratchFile);
+    sweep(others);
   }
 
   /** Whether the room of the last sweep has yet to come back. */

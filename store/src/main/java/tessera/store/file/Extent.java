@@ -7,4 +7,16 @@ public record Extent(DataFile file, long offset, long lengthBytes, int checksum)
   public MemorySegment bytes() {
     return file.bytes().asSlice(offset, lengthBytes);
   }
+
+  /**
+   * Whether the file is long enough. Reading a mapping past its end is a fault, not an exception.
+   */
+  public boolean isPresent() {
+    return file.length() >= offset + lengthBytes;
+  }
+
+  /** Reads all of it, so it is slow. */
+  public boolean isSound() {
+    return isPresent() && Checksums.of(bytes()) == checksum;
+  }
 }

@@ -12,6 +12,7 @@ import tessera.store.file.DataFile;
 import tessera.store.file.Extent;
 import tessera.store.file.Host;
 import tessera.store.part.Part;
+import tessera.store.part.Piece;
 
 /** The records after the checkpoint, in a chain of files. It does not know which are committed. */
 public final class Log {
@@ -50,6 +51,11 @@ public final class Log {
     Log log = new Log(host, diskId, after, 1);
     log.startFile(after.position().next());
     log.syncNow();
+  }
+
+  /** A log with no records and no file, which can take none. */
+  public static Log none(Host host) {
+    return new Log(host, 0, LogId.START, 1);
   }
 
   public LogId last() {
@@ -140,8 +146,17 @@ public final class Log {
     return needs.values();
   }
 
-  public List<Extent> records() {
-    return files.stream().flatMap(file -> file.records().stream()).toList();
+  public Collection<Blob> needsAfter(Position position) {
+    return needs.tailMap(position, false).values();
+  }
+
+  /** Those after a position that its files still hold, which may be some that it has released. */
+  public List<Piece> recordsAfter(Position position) {
+    return files.stream()
+        .flatMap(
+            file ->
+                file.records().stream().skip(Math.max(0, position.next().value() - file.first())))
+        .toList();
   }
 
   /** Syncs off the loop. Calls that arrive during one sync share the next. */

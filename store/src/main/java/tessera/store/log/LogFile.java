@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import tessera.index.segment.CorruptDataException;
 import tessera.store.env.DiskFullException;
 import tessera.store.file.DataFile;
@@ -13,6 +14,7 @@ import tessera.store.file.Directory;
 import tessera.store.file.Extent;
 import tessera.store.file.Layouts;
 import tessera.store.file.Stamp;
+import tessera.store.part.Piece;
 
 /**
  * One file of the log. No byte of a record is ever overwritten or cut off: a file ends where the
@@ -99,9 +101,24 @@ final class LogFile {
     return name.first + records.size();
   }
 
-  /** Each record, less its trailer. */
-  List<Extent> records() {
-    return records;
+  /** Each record that was accepted, less its trailer. */
+  List<Piece> records() {
+    return pieces(records);
+  }
+
+  /** What its frames say that it holds, whether or not that is sound. */
+  List<Piece> framed() {
+    List<Extent> framed = new ArrayList<>();
+    long offset = HEADER.sizeBytes();
+    for (int length; (length = frameLength(offset)) > 0; offset += FRAME_BYTES + length) {
+      framed.add(unread(offset, length));
+    }
+    return pieces(framed);
+  }
+
+  /** What a record is called when it is damaged, or asked for. */
+  static String recordName(long position) {
+    return "record-" + position;
   }
 
   Extent extentOf(long position) {
@@ -134,7 +151,7 @@ final class LogFile {
     try {
       return LogRecord.decode(file.read(extent.offset(), length));
     } catch (CorruptDataException damage) {
-      throw new CorruptDataException(file.name(), "record " + position + " has changed");
+      throw new CorruptDataException(recordName(position), "it has changed in " + file.name());
     }
   }
 
@@ -148,6 +165,16 @@ final class LogFile {
     } catch (CorruptDataException tornOrDamaged) {
       return Optional.empty();
     }
+  }
+
+  /** During recovery: passes over a record that nothing needs, if it is framed. */
+  boolean skip() {
+    int length = frameLength(endOffset);
+    if (length > 0) {
+      records.add(unread(endOffset, length));
+      endOffset += FRAME_BYTES + length;
+    }
+    return length > 0;
   }
 
   /** Counts in the record that stands after the last. */
@@ -180,6 +207,20 @@ final class LogFile {
     }
   }
 
+  private List<Piece> pieces(List<Extent> extents) {
+    return IntStream.range(0, extents.size())
+        .mapToObj(i -> Piece.of(recordName(name.first + i), extents.get(i)))
+        .toList();
+  }
+
+  /** The record in a frame, with the checksum that its trailer gives. */
+  private Extent unread(long frameOffset, int length) {
+    long offset = frameOffset + FRAME_BYTES;
+    int checkedBytes = length - LogRecord.TRAILER_BYTES;
+    int checksum = Layouts.wrap(file.read(offset + checkedBytes, Integer.BYTES)).getInt();
+    return new Extent(file, offset, checkedBytes, checksum);
+  }
+
   /** The length of the record framed here, or 0. Not through the mapping, which may be a hole. */
   private int frameLength(long offset) {
     long left = file.length() - offset - FRAME_BYTES;
@@ -188,7 +229,11 @@ final class LogFile {
     }
     ByteBuffer frame = Layouts.wrap(file.read(offset, FRAME_BYTES));
     int length = frame.getInt();
-    return length > 0 && length <= left && frame.getInt() == check(offset, length) ? length : 0;
+    return length > LogRecord.TRAILER_BYTES
+            && length <= left
+            && frame.getInt() == check(offset, length)
+        ? length
+        : 0;
   }
 
   private int check(long offset, int length) {

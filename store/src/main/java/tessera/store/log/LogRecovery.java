@@ -9,6 +9,7 @@ import java.util.Optional;
 import tessera.index.segment.CorruptDataException;
 import tessera.store.file.DataFile;
 import tessera.store.file.Host;
+import tessera.store.part.Piece;
 
 /** Finds the log that a disk holds: the longest chain of sound records after the checkpoint. */
 public final class LogRecovery {
@@ -66,7 +67,7 @@ public final class LogRecovery {
     long synced = checkpoint.position().value();
     for (int i = 0; i < chain.size(); i++) {
       LogFile file = chain.get(i);
-      long limit = i + 1 < chain.size() ? chain.get(i + 1).first() : Long.MAX_VALUE;
+      long limit = limitOf(i);
       synced = Math.max(synced, Math.min(file.syncedMark(), limit - 1));
       if (file.first() == reached) {
         scan(file, limit, log);
@@ -74,7 +75,7 @@ public final class LogRecovery {
       }
     }
     if (reached <= synced) {
-      throw new CorruptDataException("the log", "record " + reached + " was synced and is lost");
+      throw new CorruptDataException(LogFile.recordName(reached), "it was synced and is lost");
     }
     log.syncNow();
     return log;
@@ -85,21 +86,39 @@ public final class LogRecovery {
     return knownCommitted;
   }
 
+  /** The records that the files seem to hold, sound or not. */
+  public List<Piece> framed() {
+    List<Piece> framed = new ArrayList<>();
+    for (int i = 0; i < chain.size(); i++) {
+      LogFile file = chain.get(i);
+      file.framed().stream().limit(limitOf(i) - file.first()).forEach(framed::add);
+    }
+    return framed;
+  }
+
+  /** The position at which a file of the chain is superseded. */
+  private long limitOf(int index) {
+    return index + 1 < chain.size() ? chain.get(index + 1).first() : Long.MAX_VALUE;
+  }
+
   private void scan(LogFile file, long limit, Log log) {
     log.adopt(file);
+    while (file.end() <= log.retainedAfter().value()) {
+      if (!file.skip()) {
+        return;
+      }
+    }
     while (file.end() < limit) {
       Optional<LogRecord> next = file.peek();
       if (next.isEmpty()) {
         return;
       }
       LogRecord record = next.get();
-      if (file.end() > log.retainedAfter().value()) {
-        if (!record.previous().equals(log.last())) {
-          return;
-        }
-        log.advanceTo(record);
-        knownCommitted = knownCommitted.max(record.knownCommitted());
+      if (!record.previous().equals(log.last())) {
+        return;
       }
+      log.advanceTo(record);
+      knownCommitted = knownCommitted.max(record.knownCommitted());
       file.accept(record);
     }
   }

@@ -59,7 +59,7 @@ public final class CheckpointCodec {
   public interface Locator {
     Extent inOwnFile(Part part);
 
-    DataFile logFile(String name);
+    Extent inLog(Part part, String logFile, long offset);
   }
 
   /** Who a checkpoint is for. */
@@ -203,11 +203,11 @@ public final class CheckpointCodec {
     if (logFile.isEmpty()) {
       return locator.inOwnFile(part);
     }
-    DataFile file = locator.logFile(logFile);
-    if (file.length() < offset + part.lengthBytes()) {
+    Extent extent = locator.inLog(part, logFile, offset);
+    if (!extent.isPresent()) {
       throw new CorruptDataException(logFile, "it has been cut short");
     }
-    return part.at(file, offset);
+    return extent;
   }
 
   private static void writeDeletes(DataOutput out, LiveSegment live) throws IOException {

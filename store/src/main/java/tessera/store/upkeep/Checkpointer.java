@@ -70,6 +70,13 @@ final class Checkpointer {
     if (urgent
         || garbageBytes >= Math.max(enoughBytes, MIN_YIELD * durable.sizeBytes())
         || host.jobs().nanos() - lastNanos >= intervalNanos) {
+      force(oldest);
+    }
+  }
+
+  /** Writes a checkpoint of the oldest kept state, unless one is being written. */
+  void force(Manifest oldest) {
+    if (!writing) {
       writing = true;
       // A plain replica has not synced the log in which the checkpoint's small parts lie.
       log.sync(() -> write(oldest, true));

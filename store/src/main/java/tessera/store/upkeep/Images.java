@@ -72,6 +72,11 @@ final class Images {
     return made.values().stream().map(each -> idOf(each.image.at()).name()).toList();
   }
 
+  void dropAll() {
+    made.clear();
+    lend();
+  }
+
   void stop() {
     stopped = true;
   }

@@ -1,15 +1,20 @@
 package tessera.store.upkeep;
 
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import tessera.index.segment.CorruptDataException;
 import tessera.store.Blob;
 import tessera.store.Image;
 import tessera.store.blob.BlobStore;
 import tessera.store.file.DataFile;
+import tessera.store.file.Directory;
 import tessera.store.file.Extent;
 import tessera.store.file.Host;
 import tessera.store.file.Identity;
@@ -20,6 +25,7 @@ import tessera.store.manifest.CheckpointCodec;
 import tessera.store.manifest.Ledger;
 import tessera.store.manifest.Manifest;
 import tessera.store.part.Part;
+import tessera.store.part.Piece;
 import tessera.store.read.KeptStates;
 
 /**
@@ -32,6 +38,10 @@ public final class Recovery {
   private final BlobStore blobs;
   private final KeptStates kept;
   private final RandomGenerator random;
+
+  // What the latest attempt came across, so that it can be mended if the attempt failed.
+  private final List<Piece> met = new ArrayList<>();
+  private @Nullable LogRecovery logMet;
 
   public Recovery(
       Host host, Identity identity, BlobStore blobs, KeptStates kept, RandomGenerator random) {
@@ -70,13 +80,30 @@ public final class Recovery {
     kept.revokeAll();
     blobs.forgetAll();
     long diskId = identity.diskId();
+    met.clear();
     LogRecovery found = new LogRecovery(host, diskId);
+    logMet = found;
     Checkpoint checkpoint = newestCheckpoint(diskId, found);
     Log log = found.recover(checkpoint.manifest().id());
-    log.needs().forEach(blobs::recover);
+    log.needs().forEach(this::recover);
     Ledger ledger = new Ledger(host, log, blobs, checkpoint.manifest(), kept::publish);
     ledger.commit(found.knownCommitted());
     return new Upkeep(host, diskId, ledger, checkpoint, kept, blobs);
+  }
+
+  /** After {@link #recover} has failed: the parts that it had come to, and the log's records. */
+  public Holdings wreck() {
+    List<Piece> pieces =
+        Stream.concat(met.stream(), Objects.requireNonNull(logMet).framed().stream()).toList();
+    return () -> pieces;
+  }
+
+  /** After {@link #recover} has failed: an empty ledger that touches no file, to stand in. */
+  public Upkeep placeholder() {
+    kept.revokeAll();
+    blobs.forgetAll();
+    Ledger empty = new Ledger(host, Log.none(host), blobs, Manifest.EMPTY, kept::publish);
+    return new Upkeep(host, identity.diskId(), empty, Checkpoint.NONE, kept, blobs);
   }
 
   /** Recovers, or if data is damaged gives it all up and says so. */
@@ -87,6 +114,21 @@ public final class Recovery {
       switchToEmpty();
       onDamage.accept(damage);
       return recover();
+    }
+  }
+
+  private Extent recover(Blob blob) {
+    Directory directory = host.directory();
+    try {
+      met.add(new Piece(blob, blobs.recover(blob)));
+      return met.getLast().extent();
+    } catch (CorruptDataException missingOrCut) {
+      DataFile file =
+          directory.names().contains(blob.name())
+              ? directory.open(blob.name())
+              : directory.create(blob.name());
+      met.add(new Piece(blob, new Extent(file, 0, blob.lengthBytes(), (int) blob.checksum())));
+      throw missingOrCut;
     }
   }
 
@@ -132,12 +174,13 @@ public final class Recovery {
     return new CheckpointCodec.Locator() {
       @Override
       public Extent inOwnFile(Part part) {
-        return blobs.recover(part.blob());
+        return recover(part.blob());
       }
 
       @Override
-      public DataFile logFile(String name) {
-        return log.file(name);
+      public Extent inLog(Part part, String logFile, long offset) {
+        met.add(new Piece(part.blob(), part.at(log.file(logFile), offset)));
+        return met.getLast().extent();
       }
     };
   }

@@ -93,8 +93,8 @@ final class Scrubber {
       if (slice.from == 0) {
         crc.reset();
       }
-      // Reading the mapping of a file that was cut short would be a fault, not an exception.
-      if (extent.file().length() < extent.offset() + extent.lengthBytes()) {
+
+      if (!extent.isPresent()) {
         throw new CorruptDataException(extent.file().name(), "it has been cut short");
       }
       Checksums.update(crc, extent.bytes().asSlice(slice.from, slice.to - slice.from));

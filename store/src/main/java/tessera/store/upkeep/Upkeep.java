@@ -2,20 +2,24 @@ package tessera.store.upkeep;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
+import tessera.store.Blob;
 import tessera.store.Image;
 import tessera.store.blob.BlobStore;
 import tessera.store.file.DataFile;
-import tessera.store.file.Extent;
 import tessera.store.file.Host;
 import tessera.store.log.Position;
 import tessera.store.manifest.Ledger;
 import tessera.store.manifest.Manifest;
+import tessera.store.part.Piece;
 import tessera.store.part.Stored;
 import tessera.store.read.KeptStates;
 import tessera.store.read.State;
@@ -26,7 +30,7 @@ import tessera.store.read.State;
  * <p>Every kept state is the checkpoint plus some records after it. So whatever recovery needs
  * covers the kept states too, and only readers of revoked states need anything more.
  */
-public final class Upkeep {
+public final class Upkeep implements Holdings {
   private static final Duration TICK = Duration.ofMillis(250);
   private static final int TICKS_PER_SWEEP = 4;
 
@@ -55,7 +59,7 @@ public final class Upkeep {
     this.checkpointer =
         new Checkpointer(host, diskId, ledger.log(), checkpoint, this::checkpointed);
     this.images = new Images(host, blobs);
-    this.scrubber = new Scrubber(host, this::extents);
+    this.scrubber = new Scrubber(host, () -> durablePieces().stream().map(Piece::extent).toList());
     this.loader = new Loader(host);
   }
 
@@ -81,6 +85,41 @@ public final class Upkeep {
 
   public void image(Consumer<Optional<Image>> done) {
     images.make(ledger.committed(), done);
+  }
+
+  /**
+   * Small parts count by themselves too: a peer may have one, and no longer the record around it.
+   */
+  @Override
+  public List<Piece> pieces() {
+    Stream<Piece> ofStates =
+        kept.states().stream().flatMap(state -> state.manifest().parts().stream()).map(Piece::of);
+    return Stream.concat(durablePieces().stream(), ofStates).distinct().toList();
+  }
+
+  @Override
+  public List<Piece> offered() {
+    return Stream.concat(pieces().stream(), ledger.log().recordsAfter(Position.START).stream())
+        .toList();
+  }
+
+  @Override
+  public boolean doWithout(Collection<Piece> damaged) {
+    Manifest newest = ledger.committed();
+    Set<Blob> needed = new HashSet<>(ledger.log().needsAfter(newest.position()));
+    newest.parts().forEach(stored -> needed.add(stored.part().blob()));
+    ledger.log().recordsAfter(newest.position()).forEach(record -> needed.add(record.blob()));
+    if (damaged.stream().map(Piece::blob).anyMatch(needed::contains)) {
+      return false;
+    }
+    damaged.forEach(piece -> blobs.dropIfSpare(piece.blob()));
+    images.dropAll();
+    sweep();
+    if (!Collections.disjoint(pieces(), damaged)) {
+      kept.revokeBefore(newest.position());
+      checkpointer.force(newest);
+    }
+    return true;
   }
 
   /** Ends all work on the ledger, because another replaces it or the store closes. */
@@ -146,16 +185,17 @@ public final class Upkeep {
     host.directory().sweep(needed);
   }
 
-  private List<Extent> extents() {
-    List<Extent> extents = new ArrayList<>(ledger.log().records());
+  /** All that recovery would rest on, with no byte twice. */
+  private List<Piece> durablePieces() {
+    List<Piece> pieces = new ArrayList<>(ledger.log().recordsAfter(ledger.log().retainedAfter()));
     Checkpoint checkpoint = checkpointer.durable();
-    checkpoint.file().ifPresent(extents::add);
+    checkpoint.file().ifPresent(own -> pieces.add(Piece.of(own.file().name(), own)));
     for (Stored part : checkpoint.manifest().parts()) {
       if (!part.hasOwnFile()) {
-        extents.add(part.extent());
+        pieces.add(Piece.of(part));
       }
     }
-    extents.addAll(blobs.extents());
-    return extents;
+    pieces.addAll(blobs.pieces());
+    return pieces;
   }
 }

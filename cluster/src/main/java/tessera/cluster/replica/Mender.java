@@ -1,0 +1,192 @@
+package tessera.cluster.replica;
+
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tessera.cluster.env.Message.Chunk;
+import tessera.cluster.env.Message.Opinion;
+import tessera.cluster.env.Pace;
+import tessera.cluster.env.Self;
+import tessera.cluster.group.Evidence;
+import tessera.cluster.group.Member;
+import tessera.cluster.group.Roster;
+import tessera.cluster.post.Aside;
+import tessera.cluster.post.Parts;
+import tessera.cluster.ship.Fetcher;
+import tessera.store.Blob;
+import tessera.store.upkeep.Repairs;
+
+/**
+ * The post of a node that has found damage. It asks one peer after another for just the damaged
+ * pieces, and once they are mended it is the node that it was, with its log and its ids.
+ *
+ * <p>If no peer has a piece, the node does without it where it can. Failing that it gives up its
+ * log, but only once the others can show that they hold every committed record without it.
+ */
+public final class Mender implements Aside {
+  private static final Logger LOG = LoggerFactory.getLogger(Mender.class);
+  private static final Duration POLL = Duration.ofMillis(500);
+  private static final Duration BETWEEN_ROUNDS = Duration.ofMillis(250);
+  private static final Duration STALLED = Duration.ofSeconds(3);
+
+  private record Attempt(Member peer, Blob piece) {}
+
+  /** One try of each peer that answered, for each piece that was wanted. */
+  private static final class Round {
+    final Map<Member, Opinion> opinions;
+    final List<Blob> pieces;
+    final Deque<Attempt> attempts = new ArrayDeque<>();
+
+    /** False if a peer fell silent that may have had a piece. */
+    boolean conclusive = true;
+
+    Round(Map<Member, Opinion> opinions, List<Blob> pieces) {
+      this.opinions = opinions;
+      this.pieces = pieces;
+    }
+  }
+
+  private final Parts parts;
+  private final Self self;
+  private final Repairs repairs;
+  private final Fetcher fetcher;
+  private final Pace rounds;
+  private final Pace complaints;
+  private @Nullable Round round;
+  private boolean polling;
+  private boolean closed;
+
+  public Mender(Parts parts) {
+    this.parts = parts;
+    this.self = parts.self();
+    this.repairs = self.store().repairs();
+    this.fetcher = new Fetcher(self, repairs, () -> this);
+    this.rounds = new Pace(self, BETWEEN_ROUNDS);
+    this.complaints = new Pace(self, Duration.ofSeconds(10));
+  }
+
+  @Override
+  public String trouble() {
+    List<String> names = repairs.wanted().stream().map(Blob::name).toList();
+    return names.isEmpty()
+        ? "checking its files for damage"
+        : "needs a sound copy of " + String.join(", ", names);
+  }
+
+  @Override
+  public void tick() {
+    if (repairs.isExamining() || polling) {
+      return;
+    }
+    List<Blob> wanted = repairs.wanted();
+    if (wanted.isEmpty()) {
+      parts.host().mended();
+    } else if (round != null) {
+      advance(round, wanted);
+    } else if (rounds.isDue()) {
+      polling = true;
+      parts.polls().ask(self.others().toList(), POLL, this::begin);
+    }
+  }
+
+  public void onChunk(Member from, Chunk chunk) {
+    fetcher.onChunk(from, chunk);
+  }
+
+  @Override
+  public void fetched() {
+    tick();
+  }
+
+  @Override
+  public void missing(Blob blob) {
+    tryNext();
+  }
+
+  @Override
+  public void spoiled(Blob blob) {
+    tryNext();
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+    fetcher.wantNothing();
+  }
+
+  private void begin(Map<Member, Opinion> opinions) {
+    polling = false;
+    if (closed) {
+      return;
+    }
+    Round next = new Round(opinions, repairs.wanted());
+    List<Member> sound = Opinion.witnesses(opinions);
+    // Of the sound ones the primary has the most to do, so it comes last.
+    List<Member> peers =
+        opinions.keySet().stream()
+            .filter(node -> !node.equals(self.member()))
+            .sorted(
+                Comparator.comparing((Member node) -> !sound.contains(node))
+                    .thenComparing(node -> self.primary().equals(Optional.of(node))))
+            .toList();
+    next.pieces.forEach(
+        piece -> peers.forEach(peer -> next.attempts.add(new Attempt(peer, piece))));
+    round = next;
+    tick();
+  }
+
+  private void advance(Round underWay, List<Blob> wanted) {
+    underWay.attempts.removeIf(attempt -> !wanted.contains(attempt.piece()));
+    Attempt attempt = underWay.attempts.peekFirst();
+    if (attempt == null) {
+      round = null;
+      rounds.postpone(BETWEEN_ROUNDS);
+      if (underWay.conclusive && underWay.pieces.containsAll(wanted)) {
+        nobodyHasThem(underWay.opinions);
+      }
+      return;
+    }
+    fetcher.want(attempt.peer(), List.of(attempt.piece()));
+    if (fetcher.isStalledFor(STALLED)) {
+      underWay.conclusive = false;
+      tryNext();
+    }
+  }
+
+  private void tryNext() {
+    fetcher.wantNothing();
+    if (round != null) {
+      round.attempts.pollFirst();
+    }
+    tick();
+  }
+
+  private void nobodyHasThem(Map<Member, Opinion> opinions) {
+    if (repairs.doWithout()) {
+      return;
+    }
+    Roster roster = self.roster();
+    boolean forced = roster.claimant() != null && roster.forcedIn().equals(roster.epoch());
+    if (forced || (opinions.size() > 1 && isDispensable(opinions))) {
+      parts.host().startOver("it " + trouble() + ", and no peer has one");
+    } else if (complaints.isDue()) {
+      LOG.error("This node {}, and keeps its log until a peer has one", trouble());
+    }
+  }
+
+  /** Whether there would be evidence even if every node that is in trouble came back empty. */
+  private boolean isDispensable(Map<Member, Opinion> opinions) {
+    List<Member> after = new ArrayList<>();
+    opinions.forEach(
+        (node, opinion) -> after.add(opinion.trouble() == null ? node : node.emptied()));
+    return new Evidence(self.roster(), after).suffices();
+  }
+}

@@ -1,0 +1,295 @@
+package tessera.sim.scenario;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+import static tessera.sim.cluster.Cluster.carrying;
+import static tessera.sim.cluster.Cluster.sentBy;
+
+import java.lang.foreign.MemorySegment;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import tessera.cluster.Service;
+import tessera.cluster.env.Message.AskChunk;
+import tessera.cluster.env.Message.Chunk;
+import tessera.index.segment.CorruptDataException;
+import tessera.sim.cluster.Machine;
+import tessera.sim.world.SimulatedDisk.Backup;
+import tessera.sim.world.SimulatedNetwork.Packet;
+import tessera.store.Blob;
+import tessera.store.env.Disk;
+import tessera.store.log.Position;
+
+/** Damage costs a node the copying of what is damaged, and not its log. */
+class RepairTest extends Scenario {
+  private static final int BODY = 300;
+
+  @Test
+  void aPrimaryAndAStandbyWithTheSameDamagedFileBothFetchIt() {
+    start(4);
+    Blob file = largeFile();
+    List<Long> diskIds = diskIds();
+    List<Packet> asked = watch(carrying(AskChunk.class));
+    p.flipByte(file.name(), BODY);
+    s1.flipByte(file.name(), BODY + 1);
+    // Neither may take the other's copy for sound, nor lose its place before it has been mended.
+    var sound = drop(sentBy(s2, r).and(carrying(Chunk.class)));
+    cutFromCoordinator(p, s1, s2, r);
+
+    cluster.await("both find it", () -> !p.takesPart() && !s1.takesPart());
+    cluster.runFor(A_WHILE);
+    assertThat(List.of(p, s1)).noneMatch(Machine::takesPart).noneMatch(Machine::isServing);
+    sound.lift();
+    cluster.await("both are mended", () -> p.takesPart() && s1.takesPart());
+
+    assertThat(asked).allMatch(packet -> ((AskChunk) packet.message()).blob().equals(file));
+    assertStaysMended(diskIds);
+    assertRecoversWith("batch1-0");
+  }
+
+  @Test
+  void aCopyThatIsDamagedElsewhereIsNotWrittenOverTheFile() {
+    start(2);
+    Blob file = largeFile();
+    byte[] before = bytesOf(p, file);
+    p.flipByte(file.name(), BODY);
+    s1.flipByte(file.name(), BODY + 1);
+
+    p.service().reportDamage(new CorruptDataException(file.name(), "wrong checksum"));
+    awaitSent("the standby sends its copy", sentBy(s1).and(carrying(Chunk.class)));
+    cluster.runFor(ofMillis(20));
+
+    assertThat(bytesOf(p, file)[BODY + 1]).as("a byte that was sound").isEqualTo(before[BODY + 1]);
+  }
+
+  @Test
+  void twoCopiesThatAreDamagedInDifferentPlacesMendEachOther() {
+    start(2);
+    Blob file = largeFile();
+    List<Long> diskIds = diskIds();
+    p.flipByte(file.name(), BODY);
+    s1.flipByte(file.name(), 2 * BODY);
+    s1.flipByte(file.name(), 3 * BODY);
+
+    cluster.await("one finds it", () -> !p.takesPart() || !s1.takesPart());
+    cluster.runFor(A_WHILE);
+
+    assertRecoversWith("batch1-0");
+    assertStaysMended(diskIds);
+  }
+
+  @Test
+  void aStandbyAcknowledgesNothingWhileItLacksAFile() {
+    start(3);
+    Blob file = largeFile();
+    cutFromCoordinator(p);
+    var chunks = drop(carrying(Chunk.class));
+    drop(logTo(s2));
+    damage(s1, file);
+
+    Pending write = log(W);
+    cluster.runFor(ofMillis(500));
+    assertThat(write.isSaved()).as("a write is saved by a damaged standby").isFalse();
+
+    chunks.lift();
+    cluster.await("the mended standby counts again", write::isSaved);
+  }
+
+  @Test
+  void aDamagedStandbyKeepsTheLastCopyOfAWriteAndIsWaitedFor() {
+    start(3);
+    Blob file = largeFile();
+    List<Long> diskIds = diskIds();
+    saveOnlyOn(s1);
+    p.cutPower();
+    cluster.heal();
+    var chunks = drop(carrying(Chunk.class));
+    damage(s1, file);
+
+    assertWaits(s2, p, s1);
+    assertThat(cluster.await(s2.call(Service::cluster)).nodes())
+        .anyMatch(node -> ("needs a sound copy of " + file.name()).equals(node.trouble()));
+
+    chunks.lift();
+    cluster.awaitPrimaryOtherThan(p);
+    assertRecoversWith(W);
+    assertThat(diskIds()).isEqualTo(diskIds);
+  }
+
+  @Test
+  void aNodeThatCannotRecoverItsLogDoesNotAnswerAsIfItWereEmpty() {
+    start(3);
+    Backup old = p.backup();
+    saveOnlyOn(s1);
+    cluster.save("later");
+    p.rollBack(old);
+    Position first = s1.store().retainedAfter().next();
+    flipRecordAtRest(s1, first);
+    cluster.heal();
+    var chunks = drop(carrying(Chunk.class));
+    boot(p, s1);
+
+    assertThat(s1.store().isWrecked()).isTrue();
+    assertWaits(s2, s1);
+    chunks.lift();
+    assertRecoversWith(W);
+  }
+
+  @Test
+  void afterAPowerCutEveryMemberMendsADifferentRecordOfItsLog() {
+    start(3);
+    List<Position> positions = Stream.of("a", "b", W).map(id -> log(id).position()).toList();
+    cluster.runFor(ofMillis(200));
+    cluster.save("later");
+    cluster.save("last");
+    List<Long> diskIds = diskIds();
+    flipRecordAtRest(p, positions.get(0));
+    flipRecordAtRest(s1, positions.get(1));
+    flipRecordAtRest(s2, positions.get(2));
+
+    cluster.machines().forEach(Machine::start);
+    assertThat(cluster.machines()).allMatch(each -> each.store().isWrecked());
+
+    assertRecoversWith(W);
+    assertStaysMended(diskIds);
+  }
+
+  @Test
+  void aFileThatIsGoneAtAStartIsFetchedAgain() {
+    start(2);
+    Blob file = largeFile();
+    List<Long> diskIds = diskIds();
+    cluster.machines().forEach(Machine::kill);
+    s1.disk().delete(file.name());
+    // The invariants would not know why a disk that they take for sound seems empty.
+    cluster.leaveFaultModel();
+
+    assertRecoversWith("batch1-0");
+    assertStaysMended(diskIds);
+  }
+
+  @Test
+  void aDamagedCheckpointIsWrittenAnew() {
+    start(3);
+    largeFile();
+    List<Long> diskIds = diskIds();
+    s1.flipByte(fileOf(s1, "checkpoint-"), 10);
+
+    cluster.await("the scrub finds it", () -> !s1.takesPart());
+    cluster.await("it is mended", s1::takesPart);
+
+    s1.restart();
+    assertStaysMended(diskIds);
+    assertRecoversWith("batch1-0");
+  }
+
+  @Test
+  void aNodeKeepsItsLogWhileNobodyCanDoWithoutIt() {
+    start(3);
+    long diskId = s1.store().diskId();
+    Position onlyCopy = saveOnlyOnAndLosePrimary();
+    flipRecordAtRest(s1, onlyCopy);
+    boot(s1);
+
+    cluster.runFor(A_WHILE);
+    assertThat(s1.store().diskId()).as("the disk id, without evidence").isEqualTo(diskId);
+
+    assertRecoversWith(W);
+    assertThat(s1.store().diskId()).isEqualTo(diskId);
+  }
+
+  @Test
+  void aForcedRecoveryGoesOnWithoutALogThatCannotBeMended() {
+    start(3);
+    flipRecordAtRest(s1, saveOnlyOnAndLosePrimary());
+    boot(s1);
+    cluster.runFor(A_WHILE);
+
+    cluster.await(s2.call(Service::forceRecovery));
+
+    assertRecoversWithout(W);
+  }
+
+  @Test
+  void aNodeWhoseFileNoPeerStillHasCopiesThePresentState() {
+    start(4);
+    Blob file = largeFile();
+    long diskId = r.store().diskId();
+    r.kill();
+    r.flipByte(file.name(), r.disk().length(file.name()) - 1);
+    while (Stream.of(p, s1, s2).anyMatch(each -> each.disk().list().contains(file.name()))) {
+      writeFor(ofSeconds(1));
+    }
+
+    assertRecoversWith("batch1-0");
+    assertThat(r.store().diskId()).isNotEqualTo(diskId);
+  }
+
+  /** Writes until there is a segment with a file of its own, and lets the cluster come to rest. */
+  private Blob largeFile() {
+    writeFor(ofSeconds(1));
+    cluster.runFor(A_WHILE);
+    return p.store().largeBlobs().getFirst();
+  }
+
+  private void damage(Machine machine, Blob file) {
+    machine.flipByte(file.name(), BODY);
+    machine.service().reportDamage(new CorruptDataException(file.name(), "wrong checksum"));
+    cluster.runFor(ofMillis(50));
+  }
+
+  private Position saveOnlyOnAndLosePrimary() {
+    saveOnlyOn(s1);
+    Position position = s1.store().last().position();
+    p.cutPower();
+    cluster.heal();
+    return position;
+  }
+
+  /** Kills the process, and damages the body of one record of its log. */
+  private static void flipRecordAtRest(Machine machine, Position position) {
+    byte[] record = machine.store().read(position).bytes();
+    machine.kill();
+    for (String file : machine.disk().list()) {
+      int offset = latin1(machine, file).indexOf(new String(record, ISO_8859_1));
+      if (file.startsWith("log-") && offset >= 0) {
+        machine.flipByte(file, offset + record.length / 3);
+      }
+    }
+  }
+
+  private static byte[] bytesOf(Machine machine, Blob file) {
+    return latin1(machine, file.name()).getBytes(ISO_8859_1);
+  }
+
+  private static String latin1(Machine machine, String name) {
+    try (Disk.File file = machine.disk().open(name).orElseThrow()) {
+      byte[] bytes = new byte[(int) file.length()];
+      file.read(0, MemorySegment.ofArray(bytes));
+      return new String(bytes, ISO_8859_1);
+    }
+  }
+
+  private static String fileOf(Machine machine, String prefix) {
+    return machine.disk().list().stream()
+        .filter(name -> name.startsWith(prefix))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private List<Long> diskIds() {
+    return cluster.machines().stream().map(each -> each.store().diskId()).toList();
+  }
+
+  /** Two passes of the scrub find nothing, and no node has given up its log. */
+  private void assertStaysMended(List<Long> diskIds) {
+    assertThat(
+            world.runUntil(
+                () -> !cluster.machines().stream().allMatch(Machine::takesPart), A_WHILE))
+        .as("damage is found again")
+        .isFalse();
+    assertThat(diskIds()).as("the disk ids").isEqualTo(diskIds);
+  }
+}

@@ -1,0 +1,24 @@
+package tessera.store.upkeep;
+
+import java.util.Collection;
+import java.util.List;
+import tessera.store.part.Piece;
+
+/** What a store ought to have on its disk, as far as it knows. */
+public interface Holdings {
+  /** All that must be sound. */
+  List<Piece> pieces();
+
+  /** What it can give a peer: that, and any records that it no longer needs itself. */
+  default List<Piece> offered() {
+    return pieces();
+  }
+
+  /**
+   * Sets about letting go of these pieces, at the price of its older snapshots. Returns false, and
+   * does nothing, if its newest state or the log after that needs one of them.
+   */
+  default boolean doWithout(Collection<Piece> damaged) {
+    return false;
+  }
+}

@@ -1,0 +1,244 @@
+package tessera.store.upkeep;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tessera.index.segment.CorruptDataException;
+import tessera.store.Blob;
+import tessera.store.Blobs;
+import tessera.store.blob.BlobStore;
+import tessera.store.env.DiskFullException;
+import tessera.store.env.Loop.Lane;
+import tessera.store.file.DataFile;
+import tessera.store.file.Extent;
+import tessera.store.file.Host;
+import tessera.store.file.Jobs;
+import tessera.store.file.Lease;
+import tessera.store.part.Piece;
+
+/**
+ * Finds which pieces are damaged, and mends each from a peer's copy. A copy is gathered in a
+ * scratch file and verified whole. Only then are the bytes that differ written over the piece,
+ * where it lies: they are the bytes that it always should have had, so no reader, mapping or
+ * manifest has to change, and a crash part-way leaves it no worse.
+ *
+ * <p>As {@link Blobs} it holds all but the damaged pieces, takes one of those at a time, and lets
+ * peers read any piece, sound or not.
+ */
+public final class Repairs implements Blobs {
+  private static final Logger LOG = LoggerFactory.getLogger(Repairs.class);
+
+  private final Host host;
+  private final BlobStore blobs;
+  private final Supplier<Holdings> holdings;
+  private final Set<Piece> damaged = new LinkedHashSet<>();
+  private final Set<String> examining = new HashSet<>();
+  private @Nullable Copy copy;
+  private boolean writing;
+
+  private static final class Copy {
+    final Piece piece;
+    final DataFile file;
+    final Lease lease;
+    long receivedBytes;
+
+    Copy(Piece piece, DataFile file) {
+      this.piece = piece;
+      this.file = file;
+      this.lease = new Lease(List.of(file));
+    }
+  }
+
+  public Repairs(Host host, BlobStore blobs, Supplier<Holdings> holdings) {
+    this.host = host;
+    this.blobs = blobs;
+    this.holdings = holdings;
+  }
+
+  /** Verifies, off the loop, every piece that the report could be about. */
+  public void examine(CorruptDataException report) {
+    String source = report.source();
+    if (examining.add(source)) {
+      List<Piece> suspects = suspects(source);
+      host.jobs()
+          .run(
+              Lane.COPY,
+              filesOf(suspects),
+              () -> unsound(suspects),
+              found -> {
+                examining.remove(source);
+                damaged.addAll(found);
+              },
+              failure -> {
+                throw Jobs.fatal(failure);
+              });
+    }
+  }
+
+  /** As {@link #examine}, before it returns. Gives whether there is anything to mend. */
+  public boolean examineNow(CorruptDataException report) {
+    damaged.addAll(unsound(suspects(report.source())));
+    return !damaged.isEmpty();
+  }
+
+  /** Whether {@link #wanted} may yet grow. */
+  public boolean isExamining() {
+    return !examining.isEmpty();
+  }
+
+  /** The damaged pieces that the store still has a use for. */
+  public List<Blob> wanted() {
+    if (!damaged.isEmpty()) {
+      damaged.retainAll(new HashSet<>(holdings.get().pieces()));
+    }
+    if (copy != null && !writing && !damaged.contains(copy.piece)) {
+      dropCopy();
+    }
+    return damaged.stream().map(Piece::blob).toList();
+  }
+
+  /** See {@link Holdings#doWithout}. The pieces leave {@link #wanted} a little later. */
+  public boolean doWithout() {
+    return holdings.get().doWithout(damaged);
+  }
+
+  /** Forgets all damage, because the store has given up what it was in. */
+  public void forget() {
+    damaged.clear();
+    dropCopy();
+  }
+
+  @Override
+  public boolean holds(Blob blob) {
+    return findDamaged(blob).isEmpty();
+  }
+
+  @Override
+  public void read(Blob blob, long offset, int length, Consumer<Optional<byte[]>> done) {
+    if (blobs.serves(blob)) {
+      blobs.read(blob, offset, length, done);
+      return;
+    }
+    Optional<Extent> found =
+        holdings.get().offered().stream()
+            .filter(piece -> piece.blob().equals(blob))
+            .map(Piece::extent)
+            .findFirst();
+    blobs.read(found.orElse(null), offset, length, done);
+  }
+
+  @Override
+  public long received(Blob blob) {
+    return copy != null && copy.piece.blob().equals(blob) ? copy.receivedBytes : 0;
+  }
+
+  @Override
+  public void write(Blob blob, byte[] bytes, Runnable done) {
+    Copy target = writing ? null : copyOf(blob);
+    if (target == null) {
+      host.jobs().later(done);
+      return;
+    }
+    long offset = target.receivedBytes;
+    target.receivedBytes += bytes.length;
+    boolean last = target.receivedBytes >= blob.lengthBytes();
+    // Mending a record mends the parts inside it, and the other way round.
+    List<Piece> affected = last ? List.copyOf(damaged) : List.of();
+    List<DataFile> uses = new ArrayList<>(filesOf(affected));
+    uses.add(target.file);
+    writing = true;
+    host.jobs()
+        .run(
+            Lane.COPY,
+            uses,
+            () -> {
+              target.file.write(offset, bytes);
+              if (last) {
+                overwrite(target.piece, target.file);
+              }
+              return affected.stream()
+                  .filter(
+                      piece ->
+                          piece.extent().file() == target.piece.extent().file()
+                              && piece.extent().isSound())
+                  .toList();
+            },
+            mended -> {
+              writing = false;
+              mended.forEach(
+                  piece -> LOG.info("Mended {} from a peer's copy", piece.blob().name()));
+              mended.forEach(damaged::remove);
+              if (last) {
+                dropCopy();
+              }
+              done.run();
+            },
+            failure -> {
+              writing = false;
+              dropCopy();
+              if (failure instanceof CorruptDataException) {
+                LOG.warn("A peer's copy of {} is damaged too", blob.name());
+              } else {
+                host.absorb(failure);
+              }
+              done.run();
+            });
+  }
+
+  private void overwrite(Piece piece, DataFile source) {
+    Extent place = piece.extent();
+    if (!new Splice(place, new Extent(source, 0, place.lengthBytes(), place.checksum())).apply()) {
+      throw new CorruptDataException(source.name(), "wrong checksum");
+    }
+    place.file().sync();
+    host.directory().sync();
+  }
+
+  /** The copy that is under way or now begins, or null if the blob is not to be written. */
+  private @Nullable Copy copyOf(Blob blob) {
+    if (!wanted().contains(blob)) {
+      return null;
+    }
+    if (received(blob) == 0) {
+      dropCopy();
+      try {
+        copy = new Copy(findDamaged(blob).orElseThrow(), host.directory().createScratch());
+      } catch (DiskFullException full) {
+        host.absorb(full);
+      }
+    }
+    return copy;
+  }
+
+  private void dropCopy() {
+    if (copy != null) {
+      copy.lease.release();
+      host.directory().discard(copy.file);
+      copy = null;
+    }
+  }
+
+  private Optional<Piece> findDamaged(Blob blob) {
+    return damaged.stream().filter(piece -> piece.blob().equals(blob)).findFirst();
+  }
+
+  private List<Piece> suspects(String source) {
+    return holdings.get().pieces().stream().filter(piece -> piece.isIn(source)).toList();
+  }
+
+  private static List<Piece> unsound(List<Piece> pieces) {
+    return pieces.stream().filter(piece -> !piece.extent().isSound()).toList();
+  }
+
+  private static List<DataFile> filesOf(List<Piece> pieces) {
+    return pieces.stream().map(piece -> piece.extent().file()).distinct().toList();
+  }
+}
