@@ -36,14 +36,22 @@ abstract class ServerFixture {
 
   private void start(HttpLimits http, ReadLimits reads) throws IOException {
     var anyPort = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
-    server =
-        new HttpServer(Entrance.open(anyPort), service, () -> new IoTotals(300, 40), http, reads);
+    start(Entrance.open(anyPort), http, reads);
+  }
+
+  private void start(Entrance entrance, HttpLimits http, ReadLimits reads) throws IOException {
+    server = new HttpServer(entrance, service, () -> new IoTotals(300, 40), http, reads);
     client = new NodeClient("127.0.0.1:" + server.address().getPort());
   }
 
   void restart(HttpLimits http, ReadLimits reads) throws IOException {
     stop();
     start(http, reads);
+  }
+
+  void restart(Entrance entrance) throws IOException {
+    stop();
+    start(entrance, HttpLimits.DEFAULT, ReadLimits.DEFAULT);
   }
 
   @AfterEach

@@ -131,6 +131,18 @@ class WritesTest extends ServerFixture {
   }
 
   @Test
+  void aSiteThatPointsItsNameAtLoopbackReadsNothing() throws IOException {
+    String request = Wire.request("GET /v1/search", "");
+    for (String host :
+        List.of("localhost", "LOCALHOST:1", "[::1]:80", "[::1]", "shop.example:80")) {
+      try (Wire wire = connect()) {
+        int status = wire.send(request.replace("127.0.0.1:80", host)).reply().status();
+        assertThat(status).as(host).isEqualTo(host.startsWith("shop") ? 403 : 200);
+      }
+    }
+  }
+
+  @Test
   void onlyAnAddressCanShowThatAPageIsTheNodesOwn() throws IOException {
     ok(call("POST /v1/writes", PUT, "Origin: http://127.0.0.1:80"));
     try (Wire wire = connect()) {

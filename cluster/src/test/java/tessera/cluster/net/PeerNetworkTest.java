@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static tessera.cluster.net.CodecTest.envelope;
 import static tessera.cluster.net.Loopback.eventually;
 
+import io.netty.handler.ssl.SslContextBuilder;
 import java.io.IOException;
 import java.net.Socket;
 import java.time.Duration;
@@ -25,6 +26,8 @@ import tessera.cluster.env.Message.Ask;
 import tessera.cluster.env.Message.Forward;
 import tessera.cluster.env.Network;
 import tessera.cluster.env.Network.Envelope;
+import tessera.cluster.secrets.Authority;
+import tessera.cluster.secrets.Certificates;
 
 @Timeout(120)
 class PeerNetworkTest {
@@ -44,8 +47,16 @@ class PeerNetworkTest {
     }
 
     Peer(Address address, Duration idleLimit) throws IOException {
+      this(address, PeerTls.NONE, idleLimit);
+    }
+
+    Peer(PeerTls tls) throws IOException {
+      this(Loopback.freeAddress(), tls, Duration.ofMinutes(1));
+    }
+
+    Peer(Address address, PeerTls tls, Duration idleLimit) throws IOException {
       this.address = address;
-      network = PeerNetwork.bind(address, PeerTls.NONE, loop::add, idleLimit);
+      network = PeerNetwork.bind(address, tls, loop::add, idleLimit);
       network.deliverTo(this);
       peers.add(this);
     }
@@ -94,6 +105,45 @@ class PeerNetworkTest {
     for (int id = 0; id < 2000; id++) {
       assertThat(((Forward) b.next()).id()).isEqualTo(id);
     }
+  }
+
+  @Test
+  void withTlsOnlyMembersAreHeardOrToldAnything() throws Exception {
+    Authority authority = Certificates.newAuthority();
+    Peer member = new Peer(PeerTls.of(authority));
+    Certificates.Issued web = Certificates.issue(authority, List.of("127.0.0.1"));
+    Authority foreign = Certificates.newAuthority();
+    List<PeerTls> strangers =
+        List.of(
+            PeerTls.NONE,
+            trusting(authority, SslContextBuilder.forClient()),
+            trusting(
+                authority, SslContextBuilder.forClient().keyManager(web.key(), web.certificate())),
+            trusting(
+                authority,
+                SslContextBuilder.forClient().keyManager(foreign.key(), foreign.certificate())));
+    for (PeerTls tls : strangers) {
+      Peer stranger = new Peer(tls);
+      stranger.send(member.address, new Forward(1, new byte[100], null));
+      assertThat(stranger.next()).isEqualTo(member.address);
+    }
+    Peer impostor = new Peer(PeerTls.of(foreign));
+    member.send(impostor.address, new Forward(2, new byte[100], null));
+    assertThat(member.next()).isEqualTo(impostor.address);
+    assertThat(impostor.poll(100)).isNull();
+
+    new Peer(PeerTls.of(authority)).send(member.address, new Forward(3, new byte[3 * MIB], null));
+    assertThat(((Forward) member.next()).id()).isEqualTo(3);
+  }
+
+  /** One who has the authority's certificate, as every client does, but not its key. */
+  private static PeerTls trusting(Authority authority, SslContextBuilder builder)
+      throws IOException {
+    var context =
+        builder.trustManager(authority.certificate()).endpointIdentificationAlgorithm(null).build();
+    return new PeerTls(
+        Encryption.NONE,
+        channel -> channel.pipeline().addFirst(context.newHandler(channel.alloc())));
   }
 
   @Test

@@ -1,0 +1,188 @@
+package tessera.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Base64;
+import java.util.List;
+import java.util.Set;
+import javax.net.ssl.SSLException;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import tessera.client.Credentials;
+import tessera.client.NodeClient;
+import tessera.cluster.secrets.Access;
+import tessera.cluster.secrets.ApiKey;
+import tessera.cluster.secrets.Authority;
+import tessera.cluster.secrets.Certificates;
+import tessera.cluster.secrets.Secrets;
+import tessera.cluster.secrets.SecretsFile;
+import tessera.cluster.secrets.SecretsFormat;
+
+/** A server with TLS and API keys. */
+class SecretsTest extends ServerFixture {
+  private static final Set<String> HOSTS = Set.of("127.0.0.1");
+  private static final String STRANGER = ApiKey.generate("stranger", Access.ADMIN).secret();
+
+  private final Secrets secrets = Secrets.generate();
+  @TempDir Path directory;
+  private Path file;
+  private Rotation rotation;
+
+  @BeforeEach
+  void secure() throws IOException {
+    file = directory.resolve("secrets");
+    SecretsFile.create(file, secrets);
+    serveWith(new ServerCertificate.Own(secrets.authority(), HOSTS));
+  }
+
+  private void serveWith(ServerCertificate certificate) throws IOException {
+    rotation = new Rotation(file, certificate);
+    restart(rotation.entrance(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0)));
+  }
+
+  @AfterEach
+  void stopRotation() {
+    rotation.close();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "PUBLIC, GET /health/live",
+    "PUBLIC, GET /health/ready",
+    "SEARCH, GET /v1/search",
+    "SEARCH, POST /v1/search",
+    "SEARCH, GET /v1/listings/a",
+    "SEARCH, HEAD /v1/listings/a",
+    "SEARCH, GET /v1/status",
+    "SEARCH, GET /v1/cluster",
+    "SEARCH, GET /metrics",
+    "SEARCH, GET /v1/no-such-path",
+    "EXPORT, POST /v1/export",
+    "WRITE, POST /v1/writes",
+    "WRITE, PUT /v1/listings/a",
+    "WRITE, PATCH /v1/listings/a",
+    "WRITE, DELETE /v1/listings/a",
+    "ADMIN, POST /v1/cluster/handover",
+    "ADMIN, POST /v1/cluster/recover"
+  })
+  void eachRouteNeedsItsRole(Access needed, String line) {
+    assertThat(status(line, STRANGER, secrets.authority()))
+        .isEqualTo(needed == Access.PUBLIC ? 200 : 401);
+    for (ApiKey key : secrets.keys()) {
+      int status = status(line, key.secret(), secrets.authority());
+      if (key.role().compareTo(needed) < 0) {
+        assertThat(status).as(key.name()).isEqualTo(403);
+      } else {
+        assertThat(status).as(key.name()).isNotIn(401, 403, 500);
+      }
+    }
+  }
+
+  @Test
+  void plainHttpIsToldItsMistakeAndChangesNothing() throws IOException {
+    String authorization = "Authorization: Bearer " + secrets.key("admin").secret();
+    assertInvalid(call("PUT /v1/listings/a", "{}", authorization), "https://");
+    assertThat(service.newestSeq()).isZero();
+  }
+
+  @Test
+  void keysRotateOnAConnectionThatStaysOpen() throws IOException {
+    ApiKey next = ApiKey.generate("next", Access.SEARCH);
+    try (NodeClient old = clientWith(secrets.key("search").secret());
+        NodeClient fresh = clientWith(next.secret())) {
+      assertProblem(fresh.search("{}"), 401, "unauthorized", "unknown");
+      SecretsFile.change(file, before -> before.with(next));
+      await("the new key", () -> statusOfSearch(old) == 200 && statusOfSearch(fresh) == 200);
+      SecretsFile.change(file, before -> before.without("search"));
+      await("the revocation", () -> statusOfSearch(old) == 401);
+
+      Files.writeString(file, "half a cop");
+      pause(Duration.ofMillis(1500));
+      ok(fresh.search("{}"));
+      assertProblem(old.search("{}"), 401, "unauthorized", "revoked");
+    }
+  }
+
+  @Test
+  void theOperatorsCertificateIsRenewedOnlyOnceItsKeyMatches() throws IOException {
+    var given = new ServerCertificate.Given(directory.resolve("cert"), directory.resolve("key"));
+    Authority first = Certificates.newAuthority();
+    Certificates.Issued issued = Certificates.issue(first, HOSTS);
+    Files.writeString(given.chain(), SecretsFormat.pem(issued.certificate()));
+    writeKey(given.key(), issued);
+    rotation.close();
+    serveWith(given);
+    assertThat(trusts(first)).isTrue();
+    assertThat(trusts(secrets.authority())).isFalse();
+
+    Authority second = Certificates.newAuthority();
+    Certificates.Issued renewed = Certificates.issue(second, HOSTS);
+    Files.writeString(given.chain(), SecretsFormat.pem(renewed.certificate()));
+    assertThatThrownBy(given::load).hasMessageContaining("and its unencrypted key");
+    pause(Duration.ofMillis(1500));
+    assertThat(trusts(first)).isTrue();
+    writeKey(given.key(), renewed);
+    await("the renewal", () -> trusts(second));
+  }
+
+  private static void writeKey(Path file, Certificates.Issued issued) throws IOException {
+    String base64 = Base64.getMimeEncoder().encodeToString(issued.key().getEncoded());
+    Files.write(file, List.of("-----BEGIN PRIVATE KEY-----", base64, "-----END PRIVATE KEY-----"));
+  }
+
+  private boolean trusts(Authority authority) {
+    try {
+      return status("GET /health/live", STRANGER, authority) == 200;
+    } catch (UncheckedIOException e) {
+      assertThat(e).hasCauseInstanceOf(SSLException.class);
+      return false;
+    }
+  }
+
+  private NodeClient clientWith(String key) throws IOException {
+    return new NodeClient(
+        client.address(), Credentials.of(key, secrets.authority().memberContext()));
+  }
+
+  private static int statusOfSearch(NodeClient client) {
+    try {
+      return client.search("{}").status();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private int status(String line, String key, Authority trusted) {
+    String[] words = line.split(" ", 2);
+    try {
+      Credentials credentials = Credentials.of(key, trusted.memberContext());
+      var request =
+          credentials.request(client.address(), words[1]).method(words[0], BodyPublishers.noBody());
+      try (var http =
+          credentials
+              .configure(HttpClient.newBuilder().proxy(HttpClient.Builder.NO_PROXY))
+              .build()) {
+        return http.send(request.build(), BodyHandlers.discarding()).statusCode();
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    } catch (InterruptedException e) {
+      throw new AssertionError(e);
+    }
+  }
+}
