@@ -4,6 +4,7 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
 
 /**
  * A client of a whole cluster. An application makes one, and shares it among its threads.
@@ -41,6 +42,11 @@ public final class Tessera extends Session implements AutoCloseable {
   /** Goes on from the token of a session, a write or a read. Null starts a new session. */
   public Session session(@Nullable String token) {
     return new Session(cluster, /* followsReads= */ true, token);
+  }
+
+  /** The indexed fields, as a schema file gives them. */
+  public JsonNode schema() {
+    return Call.read(cluster, Request.get("/v1/schema?fresh=true")).run().json().required("schema");
   }
 
   /** The addresses of the nodes other than the primary that are thought to serve reads. */

@@ -25,6 +25,7 @@ import tessera.server.http.Problem;
 import tessera.server.http.Response;
 import tessera.server.read.Exports;
 import tessera.server.read.Gets;
+import tessera.server.read.Schemas;
 import tessera.server.read.Searches;
 
 /** The table of the API's paths and methods, and of the role that each needs. */
@@ -46,6 +47,7 @@ final class Routes implements Application {
     add(SEARCH, "GET", "/v1/search", "search", searches::search);
     add(SEARCH, "POST", "/v1/search", "search", searches::search);
     add(EXPORT, "POST", "/v1/export", "export", exports::export);
+    add(SEARCH, "GET", "/v1/schema", "schema", new Schemas(service)::get);
 
     var writes = new Writes(service);
     add(WRITE, "POST", "/v1/writes", "writes", MAX_BATCH_BYTES, writes::batch);
