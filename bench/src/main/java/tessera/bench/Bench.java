@@ -10,6 +10,7 @@ import picocli.CommandLine.ParseResult;
 import picocli.CommandLine.ScopeType;
 import picocli.CommandLine.TypeConversionException;
 import tessera.bench.compare.CompareCommand;
+import tessera.bench.compare.GrowCommand;
 import tessera.bench.compare.RunCommand;
 import tessera.bench.faults.FaultsCommand;
 import tessera.bench.faults.OverloadCommand;
@@ -27,6 +28,7 @@ import tessera.bench.search.SearchCommand;
       RunCommand.class,
       SearchCommand.class,
       CompareCommand.class,
+      GrowCommand.class,
       SoakCommand.class,
       TextCommand.class,
       FaultsCommand.class,

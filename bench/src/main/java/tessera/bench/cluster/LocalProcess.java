@@ -33,6 +33,16 @@ public final class LocalProcess {
         entry.hasNonNull("pid") ? ProcessHandle.of(entry.path("pid").asLong()) : Optional.empty();
   }
 
+  /** A node that belongs to no {@link LocalCluster}, and has not been started. */
+  public LocalProcess(Address address, Path data, List<String> command, Path log) {
+    this.name = address.name();
+    this.http = address.http();
+    this.data = data;
+    this.command = command;
+    this.log = log;
+    this.handle = Optional.empty();
+  }
+
   public String name() {
     return name;
   }

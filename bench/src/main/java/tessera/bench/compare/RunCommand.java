@@ -2,12 +2,14 @@ package tessera.bench.compare;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import tessera.bench.engine.Engine;
+import tessera.bench.engine.Fleet;
 import tessera.bench.engine.TesseraEngine;
 import tessera.bench.http.Http;
 import tessera.bench.measure.Load;
@@ -19,6 +21,7 @@ import tessera.bench.measure.Load;
     description = "Measures Tessera alone, on this machine or on others, and checks its answers.")
 public final class RunCommand implements Callable<Integer> {
   private static final String NAME = "tessera";
+  private static final int LONE_SATURATING_UPDATES = 8_000;
 
   @Mixin LoadOptions traffic;
   @Mixin Rig rig;
@@ -31,6 +34,9 @@ public final class RunCommand implements Callable<Integer> {
       paramLabel = "HOST:PORT",
       description = "Start nothing: drive, once, the new cluster that this node is in.")
   @Nullable String node;
+
+  @Option(names = "--alone", description = "With --to: send everything to that node, and no other.")
+  boolean alone;
 
   @Option(
       names = "--slices",
@@ -49,12 +55,17 @@ public final class RunCommand implements Callable<Integer> {
     }
     Load load = traffic.load(slice, slices);
     try (var http = new Http()) {
-      Engine engine = TesseraEngine.find(http, node);
+      Engine engine = alone ? alone(http, node) : new Fleet(http, TesseraEngine.find(http, node));
       String layout =
           ", %d replicas, slice %d of %d".formatted(engine.replicas().size(), slice, slices);
       Runs runs = rig.open(traffic.describe() + layout);
       rig.measure(NAME, engine, load, runs);
       return rig.report(runs);
     }
+  }
+
+  private static Engine alone(Http http, String node) {
+    var server = new Engine.Server(node, OptionalLong.empty());
+    return new TesseraEngine(http, server, List.of(server), true, LONE_SATURATING_UPDATES);
   }
 }

@@ -22,6 +22,9 @@ final class Freshness implements AutoCloseable {
   /** Prime, so that probes fall evenly over the cycle of any flush or refresh. */
   static final int PROBES_PER_SECOND = 23;
 
+  /** Each probe is a search on every replica, so a large cluster gets fewer. */
+  private static final double MOST_SEARCHES_PER_SECOND = 3_100;
+
   static final int GIVE_UP_SECONDS = 30;
   private static final int POLL_MILLIS = 10;
 
@@ -37,6 +40,10 @@ final class Freshness implements AutoCloseable {
     this.prefix = prefix;
     watches =
         engine.readers().stream().map(server -> new Watch(server, new Timings(window))).toList();
+  }
+
+  double probesPerSecond() {
+    return Math.min(PROBES_PER_SECOND, MOST_SEARCHES_PER_SECOND / watches.size());
   }
 
   /** A probe that is refused is not timed: this is the freshness of what was accepted. */

@@ -13,6 +13,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
+import java.util.stream.Gatherers;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import tessera.bench.cluster.Await;
@@ -30,6 +31,7 @@ public final class Run {
   private static final int RETRY_MILLIS = 50;
   private static final int MAX_TRIES = 1_200;
   private static final Duration MAX_WAIT = Duration.ofMinutes(30);
+  private static final int STATS_AT_ONCE = 64;
   private static final int READS_AT_REST = 500;
   private static final int MOMENTS_PER_PROGRESS_LINE = 10;
 
@@ -57,7 +59,17 @@ public final class Run {
     tour = new Tour(engine, load.features(), market, sample);
   }
 
+  /** What is measured after the window, while the updates go on. */
+  public interface Encore {
+    /** Gives figures by name. It must write through {@code save} alone, which waits for success. */
+    Map<String, Double> perform(Consumer<Update> save) throws InterruptedException;
+  }
+
   public Result run() throws InterruptedException {
+    return run(_ -> Map.of());
+  }
+
+  public Result run(Encore encore) throws InterruptedException {
     double loadedPerSecond = load.slice() == 0 ? loadCatalogue() : Double.NaN;
     awaitEverywhere(LOADED);
     double loadedBytes = stats(engine.primary()).indexBytes();
@@ -71,6 +83,9 @@ public final class Run {
       timeline = watch(traffic, startNanos);
       traffic.finishReads();
       Map<String, Double> featureRates = tour.time();
+      Map<String, Double> more =
+          encore.perform(
+              update -> insist(List.of(update), "encore-" + update.id(), MAX_TRIES).join());
       traffic.finishWrites();
       figures = new Figures(timeline.stream().filter(moment -> moment.seconds() >= 0).toList());
       if (load.updatesPerSecond() > 0) {
@@ -82,6 +97,7 @@ public final class Run {
       figures.addBesides(load.besides(), traffic);
       featureRates.forEach((name, rate) -> figures.put(name + "/s", rate));
       figures.addProcesses(traffic);
+      more.forEach(figures::put);
     }
     figures.put("first load/s", loadedPerSecond);
     figures.put("loaded B/listing", loadedBytes / (double) load.listings());
@@ -179,7 +195,7 @@ public final class Run {
               traffic.freshness.worst(timings -> timings.takeRecent().maxMillis()),
               driverCpuSeconds(),
               Stream.concat(Stream.of(engine.primary()), engine.replicas().stream())
-                  .map(this::stats)
+                  .gather(Gatherers.mapConcurrent(STATS_AT_ONCE, this::stats))
                   .toList());
       timeline.add(moment);
       if (second % MOMENTS_PER_PROGRESS_LINE == 0) {

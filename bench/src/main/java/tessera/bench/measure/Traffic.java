@@ -57,7 +57,7 @@ final class Traffic implements AutoCloseable {
     freshness = new Freshness(engine, sample, "probe" + load.slice() + "n", window);
     var probes =
         new Flow.Pace(
-            load.updatesPerSecond() > 0 ? Freshness.PROBES_PER_SECOND : 0,
+            load.updatesPerSecond() > 0 ? freshness.probesPerSecond() : 0,
             Freshness.PROBES_PER_SECOND * Freshness.GIVE_UP_SECONDS,
             Long.MAX_VALUE);
     Load.Besides besides = load.besides();

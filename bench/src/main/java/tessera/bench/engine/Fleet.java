@@ -1,0 +1,177 @@
+package tessera.bench.engine;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.delayedExecutor;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
+import tessera.bench.http.Http;
+import tessera.bench.http.Request;
+import tessera.client.Reply;
+
+/**
+ * A running cluster whose nodes may die, used as its clients would use it.
+ *
+ * <p>A write whose outcome is unknown is repeated with its key, on whichever node is primary by
+ * then. A failed read is not repeated, but if its node has gone, later ones go to the others until
+ * that node serves again, as they would behind a load balancer.
+ */
+public final class Fleet implements Engine {
+  private static final int WRITE_TIMEOUT_SECONDS = 5;
+  private static final int WRITE_PATIENCE_SECONDS = 60;
+  private static final int ASK_TIMEOUT_SECONDS = 1;
+  private static final Executor AFTER_PAUSE =
+      delayedExecutor(25, MILLISECONDS, Thread::startVirtualThread);
+
+  /** A new primary is a standby, and those come from the top of the tree: the first by name. */
+  private static final int MOST_ASKED = 32;
+
+  private final Http http;
+  private final Engine found;
+  private final Set<Server> suspected = ConcurrentHashMap.newKeySet();
+  private final Set<Server> gone = ConcurrentHashMap.newKeySet();
+  private CompletableFuture<Boolean> seeking = completedFuture(false);
+  private volatile Engine writer;
+
+  public Fleet(Http http, Engine found) {
+    this.http = http;
+    this.found = found;
+    this.writer = found;
+  }
+
+  /** The node that was primary at the start. */
+  @Override
+  public Server primary() {
+    return found.primary();
+  }
+
+  @Override
+  public List<Server> replicas() {
+    return found.replicas();
+  }
+
+  @Override
+  public boolean hasSnapshots() {
+    return true;
+  }
+
+  @Override
+  public int saturatingUpdates() {
+    return found.saturatingUpdates();
+  }
+
+  @Override
+  public CompletableFuture<Ack> write(List<Update> updates, String idempotencyKey) {
+    long deadlineNanos = System.nanoTime() + SECONDS.toNanos(WRITE_PATIENCE_SECONDS);
+    return attempt(updates, idempotencyKey)
+        .thenCompose(
+            ack ->
+                ack.outcome() == Outcome.UNKNOWN
+                    ? repeat(updates, idempotencyKey, deadlineNanos)
+                    : completedFuture(ack));
+  }
+
+  @Override
+  public CompletableFuture<Answer> read(Server server, Query query) {
+    Server chosen = orStandIn(server);
+    return found
+        .read(chosen, query)
+        .thenApply(
+            answer -> {
+              if (!answer.served() && suspected.add(chosen)) {
+                Thread.startVirtualThread(() -> check(chosen));
+              }
+              return answer;
+            });
+  }
+
+  @Override
+  public Scan export(Server server, String request) throws IOException {
+    return found.export(orStandIn(server), request);
+  }
+
+  @Override
+  public Stats stats(Server server) {
+    return gone.contains(server) ? Stats.UNKNOWN : found.stats(server);
+  }
+
+  private CompletableFuture<Ack> attempt(List<Update> updates, String key) {
+    return writer
+        .write(updates, key)
+        .completeOnTimeout(Ack.of(Outcome.UNKNOWN), WRITE_TIMEOUT_SECONDS, SECONDS);
+  }
+
+  /** A refusal speaks only for its own try, so nothing but success ends this early. */
+  private CompletableFuture<Ack> repeat(List<Update> updates, String key, long deadlineNanos) {
+    if (System.nanoTime() - deadlineNanos > 0) {
+      return completedFuture(Ack.of(Outcome.UNKNOWN));
+    }
+    return seekPrimary()
+        .thenCompose(
+            seen -> seen ? attempt(updates, key) : completedFuture(Ack.of(Outcome.UNKNOWN)))
+        .thenCompose(
+            ack -> ack.saved() ? completedFuture(ack) : repeat(updates, key, deadlineNanos));
+  }
+
+  /** Looks for the primary after a pause, once for all the writes that are waiting. */
+  private synchronized CompletableFuture<Boolean> seekPrimary() {
+    if (seeking.isDone()) {
+      seeking = CompletableFuture.supplyAsync(this::lookForPrimary, AFTER_PAUSE);
+    }
+    return seeking;
+  }
+
+  private boolean lookForPrimary() {
+    Optional<Server> primary =
+        Stream.concat(Stream.of(primary()), replicas().stream())
+            .limit(MOST_ASKED)
+            .gather(
+                Gatherers.mapConcurrent(MOST_ASKED, node -> Optional.of(node).filter(this::leads)))
+            .flatMap(Optional::stream)
+            .findFirst();
+    primary.ifPresent(
+        node -> writer = new TesseraEngine(http, node, List.of(), true, saturatingUpdates()));
+    return primary.isPresent();
+  }
+
+  private boolean leads(Server node) {
+    Reply status = ask(node, "/v1/status");
+    return status.isOk() && status.json().path("role").asString().equals("primary");
+  }
+
+  private void check(Server node) {
+    if (gone.contains(node)
+        ? ask(node, "/health/ready").isOk()
+        : ask(node, "/health/live").isOk()) {
+      gone.remove(node);
+      suspected.remove(node);
+    } else {
+      gone.add(node);
+      delayedExecutor(1, SECONDS, Thread::startVirtualThread).execute(() -> check(node));
+    }
+  }
+
+  private Server orStandIn(Server node) {
+    if (!gone.contains(node)) {
+      return node;
+    }
+    List<Server> others = replicas().stream().filter(other -> !gone.contains(other)).toList();
+    return others.isEmpty() ? node : others.get(ThreadLocalRandom.current().nextInt(others.size()));
+  }
+
+  private Reply ask(Server node, String path) {
+    return http.send(node.http(), Request.get(path))
+        .completeOnTimeout(Http.NO_ANSWER, ASK_TIMEOUT_SECONDS, SECONDS)
+        .join();
+  }
+}

@@ -1,0 +1,163 @@
+package tessera.bench.grow;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import java.util.stream.Gatherers;
+import java.util.stream.LongStream;
+import tessera.bench.engine.Engine;
+import tessera.bench.engine.Query;
+import tessera.bench.engine.Update;
+import tessera.bench.workload.Workload;
+
+/** Puts the subject through everything whose cost might grow with the catalogue. */
+public final class Trials {
+  private static final List<String> CLASSES =
+      List.of("keywords", "filtered", "sorted", "faceted", "browse", "get");
+  private static final int SEARCHES_AT_ONCE = 16;
+  private static final double MIB = 1 << 20;
+
+  private record Spell(double cores, double servedPerSecond) {}
+
+  private final Engine engine;
+  private final Subject subject;
+  private final Workload workload;
+  private final Duration classTime;
+  private final Consumer<String> progress;
+  private final Map<String, Double> figures = new LinkedHashMap<>();
+
+  /** Starts far beyond the queries of the run itself, so that none is a replay. */
+  private final AtomicLong nextQuery = new AtomicLong(1L << 59);
+
+  public Trials(
+      Engine engine,
+      Subject subject,
+      Workload workload,
+      Duration classTime,
+      Consumer<String> progress) {
+    this.engine = engine;
+    this.subject = subject;
+    this.workload = workload;
+    this.classTime = classTime;
+    this.progress = progress;
+  }
+
+  /** Call it while the write stream runs. It leaves the subject serving. */
+  public Map<String, Double> perform(Consumer<Update> save) throws InterruptedException {
+    try {
+      put("largest segment MiB", (double) subject.largestFileBytes() / MIB);
+      search();
+      put("replica heap MiB", (double) subject.liveHeapBytes() / MIB);
+      restart();
+      copy();
+      failOver(save);
+      return figures;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** A search's cost is the whole process's, HTTP included, less what replay takes anyway. */
+  private void search() {
+    CLASSES.forEach(kind -> searchFor(classTime.dividedBy(2), kind));
+    List<Spell> spells =
+        CLASSES.stream().map(kind -> time(() -> searchFor(classTime, kind))).toList();
+    // Last, when the compiler has finished with the searches.
+    double replayCores = time(this::rest).cores();
+    put("replay cores", replayCores);
+    for (int i = 0; i < CLASSES.size(); i++) {
+      Spell spell = spells.get(i);
+      put(
+          CLASSES.get(i) + " CPU µs",
+          1e6 * (spell.cores() - replayCores) / spell.servedPerSecond());
+      put(CLASSES.get(i) + " served/s", spell.servedPerSecond());
+    }
+  }
+
+  private Spell time(LongSupplier served) {
+    double cpuSeconds = subject.cpuSeconds();
+    long startNanos = System.nanoTime();
+    long count = served.getAsLong();
+    double seconds = secondsSince(startNanos);
+    return new Spell((subject.cpuSeconds() - cpuSeconds) / seconds, (double) count / seconds);
+  }
+
+  private long rest() {
+    return new CompletableFuture<Long>()
+        .completeOnTimeout(0L, 2 * classTime.toNanos(), NANOSECONDS)
+        .join();
+  }
+
+  private long searchFor(Duration time, String kind) {
+    long endNanos = System.nanoTime() + time.toNanos();
+    return LongStream.range(0, SEARCHES_AT_ONCE)
+        .boxed()
+        .gather(Gatherers.mapConcurrent(SEARCHES_AT_ONCE, _ -> searchUntil(endNanos, kind)))
+        .reduce(0L, Long::sum);
+  }
+
+  private long searchUntil(long endNanos, String kind) {
+    long served = 0;
+    while (System.nanoTime() - endNanos < 0) {
+      Query query = Query.of(workload.query(nextQuery.getAndIncrement()));
+      if (query.kind().equals(kind) && engine.read(subject.server(), query).join().served()) {
+        served++;
+      }
+    }
+    return served;
+  }
+
+  private void restart() throws IOException, InterruptedException {
+    subject.kill();
+    long startNanos = System.nanoTime();
+    subject.start();
+    subject.awaitListening();
+    put("start-up s", secondsSince(startNanos));
+    subject.awaitServing();
+    put("restart to serving s", secondsSince(startNanos));
+  }
+
+  private void copy() throws IOException, InterruptedException {
+    subject.kill();
+    subject.wipe();
+    long startNanos = System.nanoTime();
+    subject.start();
+    subject.awaitServing();
+    put("copy s", secondsSince(startNanos));
+  }
+
+  /** From the kill of a primary that has been at work until a new write is acknowledged. */
+  private void failOver(Consumer<Update> save) throws IOException, InterruptedException {
+    subject.awaitRole("standby");
+    subject.takeOver();
+    Thread.sleep(classTime.multipliedBy(2));
+    put("primary heap MiB", (double) subject.liveHeapBytes() / MIB);
+    Thread.sleep(classTime);
+    subject.takeOver();
+    subject.awaitSpare();
+    long startNanos = System.nanoTime();
+    subject.kill();
+    save.accept(Update.put("{\"id\":\"failover\"}"));
+    put("failover s", secondsSince(startNanos));
+    subject.start();
+    subject.awaitServing();
+  }
+
+  private void put(String name, double value) {
+    figures.put(name, value);
+    progress.accept("%s: %.2f".formatted(name, value));
+  }
+
+  private static double secondsSince(long nanos) {
+    return (double) (System.nanoTime() - nanos) / 1e9;
+  }
+}
