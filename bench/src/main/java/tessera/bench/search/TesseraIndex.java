@@ -41,6 +41,7 @@ final class TesseraIndex implements Contestant {
   private static final Field PRICE = SCHEMA.field("price").orElseThrow();
   private static final Field STOCK = SCHEMA.field("stock").orElseThrow();
   private static final int FLUSH_LISTINGS = 25_000;
+  private static final int CHANGES_AHEAD = 50;
 
   final IndexView view;
   final Searcher searcher = new Searcher();
@@ -97,9 +98,7 @@ final class TesseraIndex implements Contestant {
       MemorySegment bytes =
           channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), Arena.ofShared());
       bytes.load();
-      Segment segment = Segment.open(file.toString(), bytes, SCHEMA);
-      segment.verify();
-      return segment;
+      return Segment.open(file.toString(), bytes, SCHEMA).load(Arena.ofShared());
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -127,6 +126,23 @@ final class TesseraIndex implements Contestant {
     }
     Patches patches = Patches.allocate(segment.size(), arena);
     patches.apply(changes.build());
-    return new LiveSegment(segment, deletes, 0, patches, 0).newest();
+    LiveSegment snapshot = new LiveSegment(segment, deletes, 0, patches, 0).newest();
+    runAhead(snapshot);
+    return snapshot;
+  }
+
+  /** A node's journals are a commit or two ahead of its newest snapshot. */
+  private static void runAhead(LiveSegment snapshot) {
+    PatchSet.Builder changes = new PatchSet.Builder();
+    int size = snapshot.segment().size();
+    for (int position = 0; position < size; position += Math.max(100, size / CHANGES_AHEAD)) {
+      long cents = snapshot.segment().numbers(PRICE).get(position);
+      snapshot.addPatch(position, new Numeral(PRICE, cents + 1, PRICE.places()), changes);
+      snapshot.addPatch(position, new Numeral(STOCK, position % 7, 0), changes);
+      if (snapshot.isLive(position)) {
+        snapshot.deletes().add(position);
+      }
+    }
+    snapshot.patches().apply(changes.build());
   }
 }

@@ -2,11 +2,9 @@ package tessera.index.listing;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
-import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
 import tessera.index.schema.Field;
 import tessera.index.schema.FieldType;
@@ -20,6 +18,9 @@ import tessera.index.schema.Schema;
  */
 public record Numeral(Field field, long value, int decimals) {
   public static final int MAX_DECIMALS = 7;
+
+  /** A sign, a point and the digits of a long. */
+  private static final int MAX_TEXT_BYTES = 21;
 
   /** What a patch sets, if it does nothing but set numerals. The rank field never holds one. */
   public static Optional<List<Numeral>> allOf(Operation.Patch patch, Schema schema) {
@@ -48,14 +49,16 @@ public record Numeral(Field field, long value, int decimals) {
     if (members.tag != field.ordinal()) {
       throw new IllegalStateException("a patched listing has no " + field.name());
     }
-    BytesRef text = new BytesRef(text().getBytes(US_ASCII));
-    byte[] member = Member.encode(List.of(new Member(field.ordinal(), Member.NONE, text)));
+    byte[] text = new byte[MAX_TEXT_BYTES];
+    int length = MAX_TEXT_BYTES - spell(text);
     int end = members.valueOffset + members.valueLength;
     int restLength = stored.length() - end;
-    stored.grow(start + member.length + restLength);
-    System.arraycopy(stored.bytes(), end, stored.bytes(), start + member.length, restLength);
-    System.arraycopy(member, 0, stored.bytes(), start, member.length);
-    stored.setLength(start + member.length + restLength);
+    int textOffset = start + 2; // After the tag and the length, which is short enough for one byte.
+    stored.grow(textOffset + length + restLength);
+    System.arraycopy(stored.bytes(), end, stored.bytes(), textOffset + length, restLength);
+    System.arraycopy(text, MAX_TEXT_BYTES - length, stored.bytes(), textOffset, length);
+    stored.setByteAt(textOffset - 1, (byte) length);
+    stored.setLength(textOffset + length + restLength);
   }
 
   /** Whether members with this tag may hold numerals. */
@@ -79,6 +82,27 @@ public record Numeral(Field field, long value, int decimals) {
   }
 
   private String text() {
-    return BigDecimal.valueOf(value, field.places()).setScale(decimals).toPlainString();
+    byte[] text = new byte[MAX_TEXT_BYTES];
+    int start = spell(text);
+    return new String(text, start, MAX_TEXT_BYTES - start, US_ASCII);
+  }
+
+  /** Writes the text at the end of the array, and returns where it starts. */
+  private int spell(byte[] text) {
+    long rest = value;
+    for (int unwritten = decimals; unwritten < field.places(); unwritten++) {
+      rest /= 10;
+    }
+    int start = text.length;
+    for (int digit = 0; digit <= decimals || rest != 0; digit++, rest /= 10) {
+      if (digit == decimals && decimals > 0) {
+        text[--start] = '.';
+      }
+      text[--start] = (byte) ('0' + Math.abs(rest % 10));
+    }
+    if (value < 0) {
+      text[--start] = '-';
+    }
+    return start;
   }
 }

@@ -18,8 +18,8 @@ public final class Deletes {
   /** For each position, the count just after its deletion, or 0. */
   private final Ints stamps;
 
-  /** Which positions have a stamp. It is 32 times smaller, so it is read first. */
-  private final Longs stamped;
+  /** Which positions have a stamp. */
+  private final StampedBits stamped;
 
   private volatile int count;
 
@@ -27,7 +27,7 @@ public final class Deletes {
     this.segmentSize = segmentSize;
     journal = Ints.allocate(segmentSize, arena);
     stamps = Ints.allocate(segmentSize, arena);
-    stamped = Longs.allocateBits(segmentSize, arena);
+    stamped = new StampedBits(segmentSize, arena);
   }
 
   /** Takes a little over 8 bytes a listing from an arena that gives zeroed memory. */
@@ -41,13 +41,13 @@ public final class Deletes {
 
   /** Deletes a position that is not yet deleted. */
   public void add(int position) {
-    if (stamped.bit(Objects.checkIndex(position, segmentSize)) != 0) {
+    if (stamped.newest(Objects.checkIndex(position, segmentSize)) != 0) {
       throw new IllegalArgumentException("position " + position + " is already deleted");
     }
     int n = count;
     journal.set(n, position);
     stamps.set(position, n + 1);
-    stamped.setBit(position);
+    stamped.set(position, 1, n + 1);
     count = n + 1;
   }
 
@@ -63,33 +63,24 @@ public final class Deletes {
     this.count = count;
     for (int n = count; n < before; n++) {
       stamps.set(journal.get(n), 0);
-      stamped.clearBit(journal.get(n));
+      stamped.set(journal.get(n), 0, n + 1);
     }
   }
 
   /** Whether the position is among the first {@code count} deletes. */
   public boolean contains(int position, int count) {
-    return deletedBit(position, count) != 0;
+    return stamped.newest(position) != 0 && isStamped(position, count);
   }
 
   /** Removes from a batch the positions among the first {@code count} deletes. */
   int removeFrom(int[] batch, int batchCount, int count) {
-    if (count == 0) {
-      return batchCount;
-    }
-    int kept = 0;
-    for (int i = 0; i < batchCount; i++) {
-      int position = batch[i];
-      batch[kept] = position;
-      kept += 1 - deletedBit(position, count);
-    }
-    return kept;
+    return count == 0
+        ? batchCount
+        : stamped.keep(batch, batchCount, 0, count, position -> !contains(position, count));
   }
 
-  /** Free of branches: a position without a stamp reads the first, which is in cache, in vain. */
-  private int deletedBit(int position, int count) {
-    int bit = stamped.bit(position);
-    int stamp = stamps.get(position & -bit);
-    return bit & (~((stamp - 1) | (count - stamp)) >>> (Integer.SIZE - 1));
+  private boolean isStamped(int position, int count) {
+    int stamp = stamps.get(position);
+    return stamp != 0 && stamp <= count;
   }
 }

@@ -60,7 +60,7 @@ final class DensePostings extends ListedPostings {
   @Override
   public void andHeadlineWords(int firstWord, long[] words, int count) {
     switch (headline) {
-      case NONE -> Arrays.fill(words, 0, count, 0);
+      case NONE, KEYWORD -> Arrays.fill(words, 0, count, 0);
       case SOME -> and(headlineOffset, firstWord, words, count);
       case ALL -> and(offset, firstWord, words, count);
     }

@@ -63,6 +63,11 @@ record Drift(long min, long max, int ratio, int jump) {
     return Math.min(written, Long.MAX_VALUE - reach) + reach;
   }
 
+  /** A value that was written further than this from a bound is still on its own side of it. */
+  long margin(long bound) {
+    return Math.max(jump, magnitude(bound) * ratio / (WHOLE - ratio) + 3);
+  }
+
   private long reach(long written) {
     return Math.max(jump, Math.ceilDiv(magnitude(written) * ratio, WHOLE));
   }

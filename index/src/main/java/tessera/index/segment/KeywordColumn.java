@@ -14,12 +14,14 @@ public final class KeywordColumn {
   private final Layout layout;
 
   /** What the contents say of the column. Only a multi-valued one has starts. */
-  record Layout(int firstTerm, int valueCount, @Nullable Packed starts, Packed entries) {
+  record Layout(
+      int firstTerm, int valueCount, @Nullable Packed starts, Packed entries, Packed codes) {
     static Layout open(Varints.Reader contents) {
       int firstTerm = contents.nextInt();
       int valueCount = contents.nextInt();
       Packed starts = contents.nextInt() == 0 ? null : Packed.open(contents);
-      return new Layout(firstTerm, valueCount, starts, Packed.open(contents));
+      return new Layout(
+          firstTerm, valueCount, starts, Packed.open(contents), Packed.open(contents));
     }
   }
 
@@ -57,6 +59,18 @@ public final class KeywordColumn {
     dictionary.key(termNumber(ordinal), into);
     into.setLength(into.length() - Term.KIND_BYTES);
     System.arraycopy(into.bytes(), Term.KIND_BYTES, into.bytes(), 0, into.length());
+  }
+
+  /** Sets {@code codes[i]} to the {@link ValueCode} of {@code ordinals[i]}. */
+  public void codes(int[] ordinals, int count, long[] codes, BytesRefBuilder scratch) {
+    if (layout.codes().hasWidth()) {
+      layout.codes().gather(ordinals, count, codes);
+      return;
+    }
+    for (int i = 0; i < count; i++) {
+      value(ordinals[i], scratch);
+      codes[i] = ValueCode.of(scratch.get());
+    }
   }
 
   /** The ordinal of a term of this field, or -1 if no listing here has it. */

@@ -2,6 +2,7 @@ package tessera.index.segment;
 
 import java.io.IOException;
 import java.lang.foreign.Arena;
+import org.apache.lucene.util.BytesRef;
 
 /**
  * Turns each keyword field's postings, as they pass, into its {@link KeywordColumn}.
@@ -10,16 +11,21 @@ import java.lang.foreign.Arena;
  * section   if no position has two values:  {@link Packed} ordinal + 1 of each position, or 0
  *           otherwise:  {@link Packed} first entry of each position, and the end of the last;
  *                       {@link Packed} ordinals, ascending within a position
+ *           then {@link Packed} {@link ValueCode} of each ordinal; of no width in a small segment
  * contents  number of the field's first term, value count, 1 if multi-valued, the arrays' own
  * </pre>
  */
 final class KeywordColumnWriter {
+  /** A smaller segment has a value for nearly every listing, and few of any search's matches. */
+  private static final int MIN_SIZE_FOR_CODES = 2_048;
+
   private final int size;
   private final Arena scratch;
 
   /** A position in the high half and an ordinal in the low half. */
   private final Spool pairs;
 
+  private final Spool codes;
   private final Ints byPosition;
   private int valueCount;
   private boolean multiValued;
@@ -28,11 +34,16 @@ final class KeywordColumnWriter {
     this.size = size;
     this.scratch = scratch;
     this.pairs = new Spool(scratch);
+    this.codes = new Spool(scratch);
     this.byPosition = Ints.allocate(size + 1L, scratch);
   }
 
   /** Takes the field's next value. */
-  void add(PostingList postings) {
+  void add(BytesRef key, PostingList postings) {
+    if (size >= MIN_SIZE_FOR_CODES) {
+      int kind = Term.KIND_BYTES;
+      codes.addLong(ValueCode.of(new BytesRef(key.bytes, key.offset + kind, key.length - kind)));
+    }
     for (int i = 0; i < postings.size(); i++) {
       int position = postings.position(i);
       if (byPosition.get(position) == 0) {
@@ -55,6 +66,8 @@ final class KeywordColumnWriter {
     } else {
       Packed.write(out, size, valueCount, byPosition::get);
     }
+    Packed.write(out, valueCount, size >= MIN_SIZE_FOR_CODES ? -1 : 0, codes::longAt);
+    codes.clear();
     byPosition.memory().fill((byte) 0);
     pairs.clear();
     valueCount = 0;

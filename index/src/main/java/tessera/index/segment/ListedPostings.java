@@ -15,7 +15,9 @@ abstract sealed class ListedPostings extends Postings permits DensePostings, Spa
   enum Headline {
     NONE(0),
     SOME(1),
-    ALL(2);
+    ALL(2),
+    /** None, since the term is no word. */
+    KEYWORD(3);
 
     private static final List<Headline> BY_CODE = List.of(values());
 
@@ -73,13 +75,13 @@ abstract sealed class ListedPostings extends Postings permits DensePostings, Spa
 
   @Override
   public final boolean hasHeadline() {
-    return headline != Headline.NONE;
+    return headline == Headline.SOME || headline == Headline.ALL;
   }
 
   @Override
   public final int keepHeadline(int[] batch, int count) {
     return switch (headline) {
-      case NONE -> 0;
+      case NONE, KEYWORD -> 0;
       case SOME -> keepByHeadlineBits(batch, count);
       case ALL -> keep(batch, count);
     };
@@ -87,7 +89,8 @@ abstract sealed class ListedPostings extends Postings permits DensePostings, Spa
 
   @Override
   public final @Nullable SortedPrefix best(Field field, boolean descending) {
-    return SortedPrefix.open(context, prefixesOffset, size, field, descending);
+    int prefixSize = SortedPrefix.sizeFor(size, headline == Headline.KEYWORD);
+    return SortedPrefix.open(context, prefixesOffset, prefixSize, field, descending);
   }
 
   abstract int keepByHeadlineBits(int[] batch, int count);

@@ -10,6 +10,11 @@ record Longs(MemorySegment memory) {
     return new Longs(arena.allocate(ValueLayout.JAVA_LONG, length));
   }
 
+  /** For an array that searches read at random. */
+  static Longs allocateHuge(long length, Arena arena) {
+    return new Longs(HugePages.allocate(length * Long.BYTES, arena));
+  }
+
   static Longs allocateBits(int bitCount, Arena arena) {
     return allocate(Math.ceilDiv(bitCount, Long.SIZE), arena);
   }

@@ -1,5 +1,6 @@
 package tessera.index.segment;
 
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import tessera.index.schema.Field;
 
@@ -19,6 +20,8 @@ public final class NumericColumn {
   private final long step;
   private final Packed codes;
   private final Packed absent;
+  private final Packed positive;
+  private final @Nullable ValueOrder order;
   private final boolean complete;
   private final @Nullable PatchedColumn patches;
   private final int stamp;
@@ -31,6 +34,10 @@ public final class NumericColumn {
     step = contents.nextLong();
     codes = Packed.open(contents);
     absent = Packed.open(contents);
+    positive = Packed.open(contents);
+    Packed ordered = Packed.open(contents);
+    order =
+        ordered.hasWidth() ? new ValueOrder(ordered, codes, presentCount, min, max, step) : null;
     complete = presentCount == segmentSize;
     origin = min;
     patches = null;
@@ -49,6 +56,8 @@ public final class NumericColumn {
     step = written.step;
     codes = written.codes;
     absent = written.absent;
+    positive = written.positive;
+    order = written.order;
     complete = written.complete;
   }
 
@@ -101,6 +110,28 @@ public final class NumericColumn {
     return Math.min(max, drift.highestUpTo(written));
   }
 
+  /** No value that is now this or more was written as less than the result. */
+  public long writtenFrom(long value) {
+    long margin = patches == null ? 0 : drift.margin(value);
+    return Math.max(value, Long.MIN_VALUE + margin) - margin;
+  }
+
+  /** No value that is now this or less was written as more than the result. */
+  public long writtenUpTo(long value) {
+    long margin = patches == null ? 0 : drift.margin(value);
+    return Math.min(value, Long.MAX_VALUE - margin) + margin;
+  }
+
+  /** Null in a small segment, and for the rank field, whose order is that of the positions. */
+  public @Nullable ValueOrder order() {
+    return order;
+  }
+
+  /** Whether a bit for each position says if it is in this range, as for {@code stock > 0}. */
+  public boolean hasBitsFor(long low, long high) {
+    return positive.hasWidth() && (low == 1 ? high >= max : high == 0 && low <= min && complete);
+  }
+
   /** Sets {@code values[i]} to the value of {@code batch[i]}, or to {@code ifAbsent}. */
   public void gather(int[] batch, int count, long[] values, long ifAbsent) {
     codes.require(batch, count);
@@ -136,18 +167,58 @@ public final class NumericColumn {
     if (complete && low <= min && max <= high) {
       return count * (1 - invert);
     }
-    codes.require(batch, count);
-    if (!complete) {
-      absent.require(batch, count);
+    if (hasBitsFor(low, high)) {
+      return filterBySign(batch, count, low == 1 ? 1 - invert : invert);
     }
-    if (!markOutsideByNewest(batch, count, low, high)) {
-      markOutside(batch, count, low, high);
+    int left = invert == 0 && patches != null ? keepWithinReach(batch, count, low, high) : count;
+    codes.require(batch, left);
+    if (!complete) {
+      absent.require(batch, left);
+    }
+    if (!markOutsideByNewest(batch, left, low, high)) {
+      markOutside(batch, left, low, high);
     }
     int kept = 0;
-    for (int i = 0; i < count; i++) {
+    for (int i = 0; i < left; i++) {
       int marked = batch[i];
       batch[kept] = marked & ~OUTSIDE;
       kept += 1 ^ (marked >>> (Integer.SIZE - 1)) ^ invert;
+    }
+    return kept;
+  }
+
+  /** Keeps the positions with a value above zero if {@code wanted} is 1, else the others. */
+  private int filterBySign(int[] batch, int count, int wanted) {
+    positive.require(batch, count);
+    if (patches != null) {
+      IntPredicate exactly = position -> (has(position) && get(position) > 0) == (wanted == 1);
+      return patches.crossed().keepFlipping(positive, batch, count, wanted, stamp, exactly);
+    }
+    int kept = 0;
+    for (int i = 0; i < count; i++) {
+      int position = batch[i];
+      batch[kept] = position;
+      kept += positive.bitRequired(position) ^ wanted ^ 1;
+    }
+    return kept;
+  }
+
+  /**
+   * Drops positions that were written too far from [low, high] to be in it now, without reading
+   * their patches. Which of those that have no value are kept is unspecified.
+   */
+  public int keepWithinReach(int[] batch, int count, long low, long high) {
+    long from = writtenFrom(low);
+    long span = writtenUpTo(high) - from;
+    if (from <= origin && writtenUpTo(high) >= max) {
+      return count;
+    }
+    codes.require(batch, count);
+    int kept = 0;
+    for (int i = 0; i < count; i++) {
+      int position = batch[i];
+      batch[kept] = position;
+      kept += 1 - (int) isBelow(span, writtenRequired(position) - from);
     }
     return kept;
   }
@@ -157,12 +228,18 @@ public final class NumericColumn {
    * left to a second pass, since even a call that is never made keeps checks inside this loop.
    */
   private boolean markOutsideByNewest(int[] batch, int count, long low, long high) {
+    // A value written well inside the range is there still, so it reads slot 0, in cache, in vain.
+    long innerLow = low <= min ? low : writtenUpTo(low);
+    long innerHigh = high >= max ? high : writtenFrom(high);
+    int noInner = innerLow > innerHigh ? 1 : 0;
     int late = 0;
     for (int i = 0; i < count; i++) {
       int position = batch[i];
-      long slot = newestSlot(position);
+      long written = writtenRequired(position);
+      int near = -((int) isBelow(innerHigh - innerLow, written - innerLow) | noInner);
+      long slot = newestSlot(position & near) & near;
       late |= stamp - Slot.stamp(slot);
-      int outside = (int) isBelow(high - low, writtenRequired(position) + Slot.move(slot) - low);
+      int outside = (int) isBelow(high - low, written + Slot.move(slot) - low);
       if (!complete) {
         outside |= (int) absent.getRequired(position);
       }

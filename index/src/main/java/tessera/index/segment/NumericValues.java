@@ -4,7 +4,9 @@ import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.function.IntToLongFunction;
 import tessera.index.schema.Field;
+import tessera.index.schema.FieldType;
 import tessera.index.schema.Schema;
 
 /** One numeric field of a segment that is being written, off the heap. */
@@ -16,6 +18,7 @@ final class NumericValues {
   private final int column;
   private final Longs present;
   private final int size;
+  private final boolean integral;
   private int presentCount;
   private long min = Long.MAX_VALUE;
   private long max = Long.MIN_VALUE;
@@ -24,6 +27,7 @@ final class NumericValues {
     this.rows = rows;
     this.column = column;
     size = source.size();
+    integral = field.type() == FieldType.INTEGER;
     rowLength = (int) (rows.memory().byteSize() / Long.BYTES / size);
     present = Longs.allocateBits(size, scratch);
     for (int position = 0; position < size; position++) {
@@ -82,20 +86,29 @@ final class NumericValues {
    *
    * <pre>
    * section   {@link Packed} code of each position;
-   *           {@link Packed} 1 for each that has no value, and so of no width if all have one
-   * contents  how many have a value, min, max, step, the two arrays' own
+   *           {@link Packed} 1 for each that has no value, and so of no width if all have one;
+   *           {@link Packed} 1 for each value above zero, in an integer field, else of no width;
+   *           the {@link ValueOrder}, unless it is the rank field
+   * contents  how many have a value, min, max, step, the four arrays' own
    * </pre>
    */
-  void write(SegmentOutput out) throws IOException {
+  void write(SegmentOutput out, boolean isRank) throws IOException {
     long step = commonStep();
     out.describe(presentCount);
     out.describe(min);
     out.describe(max);
     out.describe(step);
     long maxCode = presentCount == 0 ? 0 : Long.divideUnsigned(max - min, step);
-    Packed.write(out, size, maxCode, at -> has(at) ? Long.divideUnsigned(get(at) - min, step) : 0);
+    IntToLongFunction codes = at -> has(at) ? Long.divideUnsigned(get(at) - min, step) : 0;
+    Packed.write(out, size, maxCode, codes);
     boolean mixed = presentCount > 0 && presentCount < size;
     Packed.write(out, size, mixed ? 1 : 0, at -> has(at) ? 0 : 1);
+    Packed.write(out, size, integral ? 1 : 0, at -> has(at) && get(at) > 0 ? 1 : 0);
+    if (isRank || size < ValueOrder.MIN_SEGMENT_SIZE) {
+      Packed.write(out, 0, 0, codes);
+    } else {
+      ValueOrder.write(out, this, size, codes);
+    }
   }
 
   /** The greatest common divisor of the values less the least: whole seconds, say, or floats. */

@@ -48,6 +48,11 @@ final class Packed {
     return width > MAX_UNALIGNED_WIDTH ? Long.SIZE : width;
   }
 
+  /** False if every number is 0, or none was written. */
+  boolean hasWidth() {
+    return width > 0;
+  }
+
   long get(int index) {
     require(index);
     return getRequired(index);
@@ -55,14 +60,38 @@ final class Packed {
 
   /** Verifies a batch ahead, so that the loop over it need make no calls. */
   void require(int[] indexes, int count) {
-    for (int i = 0; i < count && !bytes.isLoaded(); i++) {
-      require(indexes[i]);
+    if (!bytes.isLoaded()) {
+      for (int i = 0; i < count; i++) {
+        require(indexes[i]);
+      }
     }
   }
 
   long getRequired(int index) {
     long bit = (long) index * width;
     return (bytes.longAt(offset + (bit >>> 3)) >>> (bit & 7)) & mask;
+  }
+
+  /** As {@link #getRequired}, for a width of 1. */
+  int bitRequired(int index) {
+    return bytes.bitAt(offset, index);
+  }
+
+  /** Sets {@code into[i]} to the number at {@code indexes[i]}. */
+  void gather(int[] indexes, int count, long[] into) {
+    require(indexes, count);
+    for (int i = 0; i < count; i++) {
+      into[i] = getRequired(indexes[i]);
+    }
+  }
+
+  /** Reads consecutive numbers, which fit in an int. */
+  void read(int from, int[] into, int count) {
+    long start = ((long) from * width) >>> 3;
+    bytes.require(offset + start, ((((long) from + count) * width) >>> 3) - start + 1);
+    for (int i = 0; i < count; i++) {
+      into[i] = (int) getRequired(from + i);
+    }
   }
 
   private void require(int index) {

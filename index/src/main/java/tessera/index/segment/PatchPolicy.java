@@ -19,7 +19,7 @@ public final class PatchPolicy {
   private static final int INTEGER_LEAP = 1024;
 
   /** A quarter of what a slot holds. */
-  private static final long MAX_MOVE = 1 << 26;
+  private static final long MAX_MOVE = 1 << 25;
 
   /**
    * The most entries that an old snapshot walks to read one value. It also moves the hottest

@@ -21,7 +21,7 @@ import tessera.index.listing.Numeral;
  * set   = run*
  * run   = ordinal count drift (gap cell)*     one field's positions, ascending
  * drift = min max ratio jump                  see {@link Drift}
- * cell  = move * 8 + decimals                 see {@link Slot}
+ * cell  = move * 16 + crossed * 8 + decimals  see {@link Slot}
  * </pre>
  *
  * With the drift in it, a set is applied without reading the segment.
@@ -58,7 +58,7 @@ public record PatchSet(byte[] bytes) {
     public void add(int position, long written, Numeral numeral) {
       int ordinal = numeral.field().ordinal();
       Run run = open.computeIfAbsent(ordinal, _ -> new Run());
-      int cell = Slot.cell(Math.subtractExact(numeral.value(), written), numeral.decimals());
+      int cell = Slot.cell(written, numeral);
       run.add(position, cell, Drift.of(written, Slot.move(cell)));
       if (run.count == MAX_RUN_LENGTH) {
         write(ordinal, open.remove(ordinal));

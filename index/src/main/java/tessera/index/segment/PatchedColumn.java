@@ -16,12 +16,14 @@ final class PatchedColumn {
 
   private final int ordinal;
   private final Longs slots;
+  private final StampedBits crossed;
   private final UndoJournal journal;
   private volatile Drift drift = Drift.NONE;
 
   PatchedColumn(int ordinal, int segmentSize, UndoJournal journal, Arena arena) {
     this.ordinal = ordinal;
-    this.slots = Longs.allocate(segmentSize, arena);
+    this.slots = Longs.allocateHuge(segmentSize, arena);
+    this.crossed = new StampedBits(segmentSize, arena);
     this.journal = journal;
   }
 
@@ -44,6 +46,11 @@ final class PatchedColumn {
     return slots.get(position);
   }
 
+  /** Each slot's {@linkplain Slot#crossed bit}, where a filter can read it without a cache miss. */
+  StampedBits crossed() {
+    return crossed;
+  }
+
   void widen(Drift more) {
     Drift before = drift;
     drift = before.and(more);
@@ -53,12 +60,15 @@ final class PatchedColumn {
   int set(int position, int cell) {
     int stamp = journal.append(ordinal, position, newest(position));
     publish(position, Slot.of(stamp, cell));
+    crossed.set(position, Slot.crossed(cell), stamp);
     return stamp;
   }
 
   /** Takes back the position's patches after this stamp. */
   void revert(int position, int stamp) {
-    publish(position, slot(position, stamp));
+    long slot = slot(position, stamp);
+    crossed.set(position, Slot.crossed(slot), Slot.stamp(newest(position)));
+    publish(position, slot);
   }
 
   private void publish(int position, long slot) {

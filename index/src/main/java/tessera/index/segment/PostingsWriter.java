@@ -26,13 +26,19 @@ final class PostingsWriter {
   }
 
   /** Writes the list and appends its address. */
-  void write(PostingList list, BytesRefBuilder address) throws IOException {
-    writeWithoutPrefixes(list, address);
-    prefixes.write(out, list);
+  void write(PostingList list, boolean ofKeyword, BytesRefBuilder address) throws IOException {
+    ListedPostings.Headline headline = survey(list);
+    writeMembers(list, ofKeyword ? ListedPostings.Headline.KEYWORD : headline, address);
+    prefixes.write(out, list, ofKeyword);
   }
 
   void writeWithoutPrefixes(PostingList list, BytesRefBuilder address) throws IOException {
-    ListedPostings.Headline headline = survey(list);
+    writeMembers(list, survey(list), address);
+  }
+
+  private void writeMembers(
+      PostingList list, ListedPostings.Headline headline, BytesRefBuilder address)
+      throws IOException {
     appendAddress(list.size(), headline, address);
     boolean headlineBits = headline == ListedPostings.Headline.SOME;
     if (DensePostings.suits(list.size(), segmentSize)) {

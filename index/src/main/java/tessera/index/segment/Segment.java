@@ -157,7 +157,8 @@ public final class Segment {
 
   /** As {@link Postings#best}, for the list of all positions. */
   public @Nullable SortedPrefix best(Field field, boolean descending) {
-    return SortedPrefix.open(listContext, prefixesOffset, size, field, descending);
+    int prefixSize = SortedPrefix.sizeFor(size, false);
+    return SortedPrefix.open(listContext, prefixesOffset, prefixSize, field, descending);
   }
 
   /** The values as they were written. A snapshot reads {@link LiveSegment#numbers}. */

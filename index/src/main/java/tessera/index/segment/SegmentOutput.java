@@ -27,7 +27,7 @@ import org.apache.lucene.util.BytesRefBuilder;
  */
 final class SegmentOutput {
   static final int MAGIC = 0x47455354; // "TSEG"
-  static final int VERSION = 3;
+  static final int VERSION = 4;
   static final int HEADER_BYTES = 2 * Integer.BYTES;
   static final int PADDING_BYTES = 64;
   static final int TRAILER_BYTES = 3 * Long.BYTES + Integer.BYTES;

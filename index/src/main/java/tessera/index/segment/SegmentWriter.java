@@ -108,7 +108,7 @@ final class SegmentWriter {
     NumericValues[] numbers = NumericValues.readAll(source, schema, scratch);
     for (Field field : schema.fields()) {
       if (field.type().isNumeric()) {
-        numbers[field.ordinal()].write(out);
+        numbers[field.ordinal()].write(out, field.equals(schema.rank()));
       }
     }
     return numbers;
@@ -119,7 +119,7 @@ final class SegmentWriter {
       postings.add(PostingList.posting(position, 0));
     }
     out.describe(out.offset());
-    prefixes.write(out, postings);
+    prefixes.write(out, postings, false);
   }
 
   private void writeTerms(TermDictionaryWriter dictionary) throws IOException {
@@ -130,7 +130,7 @@ final class SegmentWriter {
       for (; key != null && Term.kindOf(key) == field.ordinal(); key = source.nextTerm(postings)) {
         dictionary.add(key, postings);
         if (keyword) {
-          column.add(postings);
+          column.add(key, postings);
         }
       }
       if (keyword) {

@@ -8,7 +8,8 @@ import tessera.index.listing.Numeral;
  *
  * <pre>
  * stamp     32 bits   the number of its entry in the journal, from 1
- * move      29 bits   the value less the one that the segment was written with, signed
+ * move      28 bits   the value less the one that the segment was written with, signed
+ * crossed    1 bit    whether just one of those two is above zero
  * decimals   3 bits   see {@link Numeral}
  * </pre>
  *
@@ -16,12 +17,17 @@ import tessera.index.listing.Numeral;
  */
 final class Slot {
   private static final int DECIMALS_BITS = 3;
+  private static final int MOVE_SHIFT = DECIMALS_BITS + 1;
 
   private Slot() {}
 
   /** Throws if the move does not fit. */
-  static int cell(long move, int decimals) {
-    return Math.toIntExact(Math.multiplyExact(move, 1 << DECIMALS_BITS)) | decimals;
+  static int cell(long written, Numeral numeral) {
+    long move = Math.subtractExact(numeral.value(), written);
+    int crossed = (written > 0) == (numeral.value() > 0) ? 0 : 1;
+    return Math.toIntExact(Math.multiplyExact(move, 1 << MOVE_SHIFT))
+        | (crossed << DECIMALS_BITS)
+        | numeral.decimals();
   }
 
   static long of(int stamp, int cell) {
@@ -33,7 +39,11 @@ final class Slot {
   }
 
   static int move(long slot) {
-    return (int) slot >> DECIMALS_BITS;
+    return (int) slot >> MOVE_SHIFT;
+  }
+
+  static int crossed(long slot) {
+    return ((int) slot >>> DECIMALS_BITS) & 1;
   }
 
   static int decimals(long slot) {

@@ -14,6 +14,11 @@ public final class SortedPrefix {
   /** A shorter list is scanned, as a search must anyway do to count to 1,000. */
   private static final int MIN_LIST_SIZE = 1_024;
 
+  /** Shoppers sort whole aisles, and a listing has few keywords, so their short lists pay too. */
+  private static final int MIN_KEYWORD_LIST_SIZE = 128;
+
+  private static final int MIN_SIZE = 16;
+
   /**
    * A search with 1,000 matches in the list finds about 31 in this share of it: enough for a page.
    */
@@ -29,8 +34,7 @@ public final class SortedPrefix {
 
   /** Opens one of the prefixes that {@link SortedPrefixWriter} wrote at the offset, if it did. */
   static @Nullable SortedPrefix open(
-      ListContext context, long offset, int listSize, Field field, boolean descending) {
-    int size = sizeFor(listSize);
+      ListContext context, long offset, int size, Field field, boolean descending) {
     int index = context.orders().indexOf(field, descending);
     if (size == 0 || index < 0) {
       return null;
@@ -40,8 +44,10 @@ public final class SortedPrefix {
     return new SortedPrefix(new Packed(context.bytes(), start, width), size);
   }
 
-  static int sizeFor(int listSize) {
-    return listSize < MIN_LIST_SIZE ? 0 : Math.min(listSize / SHARE, MAX_SIZE);
+  /** How many entries each prefix of a list has; 0 if it has none. */
+  static int sizeFor(int listSize, boolean ofKeyword) {
+    int least = ofKeyword ? MIN_KEYWORD_LIST_SIZE : MIN_LIST_SIZE;
+    return listSize < least ? 0 : Math.clamp(listSize / SHARE, MIN_SIZE, MAX_SIZE);
   }
 
   public int size() {
@@ -51,8 +57,6 @@ public final class SortedPrefix {
   /** Writes entries [from, from + count), which must exist, to the start of the batch. */
   public void read(int from, int[] batch, int count) {
     Objects.checkFromIndexSize(from, count, size);
-    for (int i = 0; i < count; i++) {
-      batch[i] = (int) positions.get(from + i);
-    }
+    positions.read(from, batch, count);
   }
 }

@@ -25,15 +25,15 @@ final class SortedPrefixWriter {
     SortOrders orders = new SortOrders(schema, at -> valuesByOrdinal[at].presentCount() > 0);
     for (SortOrders.Order order : orders.all()) {
       NumericValues field = valuesByOrdinal[order.field().ordinal()];
-      Best best = new Best(SortedPrefix.sizeFor(segmentSize));
+      Best best = new Best(SortedPrefix.sizeFor(segmentSize, true));
       selections.add(new Selection(field, order.descending() ? -1 : 0, best));
     }
     ranks = valuesByOrdinal[schema.rank().ordinal()];
     width = Packed.widthFor(segmentSize - 1);
   }
 
-  void write(SegmentOutput out, PostingList list) throws IOException {
-    int size = SortedPrefix.sizeFor(list.size());
+  void write(SegmentOutput out, PostingList list, boolean ofKeyword) throws IOException {
+    int size = SortedPrefix.sizeFor(list.size(), ofKeyword);
     if (size == 0) {
       return;
     }

@@ -66,7 +66,7 @@ final class TermDictionaryWriter {
       starts.add(key, postings);
     }
     beginEntry(key);
-    appendPostings(postings);
+    appendPostings(postings, Term.kindOf(key) != Term.WORD);
   }
 
   /** Takes the next term, whose list has been written. */
@@ -138,7 +138,7 @@ final class TermDictionaryWriter {
     block.append(key.bytes, key.offset + shared, rest);
   }
 
-  private void appendPostings(PostingList postings) throws IOException {
+  private void appendPostings(PostingList postings, boolean ofKeyword) throws IOException {
     if (postings.size() == 1) {
       Varints.append(block, ((long) postings.get(0) << 1) | SINGLE);
       return;
@@ -148,7 +148,7 @@ final class TermDictionaryWriter {
     if (inline) {
       InlinePostings.append(payload, postings);
     } else {
-      lists.write(postings, payload);
+      lists.write(postings, ofKeyword, payload);
     }
     appendPayload(payload.get(), inline ? 0 : EXTERNAL);
   }

@@ -79,7 +79,8 @@ final class SegmentModel {
       if (field.type().isNumeric()) {
         checks.add(segment -> checkNumbers(segment.numbers(field), numbers.get(field), random));
         checks.add(segment -> checkRanges(segment.numbers(field), numbers.get(field), random));
-        checks.add(segment -> checkPrefixes(all(), field, down -> segment.best(field, down)));
+        checks.add(
+            segment -> checkPrefixes(all(), 1_024, field, down -> segment.best(field, down)));
       } else if (field.type() == FieldType.KEYWORD) {
         Function<BytesRef, Term> term = value -> Term.keyword(field, value);
         checks.add(segment -> checkTerms(segment, keywords.get(field), term, random));
@@ -174,8 +175,13 @@ final class SegmentModel {
           Postings postings = segment.postings(termOf.apply(text));
           assertThat(postings).isNotNull();
           model.check(postings, size(), random);
+          boolean ofKeyword = termOf.apply(text).key()[0] != Term.WORD;
           for (Field field : NUMERIC) {
-            checkPrefixes(model.members(), field, down -> postings.best(field, down));
+            checkPrefixes(
+                model.members(),
+                ofKeyword ? 128 : 1_024,
+                field,
+                down -> postings.best(field, down));
           }
           // A near miss: cut short, or made longer with zeros.
           byte[] near = Arrays.copyOf(text.bytes, random.nextInt(text.length + 3));
@@ -184,11 +190,12 @@ final class SegmentModel {
         });
   }
 
-  private void checkPrefixes(BitSet members, Field field, Function<Boolean, SortedPrefix> best) {
+  private void checkPrefixes(
+      BitSet members, int leastWithPrefix, Field field, Function<Boolean, SortedPrefix> best) {
     List<OptionalLong> values = numbers.get(field);
     for (boolean descending : List.of(false, true)) {
       SortedPrefix prefix = best.apply(descending);
-      if (members.cardinality() < 1_024
+      if (members.cardinality() < leastWithPrefix
           || (descending && field.equals(SCHEMA.rank()))
           || values.stream().allMatch(OptionalLong::isEmpty)) {
         assertThat(prefix).isNull();
