@@ -1,6 +1,7 @@
 package tessera.index.search;
 
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 import tessera.index.segment.Prefetcher;
 
 /** The positions being worked on, and room for the work. One search or export uses it at a time. */
@@ -19,6 +20,15 @@ final class Batch {
   final long[] bits = new long[CAPACITY / Long.SIZE];
 
   final Prefetcher prefetcher = new Prefetcher();
+
+  private @Nullable Aside aside;
+
+  Aside aside() {
+    if (aside == null) {
+      aside = new Aside();
+    }
+    return aside;
+  }
 
   static int nextWant(int want) {
     return Math.min(CAPACITY, 2 * want);

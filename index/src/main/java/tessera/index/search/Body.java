@@ -55,6 +55,11 @@ final class Body {
     return value.stringValue();
   }
 
+  static boolean flag(JsonNode value) {
+    require(value.isBoolean(), "must be true or false");
+    return value.booleanValue();
+  }
+
   static int integer(JsonNode value, int min, int max) {
     if (!isInteger(value, min, max)) {
       throw INVALID_REQUEST.because("must be an integer from " + min + " to " + max);

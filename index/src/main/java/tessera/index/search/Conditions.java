@@ -23,7 +23,8 @@ import tools.jackson.databind.JsonNode;
 final class Conditions {
   private static final int MAX_VALUES = 10_000;
 
-  private record Range(long min, long max) {
+  /** Sortable values from one to another, both included; none if they are the wrong way round. */
+  record Range(long min, long max) {
     static final Range ALL = new Range(Long.MIN_VALUE, Long.MAX_VALUE);
     static final Range NONE = new Range(Long.MAX_VALUE, Long.MIN_VALUE);
 
@@ -106,7 +107,7 @@ final class Conditions {
     return new Condition.Ranges(field, Arrays.copyOf(mins, count), Arrays.copyOf(maxes, count));
   }
 
-  private static Range range(Field field, JsonNode value) {
+  static Range range(Field field, JsonNode value) {
     if (!value.isObject()) {
       return Range.ALL.above(field.lowerBound(value, true)).below(field.upperBound(value, true));
     }

@@ -87,9 +87,30 @@ public final class Export {
 
   private RankMerge plan() {
     List<RankMerge.Lane> lanes = new ArrayList<>();
-    for (Plan plan : Planner.plans(view.with(reading.segments()), request.query, batch, () -> {})) {
-      lanes.add(new RankMerge.Lane(plan, plan::read, after));
+    for (Matches matches :
+        Strata.of(view.with(reading.segments()), request.query, batch, () -> {}).all()) {
+      lanes.add(new RankMerge.Lane(matches.plan, sliced(matches.plan), after));
     }
     return new RankMerge(lanes, batch);
+  }
+
+  /** The slice is taken last, so that every part agrees on which listings match. */
+  private RankMerge.Source sliced(Plan plan) {
+    Part part = request.query.part();
+    if (part.count() == 1) {
+      return plan::read;
+    }
+    BytesRefBuilder id = new BytesRefBuilder();
+    Sieve inPart =
+        Sieve.where(
+            position -> {
+              plan.segment().id(position, id);
+              return part.contains(id.get());
+            });
+    return (from, to, want, into) -> {
+      int next = plan.read(from, to, want, into);
+      into.count = inPart.keep(into.positions, into.count);
+      return next;
+    };
   }
 }

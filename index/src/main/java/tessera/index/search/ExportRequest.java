@@ -9,7 +9,8 @@ import tools.jackson.databind.JsonNode;
 
 /** A valid export. Immutable. */
 public final class ExportRequest {
-  private static final List<String> MEMBERS = List.of("q", "filter", "exclude", "fields", "part");
+  private static final List<String> MEMBERS =
+      List.of("q", "prefix", "typos", "match", "synonyms", "filter", "exclude", "fields", "part");
 
   final Query query;
   final Projection fields;
@@ -22,8 +23,8 @@ public final class ExportRequest {
   }
 
   /**
-   * Reads the members {@code q}, {@code filter}, {@code exclude}, {@code fields} and {@code part}.
-   * The caller removes those that choose the snapshot, and {@code after}.
+   * Reads an export's members. The caller removes those that choose the snapshot, and {@code
+   * after}.
    *
    * @param body as {@link Json#read} gives it, with decimals exact
    * @throws Refusal naming the member and the cause

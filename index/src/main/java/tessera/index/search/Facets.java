@@ -40,25 +40,20 @@ final class Facets {
     return spans;
   }
 
-  /** Appends an object that gives the commonest values of each field. */
-  void write(List<Field> fields, int limit, List<Span> spans, JsonOutput out) {
-    out.raw("{");
-    for (int i = 0; i < fields.size(); i++) {
-      Field field = fields.get(i);
-      Tally tally = new Tally(field);
-      for (Span span : spans) {
-        count(span, field, tally);
-      }
-      out.commaUnlessFirst(i).string(field.name()).raw(":[");
-      List<Tally.Entry> commonest = tally.commonest(limit);
-      for (int j = 0; j < commonest.size(); j++) {
-        out.commaUnlessFirst(j).raw("{\"value\":").string(commonest.get(j).value().utf8ToString());
-        out.raw(",\"count\":").number(commonest.get(j).count()).raw("}");
-        out.requireRoom();
-      }
-      out.raw("]");
+  /** Appends a list of a field's commonest values. */
+  void write(Field field, int limit, List<Span> spans, JsonOutput out) {
+    Tally tally = new Tally(field);
+    for (Span span : spans) {
+      count(span, field, tally);
     }
-    out.raw("}");
+    out.raw("[");
+    List<Tally.Entry> commonest = tally.commonest(limit);
+    for (int i = 0; i < commonest.size(); i++) {
+      out.commaUnlessFirst(i).raw("{\"value\":").string(commonest.get(i).value().utf8ToString());
+      out.raw(",\"count\":").number(commonest.get(i).count()).raw("}");
+      out.requireRoom();
+    }
+    out.raw("]");
   }
 
   private void count(Span span, Field field, Tally tally) {

@@ -32,6 +32,12 @@ final class JsonOutput {
     return raw(Long.toString(value));
   }
 
+  /** Takes the number of matches, or any number past the bound if there are more. */
+  JsonOutput total(long count, long countUpTo) {
+    raw("{\"value\":").number(Math.min(count, countUpTo));
+    return raw(count <= countUpTo ? ",\"exact\":true}" : ",\"exact\":false}");
+  }
+
   JsonOutput string(String text) {
     byte[] escaped = JsonStringEncoder.getInstance().quoteAsUTF8(text);
     json.append((byte) '"');

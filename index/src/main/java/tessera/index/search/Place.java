@@ -62,9 +62,14 @@ public final class Place {
     Body.require(encoded.length > HEADER_BYTES && in.get() == VERSION, "after: is not a cursor");
     Body.require(
         in.getLong() == fingerprint,
-        "after: is the cursor of another request; q, filter, exclude, sort and part must not change");
+        "after: is the cursor of another request; q, how it is matched, filter, exclude,"
+            + " sort and part must not change");
     BytesRef id = new BytesRef(Arrays.copyOfRange(encoded, HEADER_BYTES, encoded.length));
     return new Place(fingerprint, in.getLong(), in.get() != 0, in.getLong(), id);
+  }
+
+  long key() {
+    return key;
   }
 
   boolean lowerTier() {

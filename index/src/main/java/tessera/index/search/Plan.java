@@ -13,6 +13,7 @@ import tessera.index.segment.SortedPrefix;
  * @param start no match lies before this position
  * @param end no match lies at or after this one
  * @param words the lists of the query's words
+ * @param unions its words that have more than one list, which are also the lead or sieves
  * @param rarest the smallest list that every match is in, if there is one
  */
 record Plan(
@@ -22,6 +23,7 @@ record Plan(
     Clause lead,
     List<Sieve> sieves,
     List<Postings> words,
+    List<Holders> unions,
     @Nullable Postings rarest) {
 
   Segment segment() {
@@ -46,6 +48,11 @@ record Plan(
         return false;
       }
     }
+    for (int i = 0; i < unions.size(); i++) {
+      if (!unions.get(i).mayHaveHeadline()) {
+        return false;
+      }
+    }
     return true;
   }
 
@@ -54,9 +61,9 @@ record Plan(
    * Bitmaps pass over words that are common, but seldom in headlines, 64 positions at a time.
    */
   @Nullable Plan inHeadline() {
-    if (lead instanceof Bitmaps bitmaps) {
+    if (lead instanceof Bitmaps bitmaps && unions.isEmpty()) {
       Clause narrowed = new Bitmaps(bitmaps.lists(), words, segment().size());
-      return new Plan(live, start, end, narrowed, sieves, words, rarest);
+      return new Plan(live, start, end, narrowed, sieves, words, unions, rarest);
     }
     return null;
   }
@@ -65,6 +72,9 @@ record Plan(
     int kept = count;
     for (int i = 0; i < words.size() && kept > 0; i++) {
       kept = words.get(i).keepHeadline(positions, kept);
+    }
+    for (int i = 0; i < unions.size() && kept > 0; i++) {
+      kept = unions.get(i).keepHeadline(positions, kept);
     }
     return kept;
   }

@@ -5,7 +5,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.function.IntPredicate;
 import org.apache.lucene.util.BytesRef;
-import org.apache.lucene.util.BytesRefBuilder;
 import org.jspecify.annotations.Nullable;
 import tessera.index.schema.Field;
 import tessera.index.segment.IndexView;
@@ -54,7 +53,7 @@ final class Planner {
     prefetch(view, query, batch.prefetcher);
     for (LiveSegment live : view.segments()) {
       checkpoint.run();
-      Plan plan = new Planner(live, view.schema().rank(), batch).plan(query);
+      Plan plan = new Planner(live, view.schema().rank(), batch).lookUpAndPlan(query);
       if (plan != null) {
         plans.add(plan);
       }
@@ -62,8 +61,24 @@ final class Planner {
     return plans;
   }
 
+  /** The plan for a query's filters and a demand that takes the place of its words. */
+  static @Nullable Plan plan(
+      LiveSegment live, Field rank, Query query, Wording.Demand demand, Batch batch) {
+    Planner planner = new Planner(live, rank, batch);
+    List<Holders> unions = new ArrayList<>(1);
+    for (Holders holders : demand.words()) {
+      Postings word = holders.asWord();
+      if (word == null) {
+        unions.add(holders);
+      } else {
+        planner.lists.add(word);
+      }
+    }
+    return planner.plan(query, unions, demand.sieves());
+  }
+
   /** Term look-ups are most of what each further segment costs, and nearly all cache misses. */
-  private static void prefetch(IndexView view, Query query, Prefetcher prefetcher) {
+  static void prefetch(IndexView view, Query query, Prefetcher prefetcher) {
     List<Term> terms = new ArrayList<>(query.words());
     for (Condition condition : query.filter()) {
       if (condition instanceof Condition.Keywords keywords) {
@@ -76,7 +91,7 @@ final class Planner {
     }
   }
 
-  private @Nullable Plan plan(Query query) {
+  private @Nullable Plan lookUpAndPlan(Query query) {
     for (Term word : query.words()) {
       Postings postings = segment.postings(word);
       if (postings == null) {
@@ -84,6 +99,11 @@ final class Planner {
       }
       lists.add(postings);
     }
+    return plan(query, List.of(), List.of());
+  }
+
+  /** Goes on from the lists of the words that have just one. */
+  private @Nullable Plan plan(Query query, List<Holders> unions, List<Sieve> last) {
     lists.sort(RAREST_LIST);
     List<Postings> words = List.copyOf(lists);
     for (Condition condition : query.filter()) {
@@ -92,7 +112,8 @@ final class Planner {
       }
     }
     query.exclude().forEach(this::exclude);
-    slice(query.part());
+    clauses.addAll(unions);
+    sieves.addAll(last);
 
     lists.sort(RAREST_LIST);
     addListClauses();
@@ -100,7 +121,7 @@ final class Planner {
     Clause lead = clauses.isEmpty() ? new Clause.Everything(segment.size()) : clauses.removeFirst();
     sieves.addAll(0, clauses);
     return new Plan(
-        live, start, end, lead, sieves, words, lists.isEmpty() ? null : lists.getFirst());
+        live, start, end, lead, sieves, words, unions, lists.isEmpty() ? null : lists.getFirst());
   }
 
   private void addListClauses() {
@@ -172,18 +193,6 @@ final class Planner {
                       column.removeInRange(positions, count, ranges.min(), ranges.max()));
         }
       }
-    }
-  }
-
-  private void slice(Part part) {
-    if (part.count() > 1) {
-      BytesRefBuilder id = new BytesRefBuilder();
-      sieves.add(
-          Sieve.where(
-              position -> {
-                segment.id(position, id);
-                return part.contains(id.get());
-              }));
     }
   }
 

@@ -4,15 +4,20 @@ import static tessera.index.Refusal.Code.TOO_LARGE;
 
 import java.util.List;
 import org.apache.lucene.util.BytesRef;
+import tessera.index.schema.Field;
 import tessera.index.schema.Schema;
 import tessera.index.segment.Term;
 import tessera.index.text.Analysis;
+import tessera.index.text.Synonyms;
 import tools.jackson.databind.JsonNode;
 
 /** Which listings match: all that a search and an export have in common. Immutable. */
 final class Query {
   private static final int MAX_TEXT_CHARS = 10_000;
+  private static final int MAX_NEAR_WORDS = 64;
 
+  private final String text;
+  private final Leniency leniency;
   private final List<BytesRef> words;
   private final List<Term> terms;
   private final boolean wordless;
@@ -21,16 +26,33 @@ final class Query {
   private final Part part;
 
   Query(Body body, Schema schema, Part part) {
-    String text = body.read("q", Query::text).orElse("");
+    text = body.read("q", Query::readText).orElse("");
+    leniency = Leniency.read(body);
     words = text.isBlank() ? List.of() : Analysis.queryWords(text);
     terms = words.stream().map(Term::word).toList();
     wordless = words.isEmpty() && !text.isBlank();
     filter = body.read("filter", entries -> Conditions.parse(entries, schema)).orElse(List.of());
     exclude = body.read("exclude", entries -> Conditions.parse(entries, schema)).orElse(List.of());
     this.part = part;
+    if (leniency.admitsNear() && words.size() > MAX_NEAR_WORDS) {
+      throw TOO_LARGE.because(
+          "q: may hold up to %d distinct words with typos or match \"most\""
+              .formatted(MAX_NEAR_WORDS));
+    }
   }
 
-  private static String text(JsonNode value) {
+  private Query(Query other, List<Condition> filter) {
+    text = other.text;
+    leniency = other.leniency;
+    words = other.words;
+    terms = other.terms;
+    wordless = other.wordless;
+    this.filter = filter;
+    exclude = other.exclude;
+    part = other.part;
+  }
+
+  private static String readText(JsonNode value) {
     // Not Body.string: a search box may cut a surrogate pair in half, and analysis skips that.
     Body.require(value.isString(), "must be a string");
     String text = value.stringValue();
@@ -38,6 +60,18 @@ final class Query {
       throw TOO_LARGE.because("may hold up to " + MAX_TEXT_CHARS + " characters");
     }
     return text;
+  }
+
+  String text() {
+    return text;
+  }
+
+  Leniency leniency() {
+    return leniency;
+  }
+
+  boolean mayUse(Synonyms synonyms) {
+    return synonyms.mayApplyTo(words);
   }
 
   List<Term> words() {
@@ -51,6 +85,14 @@ final class Query {
 
   List<Condition> filter() {
     return filter;
+  }
+
+  boolean filters(Field field) {
+    return filter.stream().anyMatch(condition -> condition.field().equals(field));
+  }
+
+  Query withoutFilterOn(Field field) {
+    return new Query(this, filter.stream().filter(entry -> !entry.field().equals(field)).toList());
   }
 
   List<Condition> exclude() {
@@ -87,6 +129,7 @@ final class Query {
     fingerprint.add(part.index());
     fingerprint.add(part.count());
     fingerprint.add(order.code());
+    leniency.addTo(fingerprint, text);
     return fingerprint.value();
   }
 }

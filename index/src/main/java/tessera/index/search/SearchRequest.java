@@ -1,14 +1,10 @@
 package tessera.index.search;
 
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import tessera.index.Json;
 import tessera.index.Refusal;
 import tessera.index.listing.Projection;
-import tessera.index.schema.Field;
-import tessera.index.schema.FieldType;
 import tessera.index.schema.Schema;
 import tools.jackson.databind.JsonNode;
 
@@ -17,6 +13,10 @@ public final class SearchRequest {
   private static final List<String> MEMBERS =
       List.of(
           "q",
+          "prefix",
+          "typos",
+          "match",
+          "synonyms",
           "filter",
           "exclude",
           "sort",
@@ -39,7 +39,7 @@ public final class SearchRequest {
   final Projection fields;
 
   /** Present if the answer is to have a {@code facets} member. */
-  final Optional<List<Field>> facets;
+  final Optional<List<Facet>> facets;
 
   final int facetLimit;
   final long countUpTo;
@@ -49,16 +49,14 @@ public final class SearchRequest {
     order = body.read("sort", sort -> Order.parse(sort, schema)).orElseGet(Order.BestMatch::new);
     limit = body.read("limit", value -> Body.integer(value, 0, MAX_LIMIT)).orElse(20);
     fields = body.fields(schema);
-    facets = body.read("facets", names -> facets(names, schema));
+    facets = body.read("facets", list -> Facet.parseAll(list, schema));
     facetLimit =
         body.read("facet_limit", value -> Body.integer(value, 0, MAX_FACET_LIMIT)).orElse(10);
     countUpTo = body.read("count_up_to", SearchRequest::countUpTo).orElse(1_000L);
   }
 
   /**
-   * Reads the members {@code q}, {@code filter}, {@code exclude}, {@code sort}, {@code limit},
-   * {@code fields}, {@code facets}, {@code facet_limit} and {@code count_up_to}. The caller removes
-   * those that choose the snapshot, and {@code after}.
+   * Reads a search's members. The caller removes those that choose the snapshot, and {@code after}.
    *
    * @param body as {@link Json#read} gives it, with decimals exact
    * @throws Refusal naming the member and the cause
@@ -83,18 +81,6 @@ public final class SearchRequest {
 
   long fingerprint() {
     return query.fingerprint(order);
-  }
-
-  private static List<Field> facets(JsonNode names, Schema schema) {
-    Set<Field> fields = new LinkedHashSet<>();
-    for (String name : Body.names(names)) {
-      Field field = Body.field(name, schema);
-      if (field.type() != FieldType.KEYWORD) {
-        throw Body.badField(name, "is not a keyword field");
-      }
-      fields.add(field);
-    }
-    return List.copyOf(fields);
   }
 
   private static long countUpTo(JsonNode value) {

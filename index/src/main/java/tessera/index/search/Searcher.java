@@ -15,12 +15,11 @@ public final class Searcher {
   private final Batch batch = new Batch();
   private final long[] values = new long[Batch.CAPACITY];
   private final BytesRefBuilder stored = new BytesRefBuilder();
-  private final Facets facets = new Facets(batch);
+  private final Sidebar sidebar = new Sidebar(batch, values);
 
   /**
-   * Appends {@code "hits":[...],"total":{...}} and, if they were asked for, {@code
-   * ,"facets":{...}}. If it throws, what it has appended is to be discarded; the searcher can be
-   * used again.
+   * Appends {@code "hits":[...],"total":{...}} and whatever other members the request asks for. If
+   * it throws, what it has appended is to be discarded; the searcher can be used again.
    *
    * @param after where the page before stopped
    * @param checkpoint run between batches of work, so it must be cheap; it cancels by throwing
@@ -47,24 +46,18 @@ public final class Searcher {
       @Nullable Place after,
       Runnable checkpoint,
       BytesRefBuilder json) {
-    List<Matches> segments = new ArrayList<>(view.segments().size());
-    for (Plan plan : Planner.plans(view, request.query, batch, checkpoint)) {
-      segments.add(new Matches(plan, checkpoint));
-    }
-    long count = count(segments, request.countUpTo);
-    boolean exact = count <= request.countUpTo;
-    segments.removeIf(Matches::isKnownEmpty);
-    List<Hit> hits = request.limit == 0 ? List.of() : page(segments, request, after, checkpoint);
+    Strata strata = Strata.of(view, request.query, batch, checkpoint);
+    long count = strata.count(request.countUpTo);
+    List<Hit> hits = request.limit == 0 ? List.of() : page(strata, request, after, checkpoint);
 
     JsonOutput out = new JsonOutput(json);
     writeHits(hits, request.fields, out, json);
-    out.raw(",\"total\":{\"value\":").number(Math.min(count, request.countUpTo));
-    out.raw(exact ? ",\"exact\":true}" : ",\"exact\":false}");
+    out.raw(",\"total\":").total(count, request.countUpTo);
+    if (request.query.leniency().most()) {
+      out.raw(",\"fallback\":" + strata.fellBack());
+    }
     if (request.facets.isPresent()) {
-      out.raw(",\"facets\":");
-      List<Facets.Span> spans =
-          exact ? Facets.all(segments) : facets.first(request.countUpTo, segments);
-      facets.write(request.facets.get(), request.facetLimit, spans, out);
+      sidebar.write(request.facets.get(), request, strata, count, out);
     }
     return hits.isEmpty() || hits.size() < request.limit
         ? Optional.empty()
@@ -82,25 +75,28 @@ public final class Searcher {
     return false;
   }
 
-  /** The segments share one budget, so those after the one that exhausts it are not read. */
-  private long count(List<Matches> segments, long budget) {
-    long count = 0;
-    for (int i = 0; i < segments.size() && count <= budget; i++) {
-      count += segments.get(i).count(budget - count, batch);
-    }
-    return count;
-  }
-
   private List<Hit> page(
-      List<Matches> segments, SearchRequest request, @Nullable Place after, Runnable checkpoint) {
+      Strata strata, SearchRequest request, @Nullable Place after, Runnable checkpoint) {
     return switch (request.order) {
       case Order.ByValue order ->
-          new SortedPage(order, request.limit, batch, values, checkpoint).collect(segments, after);
+          new SortedPage(order, request.limit, batch, values, checkpoint)
+              .collect(strata.all(), after);
       case Order.BestMatch _ when !request.query.words().isEmpty() ->
-          new RankedPage(segments, request.limit, batch).headlineFirst(after);
+          bestMatches(strata, request.limit, after);
       case Order.BestMatch _, Order.ByRank _ ->
-          new RankedPage(segments, request.limit, batch).inOneTier(after);
+          new RankedPage(strata.all(), request.limit, batch).inOneTier(after);
     };
+  }
+
+  private List<Hit> bestMatches(Strata strata, int limit, @Nullable Place after) {
+    if (GradedPage.holds(after)) {
+      return new GradedPage(limit, batch).collect(strata.near(), after);
+    }
+    List<Hit> hits = new RankedPage(strata.exact(), limit, batch).headlineFirst(after);
+    if (hits.size() < limit && !strata.near().isEmpty()) {
+      hits.addAll(new GradedPage(limit - hits.size(), batch).collect(strata.near(), null));
+    }
+    return hits;
   }
 
   private void writeHits(List<Hit> hits, Projection fields, JsonOutput out, BytesRefBuilder json) {

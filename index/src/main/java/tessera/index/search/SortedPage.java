@@ -1,9 +1,7 @@
 package tessera.index.search;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
-import org.apache.lucene.util.PriorityQueue;
 import org.jspecify.annotations.Nullable;
 import tessera.index.segment.LiveSegment;
 import tessera.index.segment.NumericColumn;
@@ -24,7 +22,6 @@ final class SortedPage {
   private static final int MAX_PREFIX_READ = 256;
 
   private final Order.ByValue order;
-  private final int limit;
   private final Batch batch;
   private final long[] values;
   private final Runnable checkpoint;
@@ -32,8 +29,7 @@ final class SortedPage {
   /** XORed with a value, gives a key that ascends. */
   private final long flip;
 
-  /** The worst is on top. */
-  private final PriorityQueue<Hit> best;
+  private final BestHits best;
 
   /**
    * @param limit at least 1
@@ -41,18 +37,11 @@ final class SortedPage {
    */
   SortedPage(Order.ByValue order, int limit, Batch batch, long[] values, Runnable checkpoint) {
     this.order = order;
-    this.limit = limit;
     this.batch = batch;
     this.values = values;
     this.checkpoint = checkpoint;
     flip = order.descending() ? -1 : 0;
-    best =
-        new PriorityQueue<>(limit) {
-          @Override
-          protected boolean lessThan(Hit a, Hit b) {
-            return a.compareTo(b) > 0;
-          }
-        };
+    best = new BestHits(limit);
   }
 
   List<Hit> collect(List<Matches> segments, @Nullable Place after) {
@@ -66,20 +55,7 @@ final class SortedPage {
       }
     }
     unsettled.forEach(Contender::scan);
-    Hit[] page = new Hit[best.size()];
-    for (int i = page.length - 1; i >= 0; i--) {
-      page[i] = best.pop();
-    }
-    return Arrays.asList(page);
-  }
-
-  /** Whether nothing at or after this mark can get onto the page. */
-  private boolean isClosedFrom(Hit mark) {
-    return best.size() == limit && mark.compareTo(best.top()) >= 0;
-  }
-
-  private long worstKey() {
-    return best.size() == limit ? best.top().key() : Long.MAX_VALUE;
+    return best.drain();
   }
 
   /** One segment's part in the competition. */
@@ -118,7 +94,7 @@ final class SortedPage {
         if (latestUpTo(reached).compareTo(start) > 0) {
           batch.count = matches.plan.keepMatches(batch.positions, count);
           offerBatch();
-          if (isClosedFrom(earliestAfter(reached))) {
+          if (best.isClosedFrom(earliestAfter(reached))) {
             return true;
           }
         }
@@ -135,7 +111,7 @@ final class SortedPage {
       long leastKey = Math.max(Math.max(start.key(), floor.key()), firstKey());
       int end = matches.plan.end();
       int next = matches.plan.start();
-      while (next < end && !isClosedFrom(new Hit(leastKey, noneHasValue, live, next))) {
+      while (next < end && !best.isClosedFrom(new Hit(leastKey, noneHasValue, live, next))) {
         next = matches.read(next, end, Batch.CAPACITY, batch);
         offerBatch();
       }
@@ -144,14 +120,14 @@ final class SortedPage {
     private void offerBatch() {
       column.gather(batch.positions, batch.count, values, Long.MAX_VALUE ^ flip);
       long startKey = start.key();
-      long worstKey = worstKey();
+      long worstKey = best.worstKey();
       for (int i = 0; i < batch.count; i++) {
         long key = values[i] ^ flip;
         if (key <= worstKey && key >= startKey) {
           Hit hit = hit(batch.positions[i], key);
           if (hit.compareTo(start) > 0 && !wasWalked(hit.position())) {
-            best.insertWithOverflow(hit);
-            worstKey = worstKey();
+            best.offer(hit);
+            worstKey = best.worstKey();
           }
         }
       }

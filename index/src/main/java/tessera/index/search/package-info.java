@@ -10,6 +10,10 @@
  * the facets are separate passes over those {@code Matches}. Whatever is in rank order comes from a
  * {@code RankMerge}; an order by value comes from a {@code SortedPage}.
  *
+ * <p>With a prefix, typos or synonyms each word is {@code Sought} in several ways, and its {@code
+ * Holders} stand in a plan as one clause. {@code Strata} divides the matches into exact and near
+ * ones, with several plans for a segment; a {@code GradedPage} orders the near ones.
+ *
  * <p>Requests and places are immutable. A {@link tessera.index.search.Searcher} belongs to one
  * thread; an {@link tessera.index.search.Export} may move between threads. The caller keeps the
  * view's segments mapped for as long as either reads them.

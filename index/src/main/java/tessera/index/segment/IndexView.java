@@ -3,12 +3,17 @@ package tessera.index.segment;
 import java.util.List;
 import java.util.function.Function;
 import tessera.index.schema.Schema;
+import tessera.index.text.Synonyms;
 
 /** All that a read needs of one snapshot. Each id is live in at most one segment; largest first. */
-public record IndexView(Schema schema, List<LiveSegment> segments) {
+public record IndexView(Schema schema, List<LiveSegment> segments, Synonyms synonyms) {
+  public IndexView(Schema schema, List<LiveSegment> segments) {
+    this(schema, segments, Synonyms.NONE);
+  }
+
   /** The same snapshot, through other readers of its segments. */
   public IndexView with(List<LiveSegment> readers) {
-    return new IndexView(schema, readers);
+    return new IndexView(schema, readers, synonyms);
   }
 
   /** Does some work within a {@link Reading} of this snapshot. */

@@ -1,9 +1,15 @@
 package tessera.index.text;
 
+import static java.util.stream.Collectors.groupingBy;
+
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * Gives an English noun and its plural the same form, and does no other stemming. The form need not
@@ -11,7 +17,7 @@ import java.util.Map;
  *
  * <p>Lucene's stemmers do too little (watches is not watch) or too much (universal is university).
  */
-final class Plurals {
+public final class Plurals {
   /** Words for which the endings give the wrong answer. */
   private static final Map<String, String> EXCEPTIONS = exceptions();
 
@@ -41,7 +47,52 @@ final class Plurals {
   /** The last two letters of every word that changes. */
   private static final BitSet TAILS = tails();
 
+  /** The exceptions read backwards: by form, the other words that have it. */
+  private static final Map<String, List<String>> IRREGULAR =
+      EXCEPTIONS.keySet().stream()
+          .filter(word -> !fold(word).equals(word))
+          .sorted()
+          .collect(groupingBy(Plurals::fold));
+
+  /** What may be left to type of a word whose ending changes. */
+  private static final List<String> LAST_LETTERS =
+      Stream.concat(EXCEPTIONS.keySet().stream(), ENDINGS.stream().map(Ending::plural))
+          .filter(word -> word.length() > 1 && !word.equals(EXCEPTIONS.get(word)))
+          .flatMap(word -> Stream.of(1, 2).map(count -> word.substring(word.length() - count)))
+          .distinct()
+          .sorted()
+          .toList();
+
   private Plurals() {}
+
+  /** The ways of writing a form, itself first: "cooky", "cookys", "cookies", "cookie". */
+  public static List<String> spellings(String form) {
+    Set<String> spellings = new LinkedHashSet<>(List.of(form));
+    for (Ending ending : ENDINGS) {
+      if (form.endsWith(ending.singular())) {
+        String stem = form.substring(0, form.length() - ending.singular().length());
+        spellings.add(stem + ending.plural());
+      }
+    }
+    spellings.addAll(IRREGULAR.getOrDefault(form, List.of()));
+    spellings.removeIf(spelling -> !spelling.equals(form) && !fold(spelling).equals(form));
+    return List.copyOf(spellings);
+  }
+
+  /** The forms that do not start so, but have a spelling that does: "knife" for "kniv". */
+  public static List<String> hiddenCompletions(String start) {
+    return Stream.concat(Stream.of(""), LAST_LETTERS.stream())
+        .map(rest -> fold(start + rest))
+        .filter(form -> !form.startsWith(start))
+        .distinct()
+        .filter(form -> spellings(form).stream().anyMatch(spelling -> spelling.startsWith(start)))
+        .toList();
+  }
+
+  /** By form, its spellings that follow no rule: "mice" for "mouse". */
+  public static Map<String, List<String>> irregular() {
+    return Collections.unmodifiableMap(IRREGULAR);
+  }
 
   /** A quick test on a word's last two ASCII letters. If false, it folds to itself. */
   static boolean mayFold(char lastButOne, char last) {

@@ -63,8 +63,15 @@ public final class Arguments {
     JsonNodeFactory nodes = JsonNodeFactory.instance;
     // A value that does not fit its type stays text, and is refused as such a member would be.
     return switch (name) {
-      case "token", "after", "sort" -> text.isEmpty() ? nodes.nullNode() : nodes.stringNode(text);
-      case "fields", "facets" -> text.isEmpty() ? nodes.nullNode() : namesIn(text);
+      case "token", "after", "sort", "match" ->
+          text.isEmpty() ? nodes.nullNode() : nodes.stringNode(text);
+      case "facets" -> {
+        if (text.startsWith("[")) {
+          yield parse(name, text.getBytes(UTF_8));
+        }
+        yield text.isEmpty() ? nodes.nullNode() : namesIn(text);
+      }
+      case "fields" -> text.isEmpty() ? nodes.nullNode() : namesIn(text);
       case "filter", "exclude", "part" ->
           text.isBlank() ? nodes.nullNode() : parse(name, text.getBytes(UTF_8));
       case "at", "wait_ms", "limit", "facet_limit", "count_up_to" -> {
@@ -73,7 +80,7 @@ public final class Arguments {
         }
         yield text.isEmpty() ? nodes.nullNode() : nodes.stringNode(text);
       }
-      case "fresh", "newest" ->
+      case "fresh", "newest", "prefix", "typos", "synonyms" ->
           text.equals("true") || text.equals("false")
               ? nodes.booleanNode(text.equals("true"))
               : nodes.stringNode(text);

@@ -7,11 +7,15 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tessera.index.schema.Schema;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.MissingNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
@@ -34,6 +38,7 @@ public final class Oracle {
   private final Vocabulary vocabulary = new Vocabulary();
   private final Map<String, Versions> byId = new HashMap<>();
   private final List<Versions> byNumber = new ArrayList<>();
+  private final NavigableMap<Long, JsonNode> synonymsBySeq = new TreeMap<>();
   private long seq;
 
   public Oracle(Schema schema) {
@@ -79,6 +84,15 @@ public final class Oracle {
     return missing;
   }
 
+  /** Replaces the rules for synonyms, as a later seq. */
+  public void setSynonyms(JsonNode rules, long changeSeq) {
+    if (changeSeq <= seq) {
+      throw new IllegalArgumentException("seq " + changeSeq + " is not after " + seq);
+    }
+    seq = changeSeq;
+    synonymsBySeq.put(seq, rules);
+  }
+
   public Optional<ObjectNode> get(long snapshot, String id) {
     return Optional.ofNullable(find(snapshot, id)).map(Item::toJson);
   }
@@ -90,16 +104,30 @@ public final class Oracle {
 
   /** The page after a place, which may come from an older snapshot, as with {@code newest}. */
   public Page search(long snapshot, JsonNode request, @Nullable Place after) {
-    Selection selection = new Selection(request, schema, vocabulary);
-    return new Search(request, schema, selection).answer(matches(snapshot, selection), after);
+    Search search = prepareSearch(snapshot, request);
+    return search.answer(matches(snapshot, search.selection()), after);
   }
 
   /** Every match in rank order. It ignores {@code part}: slices are checked by their union. */
   public Stream<ObjectNode> export(long snapshot, JsonNode request) {
-    Selection selection = new Selection(request, schema, vocabulary);
-    List<Item> matches = matches(snapshot, selection);
-    matches.sort(Item.RANK_ORDER);
-    return matches.stream().map(new Search(request, schema, selection)::project);
+    Search search = prepareSearch(snapshot, request);
+    return matches(snapshot, search.selection()).stream()
+        .sorted(Match.RANK_ORDER)
+        .map(search::project);
+  }
+
+  private Search prepareSearch(long snapshot, JsonNode request) {
+    return new Search(
+        request,
+        schema,
+        selection(snapshot, request),
+        other -> matches(snapshot, selection(snapshot, other)));
+  }
+
+  private Selection selection(long snapshot, JsonNode request) {
+    Map.Entry<Long, JsonNode> rules = synonymsBySeq.floorEntry(snapshot);
+    return new Selection(
+        request, rules == null ? MissingNode.getInstance() : rules.getValue(), schema, vocabulary);
   }
 
   private Line line(String text) {
@@ -128,20 +156,14 @@ public final class Oracle {
     return versions == null ? null : versions.at(snapshot);
   }
 
-  private List<Item> matches(long snapshot, Selection selection) {
+  private List<Match> matches(long snapshot, Selection selection) {
     BitSet candidates = new BitSet();
     selection
         .rarestTerms()
         .ifPresentOrElse(
             terms -> terms.forEach(term -> term.markHolders(candidates)),
             () -> candidates.set(0, byNumber.size()));
-    List<Item> matches = new ArrayList<>();
-    for (int i = candidates.nextSetBit(0); i >= 0; i = candidates.nextSetBit(i + 1)) {
-      Item item = byNumber.get(i).at(snapshot);
-      if (item != null && selection.matches(item)) {
-        matches.add(item);
-      }
-    }
-    return matches;
+    return selection.select(
+        candidates.stream().mapToObj(i -> byNumber.get(i).at(snapshot)).filter(Objects::nonNull));
   }
 }

@@ -9,13 +9,13 @@ import tools.jackson.databind.node.ObjectNode;
 /**
  * The right answer to a search.
  *
- * @param answer {@code hits}, {@code total} and, if asked for, {@code facets}
+ * @param answer {@code hits}, {@code total} and the other members that were asked for
  * @param next present just when the page is full
  */
 public record Page(ObjectNode answer, @Nullable Place next) {
   /** Says how the body of an actual answer differs from this one, if it does. */
   public Optional<String> differenceFrom(JsonNode actual) {
-    for (String member : List.of("hits", "total", "facets")) {
+    for (String member : List.of("hits", "total", "fallback", "facets", "facet_totals")) {
       JsonNode expected = answer.path(member);
       JsonNode found = actual.path(member);
       boolean bothEmpty = member.equals("facets") && expected.isEmpty() && found.isEmpty();

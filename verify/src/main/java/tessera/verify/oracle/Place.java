@@ -2,9 +2,9 @@ package tessera.verify.oracle;
 
 /** Where a page ended: the oracle's counterpart of a {@code next} cursor. */
 public final class Place {
-  final Item lastHit;
+  final Match lastHit;
 
-  Place(Item lastHit) {
+  Place(Match lastHit) {
     this.lastHit = lastHit;
   }
 }

@@ -9,6 +9,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tessera.index.schema.Field;
@@ -17,44 +18,44 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
-/** Turns all of a request's matches into its answer: order, page, total and facets. */
-record Search(JsonNode request, Schema schema, Selection selection) {
+/**
+ * Turns all of a request's matches into its answer: order, page, total and facets.
+ *
+ * @param matcher gives the matches of another request, in the same snapshot
+ */
+record Search(
+    JsonNode request, Schema schema, Selection selection, Function<JsonNode, List<Match>> matcher) {
   private static final int DEFAULT_LIMIT = 20;
   private static final int DEFAULT_COUNT_UP_TO = 1000;
   private static final int DEFAULT_FACET_LIMIT = 10;
 
-  Page answer(List<Item> matches, @Nullable Place after) {
-    Comparator<Item> order = order();
+  Page answer(List<Match> matches, @Nullable Place after) {
+    Comparator<Match> order = order();
     int limit = request.path("limit").asInt(DEFAULT_LIMIT);
-    List<Item> hits =
+    List<Match> hits =
         first(
             limit,
             order,
             matches.stream()
-                .filter(item -> after == null || order.compare(item, after.lastHit) > 0));
-    JsonNode bound = request.path("count_up_to");
-    long countUpTo = bound.isString() ? Long.MAX_VALUE : bound.asLong(DEFAULT_COUNT_UP_TO);
+                .filter(match -> after == null || order.compare(match, after.lastHit) > 0));
 
     ObjectNode answer = Json.object();
     answer.putArray("hits").addAll(hits.stream().map(this::project).toList());
-    answer
-        .putObject("total")
-        .put("value", Math.min(matches.size(), countUpTo))
-        .put("exact", matches.size() <= countUpTo);
+    answer.set("total", total(matches));
+    if (request.path("match").asString("all").equals("most")) {
+      answer.put(
+          "fallback", matches.stream().anyMatch(match -> match.nearness().wordsLacked() > 0));
+    }
     if (request.has("facets")) {
-      List<Item> counted = first(countUpTo, Item.RANK_ORDER, matches.stream());
-      ObjectNode facets = answer.putObject("facets");
-      for (JsonNode name : request.path("facets")) {
-        Field field = schema.field(name.stringValue()).orElseThrow();
-        addCommonest(field, counted, facets.putArray(field.name()));
-      }
+      answer.putObject("facets");
+      request.path("facets").forEach(facet -> addFacet(facet, matches, answer));
     }
     boolean full = limit > 0 && hits.size() == limit;
     return new Page(answer, full ? new Place(hits.getLast()) : null);
   }
 
-  ObjectNode project(Item item) {
-    ObjectNode listing = item.toJson();
+  ObjectNode project(Match match) {
+    ObjectNode listing = match.item().toJson();
     if (!request.has("fields")) {
       return listing;
     }
@@ -63,11 +64,46 @@ record Search(JsonNode request, Schema schema, Selection selection) {
     return listing.retain(names);
   }
 
-  private Comparator<Item> order() {
+  private long countUpTo() {
+    JsonNode bound = request.path("count_up_to");
+    return bound.isString() ? Long.MAX_VALUE : bound.asLong(DEFAULT_COUNT_UP_TO);
+  }
+
+  private ObjectNode total(List<Match> matches) {
+    return Json.object()
+        .put("value", Math.min(matches.size(), countUpTo()))
+        .put("exact", matches.size() <= countUpTo());
+  }
+
+  private void addFacet(JsonNode facet, List<Match> matches, ObjectNode answer) {
+    String name = (facet.isObject() ? facet.path("field") : facet).stringValue();
+    Field field = schema.field(name).orElseThrow();
+    List<Match> covered = matches;
+    if (facet.path("ignore_own_filter").asBoolean(false)) {
+      ObjectNode wider = request.deepCopy().asObject();
+      wider.withObjectProperty("filter").remove(name);
+      covered = matcher.apply(wider);
+      answer.withObjectProperty("facet_totals").set(name, total(covered));
+    }
+    if (covered.size() > countUpTo()) {
+      covered = first(countUpTo(), Match.RANK_ORDER, covered.stream());
+    }
+    List<Item> counted = covered.stream().map(Match::item).toList();
+    ArrayNode counts = answer.withObjectProperty("facets").putArray(name);
+    if (!facet.has("ranges")) {
+      addCommonest(field, counted, counts);
+    }
+    for (JsonNode range : facet.path("ranges")) {
+      long count = counted.stream().filter(selection.entry(field, range)).count();
+      counts.addObject().put("count", count).set("value", range);
+    }
+  }
+
+  private Comparator<Match> order() {
     String sort = request.path("sort").asString("best_match");
     if (sort.equals("best_match")) {
-      return Comparator.comparing((Item item) -> !selection.matchesInHeadline(item))
-          .thenComparing(Item.RANK_ORDER);
+      return Comparator.comparing(Match::nearness, Nearness.BEST_FIRST)
+          .thenComparing(Match.RANK_ORDER);
     }
     Field field = schema.field(sort.substring(0, sort.lastIndexOf(':'))).orElseThrow();
     int direction = sort.endsWith(":asc") ? 1 : -1;
@@ -80,7 +116,7 @@ record Search(JsonNode request, Schema schema, Selection selection) {
           }
           return direction * x.compareTo(y);
         };
-    return byValue.thenComparing(Item.RANK_ORDER);
+    return Comparator.comparing(Match::item, byValue).thenComparing(Match.RANK_ORDER);
   }
 
   private void addCommonest(Field field, List<Item> counted, ArrayNode facet) {
@@ -106,8 +142,8 @@ record Search(JsonNode request, Schema schema, Selection selection) {
   }
 
   /** The same as sorting and then cutting, without sorting a million matches for twenty. */
-  private static List<Item> first(long count, Comparator<Item> order, Stream<Item> items) {
-    PriorityQueue<Item> lastOnTop = new PriorityQueue<>(order.reversed());
+  private static List<Match> first(long count, Comparator<Match> order, Stream<Match> items) {
+    PriorityQueue<Match> lastOnTop = new PriorityQueue<>(order.reversed());
     items.forEach(
         item -> {
           if (lastOnTop.size() < count) {

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import tessera.index.schema.Field;
 import tessera.index.schema.FieldType;
 import tessera.index.schema.Schema;
@@ -15,27 +16,35 @@ import tools.jackson.databind.JsonNode;
 
 /** Which listings a request's {@code q}, {@code filter} and {@code exclude} select. */
 final class Selection {
+  private static final int ENOUGH_MATCHES = 10;
+
   private final Vocabulary vocabulary;
   private final List<Field> searchedFields;
   private final List<Field> headlineFields;
-  private final List<Term> words;
+  private final List<Wanted> words;
+  private final boolean most;
   private final List<Predicate<Item>> conditions = new ArrayList<>();
 
   /** Every match has at least one term of each of these lists. */
   private final List<List<Term>> required = new ArrayList<>();
 
-  Selection(JsonNode request, Schema schema, Vocabulary vocabulary) {
+  Selection(JsonNode request, JsonNode synonyms, Schema schema, Vocabulary vocabulary) {
     this.vocabulary = vocabulary;
     searchedFields = schema.fields().stream().filter(Field::searched).toList();
     headlineFields = searchedFields.stream().filter(Field::headline).toList();
 
     String query = request.path("q").asString("");
-    words = vocabulary.queryWords(query);
+    words = Wanted.allOf(request, synonyms, vocabulary);
+    most = request.path("match").asString("all").equals("most") && !words.isEmpty();
     if (words.isEmpty() && !query.isBlank()) {
       conditions.add(_ -> false);
       required.add(List.of());
     }
-    words.forEach(word -> required.add(List.of(word)));
+    if (most) {
+      required.add(words.stream().flatMap(word -> word.clues().stream()).toList());
+    } else {
+      words.forEach(word -> required.add(word.clues()));
+    }
 
     for (Map.Entry<String, JsonNode> entry : request.path("filter").properties()) {
       Field field = schema.field(entry.getKey()).orElseThrow();
@@ -49,17 +58,25 @@ final class Selection {
     }
   }
 
-  boolean matches(Item item) {
-    for (Predicate<Item> condition : conditions) {
-      if (!condition.test(item)) {
-        return false;
-      }
+  /** Takes every listing that might match. */
+  List<Match> select(Stream<Item> candidates) {
+    int mayLack = most ? words.size() - 1 : 0;
+    List<Match> matches =
+        candidates
+            .filter(item -> holdsForAll(item) && (words.isEmpty() || lacked(item) <= mayLack))
+            .map(item -> new Match(item, nearness(item)))
+            .toList();
+    if (!most) {
+      return matches;
     }
-    return hasEveryWord(item, searchedFields);
-  }
-
-  boolean matchesInHeadline(Item item) {
-    return hasEveryWord(item, headlineFields);
+    int lacked =
+        matches.stream()
+            .mapToInt(match -> match.nearness().wordsLacked())
+            .sorted()
+            .skip(ENOUGH_MATCHES - 1)
+            .findFirst()
+            .orElse(mayLack);
+    return matches.stream().filter(match -> match.nearness().wordsLacked() <= lacked).toList();
   }
 
   /** Rare terms of which every match has one; empty if any listing might match. */
@@ -68,25 +85,40 @@ final class Selection {
         .min(Comparator.comparingLong(terms -> terms.stream().mapToLong(Term::holderCount).sum()));
   }
 
-  private boolean hasEveryWord(Item item, List<Field> fields) {
-    for (Term word : words) {
-      if (!hasWord(item, fields, word)) {
+  private boolean holdsForAll(Item item) {
+    for (Predicate<Item> condition : conditions) {
+      if (!condition.test(item)) {
         return false;
       }
     }
     return true;
   }
 
-  private static boolean hasWord(Item item, List<Field> fields, Term word) {
-    for (Field field : fields) {
-      if (item.has(field, word)) {
-        return true;
-      }
+  private int lacked(Item item) {
+    List<Term> terms = terms(item, searchedFields);
+    int lacked = 0;
+    for (Wanted word : words) {
+      lacked += word.isIn(terms) ? 0 : 1;
     }
-    return false;
+    return lacked;
   }
 
-  private Predicate<Item> entry(Field field, JsonNode wanted) {
+  private Nearness nearness(Item item) {
+    return words.isEmpty()
+        ? Nearness.PERFECT
+        : Nearness.of(words, terms(item, searchedFields), terms(item, headlineFields));
+  }
+
+  private List<Term> terms(Item item, List<Field> fields) {
+    List<Term> terms = new ArrayList<>();
+    for (Field field : fields) {
+      Cell cell = item.cell(field);
+      terms.addAll(cell == null ? List.of() : cell.terms());
+    }
+    return terms;
+  }
+
+  Predicate<Item> entry(Field field, JsonNode wanted) {
     if (field.type() == FieldType.ID) {
       List<String> ids = Json.values(wanted).stream().map(JsonNode::asString).toList();
       return item -> ids.contains(item.id());

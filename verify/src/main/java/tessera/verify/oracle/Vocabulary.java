@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 import tessera.index.schema.Field;
 import tessera.index.schema.FieldType;
 import tessera.index.text.Analysis;
@@ -32,8 +33,12 @@ final class Vocabulary {
     return textCell(field, given);
   }
 
-  List<Term> queryWords(String query) {
-    return Analysis.queryWords(query).stream().map(word -> word(word.utf8ToString())).toList();
+  /** Those of all the words ever seen that pass a test. */
+  List<Term> words(Predicate<String> test) {
+    return words.entrySet().stream()
+        .filter(word -> test.test(word.getKey()))
+        .map(Map.Entry::getValue)
+        .toList();
   }
 
   Term keyword(Field field, JsonNode value) {
@@ -67,7 +72,7 @@ final class Vocabulary {
     return new Cell(given, List.copyOf(terms), null);
   }
 
-  private Term word(String word) {
+  Term word(String word) {
     Term known = words.get(word);
     return known != null ? known : words.computeIfAbsent(word, _ -> new Term());
   }

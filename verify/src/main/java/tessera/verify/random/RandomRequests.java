@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import tessera.verify.oracle.Json;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
@@ -52,6 +53,9 @@ public final class RandomRequests {
     if (values.oneIn(2)) {
       addSome(PROJECTED, request.putArray("fields"));
     }
+    if (request.has("q") && values.oneIn(2)) {
+      new RandomLeniency(random).loosen(request);
+    }
     return request;
   }
 
@@ -72,12 +76,34 @@ public final class RandomRequests {
       request.put("count_up_to", 1 + random.nextInt(1 + random.nextInt(60)));
     }
     if (values.oneIn(3)) {
-      addSome(Values.KEYWORD_FIELDS, request.putArray("facets"));
+      addFacets(request);
       if (values.oneIn(2)) {
         request.put("facet_limit", 1 + random.nextInt(15));
       }
     }
     return request;
+  }
+
+  private void addFacets(ObjectNode request) {
+    ArrayNode facets = request.putArray("facets");
+    for (String field :
+        Stream.concat(Values.KEYWORD_FIELDS.stream(), Values.NUMERIC_FIELDS.stream()).toList()) {
+      boolean numeric = Values.NUMERIC_FIELDS.contains(field);
+      if (!request.path("filter").has(field) && !values.oneIn(numeric ? 8 : 3)) {
+        continue;
+      }
+      if (!numeric && values.oneIn(2)) {
+        facets.add(field);
+        continue;
+      }
+      ObjectNode facet = facets.addObject().put("field", field);
+      facet.put("ignore_own_filter", !values.oneIn(3));
+      for (int i = numeric ? 1 + random.nextInt(4) : 0; i > 0; i--) {
+        facet
+            .withArrayProperty("ranges")
+            .add(values.oneIn(5) ? values.number(field) : range(field));
+      }
+    }
   }
 
   private void addSome(List<String> names, ArrayNode list) {

@@ -26,7 +26,9 @@ import tessera.index.segment.PatchSet;
 import tessera.index.segment.Segment;
 import tessera.index.segment.SegmentBuilder;
 import tessera.index.segment.SegmentMerger;
+import tessera.index.text.Synonyms;
 import tessera.verify.oracle.Oracle;
+import tools.jackson.databind.JsonNode;
 
 /** Segments in memory, one for each batch until merged, and an oracle fed the same batches. */
 final class Catalogue {
@@ -40,10 +42,18 @@ final class Catalogue {
   private final Arena arena = Arena.ofAuto();
   private final List<LiveSegment> segments = new ArrayList<>();
 
+  private Synonyms synonyms = Synonyms.NONE;
+
+  void setSynonyms(JsonNode rules) {
+    oracle.setSynonyms(rules, oracle.seq() + 1);
+    synonyms = Synonyms.parse(rules);
+  }
+
   Snapshot snapshot() {
     Comparator<LiveSegment> bySize = Comparator.comparingInt(live -> live.segment().size());
     return new Snapshot(
-        new IndexView(SCHEMA, segments.stream().sorted(bySize.reversed()).toList()), oracle.seq());
+        new IndexView(SCHEMA, segments.stream().sorted(bySize.reversed()).toList(), synonyms),
+        oracle.seq());
   }
 
   void apply(byte[] ndjson) {

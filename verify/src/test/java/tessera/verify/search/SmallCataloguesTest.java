@@ -8,6 +8,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import tessera.verify.random.RandomBatches;
+import tessera.verify.random.RandomLeniency;
 import tessera.verify.random.RandomRequests;
 import tessera.verify.search.Catalogue.Snapshot;
 
@@ -28,6 +29,8 @@ class SmallCataloguesTest {
     for (int i = 0; i < 30; i++) {
       if (random.nextInt(5) == 0) {
         catalogue.merge(_ -> random.nextBoolean());
+      } else if (random.nextInt(12) == 0) {
+        catalogue.setSynonyms(new RandomLeniency(random).synonyms());
       } else {
         catalogue.apply(batches.batch(idCount / 2));
       }

@@ -1,0 +1,244 @@
+package tessera.index.search;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import org.apache.lucene.util.IntsRefBuilder;
+import org.jspecify.annotations.Nullable;
+import tessera.index.segment.Postings;
+
+/**
+ * The positions of one segment that have a {@link Sought} word: a union of any number of lists.
+ * Most of those are tiny, and are read once into a pool. The others are read only where asked.
+ */
+final class Holders implements Clause {
+  private static final int MAX_POOLED_LIST = 32;
+
+  /** Reading a member costs about this much less than probing for one. */
+  private static final long READS_PER_PROBE = 2;
+
+  /** The positions that are in a list and in all of some others. */
+  private record Source(Postings list, List<Postings> others) {
+    int keep(int[] positions, int count, boolean inHeadline) {
+      int kept = inHeadline ? list.keepHeadline(positions, count) : list.keep(positions, count);
+      return keepOthers(positions, kept, inHeadline);
+    }
+
+    int keepOthers(int[] positions, int count, boolean inHeadline) {
+      int kept = count;
+      for (int i = 0; i < others.size(); i++) {
+        Postings other = others.get(i);
+        kept = inHeadline ? other.keepHeadline(positions, kept) : other.keep(positions, kept);
+      }
+      return kept;
+    }
+  }
+
+  static final class Builder {
+    private final int segmentSize;
+    private final Batch batch;
+    private final List<Source> sources = new ArrayList<>(1);
+    private final IntsRefBuilder pool = new IntsRefBuilder();
+    private final IntsRefBuilder headlinePool = new IntsRefBuilder();
+    private int listCount;
+    private long size;
+    private boolean hasHeadline;
+    private boolean hasStartList;
+
+    Builder(int segmentSize, Batch batch) {
+      this.segmentSize = segmentSize;
+      this.batch = batch;
+    }
+
+    void add(Postings list) {
+      if (listCount > 0 && list.size() <= MAX_POOLED_LIST) {
+        int[] members = batch.aside().positions;
+        int count = list.decode(0, segmentSize, members, MAX_POOLED_LIST);
+        append(members, count, pool);
+        append(members, list.hasHeadline() ? list.keepHeadline(members, count) : 0, headlinePool);
+        account(list);
+      } else {
+        add(new Source(list, List.of()));
+      }
+    }
+
+    void addStartList(Postings list) {
+      add(list);
+      hasStartList = true;
+    }
+
+    /** Sorts the lists. */
+    void addIntersection(List<Postings> lists) {
+      lists.sort(Comparator.comparingInt(Postings::size));
+      add(new Source(lists.getFirst(), lists.subList(1, lists.size())));
+    }
+
+    int listCount() {
+      return listCount;
+    }
+
+    /** Ends the use of the builder. */
+    Holders build() {
+      return new Holders(this);
+    }
+
+    private void add(Source source) {
+      sources.add(source);
+      account(source.list());
+    }
+
+    private void account(Postings list) {
+      listCount++;
+      size += list.size();
+      hasHeadline |= list.hasHeadline();
+    }
+  }
+
+  private final Builder parts;
+  private final List<Source> sources;
+  private final int size;
+
+  private Holders(Builder parts) {
+    this.parts = parts;
+    sources = parts.sources;
+    size = (int) Math.min(parts.segmentSize, parts.size);
+  }
+
+  Builder toBuilder() {
+    Builder copy = new Builder(parts.segmentSize, parts.batch);
+    copy.sources.addAll(sources);
+    copy.pool.copyInts(parts.pool.get());
+    copy.headlinePool.copyInts(parts.headlinePool.get());
+    copy.listCount = parts.listCount;
+    copy.size = parts.size;
+    copy.hasHeadline = parts.hasHeadline;
+    copy.hasStartList = parts.hasStartList;
+    return copy;
+  }
+
+  int listCount() {
+    return parts.listCount;
+  }
+
+  /** The list of one word, if that is all there is to this. */
+  @Nullable Postings asWord() {
+    return isOneList() && !parts.hasStartList ? sources.getFirst().list() : null;
+  }
+
+  boolean isEmpty() {
+    return size == 0;
+  }
+
+  /** False if no member has the word in a headline field. */
+  boolean mayHaveHeadline() {
+    return parts.hasHeadline;
+  }
+
+  @Override
+  public int size() {
+    return size;
+  }
+
+  @Override
+  public int keep(int[] positions, int count) {
+    return keep(positions, count, false);
+  }
+
+  /** Keeps the members that have the word in a headline field. */
+  int keepHeadline(int[] positions, int count) {
+    return keep(positions, count, true);
+  }
+
+  /** Reads every list up to one horizon, which is drawn in whenever more turn up than fit. */
+  @Override
+  public int read(int from, int to, int want, Batch batch) {
+    if (isOneList()) {
+      return new Listed(sources.getFirst().list()).read(from, to, want, batch);
+    }
+    // Visiting a list has a cost of its own, so ask for a member or two of each.
+    long expected = Math.min(Math.max(want, 2L * sources.size()), Batch.CAPACITY * 3 / 4);
+    int horizon = (int) Math.min(to, from + expected * parts.segmentSize / size);
+    IntsRefBuilder found = batch.aside().gathered;
+    found.clear();
+    for (int i = 0; i < parts.pool.length(); i++) {
+      int position = parts.pool.intAt(i);
+      if (Integer.compareUnsigned(position - from, horizon - from) < 0) {
+        found.append(position);
+      }
+    }
+    for (Source source : sources) {
+      int count = source.list().decode(from, horizon, batch.positions, Batch.CAPACITY);
+      horizon = count == Batch.CAPACITY ? batch.positions[count - 1] + 1 : horizon;
+      append(batch.positions, source.keepOthers(batch.positions, count, false), found);
+      if (found.length() > 4 * Batch.CAPACITY) {
+        horizon = settle(found, horizon);
+      }
+    }
+    horizon = settle(found, horizon);
+    batch.count = found.length();
+    System.arraycopy(found.ints(), 0, batch.positions, 0, batch.count);
+    return horizon;
+  }
+
+  private boolean isOneList() {
+    return parts.listCount == 1 && sources.getFirst().others().isEmpty();
+  }
+
+  private int keep(int[] positions, int count, boolean inHeadline) {
+    if (count == 0 || parts.listCount == 0) {
+      return 0;
+    }
+    if (parts.listCount == 1) {
+      return sources.getFirst().keep(positions, count, inHeadline);
+    }
+    Candidates candidates = parts.batch.aside().candidates;
+    candidates.reset(positions, count);
+    IntsRefBuilder pool = inHeadline ? parts.headlinePool : parts.pool;
+    candidates.tick(pool.ints(), pool.length());
+    for (int i = 0; i < sources.size() && candidates.untickedCount() > 0; i++) {
+      Source source = sources.get(i);
+      if (!inHeadline || source.list().hasHeadline()) {
+        tick(source, candidates, inHeadline);
+      }
+    }
+    return candidates.list(true, positions);
+  }
+
+  private void tick(Source source, Candidates candidates, boolean inHeadline) {
+    int[] found = parts.batch.aside().positions;
+    int end = candidates.last() + 1;
+    long inRange = (long) source.list().size() * (end - candidates.first()) / parts.segmentSize;
+    if (inRange > READS_PER_PROBE * candidates.untickedCount()) {
+      candidates.tick(found, source.keep(found, candidates.list(false, found), inHeadline));
+      return;
+    }
+    for (int from = candidates.first(); from < end; ) {
+      int count = source.list().decode(from, end, found, found.length);
+      from = count < found.length ? end : found[count - 1] + 1;
+      if (inHeadline || !source.others().isEmpty()) {
+        count = source.keep(found, candidates.keepUnticked(found, count), inHeadline);
+      }
+      candidates.tick(found, count);
+    }
+  }
+
+  /** Leaves, sorted, a batch at most of the positions before a horizon. Returns the new horizon. */
+  private static int settle(IntsRefBuilder found, int horizon) {
+    int[] positions = found.ints();
+    Arrays.sort(positions, 0, found.length());
+    int count = 0;
+    for (int i = 0; i < found.length() && positions[i] < horizon && count < Batch.CAPACITY; i++) {
+      positions[count] = positions[i];
+      count += count > 0 && positions[i] == positions[count - 1] ? 0 : 1;
+    }
+    found.setLength(count);
+    return count == Batch.CAPACITY ? positions[count - 1] + 1 : horizon;
+  }
+
+  private static void append(int[] positions, int count, IntsRefBuilder to) {
+    to.grow(to.length() + count);
+    System.arraycopy(positions, 0, to.ints(), to.length(), count);
+    to.setLength(to.length() + count);
+  }
+}

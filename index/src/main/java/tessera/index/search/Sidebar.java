@@ -1,0 +1,95 @@
+package tessera.index.search;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tessera.index.segment.NumericColumn;
+
+/** Writes a search's facets, each from the matches that it covers. One thread reuses it. */
+final class Sidebar {
+  private final Batch batch;
+  private final long[] values;
+  private final Facets facets;
+
+  /** Takes room for a batch's values. */
+  Sidebar(Batch batch, long[] values) {
+    this.batch = batch;
+    this.values = values;
+    facets = new Facets(batch);
+  }
+
+  /** Appends {@code ,"facets":{...}} and, if any ignores its filter, {@code ,"facet_totals"}. */
+  void write(List<Facet> asked, SearchRequest request, Strata strata, long count, JsonOutput out) {
+    @Nullable List<Facets.Span> usual = null;
+    List<Runnable> totals = new ArrayList<>(0);
+    out.raw(",\"facets\":{");
+    for (int i = 0; i < asked.size(); i++) {
+      Facet facet = asked.get(i);
+      List<Facets.Span> spans;
+      long counted;
+      if (facet.ignoresOwnFilter() && request.query.filters(facet.field())) {
+        Strata wider = strata.under(request.query.withoutFilterOn(facet.field()));
+        counted = wider.count(request.countUpTo);
+        spans = spans(wider, counted, request.countUpTo);
+      } else {
+        counted = count;
+        usual = usual == null ? spans(strata, count, request.countUpTo) : usual;
+        spans = usual;
+      }
+      out.commaUnlessFirst(i).string(facet.field().name()).raw(":");
+      if (facet.ranges().isEmpty()) {
+        facets.write(facet.field(), request.facetLimit, spans, out);
+      } else {
+        writeRanges(facet, spans, out);
+      }
+      if (facet.ignoresOwnFilter()) {
+        totals.add(
+            () -> out.string(facet.field().name()).raw(":").total(counted, request.countUpTo));
+      }
+    }
+    for (int i = 0; i < totals.size(); i++) {
+      out.raw(i == 0 ? "},\"facet_totals\":{" : ",");
+      totals.get(i).run();
+    }
+    out.raw("}");
+  }
+
+  private List<Facets.Span> spans(Strata strata, long count, long countUpTo) {
+    return count <= countUpTo ? Facets.all(strata.all()) : facets.first(countUpTo, strata.all());
+  }
+
+  private void writeRanges(Facet facet, List<Facets.Span> spans, JsonOutput out) {
+    long[] counts = new long[facet.ranges().size()];
+    for (Facets.Span span : spans) {
+      countRanges(facet, span, counts);
+    }
+    out.raw("[");
+    for (int i = 0; i < counts.length; i++) {
+      out.commaUnlessFirst(i).raw("{\"value\":").raw(facet.ranges().get(i).json());
+      out.raw(",\"count\":").number(counts[i]).raw("}");
+    }
+    out.raw("]").requireRoom();
+  }
+
+  private void countRanges(Facet facet, Facets.Span span, long[] counts) {
+    Plan plan = span.matches().plan;
+    NumericColumn column = plan.live().numbers(facet.field());
+    for (int next = plan.start(); next < span.end() && column.presentCount() > 0; ) {
+      next = span.matches().read(next, span.end(), Batch.CAPACITY, batch);
+      int present =
+          column.presentCount() == plan.segment().size()
+              ? batch.count
+              : Sieve.where(column::has).keep(batch.positions, batch.count);
+      column.gather(batch.positions, present, values, 0);
+      for (int range = 0; range < counts.length; range++) {
+        long min = facet.ranges().get(range).min();
+        long max = facet.ranges().get(range).max();
+        int within = 0;
+        for (int i = 0; i < present; i++) {
+          within += values[i] >= min && values[i] <= max ? 1 : 0;
+        }
+        counts[range] += within;
+      }
+    }
+  }
+}

@@ -1,0 +1,138 @@
+package tessera.index.search;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.StringHelper;
+import org.jspecify.annotations.Nullable;
+import tessera.index.segment.Lexicon;
+import tessera.index.segment.Postings;
+import tessera.index.segment.Segment;
+import tessera.index.segment.Term;
+import tessera.index.text.Plurals;
+import tessera.index.text.QueryWord;
+import tessera.index.text.Synonyms;
+
+/** One distinct word of a query, and all the ways in which a listing may have it. */
+final class Sought {
+  /** Shorter starts would surprise: "mic" is not on the way to "mouse" for most shoppers. */
+  private static final int MIN_PLURAL_START = 4;
+
+  /** A listing has the word if it has all the terms of any of these. */
+  private final List<List<Term>> phrases = new ArrayList<>(1);
+
+  private final Set<List<String>> known = new LinkedHashSet<>();
+  private final @Nullable BytesRef start;
+  private final QueryWord word;
+  private final boolean mayHaveTypos;
+  private final int letters;
+
+  /** Made on first use, which most searches never come to. */
+  private @Nullable Typos typos;
+
+  private Sought(QueryWord word, boolean unfinished, boolean typosAsked) {
+    this.word = word;
+    String typed = word.typed();
+    letters = word.word().codePointCount(0, word.word().length());
+    start = unfinished ? new BytesRef(typed) : null;
+    mayHaveTypos = typosAsked && Typos.areAllowedIn(word);
+    if (!unfinished || !word.word().startsWith(typed)) {
+      add(List.of(word.word()));
+    }
+    if (unfinished && typed.codePointCount(0, typed.length()) >= MIN_PLURAL_START) {
+      Plurals.hiddenCompletions(typed).forEach(form -> add(List.of(form)));
+    }
+  }
+
+  /**
+   * A synonym of a phrase stands in for each word of that phrase. So phrases may overlap, and a
+   * listing with part of one still has those words.
+   */
+  static List<Sought> allOf(String text, Leniency leniency, Synonyms synonyms) {
+    List<QueryWord> typed = QueryWord.allOf(text);
+    boolean endsUnfinished = leniency.unfinished(text, typed) != null;
+    Map<String, Sought> distinct = new LinkedHashMap<>();
+    List<Sought> byPlace = new ArrayList<>(typed.size());
+    for (QueryWord word : typed) {
+      boolean unfinished = endsUnfinished && byPlace.size() == typed.size() - 1;
+      byPlace.add(
+          distinct.computeIfAbsent(
+              unfinished ? "" : word.word(), _ -> new Sought(word, unfinished, leniency.typos())));
+    }
+    List<String> words = typed.stream().map(QueryWord::word).toList();
+    for (int from = 0; from < words.size(); from++) {
+      int end = Math.min(words.size(), from + Synonyms.MAX_PHRASE_WORDS);
+      for (int to = from + 1; to <= end; to++) {
+        for (List<String> synonym : synonyms.of(words.subList(from, to))) {
+          byPlace.subList(from, to).forEach(sought -> sought.add(synonym));
+        }
+      }
+    }
+    return List.copyOf(distinct.values());
+  }
+
+  int letters() {
+    return letters;
+  }
+
+  /** The listings that have it without a typo. */
+  Holders exactlyIn(Segment segment, Batch batch) {
+    Holders.Builder holders = new Holders.Builder(segment.size(), batch);
+    for (List<Term> phrase : phrases) {
+      addPhrase(phrase, segment, holders);
+    }
+    if (start != null) {
+      addCompletions(start, segment, holders);
+    }
+    return holders.build();
+  }
+
+  /** Adds those that have it with a typo. If there are none, returns {@code exact} itself. */
+  Holders looselyIn(Segment segment, Holders exact) {
+    if (!mayHaveTypos) {
+      return exact;
+    }
+    if (typos == null) {
+      typos = new Typos(word);
+    }
+    Holders.Builder holders = exact.toBuilder();
+    typos.forEachIn(segment, holders::add);
+    return holders.listCount() == exact.listCount() ? exact : holders.build();
+  }
+
+  private void add(List<String> phrase) {
+    if (known.add(phrase)) {
+      phrases.add(phrase.stream().map(BytesRef::new).map(Term::word).toList());
+    }
+  }
+
+  private static void addPhrase(List<Term> phrase, Segment segment, Holders.Builder holders) {
+    List<Postings> lists = new ArrayList<>(phrase.size());
+    for (Term term : phrase) {
+      Postings postings = segment.postings(term);
+      if (postings == null) {
+        return;
+      }
+      lists.add(postings);
+    }
+    holders.addIntersection(lists);
+  }
+
+  private static void addCompletions(BytesRef start, Segment segment, Holders.Builder holders) {
+    Postings all = segment.postings(Term.start(start));
+    if (all != null) {
+      holders.addStartList(all);
+      return;
+    }
+    Lexicon words = new Lexicon(segment);
+    for (boolean more = words.skipTo(start);
+        more && StringHelper.startsWith(words.word(), start);
+        more = words.next()) {
+      holders.add(words.postings());
+    }
+  }
+}

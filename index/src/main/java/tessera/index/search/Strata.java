@@ -1,0 +1,171 @@
+package tessera.index.search;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tessera.index.segment.IndexView;
+import tessera.index.segment.LiveSegment;
+import tessera.index.text.Synonyms;
+
+/**
+ * All the matches of a query, in disjoint parts: the <i>exact</i> ones, which have every word
+ * without a typo, and the <i>near</i> ones. Those are not looked for until they are asked for, and
+ * a search that the exact ones settle never asks.
+ */
+final class Strata {
+  /** With {@code match: most}, words are given up until there are this many matches. */
+  static final int ENOUGH = 10;
+
+  /** Matches that all lack so many words, and of which none has a lesser grade than this. */
+  record Near(Matches matches, Wording wording, int missing, int leastGrade) {}
+
+  private final IndexView view;
+  private final Query query;
+  private final Batch batch;
+  private final Runnable checkpoint;
+  private final int wordCount;
+
+  /** One for each segment; none if the query's words are just looked up. */
+  private final List<Wording> wordings;
+
+  private final List<Matches> exact;
+  private @Nullable List<Near> near;
+  private boolean fellBack;
+
+  static Strata of(IndexView view, Query query, Batch batch, Runnable checkpoint) {
+    Leniency leniency = query.leniency();
+    Synonyms synonyms = leniency.synonyms() ? view.synonyms() : Synonyms.NONE;
+    boolean literal =
+        query.words().isEmpty()
+            || !(leniency.prefix() || leniency.admitsNear() || query.mayUse(synonyms));
+    if (literal) {
+      return new Strata(view, query, 0, List.of(), batch, checkpoint);
+    }
+    List<Sought> words = Sought.allOf(query.text(), leniency, synonyms);
+    List<Wording> wordings = new ArrayList<>(view.segments().size());
+    for (LiveSegment live : view.segments()) {
+      wordings.add(new Wording(live, words, batch));
+    }
+    Planner.prefetch(view, query, batch.prefetcher);
+    return new Strata(view, query, words.size(), wordings, batch, checkpoint);
+  }
+
+  private Strata(
+      IndexView view,
+      Query query,
+      int wordCount,
+      List<Wording> wordings,
+      Batch batch,
+      Runnable checkpoint) {
+    this.view = view;
+    this.query = query;
+    this.wordCount = wordCount;
+    this.wordings = wordings;
+    this.batch = batch;
+    this.checkpoint = checkpoint;
+    exact = new ArrayList<>(view.segments().size());
+    if (wordings.isEmpty()) {
+      for (Plan plan : Planner.plans(view, query, batch, checkpoint)) {
+        exact.add(new Matches(plan, checkpoint));
+      }
+    }
+    for (Wording wording : wordings) {
+      checkpoint.run();
+      Wording.Demand demand = wording.allExactly();
+      Matches matches = demand == null ? null : matches(wording, demand);
+      if (matches != null) {
+        exact.add(matches);
+      }
+    }
+  }
+
+  /** The matches of the same words under other filters. */
+  Strata under(Query other) {
+    return new Strata(view, other, wordCount, wordings, batch, checkpoint);
+  }
+
+  List<Matches> exact() {
+    exact.removeIf(Matches::isKnownEmpty);
+    return exact;
+  }
+
+  /** Those that lack fewer words come first. */
+  List<Near> near() {
+    if (near == null) {
+      near = wordings.isEmpty() ? List.of() : findNear();
+    }
+    return near;
+  }
+
+  List<Matches> all() {
+    if (near().isEmpty()) {
+      return exact();
+    }
+    List<Matches> all = new ArrayList<>(exact());
+    all.addAll(matchesOf(near()));
+    return all;
+  }
+
+  /** The number of matches, or any number past the budget if there are more than that. */
+  long count(long budget) {
+    long count = count(exact, budget);
+    return count > budget || near().isEmpty()
+        ? count
+        : count + count(matchesOf(near()), budget - count);
+  }
+
+  /** Whether some match lacks a word. */
+  boolean fellBack() {
+    return count(exact, ENOUGH - 1) < ENOUGH && !near().isEmpty() && fellBack;
+  }
+
+  private List<Near> findNear() {
+    List<Near> found = query.leniency().typos() ? lacking(0) : new ArrayList<>();
+    if (query.leniency().most()) {
+      long count = count(exact, ENOUGH - 1) + count(matchesOf(found), ENOUGH - 1);
+      for (int missing = 1; missing < wordCount && count < ENOUGH; missing++) {
+        List<Near> level = lacking(missing);
+        long more = count(matchesOf(level), ENOUGH - 1);
+        level.removeIf(part -> part.matches().isKnownEmpty());
+        found.addAll(level);
+        fellBack |= more > 0;
+        count += more;
+      }
+    }
+    return found;
+  }
+
+  private List<Near> lacking(int missing) {
+    List<Near> level = new ArrayList<>();
+    for (Wording wording : wordings) {
+      checkpoint.run();
+      wording.near(
+          missing,
+          (demand, leastGrade) -> {
+            Matches matches = matches(wording, demand);
+            if (matches != null) {
+              level.add(new Near(matches, wording, missing, leastGrade));
+            }
+          });
+    }
+    return level;
+  }
+
+  private @Nullable Matches matches(Wording wording, Wording.Demand demand) {
+    Plan plan = Planner.plan(wording.live, view.schema().rank(), query, demand, batch);
+    return plan == null ? null : new Matches(plan, checkpoint);
+  }
+
+  /** The parts share one budget, so those after the one that exhausts it are not read. */
+  private long count(List<Matches> parts, long budget) {
+    long count = 0;
+    for (int i = 0; i < parts.size() && count <= budget; i++) {
+      count += parts.get(i).count(budget - count, batch);
+    }
+    return count;
+  }
+
+  private static List<Matches> matchesOf(List<Near> parts) {
+    return parts.stream().map(Near::matches).toList();
+  }
+}
