@@ -4,8 +4,10 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -54,6 +56,9 @@ final class ClusterCommand {
 
     @Mixin ClusterOptions options;
 
+    @ArgGroup(exclusive = false)
+    @Nullable RestoreOptions backup;
+
     @Option(
         names = "--timeout",
         paramLabel = "DURATION",
@@ -69,9 +74,14 @@ final class ClusterCommand {
           cluster.secureWith(secrets);
         }
         ClusterRecord asked = options.newCluster(cluster.httpAddresses().size());
-        options.requireAgreement(
-            asked.config(), cluster.startCoordinators(asked, timeout).config());
         PrintWriter out = spec.commandLine().getOut();
+        ClusterRecord first = asked;
+        if (backup != null) {
+          Map.Entry<String, Path> node = cluster.firstNode();
+          first = backup.restore(node.getKey(), node.getValue(), out);
+        }
+        options.requireAgreement(
+            asked.config(), cluster.startCoordinators(first, timeout).config());
         StatusCommand.printCluster(cluster.startNodes(timeout), out);
         cluster.leaveRunning();
         out.println("Stop it with: tessera cluster down --dir " + directory);

@@ -53,7 +53,11 @@ final class ClusterOptions {
 
   /** The first record of a new cluster. */
   ClusterRecord newCluster(int nodesPerDisk) throws IOException {
-    return firstRecord(new SecureRandom().nextLong(1, Long.MAX_VALUE), nodesPerDisk);
+    return firstRecord(newClusterId(), nodesPerDisk);
+  }
+
+  static long newClusterId() {
+    return new SecureRandom().nextLong(1, Long.MAX_VALUE);
   }
 
   ClusterRecord firstRecord(long clusterId, int nodesPerDisk) throws IOException {

@@ -3,8 +3,11 @@ package tessera.cli;
 import static java.util.Objects.requireNonNullElse;
 
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
+import org.apache.lucene.util.IOSupplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 import tessera.cluster.net.Address;
@@ -40,5 +43,23 @@ final class Coordinators {
       throw new Failure("TLS to an existing ensemble takes both --secrets and --coordinator-ca");
     }
     return CoordinatorTls.own(secrets);
+  }
+
+  /** Repeats a call to the coordinators until a quorum answers it. */
+  static <T> T await(IOSupplier<T> call, Duration timeout) throws IOException {
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    do {
+      try {
+        return call.get();
+      } catch (InterruptedIOException e) {
+        throw e;
+      } catch (IOException e) {
+        // They may be starting, or voting. Each try takes a second.
+      }
+    } while (System.nanoTime() - deadlineNanos < 0);
+    throw new Failure(
+        "no quorum of the coordinators answered in "
+            + Units.format(timeout)
+            + "; check that they run, with these same secrets or none, and that a new ensemble was started with --new");
   }
 }

@@ -1,7 +1,6 @@
 package tessera.cli;
 
 import java.io.IOException;
-import java.io.InterruptedIOException;
 import java.time.Duration;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -42,7 +41,8 @@ final class InitCommand implements Callable<Integer> {
     exposure.permit(coordinators.addresses);
     ClusterRecord asked =
         clusterId == null ? options.newCluster(1) : options.firstRecord(clusterId, 1);
-    ClusterRecord actual = create(asked);
+    var keeper = new RecordKeeper(coordinators.addresses, coordinators.tls(exposure.secrets));
+    ClusterRecord actual = Coordinators.await(() -> keeper.createIfAbsent(asked), timeout);
     if (clusterId != null && clusterId != actual.clusterId()) {
       throw new Failure(
           "the coordinators already hold cluster " + actual.clusterId() + "; nothing was changed");
@@ -57,23 +57,5 @@ final class InitCommand implements Callable<Integer> {
                     + " is ready for its nodes. It serves once two have started."
                 : "Cluster " + actual.clusterId() + " already exists; nothing was changed.");
     return 0;
-  }
-
-  private ClusterRecord create(ClusterRecord first) throws IOException {
-    var keeper = new RecordKeeper(coordinators.addresses, coordinators.tls(exposure.secrets));
-    long deadlineNanos = System.nanoTime() + timeout.toNanos();
-    do {
-      try {
-        return keeper.createIfAbsent(first);
-      } catch (InterruptedIOException e) {
-        throw e;
-      } catch (IOException e) {
-        // They may be starting, or voting. Each try takes a second.
-      }
-    } while (System.nanoTime() - deadlineNanos < 0);
-    throw new Failure(
-        "no quorum of the coordinators answered in "
-            + Units.format(timeout)
-            + "; check that they run, with these same secrets or none, and that a new ensemble was started with --new");
   }
 }

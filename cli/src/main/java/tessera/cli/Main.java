@@ -31,6 +31,8 @@ import tessera.cluster.net.Address;
       InitCommand.class,
       NodeCommand.class,
       StatusCommand.class,
+      BackupCommand.class,
+      RestoreCommand.class,
       HandoverCommand.class,
       RecoverCommand.class
     })

@@ -19,6 +19,7 @@ import tessera.cluster.runtime.RunningNode;
 import tessera.server.Entrance;
 import tessera.server.HttpServer;
 import tessera.server.Rotation;
+import tessera.store.env.ThreadLoop;
 
 @Command(
     name = "node",
@@ -73,6 +74,14 @@ final class NodeCommand implements Callable<Integer> {
       description = "The primary and its standbys are kept in different zones.")
   String zone = "";
 
+  @Option(
+      names = "--index-memory",
+      paramLabel = "SIZE",
+      description =
+          "For the searched parts of segments; any that do not fit are read more slowly from disk."
+              + " Default: half of the memory that the heap leaves.")
+  Units.Size indexMemory = new Units.Size(ThreadLoop.usualIndexMemoryBytes());
+
   @Mixin Exposure exposure;
   @Mixin ClientTls clientTls;
 
@@ -84,6 +93,7 @@ final class NodeCommand implements Callable<Integer> {
         new RunningNode.Options(
             settings(),
             data,
+            indexMemory.bytes(),
             peer,
             exposure.peerTls(),
             coordinators.addresses,
@@ -106,10 +116,14 @@ final class NodeCommand implements Callable<Integer> {
     return rotation == null ? Entrance.open(http.resolve()) : rotation.entrance(http.resolve());
   }
 
-  NodeSettings settings() throws UnknownHostException {
+  static void requireName(String name) {
     if (!NAME.matcher(name).matches()) {
       throw new Failure("a node's name is 1 to 64 letters, digits, dots, hyphens and underscores");
     }
+  }
+
+  NodeSettings settings() throws UnknownHostException {
+    requireName(name);
     if (http.equals(peer)) {
       throw new Failure("--http and --peer must differ");
     }

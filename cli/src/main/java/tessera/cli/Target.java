@@ -5,7 +5,6 @@ import java.io.InterruptedIOException;
 import javax.net.ssl.SSLException;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
-import tessera.client.Credentials;
 import tessera.client.NodeClient;
 import tessera.client.Reply;
 import tessera.cluster.net.Address;
@@ -29,17 +28,29 @@ final class Target {
 
   /** The answer, if the request succeeded. */
   JsonNode ask(Request request) throws IOException {
-    Credentials credentials = login.credentials();
-    try (var client = new NodeClient(address.toString(), credentials)) {
+    try (NodeClient client = connect()) {
+      return require(client, request).json();
+    } catch (JacksonException e) {
+      throw notANode();
+    }
+  }
+
+  NodeClient connect() throws IOException {
+    return new NodeClient(address.toString(), login.credentials());
+  }
+
+  /** The reply, if the request succeeded. */
+  Reply require(NodeClient client, Request request) throws IOException {
+    try {
       Reply reply = request.send(client);
       if (!reply.isOk()) {
         throw new Failure(
             "%s answered %s %s: %s"
                 .formatted(address, reply.status(), reply.code(), reply.detail()));
       }
-      return reply.json();
+      return reply;
     } catch (JacksonException e) {
-      throw new Failure(address + " is not a Tessera node's HTTP address");
+      throw notANode();
     } catch (InterruptedIOException e) {
       throw e;
     } catch (SSLException e) {
@@ -48,5 +59,9 @@ final class Target {
     } catch (IOException e) {
       throw new IOException("no answer from " + address, e);
     }
+  }
+
+  private Failure notANode() {
+    return new Failure(address + " is not a Tessera node's HTTP address");
   }
 }

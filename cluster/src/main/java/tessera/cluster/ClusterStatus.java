@@ -13,13 +13,14 @@ public record ClusterStatus(
     List<Entry> nodes) {
   /**
    * One node. {@code parent} is the node that it takes the log from, and {@code trouble} is why it
-   * stands aside.
+   * stands aside. {@code lagNanos} is {@link Long#MAX_VALUE} if it is not known.
    */
   public record Entry(
       String name,
       Role role,
       String http,
       boolean serving,
+      long lagNanos,
       @Nullable String parent,
       @Nullable String trouble) {}
 }

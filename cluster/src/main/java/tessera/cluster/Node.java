@@ -109,7 +109,9 @@ public final class Node implements Network.Listener, AutoCloseable {
     writes = new Writes(self, freshness, intake);
     census = new Census(self, parts.children(), () -> Operator.entry(member(), opinion(0)));
     Operator operator = new Operator(parts, census, this::post);
-    service = new NodeService(parts, reads, writes, operator, this::onDamage);
+    service =
+        new NodeService(
+            parts, reads, writes, operator, new HeldBackups(self, reads), this::onDamage);
     post = store.isWrecked() ? new Mender(parts) : new Replica(parts);
   }
 
@@ -206,6 +208,13 @@ public final class Node implements Network.Listener, AutoCloseable {
         post.onMessage(from, ack);
       }
       case Fence fence -> {
+        if (fence.claim().isAfter(self.roster())) {
+          LOG.info(
+              "Fenced by {}, which claims epoch {}: this log ends at {}, and takes no more from older epochs",
+              from.name(),
+              fence.claim().epoch(),
+              store.last());
+        }
         self.learn(fence.claim());
         self.send(from, new Fenced(Claimant.fencedLog(store)));
       }
@@ -257,6 +266,7 @@ public final class Node implements Network.Listener, AutoCloseable {
         store.isShortOfDisk(),
         post.role(),
         parts.freshness().isServing(),
+        parts.freshness().lagNanos(),
         post.parent().map(Member::name).orElse(null),
         trouble);
   }

@@ -14,6 +14,7 @@ record NodeService(
     Reads reads,
     Writes writes,
     Operator operator,
+    Backups backups,
     Consumer<CorruptDataException> onDamage)
     implements Service {
   @Override

@@ -1,6 +1,7 @@
 package tessera.cluster;
 
 import java.util.OptionalLong;
+import tessera.store.Inventory;
 import tessera.store.StoreStats;
 import tessera.store.log.Epoch;
 
@@ -11,4 +12,5 @@ public record NodeStatus(
     Epoch epoch,
     boolean serving,
     OptionalLong lagMillis,
-    StoreStats store) {}
+    StoreStats store,
+    Inventory inventory) {}

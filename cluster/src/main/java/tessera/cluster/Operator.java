@@ -63,7 +63,8 @@ final class Operator {
         self.epoch(),
         parts.freshness().isServing(),
         lagMillis,
-        self.store().stats());
+        self.store().stats(),
+        self.store().inventory());
   }
 
   void cluster(CompletableFuture<ClusterStatus> result) {
@@ -206,6 +207,7 @@ final class Operator {
         opinion.role(),
         node.http(),
         opinion.serving(),
+        opinion.lagNanos(),
         opinion.parent(),
         opinion.trouble());
   }
@@ -219,7 +221,13 @@ final class Operator {
                 nodes.put(
                     node.name(),
                     new ClusterStatus.Entry(
-                        node.name(), Role.REPLICA, node.http(), false, null, null)));
+                        node.name(),
+                        Role.REPLICA,
+                        node.http(),
+                        false,
+                        Long.MAX_VALUE,
+                        null,
+                        null)));
     counted.forEach(entry -> nodes.put(entry.name(), entry));
     opinions.forEach((node, opinion) -> nodes.put(node.name(), entry(node, opinion)));
     Optional<Member> primary = workingPrimary(opinions);

@@ -26,6 +26,8 @@ public interface Service {
 
   CompletableFuture<ClusterStatus> cluster();
 
+  Backups backups();
+
   /**
    * Asks the primary to pass its role to the named standby, or to either; gives the new primary's
    * name.

@@ -12,6 +12,7 @@ import tessera.index.Json;
 import tessera.server.http.Arguments;
 import tessera.server.http.Exchange;
 import tessera.server.http.Response;
+import tessera.store.Inventory;
 import tessera.store.StoreStats;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -44,6 +45,11 @@ final class Administration {
   void status(Exchange exchange) {
     Arguments.of(exchange).refuseRest();
     exchange.respondWhen(service.status(), Administration::describeNode);
+  }
+
+  void storage(Exchange exchange) {
+    Arguments.of(exchange).refuseRest();
+    exchange.respondWhen(service.status(), node -> describeStorage(node.inventory()));
   }
 
   void cluster(Exchange exchange) {
@@ -98,6 +104,21 @@ final class Administration {
     return Response.json(json);
   }
 
+  private static Response describeStorage(Inventory inventory) {
+    ObjectNode json =
+        Json.MAPPER.createObjectNode().put("index_memory_bytes", inventory.indexMemoryBytes());
+    json.putPOJO("segments", inventory.segments());
+    ArrayNode pins = json.putArray("pins");
+    for (Inventory.Pin pin : inventory.pins()) {
+      pins.addObject()
+          .put("snapshot", pin.snapshot())
+          .put("age_ms", pin.age().toMillis())
+          .put("bytes", pin.bytes())
+          .put("readers", pin.readers());
+    }
+    return Response.json(json);
+  }
+
   private static Response describeCluster(ClusterStatus cluster) {
     ObjectNode json =
         Json.MAPPER
@@ -114,6 +135,7 @@ final class Administration {
           .put("role", nameOf(node.role()))
           .put("http", node.http())
           .put("serving", node.serving())
+          .put("lag_ms", node.lagNanos() == Long.MAX_VALUE ? null : node.lagNanos() / 1_000_000)
           .put("parent", node.parent())
           .put("trouble", node.trouble());
     }

@@ -20,6 +20,7 @@ import tessera.cluster.IoTotals;
 import tessera.cluster.NodeStatus;
 import tessera.cluster.Role;
 import tessera.server.http.Response;
+import tessera.store.Inventory;
 import tessera.store.StoreStats;
 
 /** What a node tells Prometheus. Thread-safe. */
@@ -56,6 +57,7 @@ final class Metrics {
 
   Response scrape(NodeStatus node) {
     StoreStats store = node.store();
+    Inventory inventory = node.inventory();
     IoTotals moved = io.get();
     double lagSeconds =
         node.lagMillis().isPresent()
@@ -75,6 +77,11 @@ final class Metrics {
             gauge("segments", "Segments in the newest snapshot", store.segments()),
             gauge("disk_bytes", "Segments and log on disk", store.diskBytes()),
             gauge("pinned_bytes", "What only older snapshots need", store.pinnedBytes()),
+            gauge("index_memory_bytes", "Taken by loaded segments", inventory.indexMemoryBytes()),
+            gauge(
+                "unloaded_segments",
+                "Segments that are searched on disk, for lack of index memory",
+                inventory.segments().stream().filter(segment -> !segment.loaded()).count()),
             counter("merges", "Merges installed since the process started", store.merges()),
             counter("written_bytes", "Bytes written to the node's files", moved.writtenBytes()),
             counter(

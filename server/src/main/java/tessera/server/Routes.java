@@ -57,11 +57,20 @@ final class Routes implements Application {
       add(WRITE, method, LISTINGS, verb, MAX_LISTING_BYTES, single);
     }
 
+    var backup = new BackupFiles(service);
+    add(EXPORT, "POST", "/v1/backup", "backup", backup::start);
+    add(EXPORT, "POST", "/v1/backup/read", "backup", backup::read);
+    add(EXPORT, "POST", "/v1/backup/end", "backup", backup::end);
+
+    Dashboard.filesByPath()
+        .forEach((path, file) -> add(PUBLIC, "GET", path, "dashboard", page -> page.respond(file)));
+
     var admin = new Administration(service, metrics);
     add(PUBLIC, "GET", "/health/live", "live", admin::live);
     add(PUBLIC, "GET", "/health/ready", "ready", admin::ready);
     add(SEARCH, "GET", "/v1/status", "status", admin::status);
     add(SEARCH, "GET", "/v1/cluster", "cluster", admin::cluster);
+    add(SEARCH, "GET", "/v1/storage", "storage", admin::storage);
     add(SEARCH, "GET", "/metrics", "metrics", admin::metrics);
     add(ADMIN, "POST", "/v1/cluster/handover", "handover", admin::handOver);
     add(ADMIN, "POST", "/v1/cluster/recover", "recover", admin::recover);

@@ -26,11 +26,23 @@ class AdministrationTest extends ServerFixture {
         """
         {"epoch":3,"primary":"n0","can_fail_over":false,"waiting_for":["n2"],"nodes":[
           {"name":"n0","role":"primary","http":"127.0.0.1:1","serving":true,"parent":null,
-           "trouble":null},
+           "lag_ms":3,"trouble":null},
           {"name":"n1","role":"replica","http":"127.0.0.1:2","serving":false,"parent":"n0",
-           "trouble":"needs a sound copy of keys-3-9"}]}
+           "lag_ms":null,"trouble":"needs a sound copy of keys-3-9"}]}
         """;
     assertThat(ok(client.cluster())).isEqualTo(json(expected));
+  }
+
+  @Test
+  void storageListsSegmentsAndPins() throws IOException {
+    String expected =
+        """
+        {"index_memory_bytes":4096,
+         "segments":[{"name":"segment-3-1","listings":5,"deleted":2,"bytes":700,"loaded":false,
+                      "merging":true}],
+         "pins":[{"snapshot":1000,"age_ms":2000,"bytes":900,"readers":1}]}
+        """;
+    assertThat(ok(client.send("GET", "/v1/storage", ""))).isEqualTo(json(expected));
   }
 
   @Test

@@ -7,10 +7,12 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static tessera.index.Refusal.Code.INVALID_REQUEST;
 import static tessera.index.Refusal.Code.SNAPSHOT_EXPIRED;
 import static tessera.index.Refusal.Code.TOO_STALE;
+import static tessera.index.Refusal.Code.UNAVAILABLE;
 
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -22,6 +24,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import tessera.cluster.Backups;
 import tessera.cluster.ClusterStatus;
 import tessera.cluster.NodeStatus;
 import tessera.cluster.ReadTerms;
@@ -39,6 +42,7 @@ import tessera.index.segment.IndexView;
 import tessera.index.segment.LiveSegment;
 import tessera.index.segment.Segment;
 import tessera.index.segment.SegmentBuilder;
+import tessera.store.Inventory;
 import tessera.store.StoreStats;
 import tessera.store.Token;
 import tessera.store.log.Epoch;
@@ -177,16 +181,33 @@ final class FakeService implements Service {
   @Override
   public CompletableFuture<NodeStatus> status() {
     var store = new StoreStats(1042, 1000, 5, 6, 7, 8000, 900);
-    return completedFuture(new NodeStatus("n1", Role.STANDBY, EPOCH, serving, lagMillis, store));
+    var inventory =
+        new Inventory(
+            List.of(new Inventory.Segment("segment-3-1", 5, 2, 700, false, true)),
+            List.of(new Inventory.Pin(1000, Duration.ofSeconds(2), 900, 1)),
+            4096);
+    return completedFuture(
+        new NodeStatus("n1", Role.STANDBY, EPOCH, serving, lagMillis, store, inventory));
+  }
+
+  @Override
+  public Backups backups() {
+    throw UNAVAILABLE.because("there are no files");
   }
 
   @Override
   public CompletableFuture<ClusterStatus> cluster() {
     var nodes =
         List.of(
-            new ClusterStatus.Entry("n0", Role.PRIMARY, "127.0.0.1:1", true, null, null),
+            new ClusterStatus.Entry("n0", Role.PRIMARY, "127.0.0.1:1", true, 3_000_000, null, null),
             new ClusterStatus.Entry(
-                "n1", Role.REPLICA, "127.0.0.1:2", false, "n0", "needs a sound copy of keys-3-9"));
+                "n1",
+                Role.REPLICA,
+                "127.0.0.1:2",
+                false,
+                Long.MAX_VALUE,
+                "n0",
+                "needs a sound copy of keys-3-9"));
     return completedFuture(new ClusterStatus(EPOCH, "n0", false, List.of("n2"), nodes));
   }
 

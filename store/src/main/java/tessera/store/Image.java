@@ -4,4 +4,9 @@ import java.util.List;
 import tessera.store.log.LogId;
 
 /** A store's whole committed state after one record, as the blobs that another node must copy. */
-public record Image(LogId at, List<Blob> blobs) {}
+public record Image(LogId at, List<Blob> blobs) {
+  /** The blob that names all the others. */
+  public Blob checkpoint() {
+    return blobs.getLast();
+  }
+}

@@ -2,6 +2,7 @@ package tessera.store;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -17,6 +18,7 @@ import tessera.store.file.Directory;
 import tessera.store.file.Host;
 import tessera.store.file.Identity;
 import tessera.store.file.Jobs;
+import tessera.store.file.Lease;
 import tessera.store.file.Room;
 import tessera.store.log.Epoch;
 import tessera.store.log.Log;
@@ -27,6 +29,7 @@ import tessera.store.manifest.Ledger;
 import tessera.store.manifest.Manifest;
 import tessera.store.manifest.Tail;
 import tessera.store.part.Part;
+import tessera.store.part.PartId;
 import tessera.store.part.Stored;
 import tessera.store.read.KeptStates;
 import tessera.store.read.Snapshots;
@@ -284,6 +287,19 @@ public final class Store implements AutoCloseable {
     upkeep.image(done);
   }
 
+  /** As {@link #image}, but its blobs stay until the backup is released. */
+  public void backUp(Consumer<Optional<Backup>> done) {
+    Manifest manifest = ledger().committed();
+    Lease meanwhile = new Lease(manifest.files());
+    image(
+        made -> {
+          done.accept(
+              made.filter(image -> blobs.holds(image.checkpoint()))
+                  .map(image -> new Backup(blobs, clusterId(), manifest, image)));
+          meanwhile.release();
+        });
+  }
+
   /**
    * Durably replaces log and state with an image, whose blobs must all be held and which is after
    * {@link #committed}. Revokes older snapshots and renews the disk id.
@@ -317,6 +333,11 @@ public final class Store implements AutoCloseable {
     upkeep.start(this::leads);
   }
 
+  /** Whether files that were found on the disk are still being checked, and so are not held yet. */
+  public boolean isSurveying() {
+    return blobs.isSurveying();
+  }
+
   /** Whether a primary on this disk would refuse writes. */
   public boolean isShortOfDisk() {
     return host.room().isShort();
@@ -332,6 +353,16 @@ public final class Store implements AutoCloseable {
         merges,
         host.directory().usedBytes() + host.room().ballastBytes() + identity.sizeBytes(),
         kept.pinnedBytes());
+  }
+
+  public Inventory inventory() {
+    Set<PartId> merging = writer == null ? Set.of() : writer.merging();
+    return new Inventory(
+        ledger().committed().segments().stream()
+            .map(segment -> Inventory.Segment.of(segment, merging.contains(segment.id())))
+            .toList(),
+        kept.pins(),
+        host.directory().copyBudget().usedBytes());
   }
 
   /** Releases files and memory without writing anything, as the end of the process would. */

@@ -102,6 +102,8 @@ public final class Shop implements AutoCloseable {
         # See which node is the primary.
         curl -s http://%1$s/v1/cluster
 
+        Or watch it, and search, in a browser: http://%1$s/
+
         Updates keep flowing. Ctrl-C stops everything and removes the data.
         """,
         nodes.stream().map(NodeClient::address).toArray());

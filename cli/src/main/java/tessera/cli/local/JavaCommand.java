@@ -28,7 +28,7 @@ final class JavaCommand {
   static List<String> ofNode(Server node, int nodes) {
     long memoryMib =
         ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() >> 20;
-    // The other half is for the page cache, which is where the index lives.
+    // The other half is for the index: its loaded segments, and the page cache.
     long heapMib = Math.clamp(memoryMib / 2 / nodes, MIN_HEAP_MIB, MAX_HEAP_MIB);
     int threads = Math.clamp(2L * Runtime.getRuntime().availableProcessors() / nodes, 2, 8);
     List<String> options = new ArrayList<>();
@@ -41,7 +41,10 @@ final class JavaCommand {
         .splitAsStream(Objects.requireNonNullElse(System.getenv("TESSERA_JAVA_OPTS"), ""))
         .filter(option -> !option.isEmpty())
         .forEach(options::add);
-    return java(options, node);
+    List<String> command = new ArrayList<>(java(options, node));
+    long indexMib = Math.max(1, (memoryMib / nodes - heapMib) / 2);
+    command.addAll(List.of("--index-memory", indexMib + "MiB"));
+    return command;
   }
 
   private static List<String> java(List<String> options, Server server) {

@@ -138,6 +138,15 @@ public final class LocalCluster implements AutoCloseable {
     layout = secured;
   }
 
+  /** The name and directory of the node that a new cluster's backup goes into. */
+  public Map.Entry<String, Path> firstNode() throws IOException {
+    if (!isNew) {
+      throw new IOException(layout.directory() + " holds a cluster; restore into a new directory");
+    }
+    Server first = layout.nodes().getFirst();
+    return Map.entry(first.name(), first.data());
+  }
+
   public List<Address> httpAddresses() {
     return layout.nodes().stream().map(Server::address).toList();
   }

@@ -163,6 +163,7 @@ public sealed interface Message {
       boolean shortOfDisk,
       Role role,
       boolean serving,
+      long lagNanos,
       @Nullable String parent,
       @Nullable String trouble)
       implements Message {

@@ -18,6 +18,15 @@ public record Roster(
   /** What {@code init} writes. */
   public static final Roster INITIAL = new Roster(Epoch.NONE, 0, null, null, Epoch.NONE);
 
+  /**
+   * What a restore writes: a group of the one disk that has the data, as its own standby, so that
+   * there is no evidence without it. Where its node listens is not known until it registers.
+   */
+  public static Roster restored(Epoch epoch, String nodeName, long diskId) {
+    Member holder = new Member(nodeName, 0, diskId, "", "", "");
+    return new Roster(epoch, 1, null, new Group(holder, List.of(holder)), epoch);
+  }
+
   public Roster claimedBy(Member node) {
     return new Roster(epoch.next(), revision + 1, node, group, forcedIn);
   }

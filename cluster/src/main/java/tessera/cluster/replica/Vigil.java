@@ -142,8 +142,20 @@ final class Vigil {
             evidence.suffices() ? "a second node" : evidence.waitingFor());
       }
     } else if (isMyTurn(opinions)) {
+      LOG.info(
+          "Taking over: {}, and {} agree",
+          roster.primary().map(this::describeSilence).orElse("there is no primary"),
+          opinions.keySet().stream().map(Member::name).toList());
       claimIf(read -> read.equals(roster) && isSilent());
     }
+  }
+
+  private String describeSilence(Member primary) {
+    return "the primary, %s, has been silent for over %d ms%s"
+        .formatted(
+            primary.name(),
+            silence().toMillis(),
+            self.isUnreachable(primary) ? " since its connection ended" : "");
   }
 
   private boolean isMyTurn(Map<Member, Opinion> opinions) {

@@ -26,6 +26,7 @@ public final class RunningNode implements AutoCloseable {
   public record Options(
       NodeSettings settings,
       Path data,
+      long indexMemoryBytes,
       Address listenForPeers,
       PeerTls peerTls,
       List<Address> coordinators,
@@ -39,7 +40,7 @@ public final class RunningNode implements AutoCloseable {
 
   private RunningNode(Options options, FileDisk disk) throws IOException {
     this.disk = disk;
-    loop = new ThreadLoop(options.settings.name());
+    loop = new ThreadLoop(options.settings.name(), options.indexMemoryBytes, ThreadLoop::halt);
     network = PeerNetwork.bind(options.listenForPeers, options.peerTls, loop::execute);
     coordinator =
         new ZooKeeperCoordinator(options.coordinators, options.coordinatorTls, loop::execute);

@@ -60,6 +60,10 @@ public final class BlobStore implements Blobs {
     return find(blob) != null;
   }
 
+  public boolean isSurveying() {
+    return !surveying.isEmpty();
+  }
+
   @Override
   public void read(Blob blob, long offset, int length, Consumer<Optional<byte[]>> done) {
     Held own = find(blob);

@@ -39,6 +39,7 @@ public final class ThreadLoop implements Loop, AutoCloseable {
   private final ThreadPoolExecutor loop;
   private final ScheduledThreadPoolExecutor timers;
   private final Map<Lane, ThreadPoolExecutor> lanes = new EnumMap<>(Lane.class);
+  private final long indexMemoryBytes;
   private final Consumer<Throwable> fatal;
 
   /** A loop whose first uncaught error is logged and halts the process. */
@@ -48,6 +49,11 @@ public final class ThreadLoop implements Loop, AutoCloseable {
 
   /** A loop that gives uncaught errors to {@code fatal}, for nodes that share a process. */
   public ThreadLoop(String name, Consumer<Throwable> fatal) {
+    this(name, usualIndexMemoryBytes(), fatal);
+  }
+
+  public ThreadLoop(String name, long indexMemoryBytes, Consumer<Throwable> fatal) {
+    this.indexMemoryBytes = indexMemoryBytes;
     this.fatal = fatal;
     // Every request passes through this queue several times, so it has neither a lock nor a heap.
     loop =
@@ -89,7 +95,7 @@ public final class ThreadLoop implements Loop, AutoCloseable {
   }
 
   /** Skips shutdown hooks: state that a failed task left behind must not reach disk or peers. */
-  private static void halt(Throwable error) {
+  public static void halt(Throwable error) {
     try {
       LOG.error("Stopping after an unexpected error", error);
     } finally {
@@ -107,9 +113,13 @@ public final class ThreadLoop implements Loop, AutoCloseable {
     return elapsed.nanos();
   }
 
-  /** Half of what the heap leaves of the machine's memory, or the container's. */
   @Override
   public long indexMemoryBytes() {
+    return indexMemoryBytes;
+  }
+
+  /** Half of what the heap leaves of the machine's memory, or the container's. */
+  public static long usualIndexMemoryBytes() {
     var system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
     return Math.max(0, system.getTotalMemorySize() - Runtime.getRuntime().maxMemory()) / 2;
   }

@@ -6,6 +6,7 @@ import static tessera.index.Refusal.Code.SNAPSHOT_EXPIRED;
 import static tessera.index.Refusal.Code.TOO_STALE;
 import static tessera.index.Refusal.Code.WRITE_LOST;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -18,8 +19,11 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import tessera.index.Refusal;
 import tessera.index.segment.IndexView;
+import tessera.store.Inventory;
 import tessera.store.Token;
 import tessera.store.file.DataFile;
 import tessera.store.log.Epoch;
@@ -31,6 +35,8 @@ import tessera.store.manifest.Manifest;
  * thread and take no lock; the others belong to the loop.
  */
 public final class KeptStates implements Snapshots {
+  private static final Logger LOG = LoggerFactory.getLogger(KeptStates.class);
+
   private final LongSupplier clusterId;
   private final LongSupplier nanos;
   private final ConcurrentNavigableMap<Position, State> byPosition = new ConcurrentSkipListMap<>();
@@ -63,6 +69,10 @@ public final class KeptStates implements Snapshots {
     for (State state : older.values()) {
       newestBySeq.remove(state.manifest().seq(), state);
       if (state.revoke()) {
+        LOG.info(
+            "Revoking snapshot {} under {} readers: its pin has expired, or this node is dropping it",
+            state.manifest().seq(),
+            state.readers());
         revokedButRead.add(state);
       }
     }
@@ -85,10 +95,31 @@ public final class KeptStates implements Snapshots {
 
   /** The segments and log that only older snapshots need. */
   public long pinnedBytes() {
+    Map.Entry<Position, State> oldest = byPosition.firstEntry();
+    return oldest == null ? 0 : bytesSince(oldest.getValue());
+  }
+
+  /** The oldest state, and the others that are being read, unless they are the newest. */
+  public List<Inventory.Pin> pins() {
+    List<Inventory.Pin> pins = new ArrayList<>();
+    State older = null;
+    for (State state : byPosition.values()) {
+      if (older != null && (pins.isEmpty() || older.isPinned())) {
+        pins.add(
+            new Inventory.Pin(
+                older.manifest().seq(),
+                Duration.ofNanos(nanos.getAsLong() - state.publishedNanos()),
+                bytesSince(older),
+                older.readers()));
+      }
+      older = state;
+    }
+    return pins;
+  }
+
+  private long bytesSince(State older) {
     State state = newest;
-    return state == null
-        ? 0
-        : state.manifest().turnoverBytes() - oldest().orElseThrow().turnoverBytes();
+    return state == null ? 0 : state.manifest().turnoverBytes() - older.manifest().turnoverBytes();
   }
 
   /** The files that readers of revoked states may still be touching. */

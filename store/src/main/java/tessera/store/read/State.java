@@ -50,8 +50,12 @@ public final class State {
     readers.decrementAndGet();
   }
 
+  int readers() {
+    return readers.get();
+  }
+
   boolean isPinned() {
-    return readers.get() > 0;
+    return readers() > 0;
   }
 
   /** Returns whether a reader is still in. */

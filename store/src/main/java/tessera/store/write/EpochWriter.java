@@ -5,20 +5,26 @@ import static tessera.index.Refusal.Code.UNAVAILABLE;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import tessera.store.Blob;
 import tessera.store.blob.BlobStore;
 import tessera.store.env.DiskFullException;
 import tessera.store.file.Host;
 import tessera.store.log.Edit;
 import tessera.store.log.Position;
+import tessera.store.manifest.Manifest;
 import tessera.store.manifest.Tail;
 import tessera.store.merge.Merges;
+import tessera.store.part.PartId;
 import tessera.store.read.KeptStates;
 
 /** Admits requests, and orders the flushes, merges and control records of one epoch. */
 public final class EpochWriter implements Writer {
+  private static final Logger LOG = LoggerFactory.getLogger(EpochWriter.class);
   private static final Duration TICK = Duration.ofMillis(250);
   private static final Duration IDLE_AFTER = Duration.ofSeconds(2);
 
@@ -34,6 +40,7 @@ public final class EpochWriter implements Writer {
   private final Answers answers;
   private final Flusher flusher;
   private final Merges merges;
+  private boolean forcingReclaims;
   private Phase phase = Phase.WAITING;
   private Edit.@Nullable Group unloggedGroup;
   private long servedMillis;
@@ -119,10 +126,35 @@ public final class EpochWriter implements Writer {
     if (phase == Phase.CLOSED || !tail.committed().isReadable()) {
       return;
     }
-    reclaimPolicy()
+    ReclaimPolicy policy = reclaimPolicy();
+    policy
         .choose(kept.states(), tail.committed(), unused, host.jobs().nanos())
         .filter(point -> point.position().isAfter(tail.staged().reclaimed().position()))
-        .ifPresent(point -> tryToLog(new Edit.Reclaim(point.position(), point.seq())));
+        .ifPresent(
+            point -> {
+              explainIfForced(point, unused, policy);
+              tryToLog(new Edit.Reclaim(point.position(), point.seq()));
+            });
+  }
+
+  /** The segments that are being merged. */
+  public Set<PartId> merging() {
+    return Set.of();
+  }
+
+  /** A limit that binds does so at every tick, so only the first reclaim of a spell is logged. */
+  private void explainIfForced(Manifest point, Position unused, ReclaimPolicy policy) {
+    boolean forced = point.position().isAfter(unused);
+    if (forced && !forcingReclaims) {
+      boolean tooLarge = kept.pinnedBytes() > policy.maxPinnedBytes();
+      LOG.warn(
+          "Expiring pins: snapshots before {} are still leased, but {}",
+          point.seq(),
+          tooLarge
+              ? "hold more than the limit of " + (policy.maxPinnedBytes() >> 20) + " MiB"
+              : "are older than the limit of " + policy.maxAge().toSeconds() + " s");
+    }
+    forcingReclaims = forced;
   }
 
   @Override

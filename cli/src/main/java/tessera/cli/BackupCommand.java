@@ -1,0 +1,124 @@
+package tessera.cli;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+import tessera.cli.backup.Description;
+import tessera.cli.backup.Download;
+import tessera.cli.backup.Shelf;
+import tessera.client.NodeClient;
+
+@Command(
+    name = "backup",
+    description = "Keep snapshots outside the cluster.",
+    synopsisSubcommandLabel = "COMMAND",
+    subcommands = {BackupCommand.Take.class, BackupCommand.Verify.class})
+final class BackupCommand {
+  static String describe(Description backup) {
+    return "snapshot %d of %s, %,d listings in %s"
+        .formatted(backup.snapshot(), backup.taken(), backup.listings(), mebibytes(backup.bytes()));
+  }
+
+  private static String mebibytes(long bytes) {
+    return "%,.1f MiB".formatted(bytes / (double) (1 << 20));
+  }
+
+  @Command(
+      name = "take",
+      sortOptions = false,
+      description = "Copy the newest snapshot, less the files that DIR already has.")
+  static final class Take implements Callable<Integer> {
+    @Mixin Target target;
+
+    @Option(
+        names = "--dir",
+        required = true,
+        paramLabel = "DIR",
+        description = "Where this cluster's backups are kept.")
+    Path directory;
+
+    @Option(
+        names = "--keep",
+        paramLabel = "N",
+        description = "Afterwards remove all but the newest N. Default: keep all.")
+    int keep = Integer.MAX_VALUE;
+
+    @Option(
+        names = "--max-rate",
+        paramLabel = "SIZE",
+        description = "The most to copy in a second, such as 100MiB. Default: no limit.")
+    Units.@Nullable Size maxRate;
+
+    @Spec CommandSpec spec;
+
+    @Override
+    public Integer call() throws IOException {
+      if (keep < 1) {
+        throw new Failure("--keep must be at least 1");
+      }
+      try (NodeClient client = target.connect()) {
+        Download.Node node =
+            (path, json) -> target.require(client, _ -> client.send("POST", path, json));
+        long bytesPerSecond = maxRate == null ? Long.MAX_VALUE : maxRate.bytes();
+        try (var download = new Download(directory, node, bytesPerSecond)) {
+          Description backup = download.take();
+          download.keepNewest(keep);
+          spec.commandLine()
+              .getOut()
+              .printf(
+                  "Backed up %s, of which %s had to be copied.%n",
+                  describe(backup), mebibytes(download.fetchedBytes()));
+        }
+      }
+      return 0;
+    }
+  }
+
+  @Command(name = "verify", description = "List the backups in DIR, and check all their files.")
+  static final class Verify implements Callable<Integer> {
+    @Option(
+        names = "--dir",
+        required = true,
+        paramLabel = "DIR",
+        description = "As given to 'backup take'.")
+    Path directory;
+
+    @Spec CommandSpec spec;
+
+    @Override
+    public Integer call() throws IOException {
+      PrintWriter out = spec.commandLine().getOut();
+      var shelf = new Shelf(directory);
+      shelf.find(null);
+      Map<Description.File, Boolean> sound = new HashMap<>();
+      for (Description backup : shelf.backups()) {
+        for (Description.File file : backup.files()) {
+          if (!sound.containsKey(file)) {
+            sound.put(file, shelf.isSound(file));
+          }
+        }
+        List<String> damaged =
+            backup.files().stream()
+                .filter(file -> !sound.getOrDefault(file, false))
+                .map(Description.File::nameOnShelf)
+                .toList();
+        out.println(
+            describe(backup) + (damaged.isEmpty() ? ": sound" : ": missing or damaged " + damaged));
+      }
+      if (sound.containsValue(false)) {
+        throw new Failure("not every backup in " + directory + " can be restored");
+      }
+      return 0;
+    }
+  }
+}

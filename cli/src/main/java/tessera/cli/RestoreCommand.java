@@ -1,0 +1,59 @@
+package tessera.cli;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+import tessera.cluster.group.ClusterRecord;
+import tessera.cluster.zookeeper.RecordKeeper;
+
+@Command(
+    name = "restore",
+    sortOptions = false,
+    description = "Create a cluster from a backup, in place of 'init'. Run it on its first node.")
+final class RestoreCommand implements Callable<Integer> {
+  private static final Duration PATIENCE = Duration.ofSeconds(30);
+
+  @Mixin RestoreOptions options;
+
+  @Option(
+      names = "--name",
+      required = true,
+      paramLabel = "NAME",
+      description = "The name that the first node will be started with.")
+  String name;
+
+  @Option(
+      names = "--data",
+      required = true,
+      paramLabel = "DIR",
+      description = "That node's directory, which must be empty.")
+  Path data;
+
+  @Mixin Coordinators coordinators;
+  @Mixin Exposure exposure;
+  @Spec CommandSpec spec;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    NodeCommand.requireName(name);
+    exposure.permit(coordinators.addresses);
+    var keeper = new RecordKeeper(coordinators.addresses, coordinators.tls(exposure.secrets));
+    if (Coordinators.await(keeper::read, PATIENCE).isPresent()) {
+      throw new Failure("the coordinators already hold a cluster; a restore needs new ones");
+    }
+    PrintWriter out = spec.commandLine().getOut();
+    ClusterRecord first = options.restore(name, data, out);
+    if (!Coordinators.await(() -> keeper.createIfAbsent(first), PATIENCE).equals(first)) {
+      throw new Failure("another cluster was created on these coordinators meanwhile");
+    }
+    out.printf("Now start %s on %s, and the other nodes on empty directories.%n", name, data);
+    return 0;
+  }
+}

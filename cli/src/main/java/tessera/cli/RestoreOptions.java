@@ -1,0 +1,56 @@
+package tessera.cli;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+import tessera.cli.backup.Description;
+import tessera.cli.backup.Shelf;
+import tessera.cli.local.LocalCluster;
+import tessera.cluster.group.ClusterRecord;
+import tessera.cluster.runtime.Restoration;
+
+/** Which backup a new cluster starts from. */
+final class RestoreOptions {
+  @Option(
+      names = "--from",
+      required = true,
+      paramLabel = "DIR",
+      description = "Start from a backup in this directory, with its schema and limits.")
+  Path from;
+
+  @Option(
+      names = "--snapshot",
+      paramLabel = "N",
+      description = "Which backup. Default: the newest.")
+  @Nullable Long snapshot;
+
+  @Option(
+      names = "--clone",
+      description = "Make another cluster, to run beside the first. It refuses the first's tokens.")
+  boolean clone;
+
+  /** Fills an empty directory for the first node, and gives the cluster's first record. */
+  ClusterRecord restore(String nodeName, Path data, PrintWriter out)
+      throws IOException, InterruptedException {
+    var shelf = new Shelf(from);
+    Description backup = shelf.find(snapshot);
+    try (Stream<Path> entries = Files.list(Files.createDirectories(data))) {
+      if (entries.findAny().isPresent()) {
+        throw new Failure(data + " is not empty; a backup is restored only into a new node");
+      }
+    }
+    out.println("Restoring " + BackupCommand.describe(backup));
+    try {
+      shelf.copyTo(data, backup);
+      long clusterId = clone ? ClusterOptions.newClusterId() : backup.clusterId();
+      return Restoration.install(data, backup.image(), clusterId, nodeName);
+    } catch (IOException | InterruptedException | RuntimeException e) {
+      LocalCluster.delete(data);
+      throw e;
+    }
+  }
+}

@@ -1,0 +1,83 @@
+package tessera.cluster.runtime;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import tessera.cluster.group.ClusterRecord;
+import tessera.cluster.group.Roster;
+import tessera.store.Config;
+import tessera.store.Image;
+import tessera.store.Store;
+import tessera.store.Tuning;
+import tessera.store.env.FileDisk;
+import tessera.store.env.ThreadLoop;
+import tessera.store.log.Epoch;
+
+/**
+ * Turns a directory of an image's files into the first node of a cluster. Its log opens a forced
+ * epoch, so that whatever the old cluster did after the image is reported as lost.
+ */
+public final class Restoration {
+  private static final Duration POLL = Duration.ofMillis(20);
+
+  private final ThreadLoop loop;
+  private final Image image;
+  private final long clusterId;
+  private final String nodeName;
+  private final CompletableFuture<ClusterRecord> result = new CompletableFuture<>();
+
+  private Restoration(Image image, long clusterId, String nodeName) {
+    this.loop = new ThreadLoop("restore", /* indexMemoryBytes= */ 0, result::completeExceptionally);
+    this.image = image;
+    this.clusterId = clusterId;
+    this.nodeName = nodeName;
+  }
+
+  /**
+   * Gives the record with which the coordinators must start: it makes every other node wait for
+   * this one, so that no empty node can lead.
+   */
+  public static ClusterRecord install(Path data, Image image, long clusterId, String nodeName)
+      throws IOException, InterruptedException {
+    var restoration = new Restoration(image, clusterId, nodeName);
+    try (FileDisk disk = FileDisk.open(data);
+        ThreadLoop loop = restoration.loop) {
+      loop.execute(() -> restoration.open(disk));
+      return restoration.result.get();
+    } catch (ExecutionException e) {
+      throw new IOException("cannot restore into " + data, e.getCause());
+    }
+  }
+
+  private void open(FileDisk disk) {
+    installOnceSurveyed(
+        Store.open(disk, loop, new SecureRandom(), Tuning.DEFAULT, result::completeExceptionally));
+  }
+
+  private void installOnceSurveyed(Store store) {
+    if (store.isSurveying()) {
+      loop.schedule(POLL, () -> installOnceSurveyed(store));
+      return;
+    }
+    try (store) {
+      result.complete(install(store));
+    }
+  }
+
+  private ClusterRecord install(Store store) {
+    store.join(clusterId);
+    store.install(image);
+    Config config = store.config().orElseThrow();
+    // The old cluster may have gone through any number of epochs, and restores, since the image.
+    Epoch epoch =
+        new Epoch(Math.max(image.at().epoch().next().value(), Instant.now().getEpochSecond()));
+    store.promise(epoch);
+    store.lead(config, /* forced= */ true, () -> {}).close();
+    store.syncNow();
+    return new ClusterRecord(clusterId, config, Roster.restored(epoch, nodeName, store.diskId()));
+  }
+}

@@ -1,0 +1,83 @@
+package tessera.server;
+
+import static tessera.index.Refusal.Code.INVALID_REQUEST;
+
+import tessera.cluster.Backups;
+import tessera.cluster.Service;
+import tessera.index.Json;
+import tessera.server.http.Arguments;
+import tessera.server.http.Exchange;
+import tessera.server.http.Response;
+import tessera.store.Backup;
+import tessera.store.Blob;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Answers {@code tessera backup}. */
+final class BackupFiles {
+  private static final int MAX_CHUNK_BYTES = 4 << 20;
+
+  private final Service service;
+
+  BackupFiles(Service service) {
+    this.service = service;
+  }
+
+  void start(Exchange exchange) {
+    Arguments.of(exchange).refuseRest();
+    exchange.respondWhen(service.backups().start(), BackupFiles::describe);
+  }
+
+  void read(Exchange exchange) {
+    Arguments arguments = Arguments.of(exchange);
+    long id = takeId(arguments);
+    String file = arguments.takeText("file");
+    long offset = arguments.takeNumber("offset", Long.MAX_VALUE).orElse(0);
+    int length = (int) arguments.takeNumber("length", MAX_CHUNK_BYTES).orElse(MAX_CHUNK_BYTES);
+    arguments.refuseRest();
+    if (file == null) {
+      throw INVALID_REQUEST.because("file: must name one of the backup's files");
+    }
+    exchange.respondWhen(
+        service.backups().read(id, file, offset, length),
+        bytes -> Response.of("application/octet-stream", bytes, bytes.length));
+  }
+
+  void end(Exchange exchange) {
+    Arguments arguments = Arguments.of(exchange);
+    long id = takeId(arguments);
+    arguments.refuseRest();
+    service.backups().end(id);
+    exchange.respond(Response.json(Json.MAPPER.createObjectNode()));
+  }
+
+  private static long takeId(Arguments arguments) {
+    try {
+      return Long.parseUnsignedLong(String.valueOf(arguments.takeText("id")), 16);
+    } catch (NumberFormatException e) {
+      throw INVALID_REQUEST.because("id: must be the one that the start of a backup gave");
+    }
+  }
+
+  private static Response describe(Backups.Started started) {
+    Backup.Contents contents = started.contents();
+    ObjectNode json =
+        Json.MAPPER
+            .createObjectNode()
+            .put("id", Long.toHexString(started.id()))
+            .put("snapshot", contents.snapshot().seq())
+            .put("token", contents.snapshot().encode())
+            .put("listings", contents.listings())
+            .put("epoch", contents.image().at().epoch().value())
+            .put("position", contents.image().at().position().value());
+    ArrayNode files = json.putArray("files");
+    for (Blob blob : contents.image().blobs()) {
+      files
+          .addObject()
+          .put("name", blob.name())
+          .put("bytes", blob.lengthBytes())
+          .put("crc32c", blob.checksum());
+    }
+    return Response.json(json);
+  }
+}

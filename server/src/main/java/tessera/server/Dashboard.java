@@ -1,0 +1,46 @@
+package tessera.server;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import tessera.server.http.Response;
+
+/** The files of the page that every node serves. They hold no data, so they need no key. */
+final class Dashboard {
+  private static final List<String> SCRIPTS =
+      List.of("main", "api", "dom", "search", "storage", "traffic", "tree");
+
+  /** Nothing runs or loads but these files, whatever a listing may say. */
+  private static final String POLICY =
+      "default-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none';"
+          + " require-trusted-types-for 'script'";
+
+  private Dashboard() {}
+
+  static Map<String, Response> filesByPath() {
+    Map<String, Response> files = new HashMap<>();
+    files.put("/", read("index.html", "text/html; charset=utf-8"));
+    files.put("/dashboard/style.css", read("style.css", "text/css; charset=utf-8"));
+    files.put("/dashboard/icon.svg", read("icon.svg", "image/svg+xml"));
+    for (String script : SCRIPTS) {
+      files.put("/dashboard/" + script + ".js", read(script + ".js", "text/javascript"));
+    }
+    return files;
+  }
+
+  private static Response read(String name, String contentType) {
+    try (InputStream in = Dashboard.class.getResourceAsStream("dashboard/" + name)) {
+      byte[] bytes = Objects.requireNonNull(in, name).readAllBytes();
+      return Response.of(contentType, bytes, bytes.length)
+          .withHeader("Content-Security-Policy", POLICY)
+          .withHeader("X-Content-Type-Options", "nosniff")
+          .withHeader("Cache-Control", "no-cache");
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

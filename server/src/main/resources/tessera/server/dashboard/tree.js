@@ -1,0 +1,64 @@
+// The relay tree, drawn from left to right. Each node links to its own dashboard.
+
+import { byId, count, duration, svg } from "./dom.js";
+
+const WIDTH = 164;
+const HEIGHT = 46;
+const COLUMN = WIDTH + 36;
+const ROW = HEIGHT + 10;
+const NAME_LETTERS = 18;
+
+/** Gives each node a column and a row, and returns the number of rows. */
+function place(nodes) {
+  const children = Map.groupBy(nodes, (node) => node.parent);
+  let rows = 0;
+  const visit = (node, column) => {
+    node.column = column;
+    const below = (children.get(node.name) ?? []).filter((child) => child.column === undefined);
+    below.forEach((child) => visit(child, column + 1));
+    node.row = below.length ? below[0].row : rows++;
+  };
+  // Nodes that follow nobody are drawn as roots, and so is one of any that follow each other.
+  const rank = (node) => (node.role === "primary" ? 0 : node.parent === null ? 1 : 2);
+  for (const node of nodes.toSorted((a, b) => rank(a) - rank(b))) {
+    if (node.column === undefined) {
+      visit(node, 0);
+    }
+  }
+  return rows;
+}
+
+function link(parent, child) {
+  const x = parent.column * COLUMN + WIDTH;
+  const [from, to] = [parent, child].map((node) => node.row * ROW + HEIGHT / 2);
+  return svg("path", { d: `M${x} ${from}h18V${to}h18` });
+}
+
+function box(node, here) {
+  const lag = node.lag_ms === null ? "no answer" : `lag ${duration(node.lag_ms)}`;
+  const name = node.name.length > NAME_LETTERS ? `${node.name.slice(0, NAME_LETTERS - 1)}…` : node.name;
+  return svg("a", { href: `//${node.http}/`, class: `${node.serving ? "" : "down"} ${node.name === here ? "here" : ""}` },
+    svg("g", { transform: `translate(${node.column * COLUMN} ${node.row * ROW})` },
+      svg("title", {}, `${node.name} at ${node.http}${node.serving ? "" : ", not serving"}`),
+      svg("rect", { width: WIDTH, height: HEIGHT, rx: 6 }),
+      svg("circle", { cx: 14, cy: 15, r: 4 }),
+      svg("text", { class: "name", x: 24, y: 19 }, name),
+      svg("text", { x: 10, y: 37 }, node.role),
+      svg("text", { class: "lag", x: WIDTH - 10, y: 37, "text-anchor": "end" }, lag)));
+}
+
+export function showTree(cluster, here) {
+  const nodes = cluster.nodes;
+  const height = place(nodes) * ROW - 6;
+  const width = Math.max(...nodes.map((node) => node.column)) * COLUMN + WIDTH + 4;
+  const byName = new Map(nodes.map((node) => [node.name, node]));
+  const tree = byId("tree");
+  tree.setAttribute("viewBox", `-2 -2 ${width} ${height}`);
+  tree.setAttribute("width", width);
+  tree.setAttribute("height", height);
+  tree.replaceChildren(
+    ...nodes.filter((node) => node.column > 0).map((node) => link(byName.get(node.parent), node)),
+    ...nodes.map((node) => box(node, here)));
+  const serving = nodes.filter((node) => node.serving).length;
+  byId("tree-note").textContent = `${count(serving)} of ${count(nodes.length)} serving · epoch ${cluster.epoch}`;
+}

@@ -1,0 +1,40 @@
+package tessera.store;
+
+import java.time.Duration;
+import java.util.List;
+import tessera.index.segment.LiveSegment;
+import tessera.store.part.StoredSegment;
+
+/**
+ * What a store's disk and memory are used for.
+ *
+ * @param segments those of the newest snapshot, largest first
+ * @param pins the oldest kept state, and any others before the newest that are being read
+ * @param indexMemoryBytes taken by loaded segments, of old snapshots too
+ */
+public record Inventory(List<Segment> segments, List<Pin> pins, long indexMemoryBytes) {
+  public static final Inventory EMPTY = new Inventory(List.of(), List.of(), 0);
+
+  /** One segment. Only a primary knows that it is {@code merging}. */
+  public record Segment(
+      String name, int listings, int deleted, long bytes, boolean loaded, boolean merging) {
+    static Segment of(StoredSegment stored, boolean merging) {
+      LiveSegment live = stored.live();
+      return new Segment(
+          stored.id().name(),
+          live.liveCount(),
+          live.deleted(),
+          stored.part().lengthBytes(),
+          live.segment().bytes().isLoaded(),
+          merging);
+    }
+  }
+
+  /**
+   * One old state.
+   *
+   * @param age since it stopped being the newest
+   * @param bytes the segments and log that only it and later old states need
+   */
+  public record Pin(long snapshot, Duration age, long bytes, int readers) {}
+}
