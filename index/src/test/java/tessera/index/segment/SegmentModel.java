@@ -208,7 +208,8 @@ final class SegmentModel {
       int[] expected = members.stream().boxed().sorted(order).mapToInt(at -> at).toArray();
       int[] found = new int[prefix.size()];
       prefix.read(0, found, found.length);
-      assertThat(found).isEqualTo(Arrays.copyOf(expected, members.cardinality() / 32));
+      assertThat(found)
+          .isEqualTo(Arrays.copyOf(expected, Math.max(16, members.cardinality() / 32)));
     }
   }
 
