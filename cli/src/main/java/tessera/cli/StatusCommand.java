@@ -11,7 +11,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Callable;
-import java.util.stream.IntStream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -95,18 +94,7 @@ final class StatusCommand implements Callable<Integer> {
     // So that node-10 comes after node-9.
     rows.sort(
         comparing(List::getFirst, comparingInt(String::length).thenComparing(naturalOrder())));
-    for (List<String> row : rows) {
-      String cells =
-          IntStream.range(0, row.size())
-              .mapToObj(column -> pad(row, column, rows))
-              .collect(joining("  "));
-      out.println("  " + cells.stripTrailing());
-    }
-  }
-
-  private static String pad(List<String> row, int column, List<List<String>> rows) {
-    int width = rows.stream().mapToInt(other -> other.get(column).length()).max().orElseThrow();
-    return row.get(column) + " ".repeat(width - row.get(column).length());
+    Columns.align(rows).forEach(line -> out.println("  " + line));
   }
 
   private static String serving(JsonNode node) {

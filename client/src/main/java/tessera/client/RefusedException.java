@@ -42,6 +42,11 @@ public final class RefusedException extends TesseraException {
     return problem.path("detail").asString("");
   }
 
+  /** Whether the request itself is at fault, by being invalid or too large. */
+  public boolean isAboutContent() {
+    return code().equals("invalid_request") || code().equals("too_large");
+  }
+
   /** The whole error body. */
   public JsonNode problem() {
     return problem;

@@ -203,7 +203,7 @@ public final class Writer implements AutoCloseable {
       Written written = cluster.apply(batch.stream().map(Entry::operation).toList());
       batch.forEach(entry -> entry.outcome().complete(written));
     } catch (RefusedException refusal) {
-      if (!refusal.code().equals("invalid_request") && !refusal.code().equals("too_large")) {
+      if (!refusal.isAboutContent()) {
         throw refusal;
       }
       if (batch.size() > 1) {

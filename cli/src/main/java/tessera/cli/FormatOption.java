@@ -1,0 +1,27 @@
+package tessera.cli;
+
+import java.nio.file.Path;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+import tessera.cli.feed.Format;
+
+/** The format of a file that is imported or exported. */
+final class FormatOption {
+  @Option(
+      names = "--format",
+      paramLabel = "csv|tsv|json|ndjson",
+      description = "Default: as the file's name ends, or ndjson for -.")
+  @Nullable Format given;
+
+  Format of(Path file) {
+    return Optional.ofNullable(given)
+        .or(() -> Format.isStandardStream(file) ? Optional.of(Format.NDJSON) : Format.of(file))
+        .orElseThrow(
+            () ->
+                new Failure(
+                    file
+                        + " does not end in .csv, .tsv, .json or .ndjson: give --format if it is"
+                        + " one of those (a spreadsheet must be saved as CSV)"));
+  }
+}

@@ -1,0 +1,89 @@
+package tessera.cli;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Locale;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+import tessera.cli.feed.Dialect;
+import tessera.cli.feed.Format;
+import tessera.cli.feed.Importer;
+import tessera.cli.feed.Ledger;
+import tessera.cli.feed.Progress;
+import tessera.client.TesseraException;
+import tessera.client.Writer;
+
+@Command(
+    name = "import",
+    sortOptions = false,
+    description = "Put the listings of a CSV, TSV, JSON or NDJSON file, which may be gzipped.")
+final class ImportCommand implements Callable<Integer> {
+  /** The ledger reports invalid rows, with their lines. */
+  private static final Writer.Options WRITING =
+      Writer.Options.DEFAULT.batchesInFlight(Integer.getInteger("f", 4)).onInvalid((_, _) -> {});
+
+  @Parameters(paramLabel = "FILE", description = "Or - for standard input.")
+  Path file;
+
+  @Mixin Target target;
+  @Mixin FormatOption format;
+  @Mixin Dialect dialect;
+
+  @Option(names = "--dry-run", description = "Report the bad rows, and write nothing.")
+  boolean dryRun;
+
+  @Option(
+      names = "--from-line",
+      paramLabel = "N",
+      description = "Skip the rows before this line, which an earlier run imported.")
+  long fromLine = 1;
+
+  @Spec CommandSpec spec;
+
+  @Override
+  public Integer call() throws IOException {
+    if (!Format.isStandardStream(file) && !Files.exists(file)) {
+      throw new Failure(file + " does not exist");
+    }
+    Format layout = format.of(file);
+    var progress = new Progress(spec.commandLine().getErr());
+    var ledger = new Ledger(progress, fromLine);
+    try (var cluster = Connection.to(target);
+        var importer = new Importer(file, layout, dialect, cluster.schema(), progress);
+        Writer writer = cluster.tessera().writer(WRITING)) {
+      importer.run(fromLine, dryRun ? CompletableFuture::completedFuture : writer::submit, ledger);
+    } catch (IOException | TesseraException e) {
+      if (!dryRun && ledger.resumeLine() > fromLine) {
+        progress.say(
+            "Stopped after %s. Run it again, with --from-line %d to skip what is done."
+                .formatted(progress.tally(ledger.imported()), ledger.resumeLine()));
+      }
+      throw e;
+    } finally {
+      progress.clear();
+    }
+    spec.commandLine().getOut().println(summary(ledger, progress));
+    return ledger.rejected() == 0 ? 0 : 1;
+  }
+
+  private String summary(Ledger ledger, Progress progress) {
+    return (dryRun ? "Would import " : "Imported ")
+        + progress.tally(ledger.imported())
+        + count(ledger.repeats(), "replaced an earlier row with the same id")
+        + count(ledger.rejected(), "rejected")
+        + ".";
+  }
+
+  private static String count(long rows, String fate) {
+    return rows == 0
+        ? ""
+        : String.format(Locale.ROOT, "; %,d row%s %s", rows, rows == 1 ? "" : "s", fate);
+  }
+}

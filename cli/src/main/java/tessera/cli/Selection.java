@@ -1,0 +1,106 @@
+package tessera.cli;
+
+import static java.util.stream.Collectors.joining;
+
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+import tessera.client.Query;
+import tessera.index.Json;
+import tessera.index.schema.Field;
+import tessera.index.schema.Schema;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.DecimalNode;
+import tools.jackson.databind.node.ObjectNode;
+import tools.jackson.databind.node.StringNode;
+
+/** The options by which a search or an export chooses its listings, fields and snapshot. */
+final class Selection {
+  private static final Pattern CONDITION =
+      Pattern.compile("(?s)\\s*([^<>=\\s]+)\\s*([<>]=?|=)(.*)");
+  private static final Map<String, String> BOUNDS =
+      Map.of("<", "lt", "<=", "lte", ">", "gt", ">=", "gte");
+
+  @Option(
+      names = "--filter",
+      paramLabel = "CONDITION",
+      description = "Such as brand=Acme or 'price<50'. Of one field's values, any will do.")
+  List<String> filters = new ArrayList<>();
+
+  @Option(names = "--exclude", paramLabel = "CONDITION", description = "Leave out what meets this.")
+  List<String> exclusions = new ArrayList<>();
+
+  @Option(
+      names = "--fields",
+      split = ",",
+      paramLabel = "FIELD",
+      description = "Give only these, and the id.")
+  List<String> fields = new ArrayList<>();
+
+  @Option(names = "--at", paramLabel = "SNAPSHOT", description = "Default: one with every write.")
+  @Nullable Long at;
+
+  Query query(String words, Schema schema) {
+    return Query.of(words)
+        .with("filter", entries(filters, /* narrowing= */ true, schema))
+        .with("exclude", entries(exclusions, /* narrowing= */ false, schema))
+        .with("fields", fields.isEmpty() ? null : fields);
+  }
+
+  /** The query's snapshot. */
+  Query onTerms(Query query) {
+    return at == null ? query.fresh() : query.at(at);
+  }
+
+  /** A filter's bounds on one field make one range. An exclusion's each stand alone. */
+  private static ObjectNode entries(List<String> conditions, boolean narrowing, Schema schema) {
+    ObjectNode entries = Json.MAPPER.createObjectNode();
+    for (String condition : conditions) {
+      Matcher parts = CONDITION.matcher(condition);
+      if (!parts.matches()) {
+        throw new Failure("'" + condition + "' is not a condition such as brand=Acme or price<50");
+      }
+      Field field = field(parts.group(1), schema);
+      JsonNode value = value(parts.group(3).strip(), field);
+      String bound = BOUNDS.get(parts.group(2));
+      ArrayNode anyOf = entries.withArrayProperty(field.name());
+      if (!narrowing || anyOf.isEmpty() || (bound == null && !anyOf.get(0).isObject())) {
+        anyOf.add(bound == null ? value : entries.objectNode().set(bound, value));
+      } else if (bound != null && anyOf.get(0) instanceof ObjectNode range && !range.has(bound)) {
+        range.set(bound, value);
+      } else {
+        throw new Failure("give " + field.name() + " either values, or each bound once");
+      }
+    }
+    return entries;
+  }
+
+  private static Field field(String name, Schema schema) {
+    return schema
+        .field(name)
+        .orElseThrow(
+            () ->
+                new Failure(
+                    "the schema has no field %s, only %s"
+                        .formatted(
+                            name,
+                            schema.fields().stream().map(Field::name).collect(joining(", ")))));
+  }
+
+  private static JsonNode value(String text, Field field) {
+    try {
+      return switch (field.type()) {
+        case ID, TEXT, KEYWORD, TIME -> StringNode.valueOf(text);
+        case DECIMAL, INTEGER, NUMBER -> DecimalNode.valueOf(new BigDecimal(text));
+      };
+    } catch (NumberFormatException e) {
+      throw new Failure(field.name() + " is compared with a number such as 19.99, not " + text);
+    }
+  }
+}

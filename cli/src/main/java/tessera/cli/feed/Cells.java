@@ -1,0 +1,56 @@
+package tessera.cli.feed;
+
+import java.util.regex.Pattern;
+import tessera.index.Json;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.StringNode;
+
+/**
+ * How text and lists are written in a table, and read back. A list is a JSON array. Text that a
+ * spreadsheet would take for a formula, a number or a date gets an apostrophe in front.
+ */
+final class Cells {
+  private static final String GUARD = "'";
+  private static final String LIST = "\\[\\s*[\"\\]]";
+  private static final String FORMULA = "[=+\\-@＝＋－＠]";
+  private static final String NUMBER_OR_DATE = "[(\\p{Sc}.]*\\d[\\d\\p{Sc} .,:/%)eE+-]*$";
+  private static final String WORD = "(?i:true|false|(grand |sub)?total:?)$";
+  private static final Pattern STARTS_LIST = Pattern.compile(LIST);
+  private static final Pattern NEEDS_GUARD =
+      Pattern.compile("'*+(" + String.join("|", "$", FORMULA, LIST, NUMBER_OR_DATE, WORD) + ")");
+
+  private Cells() {}
+
+  static String write(JsonNode value) {
+    if (!value.isString()) {
+      return value.toString();
+    }
+    return needsGuard(value.asString()) ? GUARD + value.asString() : value.asString();
+  }
+
+  static boolean isGuarded(String cell) {
+    return cell.startsWith(GUARD) && needsGuard(cell.substring(GUARD.length()));
+  }
+
+  /** The text or list in a cell that is not blank. */
+  static JsonNode read(String cell) {
+    if (isGuarded(cell)) {
+      return StringNode.valueOf(cell.substring(GUARD.length()));
+    }
+    String text = cell.strip();
+    if (text.endsWith("]") && STARTS_LIST.matcher(text).lookingAt()) {
+      try {
+        return Json.MAPPER.readTree(text);
+      } catch (JacksonException prose) {
+        return StringNode.valueOf(text);
+      }
+    }
+    return StringNode.valueOf(text);
+  }
+
+  private static boolean needsGuard(String text) {
+    String unguarded = text.startsWith(GUARD) ? text.replaceFirst("^'+", "") : text;
+    return unguarded.strip().length() < unguarded.length() || NEEDS_GUARD.matcher(text).lookingAt();
+  }
+}

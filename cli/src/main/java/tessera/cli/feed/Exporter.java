@@ -1,0 +1,90 @@
+package tessera.cli.feed;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletionService;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorCompletionService;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicLong;
+import tessera.client.ExportStream;
+import tessera.client.Listing;
+import tessera.client.Query;
+import tessera.client.Tessera;
+
+/** Writes one snapshot's matches to a file, reading its parts from several replicas at once. */
+public final class Exporter {
+  private static final int RUN_CHARS = 1 << 18;
+
+  private final Tessera tessera;
+  private final Layout layout;
+  private final Progress progress;
+  private final AtomicLong written = new AtomicLong();
+
+  /** The columns matter only to a table. */
+  public Exporter(Tessera tessera, Format format, List<String> columns, Progress progress)
+      throws IOException {
+    this.tessera = tessera;
+    this.layout = Layout.of(format, columns);
+    this.progress = progress;
+  }
+
+  /** Returns the number of listings. The query must name its snapshot. */
+  public long run(Query query, int parts, Path file) throws IOException, InterruptedException {
+    try (var output = new Output(file)) {
+      output.write(layout.start());
+      copyParts(query, parts, output);
+      output.write(layout.end());
+      output.finish();
+    }
+    return written.get();
+  }
+
+  private void copyParts(Query query, int parts, Output output)
+      throws IOException, InterruptedException {
+    try (ExecutorService threads = Executors.newFixedThreadPool(parts)) {
+      CompletionService<Query> copies = new ExecutorCompletionService<>(threads);
+      try {
+        for (int i = 0; i < parts; i++) {
+          Query part = query.part(i, parts);
+          var _ = copies.submit(() -> copy(part, output));
+        }
+        for (int i = 0; i < parts; i++) {
+          copies.take().get();
+        }
+      } catch (ExecutionException e) {
+        throw new IOException("the export failed", e.getCause());
+      } finally {
+        threads.shutdownNow();
+      }
+    }
+  }
+
+  private Query copy(Query part, Output output) throws IOException {
+    List<Listing> run = new ArrayList<>();
+    long chars = 0;
+    try (ExportStream listings = tessera.export(part)) {
+      for (Listing listing : listings) {
+        run.add(listing);
+        chars += listing.toString().length();
+        if (chars >= RUN_CHARS) {
+          write(run, output);
+          chars = 0;
+        }
+      }
+    }
+    write(run, output);
+    return part;
+  }
+
+  private void write(List<Listing> run, Output output) throws IOException {
+    if (!run.isEmpty()) {
+      output.writeItems(layout.items().of(run), layout.separator());
+      progress.update(written.addAndGet(run.size()), "");
+      run.clear();
+    }
+  }
+}

@@ -1,0 +1,87 @@
+package tessera.cli.feed;
+
+import static tessera.cli.feed.Dialect.DecimalMark.COMMA;
+import static tessera.cli.feed.Dialect.DecimalMark.POINT;
+
+import java.math.BigDecimal;
+import java.text.Normalizer;
+import java.util.Currency;
+import java.util.EnumMap;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import tessera.cli.feed.Dialect.DecimalMark;
+
+/**
+ * A number as people write it, with every meaning that it could have.
+ *
+ * @param currency the sign or code beside it, in upper case; empty if there is none
+ * @param readings its JSON, by each decimal mark with which it makes sense
+ */
+record Numeral(String currency, Map<DecimalMark, String> readings) {
+  private static final int MAX_CHARS = 1000;
+  private static final Pattern PARTS =
+      Pattern.compile(
+          "(?<sign>[+-]?) *(?<before>[\\p{L}\\p{Sc}]*) *(?<late>-?)"
+              + "(?<digits>[.,]?\\d(?:[\\d.,' ]*\\d)?)(?<exponent>[eE][+-]?\\d{1,9})?"
+              + " *(?<after>[\\p{L}\\p{Sc}]*)");
+  private static final Map<DecimalMark, Pattern> DIGITS =
+      Map.of(POINT, digits(",", "\\."), COMMA, digits(".", ","));
+  private static final Pattern SIGN = Pattern.compile("[A-Z]{0,3}\\p{Sc}");
+  private static final Set<String> CODES =
+      Stream.concat(
+              Currency.availableCurrencies().map(Currency::getCurrencyCode),
+              Stream.of("KR", "ZŁ", "KČ", "FT", "LEI", "FR", "円", "元"))
+          .collect(Collectors.toUnmodifiableSet());
+
+  static Optional<Numeral> parse(String text) {
+    if (text.length() > MAX_CHARS) {
+      return Optional.empty();
+    }
+    String plain = Normalizer.normalize(text, Normalizer.Form.NFKC).strip();
+    Matcher parts = PARTS.matcher(plain.replace('−', '-').replace('’', '\''));
+    if (!parts.matches() || hasBoth(parts, "before", "after") || hasBoth(parts, "sign", "late")) {
+      return Optional.empty();
+    }
+    String currency = (parts.group("before") + parts.group("after")).toUpperCase(Locale.ROOT);
+    if (!currency.isEmpty() && !CODES.contains(currency) && !SIGN.matcher(currency).matches()) {
+      return Optional.empty();
+    }
+    String sign = (parts.group("sign") + parts.group("late")).equals("-") ? "-" : "";
+    String exponent = parts.group("exponent") == null ? "" : parts.group("exponent");
+    Map<DecimalMark, String> readings = new EnumMap<>(DecimalMark.class);
+    DIGITS.forEach(
+        (mark, pattern) -> {
+          Matcher digits = pattern.matcher(parts.group("digits"));
+          if (digits.matches()) {
+            readings.put(mark, sign + json(digits) + exponent);
+          }
+        });
+    return readings.isEmpty() ? Optional.empty() : Optional.of(new Numeral(currency, readings));
+  }
+
+  private static boolean hasBoth(Matcher parts, String one, String other) {
+    return !parts.group(one).isEmpty() && !parts.group(other).isEmpty();
+  }
+
+  /** Whole digits may be in threes, or in twos and a last three as in India. */
+  private static Pattern digits(String group, String mark) {
+    String grouped = "[1-9]\\d{0,2}(?<by>[" + group + "' ])(?:\\d{2,3}\\k<by>)*\\d{3}";
+    return Pattern.compile("(?<whole>\\d*|" + grouped + ")(?:" + mark + "(?<fraction>\\d+))?");
+  }
+
+  private static String json(Matcher digits) {
+    String whole = digits.group("whole");
+    if (digits.group("by") != null) {
+      whole = whole.replace(digits.group("by"), "");
+    } else if (whole.isEmpty() || whole.startsWith("0")) {
+      whole = new BigDecimal("0" + whole).toString();
+    }
+    return digits.group("fraction") == null ? whole : whole + "." + digits.group("fraction");
+  }
+}

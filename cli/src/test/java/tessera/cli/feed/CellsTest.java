@@ -1,0 +1,31 @@
+package tessera.cli.feed;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.constraints.Chars;
+import net.jqwik.api.constraints.StringLength;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.node.StringNode;
+
+class CellsTest {
+  @Property(tries = 20_000)
+  void anyTextIsReadBackAsItWas(
+      @ForAll
+          @Chars({'\'', '=', '1', 'a', ' ', '\n', '[', ']', '"', '.', '\u2003'})
+          @StringLength(max = 6)
+          String text) {
+    String cell = Cells.write(StringNode.valueOf(text));
+    assertThat(cell).isNotBlank();
+    assertThat(Cells.read(cell).stringValue()).isEqualTo(text);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"=A1", "+1", "-x", "@x", "\t=A1", "007", "4006381333931", "1e5", "3/4", "TRUE"})
+  void whatASpreadsheetWouldConvertIsGuarded(String text) {
+    assertThat(Cells.write(StringNode.valueOf(text))).isEqualTo("'" + text);
+  }
+}
