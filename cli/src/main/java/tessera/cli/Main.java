@@ -33,6 +33,7 @@ import tessera.cluster.net.Address;
       StatusCommand.class,
       BackupCommand.class,
       RestoreCommand.class,
+      SetCommand.class,
       HandoverCommand.class,
       RecoverCommand.class
     })
@@ -83,7 +84,7 @@ public final class Main {
         .setExecutionExceptionHandler(Main::failed);
   }
 
-  private static <T> ITypeConverter<T> converter(Function<String, T> parser) {
+  static <T> ITypeConverter<T> converter(Function<String, T> parser) {
     return text -> {
       try {
         return parser.apply(text);

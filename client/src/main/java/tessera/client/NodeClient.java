@@ -103,6 +103,18 @@ public final class NodeClient implements AutoCloseable {
     return call(Request.json(method, target, body));
   }
 
+  /** The limits and the schema in the node's newest snapshot. */
+  public Reply config() throws IOException {
+    return send("GET", "/v1/config", "");
+  }
+
+  /**
+   * Changes the cluster's limits. The JSON has those of the members of {@code limits} that change.
+   */
+  public Reply setLimits(String json) throws IOException {
+    return send("PATCH", "/v1/config/limits", json);
+  }
+
   /** Closes its connections, failing any call in progress. */
   @Override
   public void close() {

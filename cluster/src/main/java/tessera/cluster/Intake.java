@@ -9,6 +9,7 @@ import tessera.cluster.env.Message;
 import tessera.cluster.env.Message.Bounced;
 import tessera.cluster.env.Message.Forward;
 import tessera.cluster.env.Message.Forwarded;
+import tessera.cluster.env.Message.Reconfigure;
 import tessera.cluster.env.Self;
 import tessera.cluster.primary.Primary;
 import tessera.index.Refusal;
@@ -67,6 +68,17 @@ final class Intake {
             () -> Batch.parse(write.body(), write.key(), schema),
             batch -> submit(write.id(), batch, finish),
             failure -> finish.accept(new Forwarded(write.id(), refusalFor(failure))));
+  }
+
+  /** As for a batch. A change is never shed, since it may be what ends an overload. */
+  void take(Reconfigure request, Consumer<Message> reply) {
+    writer()
+        .ifPresentOrElse(
+            open ->
+                open.reconfigure(
+                    request.change(),
+                    outcome -> reply.accept(new Forwarded(request.id(), outcome))),
+            () -> reply.accept(new Bounced(request.id())));
   }
 
   private void submit(long id, Batch batch, Consumer<Message> finish) {

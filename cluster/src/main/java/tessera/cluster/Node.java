@@ -37,6 +37,7 @@ import tessera.cluster.env.Message.Opinion;
 import tessera.cluster.env.Message.Outdated;
 import tessera.cluster.env.Message.Probe;
 import tessera.cluster.env.Message.Pulse;
+import tessera.cluster.env.Message.Reconfigure;
 import tessera.cluster.env.Message.Succeed;
 import tessera.cluster.env.Network;
 import tessera.cluster.env.Network.Envelope;
@@ -166,6 +167,7 @@ public final class Node implements Network.Listener, AutoCloseable {
       case AskLatest ask ->
           parts.latest().find(token -> self.send(from, new Latest(ask.id(), token)));
       case Forward write -> intake.take(write, reply -> self.send(from, reply));
+      case Reconfigure request -> intake.take(request, reply -> self.send(from, reply));
       case Forwarded _, Bounced _ -> writes.onReply(envelope.message());
       case AskChunk ask -> files.onAskChunk(from, ask);
       case AskListing ask -> files.onAskListing(from, ask);

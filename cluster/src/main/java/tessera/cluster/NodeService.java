@@ -5,6 +5,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tessera.cluster.post.Parts;
 import tessera.index.segment.CorruptDataException;
+import tessera.store.ConfigChange;
 import tessera.store.read.Snapshot;
 import tessera.store.write.WriteOutcome;
 
@@ -25,6 +26,11 @@ record NodeService(
   @Override
   public CompletableFuture<WriteOutcome> write(byte[] ndjson, @Nullable String idempotencyKey) {
     return writes.write(ndjson, idempotencyKey);
+  }
+
+  @Override
+  public CompletableFuture<WriteOutcome> reconfigure(ConfigChange change) {
+    return writes.reconfigure(change);
   }
 
   @Override

@@ -3,6 +3,7 @@ package tessera.cluster;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import tessera.index.segment.CorruptDataException;
+import tessera.store.ConfigChange;
 import tessera.store.read.Snapshot;
 import tessera.store.write.WriteOutcome;
 
@@ -19,6 +20,9 @@ public interface Service {
 
   /** Commits a batch, here or through the primary. Always completes, within some seconds. */
   CompletableFuture<WriteOutcome> write(byte[] ndjson, @Nullable String idempotencyKey);
+
+  /** Commits a change of the configuration, as {@link #write} does a batch. */
+  CompletableFuture<WriteOutcome> reconfigure(ConfigChange change);
 
   boolean isServing();
 

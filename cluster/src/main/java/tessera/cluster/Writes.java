@@ -8,17 +8,21 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 import tessera.cluster.env.Message;
 import tessera.cluster.env.Message.Ask;
 import tessera.cluster.env.Message.Bounced;
 import tessera.cluster.env.Message.Forward;
 import tessera.cluster.env.Message.Forwarded;
+import tessera.cluster.env.Message.Reconfigure;
 import tessera.cluster.env.Pace;
 import tessera.cluster.env.Self;
 import tessera.cluster.fresh.Freshness;
 import tessera.cluster.group.Member;
 import tessera.index.Refusal.Code;
+import tessera.store.ConfigChange;
 import tessera.store.write.WriteOutcome;
 
 /**
@@ -35,8 +39,9 @@ final class Writes {
   /** A primary that has not vouched for this long is sent nothing, which keeps outcomes certain. */
   private static final Duration DOUBTED = Duration.ofSeconds(1);
 
+  /** A batch or a change of the configuration, as its message under any id. */
   private record Write(
-      byte[] body, @Nullable String key, long arrivedAt, CompletableFuture<WriteOutcome> result) {}
+      LongFunction<Message> request, long arrivedAt, Consumer<WriteOutcome> done) {}
 
   private static final class Sent {
     final Write write;
@@ -71,7 +76,19 @@ final class Writes {
       return CompletableFuture.completedFuture(WriteBudget.SPENT);
     }
     CompletableFuture<WriteOutcome> result = new CompletableFuture<>();
-    self.loop().execute(() -> route(new Write(body, key, self.now(), result)));
+    send(
+        id -> new Forward(id, body, key),
+        outcome -> {
+          budget.giveBack(body);
+          result.complete(outcome);
+        });
+    return result;
+  }
+
+  /** Any thread. */
+  CompletableFuture<WriteOutcome> reconfigure(ConfigChange change) {
+    CompletableFuture<WriteOutcome> result = new CompletableFuture<>();
+    send(id -> new Reconfigure(id, change), result::complete);
     return result;
   }
 
@@ -120,18 +137,25 @@ final class Writes {
     return self.primary().filter(primary -> !self.isUnreachable(primary));
   }
 
+  private void send(LongFunction<Message> request, Consumer<WriteOutcome> done) {
+    self.loop().execute(() -> route(new Write(request, self.now(), done)));
+  }
+
   private void route(Write write) {
     Optional<Member> primary = primary();
     if (primary.isEmpty() || freshness.silentNanos() >= DOUBTED.toNanos()) {
       hold(write);
       return;
     }
-    Forward forward = new Forward(self.nextId(), write.body(), write.key());
-    sent.put(forward.id(), new Sent(write, primary.get(), self.now() + TIMEOUT.toNanos()));
-    if (primary.get().name().equals(self.name())) {
-      intake.take(forward, this::onReply);
+    long id = self.nextId();
+    Message request = write.request().apply(id);
+    sent.put(id, new Sent(write, primary.get(), self.now() + TIMEOUT.toNanos()));
+    if (!primary.get().name().equals(self.name())) {
+      self.send(primary.get(), request);
+    } else if (request instanceof Forward batch) {
+      intake.take(batch, this::onReply);
     } else {
-      self.send(primary.get(), forward);
+      intake.take((Reconfigure) request, this::onReply);
     }
   }
 
@@ -151,7 +175,6 @@ final class Writes {
   }
 
   private void finish(Write write, WriteOutcome outcome) {
-    budget.giveBack(write.body());
-    write.result().complete(outcome);
+    write.done().accept(outcome);
   }
 }

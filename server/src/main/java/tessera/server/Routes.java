@@ -23,6 +23,7 @@ import tessera.server.http.Endpoint;
 import tessera.server.http.Exchange;
 import tessera.server.http.Problem;
 import tessera.server.http.Response;
+import tessera.server.read.Configs;
 import tessera.server.read.Exports;
 import tessera.server.read.Gets;
 import tessera.server.read.Schemas;
@@ -74,6 +75,10 @@ final class Routes implements Application {
     add(SEARCH, "GET", "/metrics", "metrics", admin::metrics);
     add(ADMIN, "POST", "/v1/cluster/handover", "handover", admin::handOver);
     add(ADMIN, "POST", "/v1/cluster/recover", "recover", admin::recover);
+
+    var changes = new Reconfigurations(service);
+    add(SEARCH, "GET", "/v1/config", "config", new Configs(service)::get);
+    add(ADMIN, "PATCH", "/v1/config/limits", "set_limits", changes::setLimits);
   }
 
   @Override

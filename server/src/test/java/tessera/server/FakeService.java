@@ -42,7 +42,10 @@ import tessera.index.segment.IndexView;
 import tessera.index.segment.LiveSegment;
 import tessera.index.segment.Segment;
 import tessera.index.segment.SegmentBuilder;
+import tessera.store.Config;
+import tessera.store.ConfigChange;
 import tessera.store.Inventory;
+import tessera.store.Limits;
 import tessera.store.StoreStats;
 import tessera.store.Token;
 import tessera.store.log.Epoch;
@@ -51,6 +54,8 @@ import tessera.store.write.WriteOutcome;
 
 /** A node with no cluster and no disk: each commit is one real segment. It counts its pins. */
 final class FakeService implements Service {
+  volatile Config config = new Config(Schema.listings().toJson(), Limits.DEFAULT);
+
   static final long CLUSTER_ID = 77;
   private static final Schema SCHEMA = Schema.listings();
   private static final Epoch EPOCH = new Epoch(3);
@@ -217,6 +222,12 @@ final class FakeService implements Service {
   }
 
   @Override
+  public CompletableFuture<WriteOutcome> reconfigure(ConfigChange change) {
+    config = change.applyTo(config);
+    return completedFuture(new WriteOutcome.Saved(new Token(1, EPOCH, 1042), List.of()));
+  }
+
+  @Override
   public CompletableFuture<String> forceRecovery() {
     return completedFuture("survivor");
   }
@@ -248,6 +259,11 @@ final class FakeService implements Service {
       }
       onIndexUse.run();
       return view;
+    }
+
+    @Override
+    public Config config() {
+      return config;
     }
 
     @Override

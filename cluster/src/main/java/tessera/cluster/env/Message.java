@@ -9,6 +9,7 @@ import tessera.cluster.Role;
 import tessera.cluster.group.Member;
 import tessera.cluster.group.Roster;
 import tessera.store.Blob;
+import tessera.store.ConfigChange;
 import tessera.store.Image;
 import tessera.store.Token;
 import tessera.store.log.LogId;
@@ -31,7 +32,7 @@ public sealed interface Message {
   default Channel channel() {
     return switch (this) {
       case Append _ -> Channel.LOG;
-      case Forward _ -> Channel.WRITES;
+      case Forward _, Reconfigure _ -> Channel.WRITES;
       case Chunk _ -> Channel.BULK;
       default -> Channel.CONTROL;
     };
@@ -204,6 +205,11 @@ public sealed interface Message {
 
   /** A client's batch, on its way to the primary. */
   record Forward(long id, byte[] body, @Nullable String key) implements Message {}
+
+  /**
+   * An operator's change, on its way to the primary, which answers as it does a {@link Forward}.
+   */
+  record Reconfigure(long id, ConfigChange change) implements Message {}
 
   /** The primary's answer to a {@link Forward}. */
   record Forwarded(long id, WriteOutcome outcome) implements Message {}

@@ -119,7 +119,7 @@ class CodecTest {
       return arbitrary(pick(kind.getPermittedSubclasses()));
     }
     return switch (kind.getSimpleName()) {
-      case "long" -> random.nextLong() >> random.nextInt(64);
+      case "long", "Long" -> random.nextLong() >> random.nextInt(64);
       case "int" -> random.nextInt();
       case "boolean" -> random.nextBoolean();
       case "String" -> pick(new String[] {"", "node-1", "Straße 日本 🫖"});

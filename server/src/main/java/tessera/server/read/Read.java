@@ -15,6 +15,7 @@ import tessera.index.segment.IndexView;
 import tessera.server.http.Exchange;
 import tessera.server.http.Problem;
 import tessera.server.http.Response;
+import tessera.store.Config;
 import tessera.store.Token;
 import tessera.store.read.Snapshot;
 
@@ -110,6 +111,10 @@ final class Read {
 
   IndexView index() {
     return snapshot.index();
+  }
+
+  Config config() {
+    return snapshot.config();
   }
 
   /** Runs a stage of the read on this thread. If it throws, the read ends with the reason. */

@@ -26,6 +26,7 @@ public final class ClusterSimulation {
                   "forced recoveries",
                   "changes of standbys",
                   "handovers done",
+                  "changes of limits",
                   "merges replayed",
                   "commits with patches in place",
                   "merges that carry patches over",

@@ -39,7 +39,9 @@ enum Fault {
   COORDINATOR_CUT_OFF,
   /** Calls fail, land late or land without an answer. */
   COORDINATOR_UNRELIABLE,
-  HANDOVER;
+  HANDOVER,
+  /** An operator sets other limits. */
+  NEW_LIMITS;
 
   String label() {
     return name().toLowerCase(Locale.ROOT).replace('_', ' ');

@@ -19,6 +19,7 @@ import java.util.stream.Stream;
 import tessera.cluster.env.Message;
 import tessera.cluster.env.Message.Channel;
 import tessera.sim.cluster.Cluster;
+import tessera.sim.cluster.Layout;
 import tessera.sim.cluster.Machine;
 import tessera.sim.cluster.Machine.Loss;
 import tessera.sim.world.Dice;
@@ -30,7 +31,9 @@ import tessera.sim.world.SimulatedLoop;
 import tessera.sim.world.SimulatedNetwork;
 import tessera.sim.world.SimulatedNetwork.Packet;
 import tessera.sim.world.Tear;
+import tessera.store.Limits;
 import tessera.store.env.Loop.Lane;
+import tessera.store.write.WriteOutcome;
 
 /** Carries out each kind of fault. Each method returns what ends the fault. */
 final class Injector {
@@ -64,7 +67,7 @@ final class Injector {
   Optional<Runnable> inject(Fault fault, Machine victim) {
     boolean possible =
         switch (fault) {
-          case PAUSE, SUSPEND, CLOCK_JUMP, STALL, HANDOVER -> victim.isRunning();
+          case PAUSE, SUSPEND, CLOCK_JUMP, STALL, HANDOVER, NEW_LIMITS -> victim.isRunning();
           case EMPTY_DISK, ROTTEN_FILE -> model.allows(victim, Loss.EMPTY);
           case OLD_DISK, FLIPPED_BYTE -> model.allows(victim, Loss.OLD);
           default -> true;
@@ -103,6 +106,7 @@ final class Injector {
       case COORDINATOR_DOWN -> failCalls(_ -> true);
       case COORDINATOR_CUT_OFF -> failCalls(call -> call.node().equals(victim.name()));
       case COORDINATOR_UNRELIABLE -> garbleCalls();
+      case NEW_LIMITS -> once(() -> setLimits(victim));
       case HANDOVER -> once(() -> handOver(victim, dice.pick(cluster.machines())));
     };
   }
@@ -232,6 +236,19 @@ final class Injector {
     Predicate<Call> calls =
         call -> (!changesOnly || call.kind() == Kind.COMPARE_AND_SET) && dice.chance(0.6);
     return cluster.coordinator().impose(dice.pick(List.of(Fate.values())), calls)::lift;
+  }
+
+  private void setLimits(Machine through) {
+    Limits limits = Layout.drawLimits(dice);
+    var _ =
+        cluster
+            .setLimits(through, limits)
+            .thenAccept(
+                outcome ->
+                    cluster
+                        .world()
+                        .coverage()
+                        .add("changes of limits", outcome instanceof WriteOutcome.Saved ? 1 : 0));
   }
 
   private void handOver(Machine through, Machine successor) {

@@ -2,6 +2,7 @@ package tessera.sim.client;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import tessera.sim.cluster.Cluster;
 import tessera.sim.cluster.Machine;
@@ -28,7 +29,7 @@ public final class Clients {
   public Clients(Cluster cluster) {
     this.cluster = cluster;
     market = new Market(cluster);
-    diskLimitReachable = cluster.layout().limits().maxPinnedBytes() > 0;
+
     int sellerCount = market.dice.between(1, 4);
     int maxPauseMillis = sellerCount * (int) market.dice.spread(100, 1_500);
     for (int i = 0; i < sellerCount; i++) {
@@ -118,14 +119,15 @@ public final class Clients {
           .startsNanos()
           .forEach(at -> market.history.add(new History.Restart(machine.name(), at)));
     }
-    Limits limits = cluster.layout().limits();
+    // Clients cannot tell when a node took up new limits. The invariants can, and hold it to them.
+    List<Limits> asked = cluster.limitsAsked();
     return Checker.check(
         market.history,
         new Rules(
             Cluster.SCHEMA,
-            limits.maxLag(),
-            limits.pinLease(),
-            limits.maxPinAge(),
-            diskLimitReachable));
+            Collections.max(asked.stream().map(Limits::maxLag).toList()),
+            Collections.min(asked.stream().map(Limits::pinLease).toList()),
+            Collections.min(asked.stream().map(Limits::maxPinAge).toList()),
+            diskLimitReachable || asked.stream().anyMatch(limits -> limits.maxPinnedBytes() > 0)));
   }
 }

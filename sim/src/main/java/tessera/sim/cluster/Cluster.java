@@ -27,6 +27,8 @@ import tessera.sim.world.SimulatedNetwork.Packet;
 import tessera.sim.world.Violation;
 import tessera.sim.world.World;
 import tessera.store.Config;
+import tessera.store.ConfigChange;
+import tessera.store.Limits;
 import tessera.store.Token;
 import tessera.store.read.Snapshot;
 import tessera.store.write.WriteOutcome;
@@ -62,11 +64,13 @@ public final class Cluster {
   private final OneHistory history;
   private final List<Machine> machines = new ArrayList<>();
   private final List<Invariant> invariants = new ArrayList<>();
+  private final List<Limits> limitsAsked = new ArrayList<>();
 
   /** A cluster just after {@code init}, with no node started. */
   public Cluster(World world, Layout layout) {
     this.world = world;
     this.layout = layout;
+    limitsAsked.add(layout.limits());
     Config config = new Config(SCHEMA.toJson(), layout.limits());
     network = new SimulatedNetwork(world);
     coordinator =
@@ -251,6 +255,20 @@ public final class Cluster {
       return saved;
     }
     throw stuck("the write of " + id + " got " + outcome);
+  }
+
+  /** Starts to set all the limits, through this machine. */
+  public CompletableFuture<WriteOutcome> setLimits(Machine through, Limits limits) {
+    limitsAsked.add(limits);
+    var change =
+        new ConfigChange.SetLimits(
+            limits.maxLag(), limits.pinLease(), limits.maxPinAge(), limits.maxPinnedBytes());
+    return through.call(service -> service.reconfigure(change));
+  }
+
+  /** The first limits, and all that may have been in force since. */
+  public List<Limits> limitsAsked() {
+    return List.copyOf(limitsAsked);
   }
 
   /** Pins a snapshot, which the caller closes, or throws the {@link Refusal}. */

@@ -18,15 +18,18 @@ public record Layout(int nodes, int zones, Limits limits, Tuning tuning) {
   }
 
   public static Layout draw(Dice dice) {
-    Limits limits =
-        new Limits(
-            dice.millis(2_000, 5_000),
-            dice.millis(1_000, 4_000),
-            dice.millis(4_000, 12_000),
-            dice.chance(0.5) ? 0 : dice.spread(128 << 10, 1 << 20),
-            1);
+    Limits limits = drawLimits(dice);
     int nodes = dice.pick(List.of(2, 3, 3, 3, 4, 4, 4, 5, 5, 6, 7, 8));
     return new Layout(nodes, dice.between(1, 3), limits, Tunings.draw(dice, List.of(2, 3, 4, 8)));
+  }
+
+  public static Limits drawLimits(Dice dice) {
+    return new Limits(
+        dice.millis(2_000, 5_000),
+        dice.millis(1_000, 4_000),
+        dice.millis(4_000, 12_000),
+        dice.chance(0.5) ? 0 : dice.spread(128 << 10, 1 << 20),
+        1);
   }
 
   public Layout with(Limits other) {

@@ -17,8 +17,9 @@ final class PinsExpire implements Invariant {
   private static final long STALL_NANOS = Duration.ofMillis(200).toNanos();
 
   private final Cluster cluster;
-  private final long limitNanos;
+
   private @Nullable Member watched;
+  private Duration maxAge = Duration.ZERO;
   private long sinceNanos;
   private long seenNanos;
   private long newestSeqThen;
@@ -28,7 +29,6 @@ final class PinsExpire implements Invariant {
 
   PinsExpire(Cluster cluster) {
     this.cluster = cluster;
-    this.limitNanos = cluster.layout().limits().maxPinAge().plus(SLACK).toNanos();
   }
 
   @Override
@@ -41,11 +41,12 @@ final class PinsExpire implements Invariant {
     long nowNanos = cluster.world().nanos();
     if (!primary.equals(watched)
         || nowNanos - seenNanos > STALL_NANOS
+        || !maxAgeOf(store).equals(maxAge)
         || machine.disk().isFilled()
         || !machine.takesPart()
         || !store.committed().epoch().equals(store.promised())) {
       watch(primary, store);
-    } else if (due == null && nowNanos - sinceNanos > limitNanos) {
+    } else if (due == null && nowNanos - sinceNanos > maxAge.plus(SLACK).toNanos()) {
       due = store.last().position();
     } else if (due != null && !due.isAfter(store.committed().position())) {
       if (store.stats().oldestSnapshot() < newestSeqThen) {
@@ -58,8 +59,13 @@ final class PinsExpire implements Invariant {
     seenNanos = nowNanos;
   }
 
+  private static Duration maxAgeOf(Store store) {
+    return store.config().map(config -> config.limits().maxPinAge()).orElse(Duration.ZERO);
+  }
+
   private void watch(Member primary, Store store) {
     watched = primary;
+    maxAge = maxAgeOf(store);
     sinceNanos = cluster.world().nanos();
     newestSeqThen = store.snapshots().newestSeq();
     due = null;

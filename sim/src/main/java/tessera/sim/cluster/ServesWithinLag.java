@@ -4,7 +4,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 
-/** A node that serves has every batch that was committed more than the lag limit ago. */
+/** A node that serves has every batch that was committed more than its own lag limit ago. */
 final class ServesWithinLag implements Invariant {
   private final Cluster cluster;
   private final NavigableMap<Long, Long> firstReachedNanos = new TreeMap<>(Map.of(0L, 0L));
@@ -23,7 +23,8 @@ final class ServesWithinLag implements Invariant {
       return;
     }
     long lagNanos = nowNanos - lacking.getValue();
-    if (lagNanos > cluster.layout().limits().maxLag().toNanos() && machine.isServing()) {
+    if (machine.isServing()
+        && lagNanos > machine.store().config().orElseThrow().limits().maxLag().toNanos()) {
       throw cluster.stuck(
           "%s serves without seq %d, committed %.3f s ago"
               .formatted(machine, lacking.getKey(), lagNanos / 1e9));

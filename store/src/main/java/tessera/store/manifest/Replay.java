@@ -127,9 +127,13 @@ final class Replay {
   }
 
   private void configure(Edit.Configure configure) {
-    require(settings == null, "configures the cluster again");
+    if (settings == null) {
+      reclaimed = new Edit.Reclaim(record.id().position(), seq);
+    } else {
+      seq += configure.config().answersAs(settings.config()) ? 0 : 1;
+      turnoverBytes += record.bytes().length;
+    }
     settings = Manifest.Settings.of(configure.config());
-    reclaimed = new Edit.Reclaim(record.id().position(), seq);
   }
 
   private void lead(Edit.Lead lead) {

@@ -23,6 +23,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.index.Refusal;
 import tessera.index.segment.IndexView;
+import tessera.store.Config;
 import tessera.store.Inventory;
 import tessera.store.Token;
 import tessera.store.file.DataFile;
@@ -255,6 +256,11 @@ public final class KeptStates implements Snapshots {
     @Override
     public IndexView index() {
       return state.index();
+    }
+
+    @Override
+    public Config config() {
+      return state.manifest().config();
     }
 
     @Override

@@ -1,6 +1,7 @@
 package tessera.store.read;
 
 import tessera.index.segment.IndexView;
+import tessera.store.Config;
 import tessera.store.Token;
 
 /**
@@ -11,6 +12,9 @@ public interface Snapshot extends AutoCloseable {
   Token token();
 
   IndexView index();
+
+  /** The configuration that was in force in this state. */
+  Config config();
 
   /**
    * Whether this node has let the state go, so that the reader must close. The snapshot may live

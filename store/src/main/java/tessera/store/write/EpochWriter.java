@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.store.Blob;
+import tessera.store.ConfigChange;
 import tessera.store.blob.BlobStore;
 import tessera.store.env.DiskFullException;
 import tessera.store.file.Host;
@@ -40,6 +41,7 @@ public final class EpochWriter implements Writer {
   private final Answers answers;
   private final Flusher flusher;
   private final Merges merges;
+  private final Reconfigurer reconfigurer;
   private boolean forcingReclaims;
   private Phase phase = Phase.WAITING;
   private Edit.@Nullable Group unloggedGroup;
@@ -55,6 +57,7 @@ public final class EpochWriter implements Writer {
     this.answers = new Answers(host, tail, clusterId);
     this.flusher = new Flusher(host, tail, answers, () -> servedMillis, this::advance);
     this.merges = new Merges(host, tail, blobs, this::advance);
+    this.reconfigurer = new Reconfigurer(host, tail, clusterId);
     host.jobs().after(TICK, this::tick);
   }
 
@@ -94,9 +97,21 @@ public final class EpochWriter implements Writer {
   }
 
   @Override
+  public void reconfigure(ConfigChange change, Consumer<WriteOutcome> done) {
+    if (phase == Phase.SERVING) {
+      reconfigurer.add(change, done);
+      advance();
+    } else {
+      reconfigurer.refuse(done, UNAVAILABLE, "the primary is changing");
+    }
+  }
+
+  @Override
   public boolean isDrained() {
     return phase == Phase.CLOSED
-        || (flusher.isEmpty() && tail.committed().seq() == tail.staged().seq());
+        || (flusher.isEmpty()
+            && reconfigurer.isEmpty()
+            && tail.committed().seq() == tail.staged().seq());
   }
 
   @Override
@@ -163,6 +178,7 @@ public final class EpochWriter implements Writer {
       phase = Phase.CLOSED;
       flusher.refuseAll("the primary has changed");
       answers.close();
+      reconfigurer.close();
       merges.close();
       tail.close();
     }
@@ -176,6 +192,7 @@ public final class EpochWriter implements Writer {
   public void onCommit() {
     committedSinceTick = true;
     answers.release();
+    reconfigurer.release();
     planMerges();
     advance();
   }
@@ -186,6 +203,7 @@ public final class EpochWriter implements Writer {
       return;
     }
     merges.logReady();
+    reconfigurer.logQueued();
     if (tail.isSound()) {
       flusher.flushIfDue();
     } else {

@@ -3,6 +3,7 @@ package tessera.store.write;
 import java.util.List;
 import java.util.function.Consumer;
 import tessera.store.Blob;
+import tessera.store.ConfigChange;
 import tessera.store.log.Position;
 
 /**
@@ -21,7 +22,14 @@ public interface Writer {
    */
   void submit(Batch batch, Consumer<WriteOutcome> done);
 
-  /** Whether no batch is queued, being flushed or uncommitted. */
+  /**
+   * Logs a change of the configuration, as soon as no flush is under way. {@code done} runs exactly
+   * once, as for a batch. Its token names the first snapshot that has the change, if that took a
+   * seq.
+   */
+  void reconfigure(ConfigChange change, Consumer<WriteOutcome> done);
+
+  /** Whether no batch or change is queued, being flushed or uncommitted. */
   boolean isDrained();
 
   /** Whether it is refusing batches because so many parts await merging. */

@@ -1,0 +1,83 @@
+package tessera.server;
+
+import static tessera.index.Refusal.Code.INVALID_REQUEST;
+
+import java.time.Duration;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
+import tessera.cluster.Service;
+import tessera.index.Json;
+import tessera.server.http.Arguments;
+import tessera.server.http.Exchange;
+import tessera.server.http.Problem;
+import tessera.server.http.Response;
+import tessera.store.ConfigChange;
+import tessera.store.write.WriteOutcome;
+
+/** Passes operators' changes of the configuration to the service. */
+final class Reconfigurations {
+  /** A few heartbeats. Under that no node could ever serve, and nobody means it. */
+  private static final long MIN_MILLIS = 500;
+
+  private static final long MAX_MILLIS = Duration.ofDays(365).toMillis();
+
+  /**
+   * A merge may retire a quarter of the limit, so with next to none, merges and then writes stop.
+   */
+  private static final long MIN_PINNED_BYTES = 1 << 20;
+
+  private static final long MAX_PINNED_BYTES = 1L << 60;
+
+  private final Service service;
+
+  Reconfigurations(Service service) {
+    this.service = service;
+  }
+
+  void setLimits(Exchange exchange) {
+    Arguments arguments = Arguments.of(exchange);
+    var change =
+        new ConfigChange.SetLimits(
+            takeDuration(arguments, "max_lag_ms"), takeDuration(arguments, "pin_lease_ms"),
+            takeDuration(arguments, "max_pin_age_ms"), takePinnedBytes(arguments));
+    arguments.refuseRest();
+    if (change.equals(new ConfigChange.SetLimits(null, null, null, null))) {
+      throw INVALID_REQUEST.because(
+          "body: needs max_lag_ms, pin_lease_ms, max_pin_age_ms or max_pinned_bytes");
+    }
+    submit(exchange, change);
+  }
+
+  private void submit(Exchange exchange, ConfigChange change) {
+    exchange.respondWhen(service.reconfigure(change), Reconfigurations::answer);
+  }
+
+  private static Response answer(WriteOutcome outcome) {
+    return switch (outcome) {
+      case WriteOutcome.Saved saved ->
+          Response.json(
+              Json.MAPPER
+                  .createObjectNode()
+                  .put("seq", saved.token().seq())
+                  .put("token", saved.token().encode()));
+      case WriteOutcome.Refused(var code, var detail) -> Problem.of(code, detail).toResponse();
+    };
+  }
+
+  private static @Nullable Duration takeDuration(Arguments arguments, String name) {
+    OptionalLong millis = arguments.takeNumber(name, MAX_MILLIS);
+    if (millis.orElse(MIN_MILLIS) < MIN_MILLIS) {
+      throw INVALID_REQUEST.because(name + ": must be at least " + MIN_MILLIS + " ms");
+    }
+    return millis.isPresent() ? Duration.ofMillis(millis.getAsLong()) : null;
+  }
+
+  private static @Nullable Long takePinnedBytes(Arguments arguments) {
+    OptionalLong bytes = arguments.takeNumber("max_pinned_bytes", MAX_PINNED_BYTES);
+    if (bytes.orElse(0) > 0 && bytes.getAsLong() < MIN_PINNED_BYTES) {
+      throw INVALID_REQUEST.because(
+          "max_pinned_bytes: must be at least 1 MiB, or 0 for half of the free space");
+    }
+    return bytes.isPresent() ? bytes.getAsLong() : null;
+  }
+}

@@ -1,0 +1,45 @@
+package tessera.server.read;
+
+import tessera.cluster.ReadTerms;
+import tessera.cluster.Service;
+import tessera.index.Json;
+import tessera.server.http.Arguments;
+import tessera.server.http.Exchange;
+import tessera.server.http.Response;
+import tessera.store.Config;
+import tessera.store.Limits;
+import tessera.store.Token;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Answers with a snapshot's configuration, on the event loop. */
+public final class Configs {
+  private final Service service;
+
+  public Configs(Service service) {
+    this.service = service;
+  }
+
+  public void get(Exchange exchange) {
+    Arguments arguments = Arguments.of(exchange);
+    ReadTerms terms = Terms.take(arguments, null, /* newest= */ false);
+    arguments.refuseRest();
+    Read.start(
+        service, exchange, terms, read -> read.answer(describe(read.token(), read.config())));
+  }
+
+  private static Response describe(Token snapshot, Config config) {
+    ObjectNode json =
+        Json.MAPPER
+            .createObjectNode()
+            .put("snapshot", snapshot.seq())
+            .put("token", snapshot.encode());
+    Limits limits = config.limits();
+    json.putObject("limits")
+        .put("max_lag_ms", limits.maxLag().toMillis())
+        .put("pin_lease_ms", limits.pinLease().toMillis())
+        .put("max_pin_age_ms", limits.maxPinAge().toMillis())
+        .put("max_pinned_bytes", limits.maxPinnedBytes());
+    json.set("schema", Json.MAPPER.readTree(config.schema()));
+    return Response.json(json);
+  }
+}

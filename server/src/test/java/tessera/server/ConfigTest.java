@@ -1,0 +1,42 @@
+package tessera.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import tessera.store.Limits;
+
+class ConfigTest extends ServerFixture {
+  @Test
+  void theLimitsThatAreNamedChangeAndTheOthersStay() throws IOException {
+    ok(call("PATCH /v1/config/limits", "{\"max_lag_ms\":2000,\"max_pinned_bytes\":1073741824}"));
+    assertThat(ok(client.config()).get("limits"))
+        .isEqualTo(
+            json(
+                """
+        {"max_lag_ms":2000,"pin_lease_ms":15000,"max_pin_age_ms":300000,
+         "max_pinned_bytes":1073741824}
+        """));
+
+    ok(call("PATCH /v1/config/limits", "{\"max_pinned_bytes\":0}"));
+    assertThat(service.config.limits().maxPinnedBytes()).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      {}                                 | max_lag_ms
+      {"max_lag_ms":5}                   | at least 500
+      {"pin_lease_ms":"15s"}             | pin_lease_ms
+      {"max_pinned_bytes":20}            | 1 MiB
+      {"max_lag_ms":900,"max_lagg":1000} | max_lagg
+      """)
+  void aBadLimitChangesNothing(String body, String cause) throws IOException {
+    assertInvalid(call("PATCH /v1/config/limits", body), cause);
+    assertThat(service.config.limits()).isEqualTo(Limits.DEFAULT);
+  }
+}

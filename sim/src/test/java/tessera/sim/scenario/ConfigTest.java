@@ -1,0 +1,85 @@
+package tessera.sim.scenario;
+
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+import static tessera.sim.cluster.Cluster.around;
+
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import tessera.sim.cluster.Machine;
+import tessera.store.Limits;
+import tessera.store.Token;
+import tessera.store.log.Edit;
+import tessera.store.log.Position;
+import tessera.store.write.WriteOutcome;
+import tessera.store.write.WriteOutcome.Saved;
+
+/** A change of the configuration is a record like any other. */
+class ConfigTest extends Scenario {
+  private static final Limits OTHER = new Limits(ofSeconds(2), ofSeconds(40), ofSeconds(50), 0, 1);
+
+  @Test
+  void newLimitsTakeNoSeqAndOutliveTheirRecord() {
+    start(4);
+    long seq = cluster.save(W).token().seq();
+
+    Saved saved = (Saved) cluster.await(cluster.setLimits(r, OTHER));
+    assertThat(saved.token().seq()).isEqualTo(seq);
+    assertThat(cluster.save("next").token().seq()).isEqualTo(seq + 1);
+
+    Position logged = p.store().last().position();
+    writeFor(ofSeconds(1));
+    cluster.runFor(OTHER.maxPinAge());
+    assertThat(p.store().retainedAfter()).isGreaterThan(logged);
+    r.wipe();
+    cluster.machines().forEach(Machine::cutPower);
+    assertRecoversWith(W);
+    assertThat(cluster.machines()).allMatch(each -> limitsOf(each).equals(OTHER));
+  }
+
+  @Test
+  void aShorterLagLimitFencesSooner() {
+    start(4);
+    cluster.await(cluster.setLimits(p, OTHER));
+    cluster.awaitHealthy();
+
+    drop(around(r));
+    cluster.runFor(OTHER.maxLag());
+
+    assertThat(r.isServing()).isFalse();
+  }
+
+  @Test
+  void aLongerLeaseKeepsASnapshot() {
+    start(3);
+    cluster.await(cluster.setLimits(p, OTHER));
+    Token old = cluster.save(W).token();
+    cluster.save("next");
+
+    cluster.runFor(limits().maxPinAge().plusSeconds(5));
+
+    assertThat(refusalOf(s1, at(old))).isEmpty();
+  }
+
+  @Test
+  void aChangeThatNoStandbyHasIsNotAnsweredAndDiesWithItsPrimary() {
+    start(3);
+    drop(around(p));
+    Position before = p.store().last().position();
+    CompletableFuture<WriteOutcome> outcome = cluster.setLimits(p, OTHER);
+    cluster.await(p + " logs it", () -> hasLoggedAfter(p, before, Edit.Configure.class));
+    assertThat(limitsOf(p)).isEqualTo(limits());
+
+    cluster.awaitPrimaryOtherThan(p);
+    recover();
+
+    assertThat(outcome.getNow(null))
+        .as("the answer to a change")
+        .isInstanceOf(WriteOutcome.Refused.class);
+    assertThat(cluster.machines()).allMatch(each -> limitsOf(each).equals(limits()));
+  }
+
+  private static Limits limitsOf(Machine machine) {
+    return machine.store().config().orElseThrow().limits();
+  }
+}

@@ -1,0 +1,108 @@
+package tessera.store.write;
+
+import static tessera.index.Refusal.Code.OUTCOME_UNKNOWN;
+import static tessera.index.Refusal.Code.OVERLOADED;
+import static tessera.index.Refusal.Code.UNAVAILABLE;
+
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tessera.index.Refusal;
+import tessera.store.ConfigChange;
+import tessera.store.env.DiskFullException;
+import tessera.store.file.Host;
+import tessera.store.log.Edit;
+import tessera.store.log.Position;
+import tessera.store.manifest.Manifest;
+import tessera.store.manifest.Tail;
+
+/**
+ * Turns changes of the configuration into records, and answers each once its record is committed.
+ */
+final class Reconfigurer {
+  private static final Logger LOG = LoggerFactory.getLogger(Reconfigurer.class);
+  private static final int MAX_UNANSWERED = 64;
+
+  private record Queued(ConfigChange change, Consumer<WriteOutcome> done) {}
+
+  private record Logged(Position position, long seq, Consumer<WriteOutcome> done) {}
+
+  private final Host host;
+  private final Tail tail;
+  private final long clusterId;
+  private final Queue<Queued> queued = new ArrayDeque<>();
+  private final Queue<Logged> logged = new ArrayDeque<>();
+
+  Reconfigurer(Host host, Tail tail, long clusterId) {
+    this.host = host;
+    this.tail = tail;
+    this.clusterId = clusterId;
+  }
+
+  void add(ConfigChange change, Consumer<WriteOutcome> done) {
+    if (queued.size() + logged.size() < MAX_UNANSWERED) {
+      queued.add(new Queued(change, done));
+    } else {
+      refuse(done, OVERLOADED, "too many changes of the configuration are under way");
+    }
+  }
+
+  /** Call it between flushes: one that is under way has chosen its seqs and its schema. */
+  void logQueued() {
+    while (!queued.isEmpty() && tail.isSound()) {
+      log(queued.remove());
+    }
+    release();
+  }
+
+  /** Answers all whose record is now committed. */
+  void release() {
+    Manifest committed = tail.committed();
+    while (!logged.isEmpty() && !logged.element().position.isAfter(committed.position())) {
+      Logged change = logged.remove();
+      WriteOutcome saved =
+          new WriteOutcome.Saved(committed.token(clusterId, change.seq), List.of());
+      host.jobs().later(() -> change.done.accept(saved));
+    }
+  }
+
+  boolean isEmpty() {
+    return queued.isEmpty() && logged.isEmpty();
+  }
+
+  void close() {
+    queued.forEach(change -> refuse(change.done, UNAVAILABLE, "the primary has changed"));
+    logged.forEach(
+        change ->
+            refuse(
+                change.done, OUTCOME_UNKNOWN, "the primary changed before the change committed"));
+    queued.clear();
+    logged.clear();
+  }
+
+  void refuse(Consumer<WriteOutcome> done, Refusal.Code code, String detail) {
+    host.jobs().later(() -> done.accept(new WriteOutcome.Refused(code, detail)));
+  }
+
+  /**
+   * A change that changes nothing is logged all the same: only its commit shows that this node is
+   * still the primary, and that no later one has set something else.
+   */
+  private void log(Queued next) {
+    try {
+      tail.append(new Edit.Configure(next.change.applyTo(tail.staged().config())), List.of());
+      LOG.info(
+          "Record {} changes the configuration: {}",
+          tail.staged().id(),
+          next.change.getClass().getSimpleName());
+      logged.add(new Logged(tail.staged().position(), tail.staged().seq(), next.done));
+    } catch (Refusal refusal) {
+      refuse(next.done, refusal.code(), refusal.detail());
+    } catch (DiskFullException evenWithBallast) {
+      refuse(next.done, UNAVAILABLE, "the primary's disk is full");
+    }
+  }
+}
