@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import java.io.IOException;
 import java.net.UnknownHostException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.regex.Pattern;
@@ -82,6 +83,13 @@ final class NodeCommand implements Callable<Integer> {
               + " Default: half of the memory that the heap leaves.")
   Units.Size indexMemory = new Units.Size(ThreadLoop.usualIndexMemoryBytes());
 
+  @Option(
+      names = "--drain-delay",
+      paramLabel = "DURATION",
+      description =
+          "How long it goes on taking requests after SIGTERM has made it unready. Default: 1s.")
+  Duration drainDelay = Duration.ofSeconds(1);
+
   @Mixin Exposure exposure;
   @Mixin ClientTls clientTls;
 
@@ -102,14 +110,23 @@ final class NodeCommand implements Callable<Integer> {
     http.requireFree();
     try (Rotation rotation = clientTls.start(exposure.secrets, http, advertised(http));
         var node = RunningNode.start(options);
-        var _ = HttpServer.start(entrance(rotation), node.service(), node::io)) {
+        var server = HttpServer.start(entrance(rotation), node.service(), node::io)) {
       LoggerFactory.getLogger(NodeCommand.class)
           .info("{} listens for clients on {} and for nodes on {}", name, http, peer);
+      awaitSignal();
+      server.drain(drainDelay);
+    } catch (InterruptedException signal) { // While it was starting, or again.
+    }
+    LoggerFactory.getLogger(NodeCommand.class).info("{} has stopped", name);
+    return 0;
+  }
+
+  private void awaitSignal() {
+    try {
       Thread.currentThread().join();
     } catch (InterruptedException signal) {
-      LoggerFactory.getLogger(NodeCommand.class).info("{} has stopped", name);
+      LoggerFactory.getLogger(NodeCommand.class).info("{} is draining", name);
     }
-    return 0;
   }
 
   private Entrance entrance(@Nullable Rotation rotation) throws UnknownHostException {
@@ -124,6 +141,10 @@ final class NodeCommand implements Callable<Integer> {
 
   NodeSettings settings() throws UnknownHostException {
     requireName(name);
+    if (drainDelay.compareTo(HttpServer.LONGEST_DRAIN_DELAY) > 0) {
+      throw new Failure(
+          "--drain-delay may be up to " + Units.format(HttpServer.LONGEST_DRAIN_DELAY));
+    }
     if (http.equals(peer)) {
       throw new Failure("--http and --peer must differ");
     }

@@ -2,6 +2,7 @@ package tessera.cluster;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import tessera.store.Formats;
 import tessera.store.log.Epoch;
 
 /** The cluster as one node finds it by asking all the others. */
@@ -10,10 +11,12 @@ public record ClusterStatus(
     @Nullable String primary,
     boolean canFailOver,
     List<String> waitingFor,
+    @Nullable Formats formats,
     List<Entry> nodes) {
   /**
    * One node. {@code parent} is the node that it takes the log from, and {@code trouble} is why it
-   * stands aside. {@code lagNanos} is {@link Long#MAX_VALUE} if it is not known.
+   * stands aside or is leaving. {@code reads} is null if it did not answer. {@code lagNanos} is
+   * {@link Long#MAX_VALUE} if it is not known.
    */
   public record Entry(
       String name,
@@ -22,5 +25,6 @@ public record ClusterStatus(
       boolean serving,
       long lagNanos,
       @Nullable String parent,
-      @Nullable String trouble) {}
+      @Nullable String trouble,
+      Formats.@Nullable Range reads) {}
 }

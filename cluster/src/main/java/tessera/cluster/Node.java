@@ -32,6 +32,7 @@ import tessera.cluster.env.Message.Imaged;
 import tessera.cluster.env.Message.Invite;
 import tessera.cluster.env.Message.Latest;
 import tessera.cluster.env.Message.Leave;
+import tessera.cluster.env.Message.Leaving;
 import tessera.cluster.env.Message.LogEnd;
 import tessera.cluster.env.Message.Opinion;
 import tessera.cluster.env.Message.Outdated;
@@ -52,6 +53,7 @@ import tessera.cluster.post.Parts;
 import tessera.cluster.post.Post;
 import tessera.cluster.primary.Claimant;
 import tessera.cluster.primary.Primary;
+import tessera.cluster.replica.Bystander;
 import tessera.cluster.replica.Mender;
 import tessera.cluster.replica.Replica;
 import tessera.cluster.ship.Children;
@@ -112,7 +114,13 @@ public final class Node implements Network.Listener, AutoCloseable {
     Operator operator = new Operator(parts, census, this::post);
     service =
         new NodeService(
-            parts, reads, writes, operator, new HeldBackups(self, reads), this::onDamage);
+            parts,
+            this::post,
+            reads,
+            writes,
+            operator,
+            new HeldBackups(self, reads),
+            this::onDamage);
     post = store.isWrecked() ? new Mender(parts) : new Replica(parts);
   }
 
@@ -174,6 +182,7 @@ public final class Node implements Network.Listener, AutoCloseable {
       case AskImage ask -> files.onAskImage(from, ask);
       case Chunk chunk when post instanceof Mender mender -> mender.onChunk(from, chunk);
       case Chunk chunk -> parts.fetcher().onChunk(from, chunk);
+      case Leaving _ -> self.noteLeaving(from);
       case Outdated _ -> {}
       case Follow _,
           Leave _,
@@ -248,6 +257,7 @@ public final class Node implements Network.Listener, AutoCloseable {
     loop.schedule(TICK, this::tick);
     parts.coordination().tick(!parts.freshness().isServing());
     if (store.clusterId() != 0) {
+      store.config().ifPresent(config -> self.canRead(config.formats()));
       parts.freshness().update();
       parts.children().tick();
       parts.latest().tick();
@@ -258,7 +268,10 @@ public final class Node implements Network.Listener, AutoCloseable {
 
   private Opinion opinion(long id) {
     long silentNanos = post.isMakingHeadway() ? 0 : parts.freshness().silentNanos();
-    String trouble = post instanceof Aside aside ? aside.trouble() : null;
+    String trouble =
+        post instanceof Aside aside
+            ? aside.trouble()
+            : self.isLeaving(member()) ? "is stopping" : null;
     return new Opinion(
         id,
         self.roster(),
@@ -267,10 +280,11 @@ public final class Node implements Network.Listener, AutoCloseable {
         trouble == null && parts.coordination().isInTouch(),
         store.isShortOfDisk(),
         post.role(),
-        parts.freshness().isServing(),
+        trouble == null && parts.freshness().isServing(),
         parts.freshness().lagNanos(),
         post.parent().map(Member::name).orElse(null),
-        trouble);
+        trouble,
+        self.reads());
   }
 
   /** Any thread. */
@@ -310,11 +324,22 @@ public final class Node implements Network.Listener, AutoCloseable {
     public void newRoster() {
       parts.freshness().restartSilence();
     }
+
+    @Override
+    public void unreadable(String why) {
+      if (!closed && !(post instanceof Aside)) {
+        parts.freshness().forget();
+        moveTo(new Bystander(why));
+      }
+    }
   }
 
   private final class Transitions implements Host {
     @Override
     public void claim(Versioned record, boolean forced) {
+      if (self.isLeaving(member()) && !forced) {
+        return;
+      }
       post.close();
       post = new Claimant(parts, record, forced);
     }

@@ -2,8 +2,10 @@ package tessera.cluster;
 
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tessera.cluster.post.Parts;
+import tessera.cluster.post.Post;
 import tessera.index.segment.CorruptDataException;
 import tessera.store.ConfigChange;
 import tessera.store.read.Snapshot;
@@ -12,6 +14,7 @@ import tessera.store.write.WriteOutcome;
 /** Carries clients' calls from their threads to the parts of a node. */
 record NodeService(
     Parts parts,
+    Supplier<Post> post,
     Reads reads,
     Writes writes,
     Operator operator,
@@ -56,6 +59,11 @@ record NodeService(
   @Override
   public CompletableFuture<String> forceRecovery() {
     return onLoop(operator::forceRecovery);
+  }
+
+  @Override
+  public CompletableFuture<Boolean> leave() {
+    return onLoop(result -> new Departure(parts, post, result).step());
   }
 
   @Override

@@ -5,6 +5,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeMap;
@@ -24,6 +25,7 @@ import tessera.cluster.post.Parts;
 import tessera.cluster.post.Post;
 import tessera.cluster.replica.Mender;
 import tessera.index.Refusal.Code;
+import tessera.store.Config;
 import tessera.store.log.Epoch;
 
 /**
@@ -209,7 +211,8 @@ final class Operator {
         opinion.serving(),
         opinion.lagNanos(),
         opinion.parent(),
-        opinion.trouble());
+        opinion.trouble(),
+        opinion.reads());
   }
 
   private ClusterStatus summarize(
@@ -227,6 +230,7 @@ final class Operator {
                         false,
                         Long.MAX_VALUE,
                         null,
+                        null,
                         null)));
     counted.forEach(entry -> nodes.put(entry.name(), entry));
     opinions.forEach((node, opinion) -> nodes.put(node.name(), entry(node, opinion)));
@@ -239,7 +243,10 @@ final class Operator {
     boolean canFailOver =
         primary.isPresent()
             && evidence.suffices()
-            && survivors.size() >= 2
+            && survivors.stream()
+                    .filter(node -> Objects.requireNonNull(opinions.get(node)).serving())
+                    .count()
+                >= 2
             && parts.coordination().isInTouch();
     List<String> waitingFor = primary.isPresent() ? List.of() : evidence.waitingFor();
     return new ClusterStatus(
@@ -247,6 +254,7 @@ final class Operator {
         primary.map(Member::name).orElse(null),
         canFailOver,
         waitingFor,
+        self.store().config().map(Config::formats).orElse(null),
         List.copyOf(nodes.values()));
   }
 }

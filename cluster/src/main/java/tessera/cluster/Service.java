@@ -44,6 +44,12 @@ public interface Service {
    */
   CompletableFuture<String> forceRecovery();
 
+  /**
+   * Prepares the node to stop: it hands over if it is the primary, and has itself replaced if it is
+   * a standby. It goes on serving. Completes within seconds, with whether it is out of the group.
+   */
+  CompletableFuture<Boolean> leave();
+
   /** A reader met a bad checksum. The node stops serving until it has mended the data. */
   void reportDamage(CorruptDataException damage);
 }

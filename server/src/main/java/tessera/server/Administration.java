@@ -21,6 +21,7 @@ import tools.jackson.databind.node.ObjectNode;
 final class Administration {
   private final Service service;
   private final Metrics metrics;
+  private volatile boolean draining;
 
   Administration(Service service, Metrics metrics) {
     this.service = service;
@@ -31,7 +32,15 @@ final class Administration {
     exchange.respond(Response.json(Json.MAPPER.createObjectNode().put("live", true)));
   }
 
+  /** From now on the node is not ready, though it answers all that it is sent. */
+  void drain() {
+    draining = true;
+  }
+
   void ready(Exchange exchange) {
+    if (draining) {
+      throw LAGGING.because("this node is stopping");
+    }
     if (!service.isServing()) {
       throw LAGGING.because("this node is not serving reads");
     }
@@ -127,6 +136,7 @@ final class Administration {
             .put("primary", cluster.primary())
             .put("can_fail_over", cluster.canFailOver());
     cluster.waitingFor().forEach(json.putArray("waiting_for")::add);
+    json.set("formats", Json.MAPPER.valueToTree(cluster.formats()));
     ArrayNode nodes = json.putArray("nodes");
     for (ClusterStatus.Entry node : cluster.nodes()) {
       nodes
@@ -137,7 +147,8 @@ final class Administration {
           .put("serving", node.serving())
           .put("lag_ms", node.lagNanos() == Long.MAX_VALUE ? null : node.lagNanos() / 1_000_000)
           .put("parent", node.parent())
-          .put("trouble", node.trouble());
+          .put("trouble", node.trouble())
+          .set("reads", Json.MAPPER.valueToTree(node.reads()));
     }
     return Response.json(json);
   }

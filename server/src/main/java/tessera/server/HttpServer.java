@@ -2,7 +2,13 @@ package tessera.server;
 
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import tessera.cluster.IoTotals;
 import tessera.cluster.Service;
 import tessera.server.http.HttpLimits;
@@ -13,6 +19,14 @@ import tessera.server.read.Searches;
 
 /** One node's HTTP interface. */
 public final class HttpServer implements AutoCloseable {
+  /** With the wait for requests in hand, a drain ends inside the 30 s that supervisors allow. */
+  public static final Duration LONGEST_DRAIN_DELAY = Duration.ofSeconds(15);
+
+  private static final Duration LONGEST_DRAIN = Duration.ofSeconds(25);
+  private static final Logger LOG = LoggerFactory.getLogger(HttpServer.class);
+
+  private final Service service;
+  private final Routes routes;
   private final Searches searches;
   private final Exports exports;
   private final Listener listener;
@@ -22,12 +36,9 @@ public final class HttpServer implements AutoCloseable {
       throws IOException {
     this.searches = new Searches(service, reads);
     this.exports = new Exports(service, reads);
-    this.listener =
-        new Listener(
-            entrance.address(),
-            entrance.encryption(),
-            new Routes(service, searches, exports, new Metrics(io), entrance.gate()),
-            http);
+    this.service = service;
+    this.routes = new Routes(service, searches, exports, new Metrics(io), entrance.gate());
+    this.listener = new Listener(entrance.address(), entrance.encryption(), routes, http);
   }
 
   /** Listens at once. Port 0 takes any free port. */
@@ -39,6 +50,25 @@ public final class HttpServer implements AutoCloseable {
   /** Where it listens. */
   public InetSocketAddress address() {
     return listener.address();
+  }
+
+  /**
+   * Prepares to close without failing a request. The node is unready at once, and leaves the group.
+   * It takes requests until that is done and the delay has passed, and then finishes those in hand.
+   */
+  public void drain(Duration delay) throws InterruptedException {
+    long startNanos = System.nanoTime();
+    routes.drain();
+    listener.dismissClients();
+    try {
+      service.leave().get(LONGEST_DRAIN_DELAY.toNanos(), TimeUnit.NANOSECONDS);
+    } catch (ExecutionException | TimeoutException stuck) {
+      LOG.warn("Stopping without having left the group", stuck);
+    }
+    Thread.sleep(delay.minusNanos(System.nanoTime() - startNanos));
+    if (!listener.finish(LONGEST_DRAIN.minusNanos(System.nanoTime() - startNanos))) {
+      LOG.warn("Cutting off the requests that are still running; exports can go on elsewhere");
+    }
   }
 
   /** Closes every connection, and returns once every snapshot that it pinned is released. */

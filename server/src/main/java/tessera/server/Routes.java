@@ -38,6 +38,7 @@ final class Routes implements Application {
 
   private final Map<String, Map<String, Endpoint>> byPathAndMethod = new HashMap<>();
   private final Metrics metrics;
+  private final Administration admin;
   private final Gate gate;
 
   Routes(Service service, Searches searches, Exports exports, Metrics metrics, Gate gate) {
@@ -66,7 +67,7 @@ final class Routes implements Application {
     Dashboard.filesByPath()
         .forEach((path, file) -> add(PUBLIC, "GET", path, "dashboard", page -> page.respond(file)));
 
-    var admin = new Administration(service, metrics);
+    admin = new Administration(service, metrics);
     add(PUBLIC, "GET", "/health/live", "live", admin::live);
     add(PUBLIC, "GET", "/health/ready", "ready", admin::ready);
     add(SEARCH, "GET", "/v1/status", "status", admin::status);
@@ -79,6 +80,11 @@ final class Routes implements Application {
     var changes = new Reconfigurations(service);
     add(SEARCH, "GET", "/v1/config", "config", new Configs(service)::get);
     add(ADMIN, "PATCH", "/v1/config/limits", "set_limits", changes::setLimits);
+  }
+
+  /** See {@link Administration#drain}. */
+  void drain() {
+    admin.drain();
   }
 
   @Override

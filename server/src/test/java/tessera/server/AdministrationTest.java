@@ -24,11 +24,13 @@ class AdministrationTest extends ServerFixture {
   void theClusterListsItsNodes() throws IOException {
     String expected =
         """
-        {"epoch":3,"primary":"n0","can_fail_over":false,"waiting_for":["n2"],"nodes":[
+        {"epoch":3,"primary":"n0","can_fail_over":false,"waiting_for":["n2"],
+         "formats":{"wire":1,"log":2,"segment":3,"analysis":4},"nodes":[
           {"name":"n0","role":"primary","http":"127.0.0.1:1","serving":true,"parent":null,
-           "lag_ms":3,"trouble":null},
+           "lag_ms":3,"trouble":null,"reads":{"oldest":{"wire":1,"log":1,"segment":1,"analysis":1},
+                                   "newest":{"wire":1,"log":2,"segment":3,"analysis":5}}},
           {"name":"n1","role":"replica","http":"127.0.0.1:2","serving":false,"parent":"n0",
-           "lag_ms":null,"trouble":"needs a sound copy of keys-3-9"}]}
+           "lag_ms":null,"trouble":"needs a sound copy of keys-3-9","reads":null}]}
         """;
     assertThat(ok(client.cluster())).isEqualTo(json(expected));
   }

@@ -44,6 +44,7 @@ import tessera.index.segment.Segment;
 import tessera.index.segment.SegmentBuilder;
 import tessera.store.Config;
 import tessera.store.ConfigChange;
+import tessera.store.Formats;
 import tessera.store.Inventory;
 import tessera.store.Limits;
 import tessera.store.StoreStats;
@@ -54,6 +55,7 @@ import tessera.store.write.WriteOutcome;
 
 /** A node with no cluster and no disk: each commit is one real segment. It counts its pins. */
 final class FakeService implements Service {
+  final CompletableFuture<Boolean> departure = new CompletableFuture<>();
   volatile Config config = new Config(Schema.listings().toJson(), Limits.DEFAULT);
 
   static final long CLUSTER_ID = 77;
@@ -204,7 +206,15 @@ final class FakeService implements Service {
   public CompletableFuture<ClusterStatus> cluster() {
     var nodes =
         List.of(
-            new ClusterStatus.Entry("n0", Role.PRIMARY, "127.0.0.1:1", true, 3_000_000, null, null),
+            new ClusterStatus.Entry(
+                "n0",
+                Role.PRIMARY,
+                "127.0.0.1:1",
+                true,
+                3_000_000,
+                null,
+                null,
+                new Formats.Range(new Formats(1, 1, 1, 1), new Formats(1, 2, 3, 5))),
             new ClusterStatus.Entry(
                 "n1",
                 Role.REPLICA,
@@ -212,8 +222,10 @@ final class FakeService implements Service {
                 false,
                 Long.MAX_VALUE,
                 "n0",
-                "needs a sound copy of keys-3-9"));
-    return completedFuture(new ClusterStatus(EPOCH, "n0", false, List.of("n2"), nodes));
+                "needs a sound copy of keys-3-9",
+                null));
+    return completedFuture(
+        new ClusterStatus(EPOCH, "n0", false, List.of("n2"), new Formats(1, 2, 3, 4), nodes));
   }
 
   @Override
@@ -230,6 +242,11 @@ final class FakeService implements Service {
   @Override
   public CompletableFuture<String> forceRecovery() {
     return completedFuture("survivor");
+  }
+
+  @Override
+  public CompletableFuture<Boolean> leave() {
+    return departure;
   }
 
   @Override

@@ -13,6 +13,14 @@ public sealed interface ConfigChange {
   /** The changed configuration, or a {@link tessera.index.Refusal}. Runs on the loop. */
   Config applyTo(Config config);
 
+  /** Moves on to formats that every node reads. No format ever goes back. */
+  record RaiseFormats(Formats formats) implements ConfigChange {
+    @Override
+    public Config applyTo(Config config) {
+      return config.withFormats(config.formats().max(formats));
+    }
+  }
+
   /** Sets the limits that are not null. */
   record SetLimits(
       @Nullable Duration maxLag,

@@ -20,6 +20,7 @@ import tessera.store.file.Identity;
 import tessera.store.file.Jobs;
 import tessera.store.file.Lease;
 import tessera.store.file.Room;
+import tessera.store.file.UnknownFormatException;
 import tessera.store.log.Epoch;
 import tessera.store.log.Log;
 import tessera.store.log.LogId;
@@ -387,6 +388,10 @@ public final class Store implements AutoCloseable {
       if (repairs.examineNow(damage)) {
         LOG.error("Recovery waits for a repair: {}", damage.getMessage());
         return recovery.placeholder();
+      }
+      if (PartId.parse(damage.source()).isPresent()) {
+        throw new UnknownFormatException(
+            damage.source() + " is sound, but of a format that this release does not read");
       }
       LOG.warn("Starting empty: {}", damage.getMessage());
       wreck = null;

@@ -78,6 +78,12 @@ public final class LocalProcess {
     Await.until(name + " to die", EXIT_TIMEOUT, () -> !isAlive());
   }
 
+  /** Sends SIGTERM, and returns once the process has gone. */
+  public void stop() throws InterruptedException {
+    handle.ifPresent(ProcessHandle::destroy);
+    Await.until(name + " to stop", EXIT_TIMEOUT, () -> !isAlive());
+  }
+
   public void pause() throws IOException, InterruptedException {
     signal("STOP");
   }

@@ -10,6 +10,7 @@ import tessera.cluster.group.Member;
 import tessera.cluster.group.Roster;
 import tessera.store.Blob;
 import tessera.store.ConfigChange;
+import tessera.store.Formats;
 import tessera.store.Image;
 import tessera.store.Token;
 import tessera.store.log.LogId;
@@ -130,11 +131,11 @@ public sealed interface Message {
   record AskListing(long id) implements Message {}
 
   /** A node's large files. */
-  record Listing(long id, List<Blob> blobs) implements Message {}
+  record Listing(long id, List<Blob> blobs, Formats formats) implements Message {}
 
   record AskImage(long id) implements Message {}
 
-  record Imaged(long id, Image image) implements Message {}
+  record Imaged(long id, Image image, Formats formats) implements Message {}
 
   // The census.
 
@@ -153,7 +154,8 @@ public sealed interface Message {
    *
    * @param silentNanos for how long it has seen no sign of a working primary
    * @param coordinated whether it reaches the coordinator, and so could take over
-   * @param trouble why it stands aside, if it does
+   * @param trouble why it stands aside or is leaving, if so
+   * @param reads the formats that it reads
    */
   record Opinion(
       long id,
@@ -166,9 +168,10 @@ public sealed interface Message {
       boolean serving,
       long lagNanos,
       @Nullable String parent,
-      @Nullable String trouble)
+      @Nullable String trouble,
+      Formats.Range reads)
       implements Message {
-    /** Those of the nodes that would answer a fence. */
+    /** Those of the nodes that can be counted on to answer a fence. */
     public static List<Member> witnesses(Map<Member, Opinion> opinions) {
       return opinions.entrySet().stream()
           .filter(entry -> entry.getValue().trouble == null)
@@ -200,6 +203,9 @@ public sealed interface Message {
 
   /** The primary has stopped writing, and asks the receiver to take over. */
   record Succeed() implements Message {}
+
+  /** The sender is about to stop, and would rather be neither primary nor standby. */
+  record Leaving() implements Message {}
 
   // Writes.
 

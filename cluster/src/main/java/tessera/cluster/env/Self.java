@@ -1,8 +1,10 @@
 package tessera.cluster.env;
 
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -13,6 +15,7 @@ import tessera.cluster.env.Network.Envelope;
 import tessera.cluster.group.Member;
 import tessera.cluster.group.Roster;
 import tessera.cluster.group.RosterCodec;
+import tessera.store.Formats;
 import tessera.store.Store;
 import tessera.store.Tuning;
 import tessera.store.env.Loop;
@@ -28,6 +31,9 @@ public final class Self {
     void newEpoch();
 
     void newRoster();
+
+    /** The cluster uses a format that this node does not read. */
+    void unreadable(String why);
   }
 
   private final NodeSettings settings;
@@ -35,6 +41,7 @@ public final class Self {
   private final Store store;
   private final Listener listener;
   private final Set<String> unreachable = new HashSet<>();
+  private final Map<String, Member> leaving = new HashMap<>();
   private @Nullable Member replacedPrimary;
   private Member member;
   private Roster roster;
@@ -80,6 +87,21 @@ public final class Self {
 
   public Tuning tuning() {
     return settings.tuning();
+  }
+
+  public Formats.Range reads() {
+    return settings.reads();
+  }
+
+  /** Whether this node reads these formats. If not, it is about to stand aside. */
+  public boolean canRead(Formats formats) {
+    Optional<String> objection = reads().objectionTo(formats);
+    objection.ifPresent(this::cannotRead);
+    return objection.isEmpty();
+  }
+
+  public void cannotRead(String why) {
+    loop().execute(() -> listener.unreadable(why));
   }
 
   public Store store() {
@@ -181,6 +203,15 @@ public final class Self {
    */
   public boolean isUnreachable(Member other) {
     return unreachable.contains(other.peer()) || other.equals(replacedPrimary);
+  }
+
+  /** Whether this run of a node, which may be this one, is about to stop. */
+  public boolean isLeaving(Member node) {
+    return node.equals(leaving.get(node.name()));
+  }
+
+  public void noteLeaving(Member node) {
+    leaving.put(node.name(), node);
   }
 
   public void lostTouch(String peerAddress) {

@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.CorruptedFrameException;
 import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;
+import tessera.store.Formats;
 
 /**
  * What precedes each body: four big-endian 32-bit words.
@@ -20,7 +21,7 @@ record FrameHeader(int bodyBytes, int bodyChecksum) {
   static final int MAX_BODY_BYTES = 257 << 20;
 
   private static final int MAGIC = 'T' << 16 | 'S' << 8 | 'W';
-  private static final int VERSION = 1;
+  private static final int VERSION = Formats.WIRE;
   private static final int CHECKED_BYTES = 12;
 
   FrameHeader {
@@ -46,7 +47,8 @@ record FrameHeader(int bodyBytes, int bodyChecksum) {
       throw new CorruptedFrameException("a frame's header fails its checksum");
     }
     if (version != VERSION) {
-      throw new CorruptedFrameException("a frame has version " + version + ", not " + VERSION);
+      throw new CorruptedFrameException(
+          "the peer's wire format is " + version + ", and this release reads only " + VERSION);
     }
     return new FrameHeader(bodyBytes, bodyChecksum);
   }

@@ -8,6 +8,7 @@
  * primary  -> replica    it learned of a newer epoch
  * any      -> mender     it found its own data damaged
  * mender   -> replica    the damage is mended, or it has given up its log
+ * any      -> bystander  it met a format that it cannot read
  * </pre>
  */
 @NullMarked

@@ -59,6 +59,7 @@ public final class Primary implements Post {
   private final Stragglers stragglers;
   private final MergeGate merges;
   private final PinLeases pins;
+  private final FormatChoice formats;
   private final SentTimes confirmations;
   private final Pace confirming;
   private final Pace inviting;
@@ -83,7 +84,10 @@ public final class Primary implements Post {
     this.reclaiming = new Pace(self, Duration.ofMillis(250));
     this.writer =
         store.lead(
-            claim.record().config(), roster.forcedIn().equals(roster.epoch()), this::onAppend);
+            claim.record().config().withFormats(self.reads().oldest()),
+            roster.forcedIn().equals(roster.epoch()),
+            this::onAppend);
+    this.formats = new FormatChoice(parts, writer);
     this.standbys = new Standbys(parts, roster, store.last().position(), new Regrouping());
     this.stragglers = new Stragglers(self);
     this.merges = new MergeGate(self, parts.children(), standbys);
@@ -157,6 +161,7 @@ public final class Primary implements Post {
     if (handover != null) {
       advance(handover);
     }
+    formats.tick();
     watchOwnDisk();
   }
 

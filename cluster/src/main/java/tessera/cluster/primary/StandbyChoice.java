@@ -42,7 +42,7 @@ final class StandbyChoice {
   /**
    * Up to two healthy children, in as many zones as can be had, changing as few as possible. One
    * healthy listed standby always stays, or nothing could commit until the coordinator had
-   * answered.
+   * answered. One that is leaving is chosen only for want of any other.
    */
   List<Member> choose(List<Member> listed, List<Member> proposed) {
     List<Member> present = Stream.concat(listed.stream(), proposed.stream()).distinct().toList();
@@ -62,6 +62,9 @@ final class StandbyChoice {
             Stream.concat(present.stream().filter(this::isWorthKeeping), level.stream())
                 .distinct()
                 .toList());
+    if (!pool.stream().filter(level::contains).allMatch(self::isLeaving)) {
+      pool.removeIf(self::isLeaving);
+    }
     List<Member> staying = listed.stream().filter(level::contains).filter(pool::contains).toList();
     List<Member> chosen = new ArrayList<>();
     while (chosen.size() < WANTED && !pool.isEmpty()) {
@@ -99,6 +102,7 @@ final class StandbyChoice {
   private boolean wouldHelp(Member node, List<Member> chosen) {
     return !node.name().equals(self.name())
         && !chosen.contains(node)
+        && !self.isLeaving(node)
         && (chosen.size() < WANTED || addsZone(node, chosen));
   }
 

@@ -75,7 +75,9 @@ public final class Copy {
   }
 
   public void onListing(Message.Listing listing) {
-    if (stage instanceof Asking asking && asking.id() == listing.id()) {
+    if (stage instanceof Asking asking
+        && asking.id() == listing.id()
+        && self.canRead(listing.formats())) {
       long lackingBytes = lacking(listing.blobs()).stream().mapToLong(Blob::lengthBytes).sum();
       boolean last =
           lackingBytes <= LAST_ROUND_LOG_FILES * self.tuning().logFileBytes()
@@ -85,7 +87,9 @@ public final class Copy {
   }
 
   public void onImaged(Imaged imaged) {
-    if (stage instanceof Asking asking && asking.id() == imaged.id()) {
+    if (stage instanceof Asking asking
+        && asking.id() == imaged.id()
+        && self.canRead(imaged.formats())) {
       stage = new Pinned(imaged.image());
     }
   }

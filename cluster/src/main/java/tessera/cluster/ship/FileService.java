@@ -8,6 +8,8 @@ import tessera.cluster.env.Message.Chunk;
 import tessera.cluster.env.Message.Imaged;
 import tessera.cluster.env.Self;
 import tessera.cluster.group.Member;
+import tessera.store.Config;
+import tessera.store.Formats;
 
 /** Answers peers that copy files or a whole image from this node. It keeps nothing for them. */
 public final class FileService {
@@ -32,11 +34,17 @@ public final class FileService {
   }
 
   public void onAskListing(Member from, AskListing ask) {
-    self.send(from, new Message.Listing(ask.id(), self.store().largeBlobs()));
+    self.send(from, new Message.Listing(ask.id(), self.store().largeBlobs(), formats()));
   }
 
   public void onAskImage(Member from, AskImage ask) {
     self.store()
-        .image(made -> made.ifPresent(image -> self.send(from, new Imaged(ask.id(), image))));
+        .image(
+            made ->
+                made.ifPresent(image -> self.send(from, new Imaged(ask.id(), image, formats()))));
+  }
+
+  private Formats formats() {
+    return self.store().config().map(Config::formats).orElse(self.reads().oldest());
   }
 }

@@ -13,8 +13,11 @@ import tessera.cluster.env.Self;
 import tessera.cluster.group.Member;
 import tessera.index.segment.CorruptDataException;
 import tessera.store.Blob;
+import tessera.store.Config;
 import tessera.store.Store;
 import tessera.store.env.DiskFullException;
+import tessera.store.file.UnknownFormatException;
+import tessera.store.log.Edit;
 import tessera.store.log.LogId;
 import tessera.store.log.LogRecord;
 import tessera.store.log.Position;
@@ -125,7 +128,7 @@ public final class Subscription {
     }
     try {
       LogRecord record = LogRecord.decode(bytes);
-      if (record.previous().equals(received)) {
+      if (record.previous().equals(received) && isReadableAfter(record)) {
         waiting.addLast(record);
         received = record.id();
       } else {
@@ -134,7 +137,15 @@ public final class Subscription {
     } catch (CorruptDataException damage) {
       LOG.warn("{} sent a bad record: {}", parent.name(), damage.getMessage());
       close();
+    } catch (UnknownFormatException unknown) {
+      self.cannotRead(String.valueOf(unknown.getMessage()));
+      close();
     }
+  }
+
+  private boolean isReadableAfter(LogRecord record) {
+    return !(record.edit() instanceof Edit.Configure(Config config))
+        || self.canRead(config.formats());
   }
 
   private void advance() {

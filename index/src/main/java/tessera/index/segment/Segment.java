@@ -20,6 +20,9 @@ import tessera.index.text.Analysis;
  * or two does so within a {@link Reading}.
  */
 public final class Segment {
+  /** The version of the format that is written and read. */
+  public static final int FORMAT = SegmentOutput.VERSION;
+
   private final CheckedBytes bytes;
   private final Schema schema;
   private final int size;

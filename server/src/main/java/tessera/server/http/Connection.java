@@ -83,6 +83,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private State state = new Waiting();
   private @Nullable Future<?> watch;
   private volatile boolean closed;
+  private boolean lastRequest;
 
   Connection(
       Channel channel,
@@ -103,6 +104,14 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   Pressure pressure() {
     return pressure;
+  }
+
+  /** Has its next answer end the connection, and if {@code hurried} ends it now if it is idle. */
+  void windDown(boolean hurried) {
+    lastRequest = true;
+    if (hurried && state instanceof Waiting) {
+      var _ = channel.close();
+    }
   }
 
   boolean isClosed() {
@@ -275,7 +284,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
       var _ = channel.writeAndFlush(withKeepAlive(message, exchange, false));
       return;
     }
-    boolean keepAlive = HttpUtil.isKeepAlive(exchange.head());
+    boolean keepAlive = !lastRequest && HttpUtil.isKeepAlive(exchange.head());
     deadline.start(limits.stall(), response.length());
     goOnAfter(channel.writeAndFlush(withKeepAlive(message, exchange, keepAlive)), keepAlive);
   }
@@ -328,8 +337,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
     return exchange.head().protocolVersion().equals(HTTP_1_1);
   }
 
-  private static boolean outlivesStream(Exchange exchange) {
-    return takesChunks(exchange) && HttpUtil.isKeepAlive(exchange.head());
+  private boolean outlivesStream(Exchange exchange) {
+    return !lastRequest && takesChunks(exchange) && HttpUtil.isKeepAlive(exchange.head());
   }
 
   private static HttpResponse withKeepAlive(

@@ -20,6 +20,7 @@ import io.netty.handler.codec.http.HttpResponseEncoder;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
@@ -42,6 +43,7 @@ public final class Listener implements AutoCloseable {
 
   private final Map<EventLoop, Pressure> pressures = new ConcurrentHashMap<>();
   private final ChannelGroup channels;
+  private final Channel socket;
   private final InetSocketAddress address;
 
   /** Listens at once. */
@@ -62,12 +64,27 @@ public final class Listener implements AutoCloseable {
       throw new IOException(
           "cannot listen on " + where + ": " + bound.cause().getMessage(), bound.cause());
     }
+    this.socket = bound.channel();
     channels.add(bound.channel());
     this.address = (InetSocketAddress) bound.channel().localAddress();
   }
 
   public InetSocketAddress address() {
     return address;
+  }
+
+  /** Tells each client, with its next answer, to make no further request on that connection. */
+  public void dismissClients() {
+    windDown(false);
+  }
+
+  /**
+   * Takes no more requests, and waits for those in hand. Returns whether all have been answered.
+   */
+  public boolean finish(Duration patience) {
+    var _ = socket.close().awaitUninterruptibly();
+    windDown(true);
+    return channels.newCloseFuture().awaitUninterruptibly(Math.max(0, patience.toMillis()));
   }
 
   /** Closes the socket and every connection. The loops go on, so that work in hand can end. */
@@ -86,6 +103,15 @@ public final class Listener implements AutoCloseable {
   private static EventLoopGroup loopsOf(String name, int threads) {
     return new MultiThreadIoEventLoopGroup(
         threads, new DefaultThreadFactory(name), NioIoHandler.newFactory());
+  }
+
+  private void windDown(boolean hurried) {
+    for (Channel channel : channels) {
+      Connection connection = channel.pipeline().get(Connection.class);
+      if (connection != null) {
+        channel.eventLoop().execute(() -> connection.windDown(hurried));
+      }
+    }
   }
 
   private void stopLoops() {

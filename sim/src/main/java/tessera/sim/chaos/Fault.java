@@ -5,6 +5,8 @@ import java.util.Locale;
 /** The kinds of thing that a {@link Storm} does. */
 enum Fault {
   KILL,
+  /** The node leaves the group, as on SIGTERM, and is then killed. */
+  STOP,
   POWER_CUT,
   /** The power fails in the middle of some later write, sync or rename, perhaps of recovery. */
   POWER_CUT_AT_OPERATION,

@@ -67,7 +67,7 @@ final class Injector {
   Optional<Runnable> inject(Fault fault, Machine victim) {
     boolean possible =
         switch (fault) {
-          case PAUSE, SUSPEND, CLOCK_JUMP, STALL, HANDOVER, NEW_LIMITS -> victim.isRunning();
+          case PAUSE, SUSPEND, CLOCK_JUMP, STALL, STOP, HANDOVER, NEW_LIMITS -> victim.isRunning();
           case EMPTY_DISK, ROTTEN_FILE -> model.allows(victim, Loss.EMPTY);
           case OLD_DISK, FLIPPED_BYTE -> model.allows(victim, Loss.OLD);
           default -> true;
@@ -80,6 +80,7 @@ final class Injector {
         dice.pick(cluster.machines().stream().filter(each -> !each.equals(victim)).toList());
     return switch (fault) {
       case KILL -> stop(victim, victim::kill);
+      case STOP -> stopGently(victim);
       case POWER_CUT -> stop(victim, () -> victim.cutPower(Tear.any(dice)));
       case POWER_CUT_AT_OPERATION -> cutPowerAtOperation(victim);
       case BLACKOUT -> blackOut(dice.chance(0.5) ? cluster.machines() : List.of(side(victim)));
@@ -119,6 +120,17 @@ final class Injector {
   private static Runnable stop(Machine victim, Runnable how) {
     how.run();
     return victim::start;
+  }
+
+  private static Runnable stopGently(Machine victim) {
+    SimulatedLoop process = victim.loop();
+    var _ = victim.stop();
+    return () -> {
+      if (!process.hasEnded()) {
+        victim.kill();
+      }
+      victim.start();
+    };
   }
 
   private Runnable cutPowerAtOperation(Machine victim) {

@@ -21,6 +21,7 @@ import tessera.sim.world.SimulatedDisk.Backup;
 import tessera.sim.world.SimulatedLoop;
 import tessera.sim.world.Tear;
 import tessera.sim.world.World;
+import tessera.store.Formats;
 import tessera.store.Store;
 import tessera.store.env.DiskFullException;
 
@@ -36,7 +37,7 @@ public final class Machine {
 
   private final Cluster cluster;
   private final World world;
-  private final NodeSettings settings;
+  private NodeSettings settings;
   private final SimulatedDisk disk;
   private final Map<Long, Loss> lossByIncarnation = new HashMap<>();
   private final List<Long> startsNanos = new ArrayList<>();
@@ -142,6 +143,35 @@ public final class Machine {
     if (isUp()) {
       exit("is killed");
     }
+  }
+
+  /**
+   * Stops the process as SIGTERM does, once it has left the group. The result is whether it had.
+   */
+  public CompletableFuture<Boolean> stop() {
+    note("is asked to stop");
+    SimulatedLoop process = loop();
+    CompletableFuture<Boolean> stopped = new CompletableFuture<>();
+    var _ =
+        call(Service::leave)
+            .thenAccept(
+                left ->
+                    world.after(
+                        Duration.ofMillis(100),
+                        () -> {
+                          if (!process.hasEnded()) {
+                            kill();
+                          }
+                          stopped.complete(left);
+                        }));
+    return stopped;
+  }
+
+  /** Gives it another release, from its next start on. */
+  public void install(Formats.Range reads) {
+    settings =
+        new NodeSettings(
+            name(), settings.peer(), settings.http(), settings.zone(), settings.tuning(), reads);
   }
 
   public void restart() {

@@ -140,8 +140,8 @@ public final class BlobStore implements Blobs {
   /** Holds and claims a blob that recovery found named. Its content is checked as it is used. */
   public Extent recover(Blob blob) {
     DataFile file = host.directory().open(blob.name());
-    if (file.length() != blob.lengthBytes()) {
-      throw new CorruptDataException(blob.name(), "its length has changed");
+    if (file.length() < blob.lengthBytes()) {
+      throw new CorruptDataException(blob.name(), "it has been cut short");
     }
     Extent extent = new Extent(file, 0, blob.lengthBytes(), (int) blob.checksum());
     held.put(blob.name(), new Held(blob, extent, null, now()));

@@ -40,8 +40,7 @@ public record Stamp(int magic, int version, int values) {
     }
     int found = in.getInt();
     if (found != version) {
-      throw new IllegalStateException(
-          "the data has format version " + found + ", and this build reads version " + version);
+      throw new UnknownFormatException("the data", found, version);
     }
     long[] numbers = new long[values];
     in.asLongBuffer().get(numbers);

@@ -9,6 +9,7 @@ import org.apache.lucene.store.DataInput;
 import org.apache.lucene.store.DataOutput;
 import tessera.index.segment.PatchSet;
 import tessera.store.Config;
+import tessera.store.Formats;
 import tessera.store.Limits;
 import tessera.store.part.Part;
 import tessera.store.part.PartId;
@@ -22,6 +23,7 @@ import tessera.store.part.PartId;
  * MERGE   = 2 partId... part? positions patches
  * RECLAIM = 3 position seq
  * CONFIG  = 4 schema maxLag pinLease maxPinAge maxPinnedBytes nodesPerDisk    times in ns
+ *             wire log segment analysis                                versions
  * EPOCH   = 5 forced:i8
  * GROUP   = 6 bytes
  *
@@ -150,6 +152,11 @@ public final class EditCodec {
     out.writeVLong(limits.maxPinAge().toNanos());
     out.writeVLong(limits.maxPinnedBytes());
     out.writeVInt(limits.nodesPerDisk());
+    Formats formats = config.formats();
+    out.writeVInt(formats.wire());
+    out.writeVInt(formats.log());
+    out.writeVInt(formats.segment());
+    out.writeVInt(formats.analysis());
   }
 
   private static Config readConfig(DataInput in) throws IOException {
@@ -160,7 +167,8 @@ public final class EditCodec {
             Duration.ofNanos(in.readVLong()),
             Duration.ofNanos(in.readVLong()),
             in.readVLong(),
-            in.readVInt()));
+            in.readVInt()),
+        new Formats(in.readVInt(), in.readVInt(), in.readVInt(), in.readVInt()));
   }
 
   private static void writePart(DataOutput out, Optional<Part> part) throws IOException {

@@ -9,8 +9,10 @@ import org.apache.lucene.store.ByteArrayDataInput;
 import org.apache.lucene.store.ByteBuffersDataOutput;
 import tessera.index.segment.CorruptDataException;
 import tessera.store.Blob;
+import tessera.store.Formats;
 import tessera.store.file.Checksums;
 import tessera.store.file.Layouts;
+import tessera.store.file.UnknownFormatException;
 import tessera.store.part.Part;
 
 /**
@@ -26,7 +28,7 @@ import tessera.store.part.Part;
 public final class LogRecord {
   static final int TRAILER_BYTES = 2 * Integer.BYTES;
 
-  private static final byte VERSION = 1;
+  private static final byte VERSION = Formats.LOG;
   private static final int MAGIC = 0x43525354; // "TSRC"
 
   private final byte[] bytes;
@@ -40,7 +42,7 @@ public final class LogRecord {
     ByteArrayDataInput in = new ByteArrayDataInput(bytes);
     byte version = in.readByte();
     if (version != VERSION) {
-      throw new IOException("unknown version " + version);
+      throw new UnknownFormatException("a log record", version, VERSION);
     }
     this.bytes = bytes;
     this.id = new LogId(new Epoch(in.readVLong()), new Position(in.readVLong()));
@@ -55,8 +57,8 @@ public final class LogRecord {
   }
 
   /**
-   * Takes over the array, or throws {@link CorruptDataException} if its version or checksum is
-   * wrong.
+   * Takes over the array, or throws {@link CorruptDataException} if its checksum is wrong and
+   * {@link UnknownFormatException} if its version is.
    */
   public static LogRecord decode(byte[] bytes) {
     int checked = bytes.length - TRAILER_BYTES;

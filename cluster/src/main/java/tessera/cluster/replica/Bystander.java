@@ -1,0 +1,31 @@
+package tessera.cluster.replica;
+
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tessera.cluster.post.Aside;
+
+/**
+ * The post of a node that cannot read the cluster's formats. It stays to say so, and keeps its
+ * data.
+ */
+public final class Bystander implements Aside {
+  private static final Logger LOG = LoggerFactory.getLogger(Bystander.class);
+
+  private final String why;
+
+  public Bystander(String why) {
+    this.why = why;
+    LOG.error("This node can take no part: {}", why);
+  }
+
+  @Override
+  public String trouble() {
+    return "can take no part: " + why;
+  }
+
+  @Override
+  public void tick() {}
+
+  @Override
+  public void close() {}
+}

@@ -1,0 +1,130 @@
+package tessera.sim.scenario;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofMinutes;
+import static org.assertj.core.api.Assertions.assertThat;
+import static tessera.sim.cluster.Cluster.around;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tessera.cluster.ClusterStatus;
+import tessera.cluster.Service;
+import tessera.sim.cluster.Machine;
+import tessera.store.Formats;
+import tessera.store.write.WriteOutcome.Saved;
+
+/** Nodes are stopped one at a time, and may come back as another release. */
+class RolloutTest extends Scenario {
+  private static final Formats OLD = Formats.Range.THIS_RELEASE.newest();
+  private static final Formats NEW =
+      new Formats(OLD.wire(), OLD.log(), OLD.segment() + 1, OLD.analysis());
+  private static final Formats.Range NEXT_RELEASE = new Formats.Range(OLD, NEW);
+  private static final Duration LONG_ENOUGH = ofMinutes(2);
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 4, 7})
+  void aRollingRestartFailsNoWriteAndDelaysNoneForLong(int nodes) {
+    start(nodes);
+    for (Machine machine : List.of(p, s1, s2, p)) {
+      Machine through = machine.equals(s2) ? s1 : s2;
+      while (!cluster.await(through.call(Service::cluster)).canFailOver()) {
+        saveQuickly(through);
+      }
+      CompletableFuture<Boolean> stopped = machine.stop();
+      while (!stopped.isDone()) {
+        saveQuickly(through);
+      }
+      assertThat(stopped.join()).as("%s left the group", machine).isTrue();
+      IntStream.range(0, 20).forEach(_ -> saveQuickly(through));
+      machine.start();
+    }
+    assertRecoversWith("first");
+  }
+
+  @Test
+  void aNodeThatNobodyCanReplaceStopsAtOnce() {
+    start(2);
+    long startNanos = world.nanos();
+
+    assertThat(cluster.await(p.stop())).isFalse();
+
+    assertThat(world.nanos() - startNanos).isLessThan(ofMillis(600).toNanos());
+  }
+
+  @Test
+  void theFormatsRiseOnlyOnceEveryNodeReadsThem() {
+    start(4);
+    List.of(p, s1, s2).forEach(this::upgrade);
+    cluster.runFor(LONG_ENOUGH);
+    assertThat(formatsOf(cluster.primary())).as("the formats, with one old node").isEqualTo(OLD);
+    drop(around(r));
+    cluster.runFor(LONG_ENOUGH);
+    assertThat(formatsOf(cluster.primary())).as("the formats, with one silent node").isEqualTo(OLD);
+
+    cluster.heal();
+    upgrade(r);
+    cluster.runFor(LONG_ENOUGH);
+
+    assertThat(cluster.machines()).allMatch(each -> formatsOf(each).equals(NEW));
+    assertRecoversWith("first");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"its own log", "the cluster's log", "a copy"})
+  void aNodeOfAnOldReleaseSaysSoAndKeepsItsData(String metIn) {
+    start(4);
+    if (!metIn.equals("its own log")) {
+      r.kill();
+    }
+    cluster.running().forEach(this::upgrade);
+    cluster.runFor(Duration.ofSeconds(50));
+    cluster.await(
+        "the formats rise",
+        () -> cluster.running().stream().allMatch(each -> formatsOf(each).equals(NEW)));
+    cluster.save(W);
+    if (metIn.equals("a copy")) {
+      writeFor(A_WHILE);
+    }
+    r.kill();
+    r.install(Formats.Range.THIS_RELEASE);
+    r.start();
+    long diskId = r.store().diskId();
+    cluster.runFor(A_WHILE);
+
+    assertThat(r.isServing()).isFalse();
+    assertThat(r.store().diskId()).isEqualTo(diskId);
+    assertThat(cluster.await(s1.call(Service::cluster)).nodes())
+        .filteredOn(node -> node.name().equals(r.name()))
+        .extracting(ClusterStatus.Entry::trouble)
+        .containsExactly(
+            "can take no part: the cluster's segment format is %d, and this release reads only %d; run a newer release"
+                .formatted(NEW.segment(), OLD.segment()));
+    upgrade(r);
+    assertRecoversWith(W);
+  }
+
+  private void saveQuickly(Machine through) {
+    long startNanos = world.nanos();
+    assertThat(cluster.await(cluster.put(through, "at" + startNanos))).isInstanceOf(Saved.class);
+    assertThat(world.nanos() - startNanos)
+        .as("the time of a write")
+        .isLessThan(ofMillis(250).toNanos());
+    cluster.runFor(ofMillis(5));
+  }
+
+  private void upgrade(Machine machine) {
+    cluster.await(machine.stop());
+    machine.install(NEXT_RELEASE);
+    machine.start();
+    cluster.awaitHealthy();
+  }
+
+  private static Formats formatsOf(Machine machine) {
+    return machine.store().config().orElseThrow().formats();
+  }
+}

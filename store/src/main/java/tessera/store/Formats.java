@@ -1,0 +1,69 @@
+package tessera.store;
+
+import java.util.Optional;
+import java.util.function.IntBinaryOperator;
+import java.util.function.ToIntFunction;
+import java.util.stream.Stream;
+import tessera.index.segment.Segment;
+import tessera.index.text.Analysis;
+
+/**
+ * A version of each thing that one node makes and another must read. The cluster's are in its
+ * {@link Config}, and whatever writes one of them must write that version. They rise only when
+ * every node reads the newer, which is what lets a release roll out one node at a time.
+ *
+ * @param log records, checkpoints and runs of keys
+ */
+public record Formats(int wire, int log, int segment, int analysis) {
+  public static final int WIRE = 1;
+  public static final int LOG = 1;
+
+  /** The versions that a release reads and can write. */
+  public record Range(Formats oldest, Formats newest) {
+    private static final Formats ONLY = new Formats(WIRE, LOG, Segment.FORMAT, Analysis.VERSION);
+
+    public static final Range THIS_RELEASE = new Range(ONLY, ONLY);
+
+    /** Why a node of this release cannot work with these formats, if it cannot. */
+    public Optional<String> objectionTo(Formats used) {
+      return Stream.of(
+              objection("wire", Formats::wire, used), objection("log", Formats::log, used),
+              objection("segment", Formats::segment, used),
+                  objection("analysis", Formats::analysis, used))
+          .flatMap(Optional::stream)
+          .findFirst();
+    }
+
+    private Optional<String> objection(String name, ToIntFunction<Formats> version, Formats used) {
+      int wanted = version.applyAsInt(used);
+      int least = version.applyAsInt(oldest);
+      int most = version.applyAsInt(newest);
+      if (least <= wanted && wanted <= most) {
+        return Optional.empty();
+      }
+      return Optional.of(
+          "the cluster's %s format is %d, and this release reads %s; run %s release"
+              .formatted(
+                  name,
+                  wanted,
+                  least == most ? "only " + least : least + " to " + most,
+                  wanted > most ? "a newer" : "an older"));
+    }
+  }
+
+  public Formats min(Formats other) {
+    return combine(other, Math::min);
+  }
+
+  public Formats max(Formats other) {
+    return combine(other, Math::max);
+  }
+
+  private Formats combine(Formats other, IntBinaryOperator choice) {
+    return new Formats(
+        choice.applyAsInt(wire, other.wire),
+        choice.applyAsInt(log, other.log),
+        choice.applyAsInt(segment, other.segment),
+        choice.applyAsInt(analysis, other.analysis));
+  }
+}
