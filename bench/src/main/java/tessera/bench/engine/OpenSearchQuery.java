@@ -7,8 +7,8 @@ import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
- * Which listings a search or an export matches, and their order, in OpenSearch's words. Nothing is
- * scored: every clause is a filter, and the index's own sort gives rank order.
+ * Which listings a search or an export matches, and their order, in OpenSearch's words. Unless
+ * {@link #isScored}, every clause is a filter, and the index's own sort gives rank order.
  */
 record OpenSearchQuery(JsonNode search) {
   /**
@@ -19,7 +19,7 @@ record OpenSearchQuery(JsonNode search) {
     ObjectNode bool = body.withObject("/query/bool");
     ArrayNode filters = bool.putArray("filter");
     if (search.has("q")) {
-      filters.add(words(field));
+      (isScored() ? bool.putArray("must") : filters).add(words(field));
     }
     search.path("filter").properties().forEach(entry -> filters.add(condition(entry)));
     search
@@ -32,6 +32,9 @@ record OpenSearchQuery(JsonNode search) {
   /** The same, in order. A hit's last sort value is its id. */
   ObjectNode ordered(String field, int size) {
     ObjectNode body = matching(field, size);
+    if (isScored()) {
+      return body;
+    }
     ArrayNode sort = body.putArray("sort");
     String[] order = search.path("sort").asString("popularity:desc").split(":", 2);
     sort.addObject().put(order[0], order[1]);
@@ -42,9 +45,22 @@ record OpenSearchQuery(JsonNode search) {
     return body;
   }
 
+  /** What stands for {@code match: most} is its usual search: any of the words, by BM25. */
+  boolean isScored() {
+    return search.has("match");
+  }
+
   ObjectNode words(String field) {
     ObjectNode clause = Json.object();
-    clause.putObject("match").putObject(field).put("operator", "and").set("query", search.get("q"));
+    ObjectNode match =
+        clause.putObject(search.has("prefix") ? "match_bool_prefix" : "match").putObject(field);
+    match.put("operator", isScored() ? "or" : "and").set("query", search.get("q"));
+    if (search.has("typos")) {
+      match.put("fuzziness", "AUTO:5,9");
+      if (!isScored()) {
+        match.put("fuzzy_rewrite", "constant_score");
+      }
+    }
     return clause;
   }
 

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import tessera.bench.engine.Engine.Answer;
 import tessera.bench.engine.Engine.Server;
@@ -47,12 +48,27 @@ record OpenSearchSearch(Http http, Server server, JsonNode search) {
     Found countedBy(Found count) {
       return new Found(hits, count.total, count.aggregations);
     }
+
+    Found withFacetsOf(Found other) {
+      ObjectNode all = Json.object();
+      List.of(aggregations, other.aggregations).forEach(some -> some.forEachEntry(all::set));
+      return new Found(hits, total, all);
+    }
   }
 
   CompletableFuture<Answer> send() {
     CompletableFuture<Found> found;
     if (search.has("facets")) {
-      found = page(false).thenCombine(ask(facets()), Found::countedBy);
+      found =
+          page(false)
+              .thenCombine(ask(facets(search, facet -> !ignoresFilter(facet))), Found::countedBy);
+      for (JsonNode facet : search.path("facets")) {
+        if (ignoresFilter(facet)) {
+          ObjectNode wider = search.deepCopy().asObject();
+          wider.withObject("/filter").remove(facet.path("field").asString());
+          found = found.thenCombine(ask(facets(wider, facet::equals)), Found::withFacetsOf);
+        }
+      }
     } else {
       found = page(true);
     }
@@ -73,9 +89,12 @@ record OpenSearchSearch(Http http, Server server, JsonNode search) {
         : search.path("count_up_to").asInt(1_000);
   }
 
-  /** For {@code best_match}, the matches in the headline come first, and others only if needed. */
+  /**
+   * For {@code best_match}, the matches in the headline come first, and others only if needed. A
+   * search with typos or for most words is let off that, and takes one request.
+   */
   private CompletableFuture<Found> page(boolean counted) {
-    if (search.has("sort") || !search.has("q")) {
+    if (search.has("sort") || !search.has("q") || search.has("typos") || query().isScored()) {
       return ask(hits("all", limit(), counted));
     }
     return ask(hits("head", limit(), counted))
@@ -109,7 +128,7 @@ record OpenSearchSearch(Http http, Server server, JsonNode search) {
       search
           .path("fields")
           .valueStream()
-          .filter(name -> !name.asString().equals("id"))
+          .filter(name -> query().isScored() || !name.asString().equals("id"))
           .forEach(columns::add);
     }
     if (search.has("after")) {
@@ -119,8 +138,8 @@ record OpenSearchSearch(Http http, Server server, JsonNode search) {
   }
 
   /** A request of its own, since stopping early would spoil the hits. It gives the total too. */
-  private ObjectNode facets() {
-    ObjectNode body = query().matching("all", 0);
+  private ObjectNode facets(JsonNode matched, Predicate<JsonNode> chosen) {
+    ObjectNode body = new OpenSearchQuery(matched).matching("all", 0);
     boolean bounded = countUpTo() < Integer.MAX_VALUE;
     if (bounded) {
       body.put("terminate_after", countUpTo() + 1);
@@ -128,15 +147,32 @@ record OpenSearchSearch(Http http, Server server, JsonNode search) {
       body.put("track_total_hits", true);
     }
     ObjectNode aggregations = body.putObject("aggs");
-    for (JsonNode field : search.path("facets")) {
-      aggregations
-          .putObject(field.asString())
-          .putObject("terms")
-          .put("field", field.asString())
-          .put("size", search.path("facet_limit").asInt(10))
-          .put("execution_hint", bounded ? "map" : "global_ordinals");
+    for (JsonNode facet : search.path("facets").valueStream().filter(chosen).toList()) {
+      String field = (facet.isObject() ? facet.path("field") : facet).asString();
+      if (facet.has("ranges")) {
+        ArrayNode ranges =
+            aggregations.putObject(field).putObject("range").put("field", field).putArray("ranges");
+        facet.path("ranges").forEach(range -> addRange(range, ranges.addObject()));
+      } else {
+        aggregations
+            .putObject(field)
+            .putObject("terms")
+            .put("field", field)
+            .put("size", search.path("facet_limit").asInt(10))
+            .put("execution_hint", bounded ? "map" : "global_ordinals");
+      }
     }
     return body;
+  }
+
+  /** It has only {@code gte} and {@code lt}. The key brings the range back as it was given. */
+  private static void addRange(JsonNode range, ObjectNode to) {
+    to.put("key", range.toString());
+    range.forEachEntry((bound, value) -> to.set(bound.equals("gte") ? "from" : "to", value));
+  }
+
+  private static boolean ignoresFilter(JsonNode facet) {
+    return facet.path("ignore_own_filter").asBoolean(false);
   }
 
   private JsonNode answer(Found found) {
@@ -150,7 +186,9 @@ record OpenSearchSearch(Http http, Server server, JsonNode search) {
     for (Map.Entry<String, JsonNode> aggregation : found.aggregations.properties()) {
       ArrayNode facet = answer.withObject("/facets").putArray(aggregation.getKey());
       for (JsonNode bucket : aggregation.getValue().path("buckets")) {
-        facet.addObject().set("value", bucket.get("key")).set("count", bucket.get("doc_count"));
+        boolean range = bucket.has("from") || bucket.has("to");
+        JsonNode value = range ? Json.parse(bucket.path("key").asString()) : bucket.get("key");
+        facet.addObject().set("value", value).set("count", bucket.get("doc_count"));
       }
     }
     if (!hits.isEmpty() && hits.size() == limit()) {
@@ -160,7 +198,10 @@ record OpenSearchSearch(Http http, Server server, JsonNode search) {
   }
 
   private static JsonNode columnsOf(JsonNode hit) {
-    ObjectNode listing = Json.object().set("id", Json.values(hit.path("sort")).getLast());
+    ObjectNode listing = Json.object();
+    if (hit.has("sort")) {
+      listing.set("id", Json.values(hit.path("sort")).getLast());
+    }
     hit.path("fields").forEachEntry((name, values) -> listing.set(name, values.get(0)));
     return listing;
   }

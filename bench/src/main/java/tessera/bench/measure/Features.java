@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 import java.util.regex.Pattern;
+import tessera.bench.workload.Typist;
 import tessera.bench.workload.Workload;
 
 /**
@@ -29,6 +30,7 @@ final class Features {
     all.addAll(filters());
     all.addAll(sorts());
     all.addAll(pagesAndCounts());
+    Typist.searches().forEach((name, members) -> all.add(typed(name, members)));
     all.add(new Feature.Export("export", "{}"));
     all.add(new Feature.Export("export-filtered", json("'q':'gada','filter':{'stock':{'gt':0}}")));
     return all;
@@ -79,6 +81,17 @@ final class Features {
         page("100-facet-values", d -> aWord(d) + facets + ",'facet_limit':100"),
         page("count-all", d -> aWord(d) + "," + anyPrice(d) + ",'count_up_to':'all'").heavy(),
         page("facets-of-all", d -> aWord(d) + facets + ",'count_up_to':'all'").heavy());
+  }
+
+  /** OpenSearch has its own order for near matches, and counts other matches for a facet. */
+  private static Feature typed(String name, Function<Typist, String> members) {
+    Feature.Search search =
+        page(
+            name,
+            d ->
+                members.apply(
+                    new Typist(d.text("title"), d.another().get().text("title"), d.random())));
+    return name.matches(".*(typos|most|sidebar).*") ? search.uncompared() : search;
   }
 
   /** A search that returns what a page of results shows. */

@@ -17,6 +17,7 @@ import java.util.stream.Stream;
 import org.apache.lucene.util.BytesRefBuilder;
 import org.jspecify.annotations.Nullable;
 import tessera.bench.search.Contestant.Search;
+import tessera.bench.workload.Typist;
 import tessera.index.Json;
 import tessera.index.listing.Projection;
 import tessera.index.search.Export;
@@ -49,6 +50,7 @@ final class Features {
     addFilters();
     addSorts();
     addPagesAndCounts();
+    Typist.searches().forEach((name, members) -> add(name, () -> members.apply(typist())));
     kinds.put("export 100,000 of all", () -> export("'q':''"));
     kinds.put("export 100,000, two fields", () -> export("'fields':['price','stock']"));
     kinds.put("export 100,000, part of 8", () -> export("'part':[3,8]"));
@@ -190,6 +192,11 @@ final class Features {
     private Optional<Place> search(SearchRequest request, BytesRefBuilder json) {
       return index.searcher.search(index.view, request, after, () -> {}, json);
     }
+  }
+
+  private Typist typist() {
+    return new Typist(
+        listing().path("title").asString(), listing().path("title").asString(), random);
   }
 
   private String words(int count) {
