@@ -24,6 +24,14 @@ import tools.jackson.core.ObjectReadContext;
  * must not change the arrays that they pass in or get back.
  */
 public final class Listing {
+  /** Receives a listing's values, in the order of the schema. */
+  public interface Visitor {
+    /** One value of a text or keyword field, as UTF-8. */
+    void string(Field field, BytesRef value);
+
+    void number(Field field, long sortable);
+  }
+
   /** As JSON this is at most half the limit, and the numbers of a full schema about a quarter. */
   private static final int LARGE_BYTES = Operations.MAX_LISTING_BYTES / 8;
 
@@ -75,11 +83,25 @@ public final class Listing {
     if (json == null) {
       return field.ordinal() == schema.rank().ordinal() ? OptionalLong.of(0) : OptionalLong.empty();
     }
-    return OptionalLong.of(
-        field.sortable(
-            field.type() == FieldType.TIME
-                ? decode(json).getFirst()
-                : new String(json.bytes, json.offset, json.length, UTF_8)));
+    return OptionalLong.of(sortable(field, json));
+  }
+
+  /** Decodes, in one pass, every field of the schema that it has but the id. */
+  public void visit(Visitor visitor) {
+    Members members = new Members(stored, 0, stored.length);
+    members.next(); // The id.
+    while (members.next() && members.tag != Member.NAMED) {
+      Field field = schema.fields().get(members.tag);
+      BytesRef json = members.value();
+      if (field.type().isNumeric()) {
+        visitor.number(field, sortable(field, json));
+
+      } else if (isPlainString(json)) {
+        visitor.string(field, new BytesRef(stored, json.offset + 1, json.length - 2));
+      } else {
+        decode(json).forEach(value -> visitor.string(field, new BytesRef(value)));
+      }
+    }
   }
 
   /**
@@ -164,13 +186,24 @@ public final class Listing {
     return null;
   }
 
+  private static long sortable(Field field, BytesRef json) {
+    return field.sortable(
+        field.type() == FieldType.TIME
+            ? decode(json).getFirst()
+            : new String(json.bytes, json.offset, json.length, UTF_8));
+  }
+
+  /** Whether it is a JSON string without escapes, whose bytes are then those of its value. */
+  private static boolean isPlainString(BytesRef json) {
+    int end = json.offset + json.length;
+    return json.bytes[json.offset] == '"'
+        && ByteSearch.indexOf(json.bytes, json.offset, end, '\\') == end;
+  }
+
   /** Decodes a JSON string, or a list of them. */
   private static List<String> decode(BytesRef json) {
-    if (json.bytes[json.offset] == '"') {
-      String content = new String(json.bytes, json.offset + 1, json.length - 2, UTF_8);
-      if (content.indexOf('\\') < 0) {
-        return List.of(content);
-      }
+    if (isPlainString(json)) {
+      return List.of(new String(json.bytes, json.offset + 1, json.length - 2, UTF_8));
     }
     List<String> strings = new ArrayList<>();
     try (JsonParser parser =

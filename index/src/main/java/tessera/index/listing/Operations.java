@@ -41,7 +41,7 @@ public final class Operations {
     List<Operation> operations = new ArrayList<>();
     for (int line = 1, from = textStart(ndjson); from < ndjson.length; line++) {
       int start = skipBlanks(ndjson, from);
-      int end = lineEnd(ndjson, start);
+      int end = ByteSearch.indexOf(ndjson, start, ndjson.length, '\n');
       try {
         if (malformedAt < end) {
           throw INVALID_REQUEST.because("byte " + (malformedAt - from + 1) + " is not valid UTF-8");
@@ -122,14 +122,6 @@ public final class Operations {
   private static int skipBlanks(byte[] bytes, int from) {
     int at = from;
     while (at < bytes.length && (bytes[at] == ' ' || bytes[at] == '\t' || bytes[at] == '\r')) {
-      at++;
-    }
-    return at;
-  }
-
-  private static int lineEnd(byte[] bytes, int from) {
-    int at = from;
-    while (at < bytes.length && bytes[at] != '\n') {
       at++;
     }
     return at;

@@ -1,5 +1,6 @@
 package tessera.index.listing;
 
+import java.util.Arrays;
 import java.util.List;
 import org.apache.lucene.store.ByteArrayDataInput;
 import org.apache.lucene.util.BytesRef;
@@ -24,9 +25,20 @@ final class Packing {
   private Packing() {}
 
   static byte[] pack(byte[] stored, Schema schema) {
-    List<Member> members = Members.decode(stored);
-    members.replaceAll(member -> suits(member, schema) ? packed(member) : member);
-    return Member.encode(members);
+    BytesRefBuilder packed = new BytesRefBuilder();
+    packed.grow(stored.length);
+    BytesRefBuilder value = new BytesRefBuilder();
+    int copied = 0;
+    for (Members members = new Members(stored, 0, stored.length); members.next(); ) {
+      if (suits(members, schema) && shrinks(members.value(), value)) {
+        packed.append(stored, copied, members.nameOffset + members.nameLength - copied);
+        appendLength(value.length(), packed);
+        packed.append(value);
+        copied = members.valueOffset + members.valueLength;
+      }
+    }
+    packed.append(stored, copied, stored.length - copied);
+    return Arrays.copyOf(packed.bytes(), packed.length());
   }
 
   static byte[] unpack(byte[] stored) {
@@ -46,30 +58,32 @@ final class Packing {
     }
   }
 
-  private static boolean suits(Member member, Schema schema) {
-    if (member.tag() == Member.ID || member.value().length < MIN_VALUE_BYTES) {
+  private static boolean suits(Members member, Schema schema) {
+    if (member.tag == Member.ID || member.valueLength < MIN_VALUE_BYTES) {
       return false;
     }
-    if (member.tag() == Member.NAMED) {
+    if (member.tag == Member.NAMED) {
       return true;
     }
-    Field field = schema.fields().get(member.tag());
+    Field field = schema.fields().get(member.tag);
     return !field.headline() && !field.type().isNumeric();
   }
 
-  private static Member packed(Member member) {
-    BytesRef json = member.value();
-    BytesRefBuilder value = new BytesRefBuilder();
+  /** Replaces the builder's content with the packed value, and says whether that is shorter. */
+  private static boolean shrinks(BytesRef json, BytesRefBuilder value) {
+    value.clear();
     value.append(MARK);
-    int rest = json.length;
-    for (; rest > 0x7F; rest >>>= 7) {
-      value.append((byte) (rest | 0x80));
-    }
-    value.append((byte) rest);
+    appendLength(json.length, value);
     TextCode.encode(json.bytes, json.offset, json.length, value);
-    return value.length() < json.length
-        ? new Member(member.tag(), member.name(), value.get())
-        : member;
+    return value.length() < json.length;
+  }
+
+  private static void appendLength(int length, BytesRefBuilder to) {
+    int rest = length;
+    for (; rest > 0x7F; rest >>>= 7) {
+      to.append((byte) (rest | 0x80));
+    }
+    to.append((byte) rest);
   }
 
   private static Member unpacked(Member member) {

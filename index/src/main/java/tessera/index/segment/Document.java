@@ -25,6 +25,7 @@ public final class Document {
           a.rank != b.rank ? Long.compare(b.rank, a.rank) : Arrays.compareUnsigned(a.id(), b.id());
 
   private final Listing listing;
+  private final byte[] id;
   private final byte[] packed;
   private final long rank;
   private final OptionalLong[] numbersByOrdinal;
@@ -33,16 +34,24 @@ public final class Document {
 
   private Document(Listing listing, Schema schema) {
     this.listing = listing;
+    id = listing.id();
     packed = listing.packed();
     numbersByOrdinal = new OptionalLong[schema.fields().size()];
     terms.grow(listing.stored().length * 5 / 4); // Enough for most text.
-    for (Field field : schema.fields()) {
-      if (field.type().isNumeric()) {
-        numbersByOrdinal[field.ordinal()] = listing.number(field);
-      } else if (field.type() != FieldType.ID) {
-        listing.strings(field).forEach(value -> addTerms(field, value));
-      }
-    }
+    Arrays.fill(numbersByOrdinal, OptionalLong.empty());
+    numbersByOrdinal[schema.rank().ordinal()] = OptionalLong.of(0);
+    listing.visit(
+        new Listing.Visitor() {
+          @Override
+          public void string(Field field, BytesRef value) {
+            addTerms(field, value);
+          }
+
+          @Override
+          public void number(Field field, long sortable) {
+            numbersByOrdinal[field.ordinal()] = OptionalLong.of(sortable);
+          }
+        });
     rank = number(schema.rank()).orElseThrow();
   }
 
@@ -55,7 +64,7 @@ public final class Document {
   }
 
   byte[] id() {
-    return listing.id();
+    return id;
   }
 
   byte[] packed() {
@@ -83,9 +92,9 @@ public final class Document {
     return terms[headerOffset] & 1;
   }
 
-  private void addTerms(Field field, String value) {
+  private void addTerms(Field field, BytesRef value) {
     if (field.type() == FieldType.KEYWORD) {
-      addTerm(field.ordinal(), new BytesRef(value), false);
+      addTerm(field.ordinal(), value, false);
     }
     if (field.searched()) {
       Analysis.indexWords(value, word -> addTerm(Term.WORD, word, field.headline()));
@@ -95,10 +104,13 @@ public final class Document {
   private void addTerm(int kind, BytesRef text, boolean headline) {
     int keyLength = Objects.checkIndex(Term.KIND_BYTES + text.length, Short.MAX_VALUE);
     int header = (keyLength << 1) | (headline ? 1 : 0);
-    terms.append((byte) header);
-    terms.append((byte) (header >>> Byte.SIZE));
-    terms.append((byte) kind);
-    terms.append(text);
+    int at = terms.length();
+    int textAt = at + TERM_HEADER_BYTES + Term.KIND_BYTES;
+    terms.grow(textAt + text.length);
+    BitUtil.VH_LE_SHORT.set(terms.bytes(), at, (short) header);
+    terms.setByteAt(at + TERM_HEADER_BYTES, (byte) kind);
+    System.arraycopy(text.bytes, text.offset, terms.bytes(), textAt, text.length);
+    terms.setLength(textAt + text.length);
     termCount++;
   }
 }

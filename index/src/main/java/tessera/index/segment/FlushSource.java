@@ -10,14 +10,21 @@ import tessera.index.schema.Field;
 /** A flush's documents, sorted and inverted on the heap. */
 final class FlushSource implements Source {
   private final Document[] documents;
+  private final BytesRef[] ids;
+  private final BytesRef[] stored;
   private final Occurrences occurrences;
-  private final BytesRef key = new BytesRef();
-  private int nextOccurrence;
 
   FlushSource(List<Document> unsorted) {
     documents = unsorted.toArray(new Document[0]);
     Arrays.sort(documents, Document.RANK_ORDER);
     occurrences = new Occurrences(documents);
+    // Other threads made the documents, and in one short loop the cache misses on them overlap.
+    ids = new BytesRef[documents.length];
+    stored = new BytesRef[documents.length];
+    for (int position = 0; position < documents.length; position++) {
+      ids[position] = new BytesRef(documents[position].id());
+      stored[position] = new BytesRef(documents[position].packed());
+    }
   }
 
   @Override
@@ -27,12 +34,12 @@ final class FlushSource implements Source {
 
   @Override
   public BytesRef id(int position) {
-    return new BytesRef(documents[position].id());
+    return ids[position];
   }
 
   @Override
   public BytesRef stored(int position) {
-    return new BytesRef(documents[position].packed());
+    return stored[position];
   }
 
   @Override
@@ -47,12 +54,6 @@ final class FlushSource implements Source {
 
   @Override
   public @Nullable BytesRef nextTerm(PostingList postings) {
-    if (nextOccurrence == occurrences.size()) {
-      return null;
-    }
-    postings.clear();
-    occurrences.key(nextOccurrence, key);
-    nextOccurrence = occurrences.addPostings(nextOccurrence, postings);
-    return key;
+    return occurrences.nextTerm(postings);
   }
 }

@@ -50,21 +50,52 @@ final class HashIndex {
     int start = Math.max(after + 1, (int) starts.get(bucket));
     int end = (int) starts.get(bucket + 1);
     bytes.require(fingerprintsOffset + start, end - start);
-    long wanted = (hash & 0xFF) * LOW_BITS;
     for (int slot = start; slot < end; slot += Long.BYTES) {
-      // Eight fingerprints at once: the lowest bit of equal marks the first zero byte.
-      long difference = bytes.longAt(fingerprintsOffset + slot) ^ wanted;
-      long equal = (difference - LOW_BITS) & ~difference & HIGH_BITS;
-      if (equal != 0) {
-        int found = slot + Long.numberOfTrailingZeros(equal) / Byte.SIZE;
-        return found < end ? found : NONE;
+      int match = firstMatch(hash, slot);
+      if (match < Long.BYTES) {
+        return slot + match < end ? slot + match : NONE;
       }
     }
     return NONE;
   }
 
+  /**
+   * Writes the indexes of those hashes that may have a slot, and returns how many. Nearly all have
+   * none, and without a branch to mispredict, their cache misses overlap.
+   *
+   * @param bounds scratch, as long as the hashes
+   */
+  int sift(int[] hashes, int count, long[] bounds, int[] passed) {
+    for (int i = 0; i < count; i++) {
+      int bucket = bucketOf(hashes[i], bucketCount);
+      bounds[i] = (starts.get(bucket + 1) << Integer.SIZE) | starts.get(bucket);
+    }
+    for (int i = 0; i < count; i++) {
+      int start = (int) bounds[i];
+      int length = (int) (bounds[i] >>> Integer.SIZE) - start;
+      bytes.require(fingerprintsOffset + start, 2 * Long.BYTES);
+      int inFirst = firstMatch(hashes[i], start);
+      // If the first word has no match, that is 8, and the second's is added to it.
+      int match = inFirst + (firstMatch(hashes[i], start + Long.BYTES) & -(inFirst / Long.BYTES));
+      bounds[i] = (long) match - length;
+    }
+    int kept = 0;
+    for (int i = 0; i < count; i++) {
+      passed[kept] = i;
+      kept += (int) (bounds[i] >>> (Long.SIZE - 1));
+    }
+    return kept;
+  }
+
   int place(int slot) {
     return (int) places.get(slot);
+  }
+
+  /** Which of the eight fingerprints from a slot on is first to match, or 8. */
+  private int firstMatch(int hash, int slot) {
+    long difference = bytes.longAt(fingerprintsOffset + slot) ^ ((hash & 0xFF) * LOW_BITS);
+    // The lowest bit of this marks the first zero byte.
+    return Long.numberOfTrailingZeros((difference - LOW_BITS) & ~difference & HIGH_BITS) >>> 3;
   }
 
   private static int bucketOf(int hash, int bucketCount) {

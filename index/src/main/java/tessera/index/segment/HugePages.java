@@ -17,8 +17,11 @@ import java.lang.invoke.MethodHandle;
  * where it can, which spares most reads a walk of the page tables.
  */
 public final class HugePages {
+  /** Below this, two system calls cost more than they save. */
+  private static final long MIN_BYTES = 1 << 20;
+
   /** Finding a huge page can stall a thread, so the small segments of a commit do without. */
-  private static final long MIN_BYTES = 8 << 20;
+  private static final long MIN_HUGE_BYTES = 8 << 20;
 
   private static final boolean IS_LINUX = System.getProperty("os.name").equals("Linux");
 
@@ -61,8 +64,10 @@ public final class HugePages {
       if (start.address() == FAILED) {
         throw new OutOfMemoryError("cannot map " + sizeBytes + " bytes");
       }
-      // A kernel without huge pages refuses the advice, and the memory is as good.
-      var _ = call(MADVISE, start, sizeBytes, ADVISE_HUGE_PAGES);
+      if (sizeBytes >= MIN_HUGE_BYTES) {
+        // A kernel without huge pages refuses the advice, and the memory is as good.
+        var _ = call(MADVISE, start, sizeBytes, ADVISE_HUGE_PAGES);
+      }
       return start.reinterpret(sizeBytes, arena, _ -> call(MUNMAP, start, sizeBytes));
     }
 

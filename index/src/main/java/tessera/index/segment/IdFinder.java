@@ -19,9 +19,13 @@ public final class IdFinder {
   private final int[] segments;
   private final int[] positions;
 
-  // For the ids of a chunk that are not yet found: which they are, their hashes, and their slots.
+  // For the ids of a chunk that are not yet found: which they are, and their hashes.
   private final int[] sought = new int[CHUNK];
   private final int[] hashes = new int[CHUNK];
+  private final long[] bounds = new long[CHUNK];
+
+  // For those of them that one segment may hold: where they are in those arrays, and their slots.
+  private final int[] candidates = new int[CHUNK];
   private final int[] slots = new int[CHUNK];
   private final Prefetcher prefetcher = new Prefetcher();
 
@@ -56,20 +60,22 @@ public final class IdFinder {
   /** Returns how many are still sought. */
   private int search(LiveSegment live, int segment, int count) {
     HashIndex index = live.segment().idIndex();
-    for (int i = 0; i < count; i++) {
-      slots[i] = index.nextSlot(hashes[i], HashIndex.NONE);
+    int candidateCount = index.sift(hashes, count, bounds, candidates);
+    for (int c = 0; c < candidateCount; c++) {
+      slots[c] = index.nextSlot(hashes[candidates[c]], HashIndex.NONE);
     }
-    prefetcher.ids(live.segment(), slots, count);
-    int left = 0;
-    for (int i = 0; i < count; i++) {
+    prefetcher.ids(live.segment(), slots, candidateCount);
+    int left = count;
+    // Backwards, so that the last id, which takes the place of one that is found, has had its turn.
+    for (int c = candidateCount - 1; c >= 0; c--) {
+      int i = candidates[c];
       int id = sought[i];
-      int position = live.segment().findFrom(slots[i], hashes[i], ids.get(id));
+      int position = live.segment().findFrom(slots[c], hashes[i], ids.get(id));
       if (position >= 0 && live.isLive(position)) {
         segments[id] = segment;
         positions[id] = position;
-      } else {
-        sought[left] = id;
-        hashes[left++] = hashes[i];
+        sought[i] = sought[--left];
+        hashes[i] = hashes[left];
       }
     }
     return left;

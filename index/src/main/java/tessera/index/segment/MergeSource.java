@@ -1,11 +1,11 @@
 package tessera.index.segment;
 
+import java.lang.foreign.Arena;
 import java.util.List;
 import java.util.OptionalLong;
 import org.apache.lucene.util.BitUtil;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
-import org.apache.lucene.util.PriorityQueue;
 import org.jspecify.annotations.Nullable;
 import tessera.index.schema.Field;
 
@@ -18,29 +18,31 @@ final class MergeSource implements Source {
 
   private final LiveSegment[] inputs;
   private final MergeOrder order;
-  private final PriorityQueue<Head> heads;
+  private final PostingSorter sorter;
   private final BytesRefBuilder id = new BytesRefBuilder();
   private final BytesRefBuilder stored = new BytesRefBuilder();
   private final BytesRefBuilder key = new BytesRefBuilder();
   private final int[] batch = new int[BATCH];
-  private final int[] runEnds;
 
-  MergeSource(List<LiveSegment> inputs, MergeOrder order) {
+  // The inputs that have terms left, and the start of each one's key, which is quicker to scan than
+  // a heap is to keep.
+  private final Head[] heads;
+  private final long[] starts;
+  private int headCount;
+
+  /** Which of them have the least key. */
+  private final int[] least;
+
+  MergeSource(List<LiveSegment> inputs, MergeOrder order, Arena scratch) {
     this.inputs = inputs.toArray(LiveSegment[]::new);
     this.order = order;
-    runEnds = new int[inputs.size()];
-    heads =
-        new PriorityQueue<>(inputs.size()) {
-          @Override
-          protected boolean lessThan(Head a, Head b) {
-            return a.compareTo(b.start, b.key) < 0;
-          }
-        };
+    sorter = new PostingSorter(order.size(), scratch);
+    heads = new Head[inputs.size()];
+    starts = new long[inputs.size()];
+    least = new int[inputs.size()];
     for (int input = 0; input < inputs.size(); input++) {
-      Head head = new Head(input, this.inputs[input].segment().terms());
-      if (head.advance()) {
-        heads.add(head);
-      }
+      heads[headCount] = new Head(input, this.inputs[input].segment().terms());
+      advance(headCount++);
     }
   }
 
@@ -77,27 +79,55 @@ final class MergeSource implements Source {
   public @Nullable BytesRef nextTerm(PostingList postings) {
     postings.clear();
     // A term that only deleted listings had is passed over.
-    while (postings.size() == 0 && heads.size() > 0) {
+    while (postings.size() == 0 && headCount > 0) {
       mergeLeastTerm(postings);
     }
     return postings.size() == 0 ? null : key.get();
   }
 
   private void mergeLeastTerm(PostingList postings) {
-    long start = heads.top().start;
-    key.copyBytes(heads.top().key);
-    int runCount = 0;
-    do {
-      Head head = heads.top();
+    int count = findLeast();
+    key.copyBytes(heads[least[0]].key);
+    // Backwards, since the last head takes the place of one that ends.
+    for (int i = count - 1; i >= 0; i--) {
+      Head head = heads[least[i]];
       addRenumbered(head.input, head.terms.postings(), postings);
-      runEnds[runCount++] = postings.size();
-      if (head.advance()) {
-        heads.updateTop();
-      } else {
-        heads.pop();
+      advance(least[i]);
+    }
+    if (count > 1) {
+      sorter.sort(postings);
+    }
+  }
+
+  /** Fills {@link #least}, in ascending order, and returns how many there are. */
+  private int findLeast() {
+    long start = Long.MAX_VALUE;
+    for (int i = 0; i < headCount; i++) {
+      start = Math.min(start, starts[i]);
+    }
+    int tied = 0;
+    for (int i = 0; i < headCount; i++) {
+      least[tied] = i;
+      tied += starts[i] == start ? 1 : 0;
+    }
+    int count = 1;
+    for (int i = 1; i < tied; i++) {
+      int comparison = heads[least[i]].compareRest(heads[least[0]]);
+      if (comparison <= 0) {
+        count = comparison < 0 ? 0 : count;
+        least[count++] = least[i];
       }
-    } while (heads.size() > 0 && heads.top().compareTo(start, key) == 0);
-    postings.mergeRuns(runEnds, runCount);
+    }
+    return count;
+  }
+
+  private void advance(int index) {
+    if (heads[index].advance()) {
+      starts[index] = heads[index].start();
+    } else {
+      heads[index] = heads[--headCount];
+      starts[index] = starts[headCount];
+    }
   }
 
   /** Adds an input's live postings. They still ascend, since a merge keeps rank order. */
@@ -126,9 +156,6 @@ final class MergeSource implements Source {
     private final TermDictionary.Cursor terms;
     private final BytesRefBuilder key = new BytesRefBuilder();
 
-    /** The key's first eight bytes, zero-filled, which settle most comparisons. */
-    private long start;
-
     Head(int input, TermDictionary.Cursor terms) {
       this.input = input;
       this.terms = terms;
@@ -142,19 +169,21 @@ final class MergeSource implements Source {
         }
         terms.updateKey(key);
       } while (Term.isStart(key.get())); // The output has start lists of its own.
-      int missingBits = Byte.SIZE * Math.max(0, Long.BYTES - key.length());
-      start =
-          Long.reverseBytes((long) BitUtil.VH_LE_LONG.get(key.bytes(), 0)) & (-1L << missingBits);
       return true;
     }
 
-    int compareTo(long otherStart, BytesRefBuilder otherKey) {
-      if (start != otherStart) {
-        return Long.compareUnsigned(start, otherStart);
-      }
-      return Math.min(key.length(), otherKey.length()) <= Long.BYTES
-          ? key.length() - otherKey.length()
-          : key.get().compareTo(otherKey.get());
+    /** The key's first eight bytes, zero-filled, as a number that orders as they do. */
+    long start() {
+      int missingBits = Byte.SIZE * Math.max(0, Long.BYTES - key.length());
+      long bytes = Long.reverseBytes((long) BitUtil.VH_LE_LONG.get(key.bytes(), 0));
+      return (bytes & (-1L << missingBits)) ^ Long.MIN_VALUE;
+    }
+
+    /** Compares keys that have the same start. */
+    int compareRest(Head other) {
+      return Math.min(key.length(), other.key.length()) <= Long.BYTES
+          ? key.length() - other.key.length()
+          : key.get().compareTo(other.key.get());
     }
   }
 }

@@ -2,7 +2,9 @@ package tessera.index.segment;
 
 import org.apache.lucene.util.BitUtil;
 import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.BytesRefBuilder;
 import org.apache.lucene.util.FixedBitSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Every occurrence of a term in a flush, sorted by term and then by position.
@@ -29,6 +31,13 @@ final class Occurrences {
   private final long[] spareDigits;
   private final FixedBitSet lastOfTerm;
 
+  /** The distinct keys in order, end to end, and where each ends. */
+  private final BytesRefBuilder keys = new BytesRefBuilder();
+
+  private final int[] keyEnds;
+  private int nextTerm;
+  private int nextOccurrence;
+
   /** The documents are in rank order. */
   Occurrences(Document[] documents) {
     int count = 0;
@@ -45,23 +54,23 @@ final class Occurrences {
     lastOfTerm = new FixedBitSet(count);
     collect(documents);
     sort(0, count, 0);
+    keyEnds = gatherKeys();
   }
 
-  int size() {
-    return entries.length;
+  /** As {@link Source#nextTerm}. */
+  @Nullable BytesRef nextTerm(PostingList postings) {
+    if (nextTerm == keyEnds.length) {
+      return null;
+    }
+    int last = lastOfTerm.nextSetBit(nextOccurrence);
+    postings.clear();
+    addPostings(nextOccurrence, last, postings);
+    nextOccurrence = last + 1;
+    int start = nextTerm == 0 ? 0 : keyEnds[nextTerm - 1];
+    return new BytesRef(keys.bytes(), start, keyEnds[nextTerm++] - start);
   }
 
-  /** Points the ref at the key of the term whose occurrences start here. */
-  void key(int first, BytesRef into) {
-    int offset = offsetOf(first);
-    into.bytes = text;
-    into.offset = offset + Document.TERM_HEADER_BYTES;
-    into.length = Document.keyLength(text, offset);
-  }
-
-  /** Adds the postings of the term whose occurrences start here, and returns where they end. */
-  int addPostings(int first, PostingList to) {
-    int last = lastOfTerm.nextSetBit(first);
+  private void addPostings(int first, int last, PostingList to) {
     int pending = (int) entries[first];
     for (int i = first + 1; i <= last; i++) {
       int posting = (int) entries[i];
@@ -73,7 +82,24 @@ final class Occurrences {
       }
     }
     to.add(pending);
-    return last + 1;
+  }
+
+  /** Each key is a cache miss, since sorting has evicted the text. In short loops they overlap. */
+  private int[] gatherKeys() {
+    int[] offsets = new int[lastOfTerm.cardinality()];
+    for (int term = 0, last = -1; term < offsets.length; term++) {
+      last = lastOfTerm.nextSetBit(last + 1);
+      offsets[term] = offsetOf(last);
+    }
+    int[] ends = new int[offsets.length];
+    for (int term = 0, end = 0; term < offsets.length; term++) {
+      end += Document.keyLength(text, offsets[term]);
+      ends[term] = end;
+    }
+    for (int term = 0; term < offsets.length; term++) {
+      keys.append(text, offsets[term] + Document.TERM_HEADER_BYTES, ends[term] - keys.length());
+    }
+    return ends;
   }
 
   private void collect(Document[] documents) {

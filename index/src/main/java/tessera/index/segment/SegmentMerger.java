@@ -37,7 +37,7 @@ public final class SegmentMerger {
       return new MergeOrder(inputs, 0, scratch);
     }
     MergeOrder order = new MergeOrder(inputs, SegmentWriter.checkSize(liveCount), scratch);
-    SegmentWriter.write(new MergeSource(inputs, order), schema, out, scratch);
+    SegmentWriter.write(new MergeSource(inputs, order, scratch), schema, out, scratch);
     return order;
   }
 }

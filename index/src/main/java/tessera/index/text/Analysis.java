@@ -1,11 +1,15 @@
 package tessera.index.text;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import org.apache.lucene.util.BitUtil;
 import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.BytesRefBuilder;
 import org.apache.lucene.util.UnicodeUtil;
 
 /** Turns text into words. Thread-safe, and independent of the locale. */
@@ -17,30 +21,55 @@ public final class Analysis {
   public static final int MAX_WORD_BYTES =
       Splitter.MAX_WORD_CHARS * UnicodeUtil.MAX_UTF8_BYTES_PER_CHAR;
 
-  private final String text;
+  private static final long EACH_BYTE = 0x0101_0101_0101_0101L;
+
+  private final BytesRef text;
+
+  /** The text with its ASCII letters lowered, and a word of zeros after it. */
+  private final byte[] lowered;
+
   private final BiConsumer<String, Consumer<String>> rules;
   private final Consumer<BytesRef> sink;
-  private final BytesRef word = new BytesRef(MAX_WORD_BYTES);
+  private final BytesRef plainWord;
+  private final BytesRefBuilder otherWord = new BytesRefBuilder();
 
   private Analysis(
-      String text, BiConsumer<String, Consumer<String>> rules, Consumer<BytesRef> sink) {
+      BytesRef text, BiConsumer<String, Consumer<String>> rules, Consumer<BytesRef> sink) {
     this.text = text;
     this.rules = rules;
     this.sink = sink;
+    lowered = new byte[text.length + Long.BYTES];
+    System.arraycopy(text.bytes, text.offset, lowered, 0, text.length);
+    for (int at = 0; at < text.length; at++) {
+      lowered[at] = Ascii.lower(lowered[at]);
+    }
+    plainWord = new BytesRef(lowered);
   }
 
   /**
    * Gives every word under which the text is found, as UTF-8, repeats included. The ref is reused.
    */
   public static void indexWords(String text, Consumer<BytesRef> sink) {
+    indexWords(utf8(text), sink);
+  }
+
+  /** As {@link #indexWords(String, Consumer)}, given UTF-8. */
+  public static void indexWords(BytesRef text, Consumer<BytesRef> sink) {
     new Analysis(text, Analysis::indexRules, sink).run();
   }
 
   /** The distinct words that a listing must all have to match this query. */
   public static List<BytesRef> queryWords(String query) {
     Set<BytesRef> words = new LinkedHashSet<>();
-    new Analysis(query, Analysis::queryRules, word -> words.add(BytesRef.deepCopyOf(word))).run();
+    new Analysis(utf8(query), Analysis::queryRules, word -> words.add(BytesRef.deepCopyOf(word)))
+        .run();
     return List.copyOf(words);
+  }
+
+  /** Half a surrogate pair has no UTF-8 form, and is a space to the rules. */
+  private static BytesRef utf8(String text) {
+    return new BytesRef(
+        UnicodeUtil.validUTF16String(text) ? text : text.replaceAll("\\p{Cs}", " "));
   }
 
   static void queryRules(String text, Consumer<String> words) {
@@ -64,7 +93,7 @@ public final class Analysis {
     int stretchEnd = 0;
     boolean stretchIsPlain = true;
     boolean lastWasPlain = true;
-    for (int start = 0, end; start < text.length(); start = end + 1) {
+    for (int start = 0, end; start < text.length; start = end + 1) {
       int lettersEnd = skipLetters(start);
       end = skipToSpace(lettersEnd);
       if (end == start) {
@@ -83,17 +112,23 @@ public final class Analysis {
     emitStretch(stretchStart, stretchEnd, stretchIsPlain);
   }
 
+  /** Eight bytes at a time, which spares most words a mispredicted branch. */
   private int skipLetters(int from) {
-    int at = from;
-    while (at < text.length() && Ascii.isLetter(Ascii.lower(text.charAt(at)))) {
-      at++;
+    for (int at = from; ; at += Long.BYTES) {
+      long bytes = (long) BitUtil.VH_LE_LONG.get(lowered, at);
+      long low = bytes & (0x7F * EACH_BYTE);
+      long fromA = low + (0x80 - 'a') * EACH_BYTE;
+      long pastZ = low + (0x7F - 'z') * EACH_BYTE;
+      long others = (bytes | ~fromA | pastZ) & (EACH_BYTE << 7);
+      if (others != 0) {
+        return at + Long.numberOfTrailingZeros(others) / Byte.SIZE;
+      }
     }
-    return at;
   }
 
   private int skipToSpace(int from) {
     int at = from;
-    while (at < text.length() && text.charAt(at) != ' ') {
+    while (at < text.length && text.bytes[text.offset + at] != ' ') {
       at++;
     }
     return at;
@@ -101,24 +136,20 @@ public final class Analysis {
 
   private void emitStretch(int start, int end, boolean plain) {
     if (!plain) {
-      rules.accept(text.substring(start, end), this::emit);
+      rules.accept(new String(text.bytes, text.offset + start, end - start, UTF_8), this::emit);
     } else if (start < end) {
-      byte[] letters = word.bytes;
-      int length = end - start;
-      for (int i = 0; i < length; i++) {
-        letters[i] = (byte) Ascii.lower(text.charAt(start + i));
-      }
-      word.length = length;
-      if (length > 2 && Plurals.mayFold((char) letters[length - 2], (char) letters[length - 1])) {
-        emit(Plurals.fold(word.utf8ToString()));
+      plainWord.offset = start;
+      plainWord.length = end - start;
+      if (end - start > 2 && Plurals.mayFold((char) lowered[end - 2], (char) lowered[end - 1])) {
+        emit(Plurals.fold(plainWord.utf8ToString()));
       } else {
-        sink.accept(word);
+        sink.accept(plainWord);
       }
     }
   }
 
   private void emit(String folded) {
-    word.length = UnicodeUtil.UTF16toUTF8(folded, 0, folded.length(), word.bytes);
-    sink.accept(word);
+    otherWord.copyChars(folded);
+    sink.accept(otherWord.get());
   }
 }

@@ -18,7 +18,7 @@ final class Ascii {
   }
 
   /** Lowers an ASCII letter, and turns nothing else into one. */
-  static int lower(char c) {
-    return c | 0x20;
+  static byte lower(byte c) {
+    return (byte) (c | 0x20);
   }
 }
