@@ -88,7 +88,7 @@ class WriterTest {
   @Test
   void aLargeFlushIsSplitAndStillOneSnapshot() {
     rig.loop.holdUp(Lane.MERGE);
-    rig.save(puts(0, 3000, 1));
+    rig.save(puts(0, 3000, 1).replace("kettle", "kettle ".repeat(220)));
 
     assertThat(rig.store.stats().segments()).isEqualTo(3);
     assertThat(rig.stockAt(1)).hasSize(3000);

@@ -14,10 +14,12 @@ import tessera.store.part.PartId;
  * width} times the one before, and a tier is merged when it has {@code width} parts. So a listing
  * is rewritten about once for each tier, and a tier holds fewer than {@code width} parts at rest.
  *
+ * @param dueAt how many parts make a tier due: {@code width}, or more {@linkplain #forBulkLoad in a
+ *     bulk load}
  * @param floorBytes parts under this size are all in the lowest tier
  * @param maxInputBytes the most that one merge may retire
  */
-record MergePolicy(int width, long floorBytes, long maxInputBytes) {
+record MergePolicy(int width, int dueAt, long floorBytes, long maxInputBytes) {
   /** The share of all bytes that may belong to deleted listings before a part is rewritten. */
   private static final double MAX_DEAD_SHARE = 0.15;
 
@@ -37,6 +39,17 @@ record MergePolicy(int width, long floorBytes, long maxInputBytes) {
     }
   }
 
+  MergePolicy(int width, long floorBytes, long maxInputBytes) {
+    this(width, width, floorBytes, maxInputBytes);
+  }
+
+  /**
+   * Makes only the widest merges: a listing is written fewer times, and searches meet more parts.
+   */
+  MergePolicy forBulkLoad() {
+    return new MergePolicy(width, MAX_WIDTHS_AT_ONCE * width, floorBytes, maxInputBytes);
+  }
+
   /** The merges that are due, smallest first. No part is in two. */
   List<List<Candidate>> choose(List<Candidate> parts) {
     List<List<Candidate>> merges = new ArrayList<>();
@@ -48,7 +61,7 @@ record MergePolicy(int width, long floorBytes, long maxInputBytes) {
     }
     free.removeIf(part -> part.liveBytes == 0);
     for (List<Candidate> tier : tiers(free).values()) {
-      for (int from = 0; tier.size() - from >= width; ) {
+      for (int from = 0; tier.size() - from >= dueAt; ) {
         int to = Math.min(tier.size(), from + MAX_WIDTHS_AT_ONCE * width);
         List<Candidate> inputs = fitting(tier.subList(from, to));
         merges.add(inputs);
@@ -75,7 +88,7 @@ record MergePolicy(int width, long floorBytes, long maxInputBytes) {
 
   /** How many more parts there are than merges that had kept up would leave. */
   int debt(List<Candidate> parts) {
-    return tiers(parts).values().stream().mapToInt(tier -> Math.max(0, tier.size() - width)).sum();
+    return tiers(parts).values().stream().mapToInt(tier -> Math.max(0, tier.size() - dueAt)).sum();
   }
 
   int tierOf(long liveBytes) {

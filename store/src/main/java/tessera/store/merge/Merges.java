@@ -46,6 +46,7 @@ public final class Merges {
   private final BlobStore blobs;
   private final Runnable onReady;
   private final List<Merge> merges = new ArrayList<>();
+  private final Growth growth;
   private long resumeNanos;
   private boolean behind;
   private volatile boolean closed;
@@ -56,6 +57,7 @@ public final class Merges {
     this.tail = tail;
     this.blobs = blobs;
     this.onReady = onReady;
+    this.growth = new Growth(tail.staged().listings());
     this.resumeNanos = host.jobs().nanos();
   }
 
@@ -68,6 +70,9 @@ public final class Merges {
     MergePolicy ofSegments =
         new MergePolicy(
             width, Math.max(1, inlineBytes / 64), Math.min(allowedBytes, MAX_SEGMENT_INPUT_BYTES));
+    if (growth.isBulk(tail.staged().listings(), host.jobs().nanos())) {
+      ofSegments = ofSegments.forBulkLoad();
+    }
     MergePolicy ofKeys =
         new MergePolicy(width, KEYS_FLOOR_BYTES, Math.min(allowedBytes, MAX_KEYS_INPUT_BYTES));
     long youngMillis = tail.staged().servedMillis() - MAX_MERGED_KEY_AGE.toMillis();

@@ -23,7 +23,12 @@ public final class Batch {
    * @param document its listing analysed, if it is a put
    * @param numerals what it sets, if it is a patch of nothing else
    */
-  record Line(Operation operation, @Nullable Document document, @Nullable List<Numeral> numerals) {}
+  record Line(
+      Id id, Operation operation, @Nullable Document document, @Nullable List<Numeral> numerals) {
+    Line(Operation operation, @Nullable Document document, @Nullable List<Numeral> numerals) {
+      this(new Id(operation.id()), operation, document, numerals);
+    }
+  }
 
   private Batch(byte[] ndjson, @Nullable String idempotencyKey, Schema schema) {
     this.lines = Operations.parse(ndjson, schema).stream().map(each -> line(each, schema)).toList();

@@ -17,7 +17,6 @@ import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.function.Function;
 import java.util.stream.IntStream;
-import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
 import org.jspecify.annotations.Nullable;
 import tessera.index.Refusal;
@@ -51,8 +50,13 @@ final class Flush {
   /** No further batch joins a flush that has this much to index. */
   private static final long FULL_BYTES = 16 << 20;
 
-  /** Building is most of a flush. Beyond this many listings, about 15 ms of it, it is split. */
-  private static final int LISTINGS_PER_SEGMENT = 1024;
+  /**
+   * Building is most of a flush. Beyond this many bytes of listings, some 7 ms of it, it is split.
+   */
+  private static final long SPLIT_BYTES = 384 << 10;
+
+  /** The most bytes of listings for one of its segments, unless there would be too many. */
+  private static final long SEGMENT_BYTES = 2 << 20;
 
   private static final int LINES_PER_LOOK_UP = 1024;
   private static final int KEYS_PER_LOOK_UP = 1024;
@@ -79,7 +83,7 @@ final class Flush {
   private final Manifest base;
   private final List<Batch> batches;
   private final List<Batch.Line> lines = new ArrayList<>();
-  private final Map<BytesRef, Change> changes = new LinkedHashMap<>();
+  private final Map<Id, Change> changes;
   private final SortedMap<RequestKey, Receipt> receipts = new TreeMap<>();
   private final Map<RequestKey, Receipt> receiptsInBase = new HashMap<>();
   private final List<Verdict> verdicts = new ArrayList<>();
@@ -96,15 +100,16 @@ final class Flush {
     this.batches = batches;
     this.seq = base.seq();
     batches.forEach(batch -> lines.addAll(batch.lines));
+    changes = LinkedHashMap.newLinkedHashMap(lines.size());
   }
 
   /** The jobs that find where each line's id is live and which keys are known. They may overlap. */
   List<Callable<Found>> lookUps() {
     List<Callable<Found>> jobs = new ArrayList<>();
-    for (List<Batch.Line> share : shares(lines, LINES_PER_LOOK_UP)) {
+    for (List<Batch.Line> share : shares(lines, Math.ceilDiv(lines.size(), LINES_PER_LOOK_UP))) {
       jobs.add(() -> new Found(lookUp(share), Map.of()));
     }
-    for (List<Batch> share : shares(batches, KEYS_PER_LOOK_UP)) {
+    for (List<Batch> share : shares(batches, Math.ceilDiv(batches.size(), KEYS_PER_LOOK_UP))) {
       jobs.add(() -> new Found(List.of(), lookUpKeys(share)));
     }
     return jobs;
@@ -146,7 +151,7 @@ final class Flush {
   /** The jobs that build its parts, which may overlap. */
   List<Callable<Built>> builds(Function<PartId.Kind, PartId> newId, long servedMillis) {
     List<Callable<Built>> builds = new ArrayList<>();
-    for (List<Change> share : shares(live, LISTINGS_PER_SEGMENT)) {
+    for (List<Change> share : shares(live, segmentCount())) {
       PartId id = newId.apply(PartId.Kind.SEGMENT);
       builds.add(() -> new Built(id, buildSegment(share)));
     }
@@ -165,16 +170,24 @@ final class Flush {
     return new Edit.Commit(base.seq() + 1, seq, servedMillis, segments, keys, removals, patchings);
   }
 
-  /** Even shares of at most the usual size, unless there would be too many. */
-  private static <T> List<List<T>> shares(List<T> all, int usualSize) {
-    int count = Math.min(MAX_JOBS, Math.ceilDiv(all.size(), usualSize));
+  /**
+   * A large flush means a long queue, and then fewer segments to merge save more time than more
+   * threads would.
+   */
+  private int segmentCount() {
+    return (int) Math.max(sizeBytes > SPLIT_BYTES ? 2 : 1, Math.ceilDiv(sizeBytes, SEGMENT_BYTES));
+  }
+
+  /** So many even shares, unless that is too many. */
+  private static <T> List<List<T>> shares(List<T> all, int wanted) {
+    int count = Math.min(wanted, Math.min(MAX_JOBS, all.size()));
     return IntStream.range(0, count)
         .mapToObj(i -> all.subList(all.size() * i / count, all.size() * (i + 1) / count))
         .toList();
   }
 
   private List<Change> lookUp(List<Batch.Line> share) {
-    List<byte[]> ids = share.stream().map(line -> line.operation().id()).toList();
+    List<byte[]> ids = share.stream().map(line -> line.id().bytes()).toList();
     IdFinder found = Reading.of(liveSegments(), readers -> new IdFinder(readers, ids));
     return IntStream.range(0, share.size())
         .mapToObj(i -> Change.untouched(found.segment(i), found.position(i)))
@@ -200,7 +213,7 @@ final class Flush {
         return new Verdict.Logged(first);
       }
     }
-    Draft draft = new Draft();
+    Draft draft = new Draft(batch);
     try {
       for (int i = 0; i < batch.lines.size(); i++) {
         draft.apply(batch.lines.get(i), inBase.get(i));
@@ -276,13 +289,17 @@ final class Flush {
 
   /** One batch's changes, kept apart until all its lines have succeeded. */
   private final class Draft {
-    final Map<BytesRef, Change> own = new LinkedHashMap<>();
+    final Map<Id, Change> own;
     final List<String> missing = new ArrayList<>();
     long resultBytes;
 
+    Draft(Batch batch) {
+      own = LinkedHashMap.newLinkedHashMap(batch.lines.size());
+    }
+
     void apply(Batch.Line line, Change inBase) {
       Operation operation = line.operation();
-      BytesRef id = new BytesRef(operation.id());
+      Id id = line.id();
       Change now = own.getOrDefault(id, changes.getOrDefault(id, inBase));
       if (!now.exists() && !(operation instanceof Operation.Put)) {
         missing.add(new String(operation.id(), UTF_8));

@@ -53,6 +53,16 @@ class MergePolicyTest {
   }
 
   @Test
+  void aBulkLoadWaitsForTheWidestMergeAndCountsItsDebtFromThere() {
+    MergePolicy bulk = policy.forBulkLoad();
+    List<Candidate> parts = Stream.generate(() -> part(150)).limit(17).toList();
+
+    assertThat(bulk.choose(parts.subList(0, 15))).isEmpty();
+    assertThat(bulk.choose(parts)).containsExactly(parts.subList(0, 16));
+    assertThat(bulk.debt(parts)).isEqualTo(1);
+  }
+
+  @Test
   void deletesAreShedOnlyWhenTheyWeighOnTheWholeIndex() {
     Candidate wasteful = part(10_000, 4_000, false);
 
