@@ -30,6 +30,9 @@ import tessera.cluster.net.Address;
       CoordinatorCommand.class,
       InitCommand.class,
       NodeCommand.class,
+      ImportCommand.class,
+      SearchCommand.class,
+      ExportCommand.class,
       StatusCommand.class,
       BackupCommand.class,
       RestoreCommand.class,
@@ -75,6 +78,7 @@ public final class Main {
   static CommandLine commandLine() {
     return new CommandLine(new Main())
         .setExpandAtFiles(false)
+        .setCaseInsensitiveEnumValuesAllowed(true)
         .setUsageHelpWidth(100)
         .setUsageHelpLongOptionsMaxWidth(32)
         .registerConverter(Address.class, converter(Address::parse))

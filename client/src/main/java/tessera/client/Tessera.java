@@ -46,7 +46,7 @@ public final class Tessera extends Session implements AutoCloseable {
 
   /** The indexed fields, as a schema file gives them. */
   public JsonNode schema() {
-    return Call.read(cluster, Request.get("/v1/schema?fresh=true")).run().json().required("schema");
+    return Call.read(cluster, Request.get("/v1/config?fresh=true")).run().json().required("schema");
   }
 
   /** The addresses of the nodes other than the primary that are thought to serve reads. */

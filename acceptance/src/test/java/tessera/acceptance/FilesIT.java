@@ -1,0 +1,153 @@
+package tessera.acceptance;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tessera.bench.cluster.LocalCluster;
+import tessera.client.ExportStream;
+import tessera.client.Listing;
+import tessera.client.Query;
+import tessera.client.Tessera;
+import tessera.client.Writer;
+
+/** The commands {@code import}, {@code search} and {@code export}. */
+@Timeout(300)
+class FilesIT {
+  private static final String TESSERA = Path.of("../bin/tessera").toAbsolutePath().toString();
+
+  private static LocalCluster cluster;
+  private static Tessera tessera;
+
+  @TempDir Path directory;
+
+  private record Outcome(int status, String output) {}
+
+  @BeforeAll
+  static void start(@TempDir Path data) throws Exception {
+    cluster = LocalCluster.create(data, 2, Testbed.limits(15, 300, 0));
+    tessera = Tessera.connect(address());
+  }
+
+  @AfterAll
+  static void stop() {
+    tessera.close();
+    cluster.close();
+  }
+
+  @BeforeEach
+  void deleteEverything() {
+    try (Writer writer = tessera.writer()) {
+      everything().forEach(listing -> writer.delete(listing.id()));
+    }
+  }
+
+  @Test
+  void goodRowsAreFoundAndBadOnesListed() throws Exception {
+    Files.writeString(
+        directory.resolve("shop.csv"),
+        """
+        SKU;Title;Maker;Price
+        k1;Red kettle;Acme;19,99
+        k2;Blue kettle\033[2J;Acme;1.049,00
+        k3;Tin kettle;Bolt;7,50 gbp
+        k4;Toy kettle;Bolt;2,00
+        """);
+    Outcome imported = run("import", "shop.csv", "--map", "sku=id", "--map", "maker=brand");
+    assertThat(imported.status).isEqualTo(1);
+    assertThat(imported.output).contains("line 4: field \"price\"", "3 listings", "1 row rejected");
+
+    Outcome found =
+        run("search", "kettles", "--filter=price>5", "--sort=price:desc", "--facets=brand");
+    assertThat(found.output)
+        .containsSubsequence("k2", "1049.00", "k1", "Red kettle", "Acme (2)", "2 of 2 matches")
+        .doesNotContain("\033");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"all.ndjson", "all.json.gz", "all.csv"})
+  void anExportImportsAgain(String file) throws Exception {
+    List<String> texts = List.of("=1+1", "007", " a,\"b\"\r\nc ", "'", "", "[\"x\"]", "é😀", "1,5");
+    try (Writer writer = tessera.writer()) {
+      for (int n = 0; n < 5000; n++) {
+        String text = texts.get(n % texts.size());
+        writer.put(
+            Map.of(
+                "id",
+                n + ".0",
+                "title",
+                text,
+                "tags",
+                List.of(text, "t"),
+                "popularity",
+                n / -8.0,
+                "created",
+                "2026-01-31T09:30:00.5+01:00",
+                "=note",
+                text + "x".repeat(100)));
+      }
+    }
+    List<Listing> before = everything();
+    assertThat(run("export", file).output).contains("Exported 5,000 listings");
+    deleteEverything();
+
+    assertThat(run("import", file).output).contains("Imported 5,000 listings");
+    assertThat(everything()).isEqualTo(before);
+  }
+
+  @Test
+  void aFailedExportLeavesTheOldFileAndSpoilsAPipe() throws Exception {
+    Files.writeString(
+        directory.resolve("in.ndjson"),
+        IntStream.range(0, 1000)
+            .mapToObj(n -> "{\"id\":%d,\"popularity\":%d}\n".formatted(n, n))
+            .collect(joining("", "", "{\"id\":\"last\",\"popularity\":-1,\"rare\":1}")));
+    assertThat(run("import", "in.ndjson").status).isZero();
+    Path old = Files.writeString(directory.resolve("out.csv"), "old");
+
+    Outcome failed = run("export", "out.csv");
+    assertThat(failed.status).isEqualTo(1);
+    assertThat(failed.output).contains("\"rare\"", "--fields");
+    assertThat(old).hasContent("old");
+    try (Stream<Path> files = Files.list(directory)) {
+      assertThat(files).hasSize(2);
+    }
+    assertThat(run("export", "--format=csv").output).contains("INCOMPLETE");
+  }
+
+  private static List<Listing> everything() {
+    try (ExportStream export = tessera.export(Query.all().fresh())) {
+      return export.stream().toList();
+    }
+  }
+
+  private Outcome run(String... arguments) throws IOException, InterruptedException {
+    List<String> command = new ArrayList<>(List.of(TESSERA));
+    command.addAll(List.of(arguments));
+    command.add("--to=" + address());
+    Process process =
+        new ProcessBuilder(command).directory(directory.toFile()).redirectErrorStream(true).start();
+    String output = new String(process.getInputStream().readAllBytes(), UTF_8);
+    return new Outcome(process.waitFor(), output);
+  }
+
+  private static String address() {
+    return cluster.nodes().getFirst().address().http();
+  }
+}
