@@ -253,6 +253,14 @@ Every weakening named after a switch of the model has its scenario in `weakening
 | a cycle in the tree | `RelayTest` |
 | a dead standby with no spare; two nodes; one node | `StandbyChangeTest`, `CommitTest` |
 
-Not weakened, because the simulation does not run them: that an empty coordinator does not vote, and that the
-server cuts an export whose client has stopped reading. Nor were the rounds of a large copy, or a replica's
-dropping of snapshots when its own disk runs short.
+## Added later
+
+These were not tried against random runs, and are not counted in the figures above. Four rules had first been left out.
+
+| weakening | what it took |
+| --- | --- |
+| `COPY_PINS_FROM_THE_START` | The last round of a copy was a fixed 256 MiB, which no simulated index reaches. It is now eight log files, the same in production, so simulated copies take rounds too. |
+| `FULL_REPLICA_KEEPS_SNAPSHOTS` | Only a scenario. |
+| `EMPTY_COORDINATOR_VOTES`, `BLOCKED_EXPORT_KEEPS_ITS_PIN` | The simulation runs neither ZooKeeper nor HTTP. The edited class goes first on the class path of a child JVM, which runs that module's own test. |
+
+The rules for [damage](mending-damage.md), for [changes of the configuration](changing-the-configuration.md) and for formats came with their entries.

@@ -23,6 +23,17 @@
       <groupId>info.picocli</groupId>
       <artifactId>picocli</artifactId>
     </dependency>
+    <!-- Two rules lie outside the simulation, and are weakened under their own modules' tests. -->
+    <dependency>
+      <groupId>tessera</groupId>
+      <artifactId>tessera-server</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>org.junit.platform</groupId>
+      <artifactId>junit-platform-launcher</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 
   <build>
@@ -38,6 +49,7 @@
                 <include>tessera:tessera-cluster</include>
                 <include>tessera:tessera-client</include>
                 <include>tessera:tessera-verify</include>
+                <include>tessera:tessera-server:*:jar:test</include>
               </includes>
             </bannedDependencies>
           </rules>

@@ -89,7 +89,8 @@ final class StatusCommand implements Callable<Integer> {
               node.path("name").asString(),
               node.path("role").asString(),
               node.path("http").asString(),
-              serving(node)));
+              serving(node),
+              node.path("trouble").asString("")));
     }
     // So that node-10 comes after node-9.
     rows.sort(

@@ -1,8 +1,11 @@
 package tessera.sim;
 
+import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Starts a class of the tests' class path in a JVM of its own, with its errors in its output. */
@@ -10,6 +13,11 @@ public final class ChildJvm {
   private ChildJvm() {}
 
   public static Process start(Class<?> main, String... arguments) {
+    return start(List.of(), main, arguments);
+  }
+
+  /** The classes under {@code first} take the place of any others of their name. */
+  public static Process start(List<Path> first, Class<?> main, String... arguments) {
     Stream<String> java =
         Stream.of(
             Path.of(System.getProperty("java.home"), "bin", "java").toString(),
@@ -19,7 +27,10 @@ public final class ChildJvm {
             "-XX:+UseSerialGC",
             "-XX:TieredStopAtLevel=1",
             "-cp",
-            System.getProperty("java.class.path"),
+            Stream.concat(
+                    first.stream().map(Path::toString),
+                    Stream.of(System.getProperty("java.class.path")))
+                .collect(Collectors.joining(File.pathSeparator)),
             main.getName());
     try {
       return new ProcessBuilder(Stream.concat(java, Stream.of(arguments)).toList())

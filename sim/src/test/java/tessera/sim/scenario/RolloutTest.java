@@ -60,6 +60,9 @@ class RolloutTest extends Scenario {
   void theFormatsRiseOnlyOnceEveryNodeReadsThem() {
     start(4);
     List.of(p, s1, s2).forEach(this::upgrade);
+    if (cluster.primary().equals(r)) {
+      cluster.await(p.call(service -> service.handOver(null)));
+    }
     cluster.runFor(LONG_ENOUGH);
     assertThat(formatsOf(cluster.primary())).as("the formats, with one old node").isEqualTo(OLD);
     drop(around(r));

@@ -17,6 +17,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 import javax.tools.ToolProvider;
+import tessera.sim.ChildJvm;
 
 /**
  * The product with some edits made to its source. It compiles the edited files alone, and loads
@@ -25,7 +26,10 @@ import javax.tools.ToolProvider;
 final class WeakenedBuild extends ClassLoader {
   /** Tests run in their module's directory. */
   private static final List<Path> SOURCES =
-      List.of(Path.of("../cluster/src/main/java"), Path.of("../store/src/main/java"));
+      List.of(
+          Path.of("../cluster/src/main/java"),
+          Path.of("../server/src/main/java"),
+          Path.of("../store/src/main/java"));
 
   private final Path classes;
   private final List<String> ownPackages =
@@ -52,6 +56,9 @@ final class WeakenedBuild extends ClassLoader {
 
   /** Runs a scenario, named {@code Class.method}, and gives its failure if it has one. */
   Optional<Throwable> play(String scenario) throws Exception {
+    if (scenario.startsWith("tessera.")) {
+      return playApart(scenario);
+    }
     int dot = scenario.indexOf('.');
     Class<?> type = loadClass("tessera.sim.scenario." + scenario.substring(0, dot));
     Constructor<?> constructor = type.getDeclaredConstructor();
@@ -64,6 +71,19 @@ final class WeakenedBuild extends ClassLoader {
     } catch (InvocationTargetException failed) {
       return Optional.of(failed.getCause());
     }
+  }
+
+  /** Another module's test has real threads and sockets, so it gets a JVM of its own. */
+  private Optional<Throwable> playApart(String test) throws IOException, InterruptedException {
+    Path tests = Path.of("..", test.split("\\.", 3)[1], "target", "test-classes");
+    int dot = test.lastIndexOf('.');
+    Process child =
+        ChildJvm.start(
+            List.of(classes, tests),
+            Solo.class,
+            test.substring(0, dot) + "#" + test.substring(dot + 1));
+    String output = new String(child.getInputStream().readAllBytes(), UTF_8);
+    return child.waitFor() == 0 ? Optional.empty() : Optional.of(new AssertionError(output));
   }
 
   @Override

@@ -14,12 +14,13 @@ import java.util.stream.Stream;
  * One rule of the protocol taken out of the product's source, and the scenario that must then fail.
  * They are listed in {@code weakenings.txt}, which begins with its own grammar.
  *
- * @param scenario {@code Class.method} in {@code tessera.sim.scenario}
+ * @param scenario {@code Class.method} in {@code tessera.sim.scenario}, or another module's test in
+ *     full
  * @param symptom a pattern in the failure, which shows that it failed for the right reason
  */
 record Weakening(String name, List<Replacement> edits, String scenario, String symptom) {
   private static final Pattern ENTRY =
-      Pattern.compile("= (\\w+)\\R((?:[@+-].*\\R)+)! (\\w+\\.\\w+)\\R! (.+)");
+      Pattern.compile("= (\\w+)\\R((?:[@+-].*\\R)+)! ([\\w.]+)\\R! (.+)");
   private static final Pattern EDIT = Pattern.compile("@ (\\w+)\\R- (.+)\\R((?:\\+.*\\R)*)");
 
   /** Text of the class with this simple name, and what takes its place. */
