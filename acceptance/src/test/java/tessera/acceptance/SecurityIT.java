@@ -1,5 +1,6 @@
 package tessera.acceptance;
 
+import static tessera.acceptance.Launcher.tessera;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -40,8 +41,6 @@ import tessera.cluster.secrets.SecretsFormat;
 /** Clusters that run with {@code --secrets}. */
 @Timeout(value = 400, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class SecurityIT {
-  private static final String TESSERA = Path.of("../bin/tessera").toAbsolutePath().toString();
-
   @TempDir Path directory;
   private Path secrets;
   private Path ca;
@@ -205,12 +204,4 @@ class SecurityIT {
     }
   }
 
-  private static String tessera(int status, Object... arguments) throws Exception {
-    List<String> command = new ArrayList<>(List.of(TESSERA));
-    Stream.of(arguments).map(String::valueOf).forEach(command::add);
-    Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
-    String output = new String(process.getInputStream().readAllBytes(), UTF_8);
-    assertThat(process.waitFor()).as(output).isEqualTo(status);
-    return output;
-  }
 }

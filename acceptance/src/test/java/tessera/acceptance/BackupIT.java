@@ -1,0 +1,144 @@
+package tessera.acceptance;
+
+import tessera.index.schema.Schema;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.io.CleanupMode.ON_SUCCESS;
+import static tessera.acceptance.Launcher.tessera;
+import static tessera.acceptance.Testbed.PATIENCE;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import tessera.bench.cluster.Await;
+import tessera.bench.workload.Workload;
+import tessera.cli.backup.Description;
+import tessera.cli.backup.Shelf;
+import tessera.client.NodeClient;
+import tessera.verify.history.Answer;
+import tessera.verify.oracle.Json;
+import tessera.verify.oracle.Oracle;
+import tools.jackson.databind.JsonNode;
+
+@Timeout(value = 400, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class BackupIT {
+  private static final int LISTINGS = 20_000;
+  private static final int MAX_PIN_AGE_SECONDS = 2;
+
+  private final Workload workload = new Workload(1, LISTINGS);
+
+  /** In the order of their seqs, since one thread sends them. */
+  private final List<String> batches = new ArrayList<>();
+
+  @TempDir(cleanup = ON_SUCCESS)
+  Path directory;
+
+  @Test
+  void aBackupThatOutlastsItsPinUnderLoadRestoresExactly() throws Exception {
+    Path shelf = directory.resolve("backups");
+    Answer later;
+    Description backup;
+    try (Testbed bed =
+        new Testbed(directory.resolve("old"), 2, Testbed.limits(1, MAX_PIN_AGE_SECONDS, 0))) {
+      String node = bed.replicas().getFirst();
+      String address = bed.cluster.node(node).address().http();
+      for (int from = 0; from < LISTINGS; from += 1000) {
+        commit(bed, lines(from, 1000).mapToObj(n -> "{\"put\":" + workload.listing(n) + "}"));
+      }
+      change(bed);
+      Process slow =
+          Launcher.start("backup", "take", "--to", address, "--dir", shelf, "--max-rate=1MiB");
+      long oldestMeanwhile = 0;
+      while (slow.isAlive()) {
+        oldestMeanwhile = bed.status(node, "oldest_snapshot");
+        change(bed);
+      }
+      assertThat(slow.exitValue()).as(new String(slow.getInputStream().readAllBytes(), UTF_8)).isZero();
+      backup = new Shelf(shelf).find(null);
+      assertThat(oldestMeanwhile).isGreaterThan(backup.snapshot());
+
+      later = change(bed);
+      tessera(0, "backup", "take", "--to", address, "--dir", shelf);
+      assertThat(new Shelf(shelf).find(null).snapshot()).isEqualTo(later.seq());
+      Await.until(
+          "a backup of the idle cluster that copies next to nothing",
+          PATIENCE,
+          () -> takeAgain(address, shelf).contains("of which 0.0 MiB"));
+    }
+    assertThat(tessera(0, "backup", "verify", "--dir", shelf)).contains(": sound");
+
+    Path restored = directory.resolve("new");
+    try {
+      tessera(0, "cluster", "up", "--dir", restored, "--from", shelf, "--snapshot", backup.snapshot());
+      JsonNode file = Json.parse(Files.readAllBytes(restored.resolve("cluster.json")));
+      for (String address : file.path("nodes").findValuesAsString("http")) {
+        try (var client = new NodeClient(address)) {
+          assertThat(export(client)).isEqualTo(expectedAt(backup.snapshot()));
+          assertThat(client.get("x", Map.of("token", backup.token())).code()).isEqualTo("not_found");
+          assertThat(client.get("x", Map.of("token", later.token())).code()).isEqualTo("write_lost");
+          assertThat(client.get("x", Map.of("at", later.seq())).code()).isEqualTo("write_lost");
+          assertThat(client.write("{\"delete\":{\"id\":\"x\"}}").json().path("seq").asLong())
+              .isGreaterThan(1L << 40);
+        }
+      }
+    } finally {
+      tessera(0, "cluster", "down", "--dir", restored);
+    }
+
+    Path damaged = shelf.resolve(backup.files().getFirst().nameOnShelf());
+    byte[] bytes = Files.readAllBytes(damaged);
+    bytes[bytes.length / 2] ^= 1;
+    Files.write(damaged, bytes);
+    assertThat(tessera(1, "backup", "verify", "--dir", shelf)).contains(damaged.getFileName().toString());
+    Path refused = directory.resolve("refused");
+    assertThat(tessera(1, "cluster", "up", "--dir", refused, "--from", shelf, "--snapshot", backup.snapshot()))
+        .contains("fails its checksum");
+  }
+
+  private Answer change(Testbed bed) throws InterruptedException {
+    return commit(bed, lines(batches.size() * 200, 200).mapToObj(workload::write));
+  }
+
+  private Answer commit(Testbed bed, Stream<String> lines) throws InterruptedException {
+    batches.add(lines.collect(joining("\n")));
+    return bed.commit(batches.getLast());
+  }
+
+  private static LongStream lines(long from, int count) {
+    return LongStream.range(from, from + count);
+  }
+
+  private static String takeAgain(String address, Path shelf) {
+    try {
+      return tessera(0, "backup", "take", "--to", address, "--dir", shelf);
+    } catch (IOException | InterruptedException e) {
+      throw new AssertionError(e);
+    }
+  }
+
+  private List<JsonNode> expectedAt(long snapshot) {
+    var oracle = new Oracle(Schema.listings());
+    batches.stream().limit(snapshot).forEach(batch -> oracle.apply(batch.getBytes(UTF_8)));
+    return oracle.export(snapshot, Json.object()).<JsonNode>map(listing -> listing).toList();
+  }
+
+  private static List<JsonNode> export(NodeClient client) throws IOException {
+    return client
+        .send("POST", "/v1/export", "{}")
+        .text()
+        .lines()
+        .map(Json::parse)
+        .filter(line -> line.has("listing"))
+        .map(line -> line.get("listing"))
+        .toList();
+  }
+}

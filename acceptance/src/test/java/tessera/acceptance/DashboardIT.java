@@ -1,0 +1,141 @@
+package tessera.acceptance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+import static tessera.acceptance.Launcher.tessera;
+import static tessera.acceptance.Testbed.PATIENCE;
+
+import java.io.File;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.logging.Level;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.openqa.selenium.By;
+import org.openqa.selenium.Keys;
+import org.openqa.selenium.chrome.ChromeDriver;
+import org.openqa.selenium.chrome.ChromeDriverService;
+import org.openqa.selenium.chrome.ChromeOptions;
+import org.openqa.selenium.logging.LogType;
+import tessera.bench.cluster.Await;
+import tessera.bench.cluster.LocalCluster;
+import tessera.bench.cluster.Security;
+import tessera.client.NodeClient;
+
+/** The dashboard of a secured cluster, in a real browser. */
+@Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class DashboardIT {
+  private static final String MARKUP = "<img src=x onerror=alert(1)><b id=planted>Mug</b>";
+  private static final String LISTINGS =
+      """
+      {"put": {"id": "k1", "title": "Red steel kettle", "brand": "Acme", "price": 19.99}}
+      {"put": {"id": "k2", "title": "Blue glass kettle", "brand": "Borel", "price": 75}}
+      {"put": {"id": "m1", "title": "%s", "brand": "<i id=planted>", "price": 3}}
+      """
+          .formatted(MARKUP);
+
+  private ChromeDriver browser;
+
+  @BeforeEach
+  void openBrowser() {
+    Optional<File> chromium = onPath("chromium");
+    Optional<File> driver = onPath("chromedriver");
+    assumeTrue(
+        (chromium.isPresent() && driver.isPresent()) || System.getenv("CI") != null,
+        "it needs chromium and chromedriver");
+    var options = new ChromeOptions().setBinary(chromium.orElseThrow());
+    options.setAcceptInsecureCerts(true);
+    options.addArguments(
+        "--headless",
+        "--disable-gpu",
+        "--disable-quic",
+        "--disable-background-networking",
+        "--disable-component-update",
+        "--window-size=1280,1000");
+    if (System.getProperty("user.name").equals("root")) {
+      options.addArguments("--no-sandbox");
+    }
+    browser =
+        new ChromeDriver(
+            new ChromeDriverService.Builder().usingDriverExecutable(driver.orElseThrow()).build(),
+            options);
+  }
+
+  @AfterEach
+  void closeBrowser() {
+    if (browser != null) {
+      browser.quit();
+    }
+  }
+
+  @Test
+  void showsTheClusterAndSearchesIt(@TempDir Path directory) throws Exception {
+    Path secrets = directory.resolve("secrets");
+    tessera(0, "secrets", "create", secrets);
+    var security = Security.of(secrets);
+    try (var cluster =
+            LocalCluster.create(directory.resolve("c"), 2, Testbed.limits(15, 300, 0), security);
+        var client = new NodeClient(cluster.addresses().getFirst().http(), security.credentials())) {
+      assertThat(client.write(LISTINGS).isOk()).isTrue();
+      assertAlertsUseOnly(client.metrics().text());
+
+      browser.get("https://" + client.address() + "/");
+      Await.until("the login", PATIENCE, () -> browser.findElement(By.id("key")).isDisplayed());
+      type("key", tessera(0, "secrets", "key", secrets, "search").strip() + Keys.ENTER);
+      await("#tree .lag", lags -> lags.stream().filter(lag -> lag.startsWith("lag ")).count() == 3);
+      await("#segments div", bars -> !bars.isEmpty());
+      await("#hits summary span", titles -> titles.size() == 3 && titles.contains(MARKUP));
+      assertThat(browser.findElements(By.id("planted"))).isEmpty();
+      var _ = browser.manage().logs().get(LogType.BROWSER);
+
+      type("q", "kettel");
+      await("#hits summary span", titles -> titles.size() == 2);
+      browser.findElement(By.xpath("//label[span='50 to 200']")).click();
+      await("#hits summary span", List.of("Blue glass kettle")::equals);
+      await("#traffic small", notes -> notes.getFirst().contains("p99"));
+      assertThat(browser.manage().logs().get(LogType.BROWSER).getAll())
+          .noneMatch(entry -> entry.getLevel().equals(Level.SEVERE));
+
+      cluster.nodes().getLast().kill();
+      await("#tree .down .name", List.of(cluster.nodes().getLast().name())::equals);
+    }
+  }
+
+  private static void assertAlertsUseOnly(String metrics) throws Exception {
+    String alerts = Files.readString(Path.of("../deploy/alerts.yml"));
+    assertThat(Pattern.compile("tessera_\\w+").matcher(alerts).results())
+        .isNotEmpty()
+        .allSatisfy(name -> assertThat(metrics).containsPattern("\n" + name.group() + "[ {]"));
+  }
+
+  private void type(String id, String keys) {
+    browser.findElement(By.id(id)).sendKeys(keys);
+  }
+
+  /** Reads the texts in one script, since the page replaces its elements as it polls. */
+  private void await(String selector, Predicate<List<String>> holds) throws InterruptedException {
+    String script = "return [...document.querySelectorAll(arguments[0])].map(e => e.textContent)";
+    Await.until(
+        selector,
+        PATIENCE,
+        () ->
+            holds.test(
+                ((List<?>) browser.executeScript(script, selector))
+                    .stream().map(String::valueOf).toList()));
+  }
+
+  private static Optional<File> onPath(String program) {
+    return Pattern.compile(File.pathSeparator)
+        .splitAsStream(System.getenv("PATH"))
+        .map(directory -> new File(directory, program))
+        .filter(File::canExecute)
+        .findFirst();
+  }
+}

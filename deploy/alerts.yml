@@ -1,0 +1,74 @@
+# Prometheus alerts for one cluster, whose nodes are all scraped under the job "tessera".
+groups:
+  - name: tessera
+    rules:
+      - alert: TesseraNoPrimary
+        expr: sum(tessera_role{role="primary"} and on (instance) tessera_serving == 1) < 1 or absent(tessera_serving == 1)
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: No primary is serving, so writes fail and reads soon will. 'tessera status' names the nodes that it waits for.
+
+      - alert: TesseraWritesRefused
+        expr: |
+          sum(rate(tessera_requests_total{route=~"writes|put|patch|delete", code=~"unavailable|overloaded|outcome_unknown"}[2m]))
+            / sum(rate(tessera_requests_total{route=~"writes|put|patch|delete"}[2m])) > 0.05
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: Over 5% of writes are refused. The primary may be overloaded, or short of disk.
+
+      - alert: TesseraTooFewStandbys
+        expr: sum(tessera_role{role="standby"}) < 2
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: The group lacks a standby, so one more failure could stop writes.
+
+      - alert: TesseraNodeNotServing
+        expr: tessera_serving == 0 or up{job="tessera"} == 0
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} is down, or refuses reads."
+
+      - alert: TesseraTakeoversRepeat
+        expr: max(changes(tessera_epoch[15m])) > 3
+        labels: {severity: ticket}
+        annotations:
+          summary: The primary keeps changing. Each "Taking over" line in the logs gives the cause.
+
+      - alert: TesseraStaleReplica
+        expr: quantile_over_time(0.5, tessera_lag_seconds[5m]) > 1 and tessera_serving == 1
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} is usually over a second behind."
+
+      - alert: TesseraSlowSearches
+        expr: histogram_quantile(0.99, sum by (instance, le) (rate(tessera_request_seconds_bucket{route="search"}[5m]))) > 0.02
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Searches on {{ $labels.instance }} take over 20 ms at p99."
+
+      - alert: TesseraSearchesShed
+        expr: sum by (instance) (rate(tessera_requests_total{route="search", code="overloaded"}[2m])) > 1
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} is shedding searches. Add replicas."
+
+      - alert: TesseraShortOfIndexMemory
+        expr: tessera_unloaded_segments > 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} searches some segments on disk, slowly. Raise its --index-memory."
+
+      - alert: TesseraPinsHoldDisk
+        expr: tessera_pinned_bytes > 10 * 2^30 and tessera_pinned_bytes / tessera_disk_bytes > 0.5
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Old snapshots hold most of the data on {{ $labels.instance }}. Look for slow exports."
