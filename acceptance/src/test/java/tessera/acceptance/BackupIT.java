@@ -1,6 +1,5 @@
 package tessera.acceptance;
 
-import tessera.index.schema.Schema;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -24,6 +23,7 @@ import tessera.bench.workload.Workload;
 import tessera.cli.backup.Description;
 import tessera.cli.backup.Shelf;
 import tessera.client.NodeClient;
+import tessera.index.schema.Schema;
 import tessera.verify.history.Answer;
 import tessera.verify.oracle.Json;
 import tessera.verify.oracle.Oracle;
@@ -62,7 +62,9 @@ class BackupIT {
         oldestMeanwhile = bed.status(node, "oldest_snapshot");
         change(bed);
       }
-      assertThat(slow.exitValue()).as(new String(slow.getInputStream().readAllBytes(), UTF_8)).isZero();
+      assertThat(slow.exitValue())
+          .as(new String(slow.getInputStream().readAllBytes(), UTF_8))
+          .isZero();
       backup = new Shelf(shelf).find(null);
       assertThat(oldestMeanwhile).isGreaterThan(backup.snapshot());
 
@@ -78,13 +80,16 @@ class BackupIT {
 
     Path restored = directory.resolve("new");
     try {
-      tessera(0, "cluster", "up", "--dir", restored, "--from", shelf, "--snapshot", backup.snapshot());
+      tessera(
+          0, "cluster", "up", "--dir", restored, "--from", shelf, "--snapshot", backup.snapshot());
       JsonNode file = Json.parse(Files.readAllBytes(restored.resolve("cluster.json")));
       for (String address : file.path("nodes").findValuesAsString("http")) {
         try (var client = new NodeClient(address)) {
           assertThat(export(client)).isEqualTo(expectedAt(backup.snapshot()));
-          assertThat(client.get("x", Map.of("token", backup.token())).code()).isEqualTo("not_found");
-          assertThat(client.get("x", Map.of("token", later.token())).code()).isEqualTo("write_lost");
+          assertThat(client.get("x", Map.of("token", backup.token())).code())
+              .isEqualTo("not_found");
+          assertThat(client.get("x", Map.of("token", later.token())).code())
+              .isEqualTo("write_lost");
           assertThat(client.get("x", Map.of("at", later.seq())).code()).isEqualTo("write_lost");
           assertThat(client.write("{\"delete\":{\"id\":\"x\"}}").json().path("seq").asLong())
               .isGreaterThan(1L << 40);
@@ -98,9 +103,20 @@ class BackupIT {
     byte[] bytes = Files.readAllBytes(damaged);
     bytes[bytes.length / 2] ^= 1;
     Files.write(damaged, bytes);
-    assertThat(tessera(1, "backup", "verify", "--dir", shelf)).contains(damaged.getFileName().toString());
+    assertThat(tessera(1, "backup", "verify", "--dir", shelf))
+        .contains(damaged.getFileName().toString());
     Path refused = directory.resolve("refused");
-    assertThat(tessera(1, "cluster", "up", "--dir", refused, "--from", shelf, "--snapshot", backup.snapshot()))
+    assertThat(
+            tessera(
+                1,
+                "cluster",
+                "up",
+                "--dir",
+                refused,
+                "--from",
+                shelf,
+                "--snapshot",
+                backup.snapshot()))
         .contains("fails its checksum");
   }
 

@@ -82,7 +82,8 @@ class DashboardIT {
     var security = Security.of(secrets);
     try (var cluster =
             LocalCluster.create(directory.resolve("c"), 2, Testbed.limits(15, 300, 0), security);
-        var client = new NodeClient(cluster.addresses().getFirst().http(), security.credentials())) {
+        var client =
+            new NodeClient(cluster.addresses().getFirst().http(), security.credentials())) {
       assertThat(client.write(LISTINGS).isOk()).isTrue();
       assertAlertsUseOnly(client.metrics().text());
 

@@ -23,6 +23,8 @@ final class Launcher {
 
   static Process start(Object... arguments) throws IOException {
     Stream<Object> words = Stream.concat(Stream.of(TESSERA), Stream.of(arguments));
-    return new ProcessBuilder(words.map(String::valueOf).toList()).redirectErrorStream(true).start();
+    return new ProcessBuilder(words.map(String::valueOf).toList())
+        .redirectErrorStream(true)
+        .start();
   }
 }

@@ -1,10 +1,9 @@
 package tessera.acceptance;
 
-import static tessera.acceptance.Launcher.tessera;
 import static java.nio.charset.StandardCharsets.US_ASCII;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static tessera.acceptance.Launcher.tessera;
 
 import java.io.IOException;
 import java.net.InetAddress;
@@ -14,7 +13,6 @@ import java.net.SocketException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
@@ -203,5 +201,4 @@ class SecurityIT {
       return socket.getLocalPort();
     }
   }
-
 }
