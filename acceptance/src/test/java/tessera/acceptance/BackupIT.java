@@ -121,7 +121,7 @@ class BackupIT {
   }
 
   private Answer change(Testbed bed) throws InterruptedException {
-    return commit(bed, lines(batches.size() * 200, 200).mapToObj(workload::write));
+    return commit(bed, lines(batches.size() * 200L, 200).mapToObj(workload::write));
   }
 
   private Answer commit(Testbed bed, Stream<String> lines) throws InterruptedException {

@@ -42,12 +42,12 @@ function latencies(routes) {
     const bound = bounds.find((each) => within(each) >= share * all);
     return bound === "+Inf" ? "over a minute" : `≤ ${duration(bound * 1000)}`;
   };
-  return all ? `p50 ${percentile(0.5)} · p99 ${percentile(0.99)}` : "";
+  return all ? `p50 ${percentile(0.5)}\np99 ${percentile(0.99)}` : "";
 }
 
 const TILES = [
   { title: "Reads a second", picks: answered(READS), note: () => latencies(READS) },
-  { title: "Batches a second, in all", picks: named("tessera_snapshot"), note: () => latencies(WRITES) },
+  { title: "Batches a second", picks: named("tessera_snapshot"), note: () => latencies(WRITES) },
   { title: "Refusals a second", picks: refused },
   { title: "Merges a minute", picks: named("tessera_merges_total"), scale: 60, scrapes: 20 },
   { title: "Written a second", picks: named("tessera_written_bytes_total"), format: bytes },
