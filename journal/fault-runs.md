@@ -79,4 +79,4 @@ a verified segment fails without that, and passes with it.
 Searches still trust a verified block. Checking anew for each search would mean a checksum over every block that it touches, which we
 estimate, without having measured it, at several times the search's own cost. Forgetting what was verified every few seconds would
 narrow the gap but not close it. What might close it cheaply is to forget only when the kernel has read pages back from the disk,
-since that is how real damage gets in. That is not built.
+since that is how real damage gets in. That was not built: [verified copies](verified-copies.md) closed the gap instead.
