@@ -2,6 +2,7 @@ package tessera.server.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static tessera.index.Refusal.Code.INVALID_REQUEST;
+import static tessera.index.Refusal.Code.TOO_LARGE;
 
 import java.util.List;
 import java.util.Map;
@@ -21,6 +22,14 @@ import tools.jackson.databind.node.ObjectNode;
  * what nobody takes is refused. A null member counts as absent.
  */
 public final class Arguments {
+  private static final int MAX_VALUES = 100_000;
+  private static final int UNCOUNTED_VALUES = 100;
+
+  /** About the most that one value takes in a tree. Its text can be as short as two bytes. */
+  private static final int VALUE_BYTES = 160;
+
+  static final int MAX_BYTES = MAX_VALUES * VALUE_BYTES;
+
   private static final Pattern DIGITS = Pattern.compile("[0-9]{1,18}");
 
   private final ObjectNode members;
@@ -31,6 +40,7 @@ public final class Arguments {
 
   /** Reads the body as JSON whatever its content type: curl calls every body a form by default. */
   public static Arguments of(Exchange exchange) {
+    reserveTree(exchange);
     JsonNode body =
         exchange.body().length == 0 ? MissingNode.getInstance() : parse("body", exchange.body());
     if (body.isMissingNode()) {
@@ -45,6 +55,25 @@ public final class Arguments {
   /** The parameters alone, for a request whose body is something else. */
   public static Arguments ofQuery(Exchange exchange) {
     return merge(Json.MAPPER.createObjectNode(), exchange.target());
+  }
+
+  /** A request keeps its tree for as long as it waits for a snapshot. */
+  private static void reserveTree(Exchange exchange) {
+    // Every value but the first follows one of these signs, or in a URL perhaps its escape.
+    int values = 0;
+    for (byte sign : exchange.body()) {
+      values += sign == ',' || sign == '[' || sign == '{' ? 1 : 0;
+    }
+    String query = exchange.target().query();
+    for (int i = 0; i < query.length(); i++) {
+      values += ",[{%".indexOf(query.charAt(i)) >= 0 ? 1 : 0;
+    }
+    if (values > MAX_VALUES) {
+      throw TOO_LARGE.because("a request may have at most " + MAX_VALUES + " commas and brackets");
+    }
+    if (values > UNCOUNTED_VALUES) {
+      exchange.reserveArguments(values * VALUE_BYTES);
+    }
   }
 
   private static Arguments merge(ObjectNode members, Target target) {

@@ -18,14 +18,13 @@ final class Body {
   private static final byte[] EMPTY = {};
 
   private final int maxBytes;
-  private final Semaphore budgetBytes;
+  private final Allowance allowance;
   private byte[] bytes = EMPTY;
   private int length;
-  private int countedBytes;
 
   Body(int maxBytes, Semaphore budgetBytes) {
     this.maxBytes = maxBytes;
-    this.budgetBytes = budgetBytes;
+    this.allowance = new Allowance(budgetBytes);
   }
 
   /** Makes room for this many bytes in all, or throws {@code too_large} or {@code overloaded}. */
@@ -37,11 +36,8 @@ final class Body {
       throw TOO_LARGE.because("this request's body may have at most " + maxBytes + " bytes");
     }
     int capacity = Math.clamp(2L * bytes.length, (int) neededBytes, maxBytes);
-    if (capacity > UNCOUNTED_BYTES) {
-      if (!budgetBytes.tryAcquire(capacity - countedBytes)) {
-        throw OVERLOADED.because("this node is holding too many large requests");
-      }
-      countedBytes = capacity;
+    if (capacity > UNCOUNTED_BYTES && !allowance.resize(capacity)) {
+      throw OVERLOADED.because("this node is holding too many large requests");
     }
     bytes = Arrays.copyOf(bytes, capacity);
   }
@@ -62,10 +58,7 @@ final class Body {
 
   /** Safe to repeat. */
   void release() {
-    if (countedBytes > 0) {
-      budgetBytes.release(countedBytes);
-    }
-    countedBytes = 0;
+    allowance.release();
     bytes = EMPTY;
     length = 0;
   }

@@ -20,7 +20,9 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.handler.codec.TooLongFrameException;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.DefaultHttpContent;
 import io.netty.handler.codec.http.DefaultHttpResponse;
+import io.netty.handler.codec.http.DefaultLastHttpContent;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpObject;
@@ -35,7 +37,6 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.Future;
-import java.util.concurrent.Semaphore;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -51,6 +52,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   /** Left to itself the kernel takes megabytes, and a stream runs far ahead of its reader. */
   private static final int STREAM_SOCKET_BYTES = 128 << 10;
+
+  private static final int PIECE_BYTES = 256 << 10;
 
   private sealed interface State {}
 
@@ -73,11 +76,11 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private final Channel channel;
   private final Application application;
   private final HttpLimits limits;
-  private final Semaphore bodyBudgetBytes;
+  private final Budgets budgets;
   private final Pressure pressure;
   private final Deadline deadline = new Deadline();
 
-  /** What a client sent ahead. Reading stops while it holds anything, so it is one read at most. */
+  /** What a client sent ahead. Reading and decoding stop while it holds anything. */
   private final Queue<HttpObject> backlog = new ArrayDeque<>();
 
   private State state = new Waiting();
@@ -89,12 +92,12 @@ final class Connection extends ChannelInboundHandlerAdapter {
       Channel channel,
       Application application,
       HttpLimits limits,
-      Semaphore bodyBudgetBytes,
+      Budgets budgets,
       Pressure pressure) {
     this.channel = channel;
     this.application = application;
     this.limits = limits;
-    this.bodyBudgetBytes = bodyBudgetBytes;
+    this.budgets = budgets;
     this.pressure = pressure;
   }
 
@@ -112,6 +115,10 @@ final class Connection extends ChannelInboundHandlerAdapter {
     if (hurried && state instanceof Waiting) {
       var _ = channel.close();
     }
+  }
+
+  boolean wantsMore() {
+    return backlog.isEmpty();
   }
 
   boolean isClosed() {
@@ -193,6 +200,11 @@ final class Connection extends ChannelInboundHandlerAdapter {
     }
   }
 
+  private void resume() {
+    advance();
+    RequestDecoder.resume(channel.pipeline());
+  }
+
   private void take(HttpObject message) {
     if (state instanceof Waiting && message instanceof HttpRequest head) {
       begin(head);
@@ -208,8 +220,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private void begin(HttpRequest head) {
     Target target = Target.of(head.uri());
     Endpoint endpoint = application.endpointFor(head.method().name(), target.path());
-    var body = new Body(endpoint.maxBodyBytes(), bodyBudgetBytes);
-    var exchange = new Exchange(this, head, target, endpoint, body);
+    var exchange = new Exchange(this, head, target, endpoint, budgets);
     state = new Receiving(exchange);
     deadline.start(limits.stall());
     try {
@@ -222,7 +233,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
       if (!head.headers().get(CONTENT_ENCODING, "identity").equalsIgnoreCase("identity")) {
         throw INVALID_REQUEST.because("Content-Encoding: send the body uncompressed");
       }
-      body.reserve(HttpUtil.getContentLength(head, 0L));
+      exchange.expectBody(HttpUtil.getContentLength(head, 0L));
     } catch (Refusal refusal) {
       refuseEarly(exchange, refusal);
       return;
@@ -274,19 +285,40 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   void respond(Exchange exchange, Response response, ByteBuf content) {
     exchange.end(application, response.code());
-    var message =
-        new DefaultFullHttpResponse(
-            HTTP_1_1, HttpResponseStatus.valueOf(response.status()), content);
+    var status = HttpResponseStatus.valueOf(response.status());
+    HttpResponse message =
+        content.readableBytes() > PIECE_BYTES
+            ? new DefaultHttpResponse(HTTP_1_1, status)
+            : new DefaultFullHttpResponse(HTTP_1_1, status, content);
     message.headers().set(CONTENT_TYPE, response.contentType());
     message.headers().setInt(CONTENT_LENGTH, response.length());
     response.headers().forEach(message.headers()::set);
     if (state instanceof Discarding) {
-      var _ = channel.writeAndFlush(withKeepAlive(message, exchange, false));
+      var _ = send(withKeepAlive(message, exchange, false), content);
       return;
     }
     boolean keepAlive = !lastRequest && HttpUtil.isKeepAlive(exchange.head());
-    deadline.start(limits.stall(), response.length());
-    goOnAfter(channel.writeAndFlush(withKeepAlive(message, exchange, keepAlive)), keepAlive);
+    int sizeBytes = content.readableBytes();
+    deadline.start(limits.stall(), Math.min(sizeBytes, PIECE_BYTES));
+    ChannelFuture sent = send(withKeepAlive(message, exchange, keepAlive), content);
+    if (!exchange.holdUntil(sent, sizeBytes)) {
+      // Its client is not keeping up, and others like it have all the room.
+      var _ = channel.close();
+    }
+    goOnAfter(sent, keepAlive);
+  }
+
+  /** A large answer goes in pieces, so that a client which has stopped reading shows soon. */
+  private ChannelFuture send(HttpResponse message, ByteBuf content) {
+    if (message instanceof LastHttpContent) {
+      return channel.writeAndFlush(message);
+    }
+    var _ = channel.write(message);
+    while (content.readableBytes() > PIECE_BYTES) {
+      var piece = new DefaultHttpContent(content.readRetainedSlice(PIECE_BYTES));
+      var _ = channel.write(piece).addListener(_ -> deadline.credit(PIECE_BYTES));
+    }
+    return channel.writeAndFlush(new DefaultLastHttpContent(content));
   }
 
   ResponseStream stream(Exchange exchange, String contentType, Runnable onChange) {
@@ -323,7 +355,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
             deadline.start(limits.idle());
             if (!backlog.isEmpty()) {
               // Not directly: the handler that answered is still on the stack, with its buffers.
-              loop().execute(this::advance);
+              loop().execute(this::resume);
             }
           } else {
             var _ = channel.close();

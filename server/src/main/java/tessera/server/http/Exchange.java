@@ -3,6 +3,7 @@ package tessera.server.http;
 import static tessera.index.Refusal.Code.OVERLOADED;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.channel.ChannelFuture;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import java.time.Duration;
@@ -23,14 +24,19 @@ public final class Exchange {
   private final Target target;
   private final Endpoint endpoint;
   private final Body body;
+  private final Allowance arguments;
+  private final Allowance answer;
   private final long startNanos = System.nanoTime();
 
-  Exchange(Connection connection, HttpRequest head, Target target, Endpoint endpoint, Body body) {
+  Exchange(
+      Connection connection, HttpRequest head, Target target, Endpoint endpoint, Budgets budgets) {
     this.connection = connection;
     this.head = head;
     this.target = target;
     this.endpoint = endpoint;
-    this.body = body;
+    this.body = new Body(endpoint.maxBodyBytes(), budgets.bodyBytes());
+    this.arguments = new Allowance(budgets.argumentBytes());
+    this.answer = new Allowance(budgets.answerBytes());
   }
 
   public Target target() {
@@ -61,6 +67,13 @@ public final class Exchange {
     }
     respond(SHED);
     return true;
+  }
+
+  /** Sets aside the memory for an answer that has grown large, or throws {@code overloaded}. */
+  public void reserveAnswer(int bytes) {
+    if (!answer.resize(bytes)) {
+      throw OVERLOADED.because("this node is holding too many large answers");
+    }
   }
 
   /** Answers, from any thread. */
@@ -117,6 +130,26 @@ public final class Exchange {
     return head;
   }
 
+  void expectBody(long bytes) {
+    body.reserve(bytes);
+  }
+
+  void reserveArguments(int bytes) {
+    if (!arguments.resize(bytes)) {
+      throw OVERLOADED.because("this node is holding too many requests with long lists");
+    }
+  }
+
+  /** Counts an answer for as long as its socket has not taken it. False if there is no room. */
+  boolean holdUntil(ChannelFuture sent, int bytes) {
+    if (sent.isDone()) {
+      answer.release();
+      return true;
+    }
+    var _ = sent.addListener(_ -> answer.release());
+    return answer.resize(bytes);
+  }
+
   void receive(ByteBuf piece) {
     body.append(piece);
   }
@@ -127,6 +160,7 @@ public final class Exchange {
 
   void releaseBody() {
     body.release();
+    arguments.release();
   }
 
   void end(Application application, String code) {

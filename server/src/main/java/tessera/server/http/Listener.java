@@ -14,8 +14,6 @@ import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
-import io.netty.handler.codec.http.HttpDecoderConfig;
-import io.netty.handler.codec.http.HttpRequestDecoder;
 import io.netty.handler.codec.http.HttpResponseEncoder;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
@@ -28,14 +26,12 @@ import tessera.cluster.net.Encryption;
 
 /** A listening socket, its connections, and one event loop for each core. */
 public final class Listener implements AutoCloseable {
-  private static final int MAX_LINE_BYTES = 16 << 10;
-  private static final int MAX_HEADER_BYTES = 32 << 10;
-
   private final Encryption encryption;
   private final Application application;
   private final HttpLimits limits;
   private final Semaphore connectionSlots;
-  private final Semaphore bodyBudgetBytes;
+  private final Semaphore overflowSlots = new Semaphore(Overflow.CONNECTIONS);
+  private final Budgets budgets;
   private final EventLoopGroup loops;
 
   /** Apart from the loops, or a client that connects would wait behind their requests, unseen. */
@@ -54,7 +50,7 @@ public final class Listener implements AutoCloseable {
     this.application = application;
     this.limits = limits;
     this.connectionSlots = new Semaphore(limits.connections());
-    this.bodyBudgetBytes = new Semaphore(limits.bodyBytes());
+    this.budgets = new Budgets(limits);
     this.loops = loopsOf("http", Runtime.getRuntime().availableProcessors());
     this.channels = new DefaultChannelGroup(loops.next(), /* stayClosed= */ true);
     ChannelFuture bound = bootstrap().bind(wanted).awaitUninterruptibly();
@@ -134,26 +130,26 @@ public final class Listener implements AutoCloseable {
   }
 
   private void accept(Channel channel) {
-    if (!connectionSlots.tryAcquire()) {
+    if (connectionSlots.tryAcquire()) {
+      serve(channel, connectionSlots, application, limits);
+    } else if (overflowSlots.tryAcquire()) {
+      var overflow = new Overflow(application, limits);
+      serve(channel, overflowSlots, overflow, overflow.limits());
+    } else {
       var _ = channel.close();
-      return;
     }
-    var _ = channel.closeFuture().addListener(_ -> connectionSlots.release());
+  }
+
+  private void serve(Channel channel, Semaphore slots, Application served, HttpLimits terms) {
+    var _ = channel.closeFuture().addListener(_ -> slots.release());
     encryption.addTo(channel);
     Pressure pressure =
         pressures.computeIfAbsent(
             channel.eventLoop(), loop -> new Pressure(loop, System::nanoTime));
-    var decoding =
-        new HttpDecoderConfig()
-            .setMaxInitialLineLength(MAX_LINE_BYTES)
-            .setMaxHeaderSize(MAX_HEADER_BYTES)
-            .setMaxChunkSize(64 << 10);
+    var connection = new Connection(channel, served, terms, budgets, pressure);
     channel
         .pipeline()
-        .addLast(
-            new HttpRequestDecoder(decoding),
-            new HttpResponseEncoder(),
-            new Connection(channel, application, limits, bodyBudgetBytes, pressure));
+        .addLast(new RequestDecoder(connection::wantsMore), new HttpResponseEncoder(), connection);
     channels.add(channel);
   }
 }

@@ -1,6 +1,8 @@
 package tessera.server.read;
 
+import java.util.function.IntConsumer;
 import org.apache.lucene.util.BytesRefBuilder;
+import org.jspecify.annotations.Nullable;
 import tessera.server.http.Response;
 import tessera.store.Token;
 
@@ -9,7 +11,25 @@ final class Answer {
   /** A buffer that one large answer grew past this is not kept for the next. */
   private static final int KEPT_BYTES = 1 << 20;
 
-  private BytesRefBuilder json = new BytesRefBuilder();
+  private BytesRefBuilder json = new Buffer();
+  private @Nullable IntConsumer beforeLarge;
+
+  private final class Buffer extends BytesRefBuilder {
+    @Override
+    public void grow(int capacity) {
+      if (capacity > bytes().length) {
+        if (capacity > KEPT_BYTES && beforeLarge != null) {
+          beforeLarge.accept(capacity);
+        }
+        super.grow(capacity);
+      }
+    }
+  }
+
+  /** Until this is cleared, tells of each size that it is about to grow to, once that is large. */
+  void watch(IntConsumer beforeLarge) {
+    this.beforeLarge = beforeLarge;
+  }
 
   BytesRefBuilder json() {
     return json;
@@ -42,8 +62,9 @@ final class Answer {
 
   void clear() {
     if (json.bytes().length > KEPT_BYTES) {
-      json = new BytesRefBuilder();
+      json = new Buffer();
     }
+    beforeLarge = null;
     json.clear();
   }
 }

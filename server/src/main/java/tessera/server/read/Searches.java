@@ -95,6 +95,11 @@ public final class Searches implements AutoCloseable {
             }
             meanwhile.accept(nowNanos);
           };
+      answer.watch(
+          bytes -> {
+            checkpoint.run();
+            read.exchange().reserveAnswer(bytes);
+          });
       Optional<Place> next =
           workspace
               .searcher()
@@ -106,6 +111,7 @@ public final class Searches implements AutoCloseable {
       read.answer(answer.append("}").toResponse());
       return true;
     } catch (OutOfTime e) {
+      read.exchange().reserveAnswer(0);
       return false;
     }
   }
