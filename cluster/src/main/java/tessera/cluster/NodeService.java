@@ -42,6 +42,11 @@ record NodeService(
   }
 
   @Override
+  public boolean isLoading() {
+    return parts.self().store().isLoading();
+  }
+
+  @Override
   public CompletableFuture<NodeStatus> status() {
     return onLoop(result -> result.complete(operator.status()));
   }

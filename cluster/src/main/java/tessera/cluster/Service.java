@@ -26,6 +26,9 @@ public interface Service {
 
   boolean isServing();
 
+  /** Whether segments that the node started with, or copied, are still being read into memory. */
+  boolean isLoading();
+
   CompletableFuture<NodeStatus> status();
 
   CompletableFuture<ClusterStatus> cluster();

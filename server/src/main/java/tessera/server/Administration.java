@@ -12,6 +12,7 @@ import tessera.index.Json;
 import tessera.server.http.Arguments;
 import tessera.server.http.Exchange;
 import tessera.server.http.Response;
+import tessera.server.read.Warming;
 import tessera.store.Inventory;
 import tessera.store.StoreStats;
 import tools.jackson.databind.node.ArrayNode;
@@ -20,10 +21,12 @@ import tools.jackson.databind.node.ObjectNode;
 /** Answers operators, load balancers and monitors. */
 final class Administration {
   private final Service service;
+  private final Warming warming;
   private final Metrics metrics;
   private volatile boolean draining;
 
-  Administration(Service service, Metrics metrics) {
+  Administration(Service service, Warming warming, Metrics metrics) {
+    this.warming = warming;
     this.service = service;
     this.metrics = metrics;
   }
@@ -43,6 +46,9 @@ final class Administration {
     }
     if (!service.isServing()) {
       throw LAGGING.because("this node is not serving reads");
+    }
+    if (!warming.isDone()) {
+      throw LAGGING.because("this node is warming, and answers reads slowly");
     }
     exchange.respond(Response.json(Json.MAPPER.createObjectNode().put("ready", true)));
   }

@@ -16,6 +16,7 @@ import tessera.server.http.Listener;
 import tessera.server.read.Exports;
 import tessera.server.read.ReadLimits;
 import tessera.server.read.Searches;
+import tessera.server.read.Warming;
 
 /** One node's HTTP interface. */
 public final class HttpServer implements AutoCloseable {
@@ -29,6 +30,7 @@ public final class HttpServer implements AutoCloseable {
   private final Routes routes;
   private final Searches searches;
   private final Exports exports;
+  private final Warming warming;
   private final Listener listener;
 
   HttpServer(
@@ -37,14 +39,21 @@ public final class HttpServer implements AutoCloseable {
     this.searches = new Searches(service, reads);
     this.exports = new Exports(service, reads);
     this.service = service;
-    this.routes = new Routes(service, searches, exports, new Metrics(io), entrance.gate());
+    this.warming = new Warming(service);
+    this.routes = new Routes(service, searches, exports, warming, new Metrics(io), entrance.gate());
     this.listener = new Listener(entrance.address(), entrance.encryption(), routes, http);
   }
 
   /** Listens at once. Port 0 takes any free port. */
   public static HttpServer start(Entrance entrance, Service service, Supplier<IoTotals> io)
       throws IOException {
-    return new HttpServer(entrance, service, io, HttpLimits.DEFAULT, ReadLimits.DEFAULT);
+    var server = new HttpServer(entrance, service, io, HttpLimits.DEFAULT, ReadLimits.DEFAULT);
+    server.warm(Warming.Limits.DEFAULT);
+    return server;
+  }
+
+  void warm(Warming.Limits limits) {
+    warming.start(limits);
   }
 
   /** Where it listens. */
@@ -76,6 +85,7 @@ public final class HttpServer implements AutoCloseable {
   public void close() {
     // In this order: reads stop on finding their clients gone, and need the loops to end on.
     listener.disconnect();
+    warming.close();
     searches.close();
     exports.close();
     listener.close();

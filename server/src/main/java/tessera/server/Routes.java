@@ -28,6 +28,7 @@ import tessera.server.read.Exports;
 import tessera.server.read.Gets;
 import tessera.server.read.Schemas;
 import tessera.server.read.Searches;
+import tessera.server.read.Warming;
 
 /** The table of the API's paths and methods, and of the role that each needs. */
 final class Routes implements Application {
@@ -41,7 +42,13 @@ final class Routes implements Application {
   private final Administration admin;
   private final Gate gate;
 
-  Routes(Service service, Searches searches, Exports exports, Metrics metrics, Gate gate) {
+  Routes(
+      Service service,
+      Searches searches,
+      Exports exports,
+      Warming warming,
+      Metrics metrics,
+      Gate gate) {
     this.metrics = metrics;
     this.gate = gate;
     var gets = new Gets(service);
@@ -67,7 +74,7 @@ final class Routes implements Application {
     Dashboard.filesByPath()
         .forEach((path, file) -> add(PUBLIC, "GET", path, "dashboard", page -> page.respond(file)));
 
-    admin = new Administration(service, metrics);
+    admin = new Administration(service, warming, metrics);
     add(PUBLIC, "GET", "/health/live", "live", admin::live);
     add(PUBLIC, "GET", "/health/ready", "ready", admin::ready);
     add(SEARCH, "GET", "/v1/status", "status", admin::status);

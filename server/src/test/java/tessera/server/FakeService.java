@@ -67,6 +67,7 @@ final class FakeService implements Service {
   final List<CorruptDataException> damage = new CopyOnWriteArrayList<>();
 
   volatile boolean serving = true;
+  volatile boolean loading;
   volatile OptionalLong lagMillis = OptionalLong.of(12);
   volatile Function<ReadTerms, CompletableFuture<Snapshot>> onRead = this::pinWhenReached;
   volatile BiFunction<byte[], String, CompletableFuture<WriteOutcome>> onWrite =
@@ -178,6 +179,11 @@ final class FakeService implements Service {
   @Override
   public CompletableFuture<WriteOutcome> write(byte[] ndjson, String idempotencyKey) {
     return onWrite.apply(ndjson, idempotencyKey);
+  }
+
+  @Override
+  public boolean isLoading() {
+    return loading;
   }
 
   @Override

@@ -57,7 +57,7 @@ public final class Store implements AutoCloseable {
   private final KeptStates kept;
   private final Recovery recovery;
   private final Repairs repairs;
-  private Upkeep upkeep;
+  private volatile Upkeep upkeep;
 
   /**
    * What the disk holds, while damage keeps it from being recovered. The store then seems empty.
@@ -342,6 +342,11 @@ public final class Store implements AutoCloseable {
   /** Whether a primary on this disk would refuse writes. */
   public boolean isShortOfDisk() {
     return host.room().isShort();
+  }
+
+  /** Whether the segments that it last recovered are still being loaded. Any thread. */
+  public boolean isLoading() {
+    return upkeep.isLoading();
   }
 
   public StoreStats stats() {

@@ -15,6 +15,7 @@ final class Loader {
   private final Host host;
   private boolean loading;
   private boolean stopped;
+  private volatile boolean caughtUp;
 
   Loader(Host host) {
     this.host = host;
@@ -23,6 +24,9 @@ final class Loader {
   /** Starts on those of a manifest that there is room for, unless it is still at work. */
   void consider(Manifest manifest) {
     List<StoredSegment> wanted = manifest.segments().stream().filter(this::isWanted).toList();
+    if (!loading && wanted.isEmpty()) {
+      caughtUp = true;
+    }
     if (loading || wanted.isEmpty()) {
       return;
     }
@@ -33,13 +37,21 @@ final class Loader {
             wanted.stream().map(segment -> segment.extent().file()).toList(),
             // Every search visits every segment, so the smallest give most for their memory.
             () -> wanted.reversed().stream().map(StoredSegment::load).toList(),
-            _ -> loading = false,
+            _ -> {
+              loading = false;
+              caughtUp = true;
+            },
             failure -> {
               loading = false;
               if (!stopped) {
                 host.absorb(failure);
               }
             });
+  }
+
+  /** Whether it has once loaded all that there was room for. Any thread. */
+  boolean hasCaughtUp() {
+    return caughtUp;
   }
 
   void stop() {

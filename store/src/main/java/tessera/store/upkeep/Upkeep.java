@@ -78,6 +78,11 @@ public final class Upkeep implements Holdings {
     host.jobs().after(TICK, () -> tick(leads));
   }
 
+  /** Whether the segments that it started with are still being loaded. Any thread. */
+  public boolean isLoading() {
+    return !loader.hasCaughtUp();
+  }
+
   /** The ledger has committed further records. */
   public void onCommit() {
     kept.oldest().ifPresent(oldest -> checkpointer.consider(oldest, false));
