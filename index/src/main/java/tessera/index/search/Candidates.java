@@ -47,17 +47,23 @@ final class Candidates {
     return untickedCount;
   }
 
-  /** Ticks those of the positions that are in the set. */
+  /** False if the position is not in the set. */
+  boolean spans(int position) {
+    return Integer.compareUnsigned(position - first, last - first) <= 0;
+  }
+
+  /** Does nothing if the position is not in the set. */
+  void tick(int position) {
+    int slot = slotOf(position);
+    if (table[slot] > 0) {
+      table[slot] |= TICKED;
+      untickedCount--;
+    }
+  }
+
   void tick(int[] positions, int positionCount) {
     for (int i = 0; i < positionCount; i++) {
-      int position = positions[i];
-      if (Integer.compareUnsigned(position - first, last - first) <= 0) {
-        int slot = slotOf(position);
-        if (table[slot] > 0) {
-          table[slot] |= TICKED;
-          untickedCount--;
-        }
-      }
+      tick(positions[i]);
     }
   }
 

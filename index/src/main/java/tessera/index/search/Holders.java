@@ -4,17 +4,20 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.IntsRefBuilder;
 import org.jspecify.annotations.Nullable;
+import tessera.index.segment.Lexicon;
 import tessera.index.segment.Postings;
+import tessera.index.segment.Segment;
+import tessera.index.segment.Term;
 
 /**
  * The positions of one segment that have a {@link Sought} word: a union of any number of lists.
- * Most of those are tiny, and are read once into a pool. The others are read only where asked.
+ * Most completions have tiny ones, which are read once into a pool. The others are read only where
+ * asked.
  */
 final class Holders implements Clause {
-  private static final int MAX_POOLED_LIST = 32;
-
   /** Reading a member costs about this much less than probing for one. */
   private static final long READS_PER_PROBE = 2;
 
@@ -36,36 +39,36 @@ final class Holders implements Clause {
   }
 
   static final class Builder {
-    private final int segmentSize;
+    private final Segment segment;
     private final Batch batch;
     private final List<Source> sources = new ArrayList<>(1);
+
+    /** As {@link Lexicon#gather} fills it. */
     private final IntsRefBuilder pool = new IntsRefBuilder();
-    private final IntsRefBuilder headlinePool = new IntsRefBuilder();
-    private int listCount;
-    private long size;
+
+    private long listed;
     private boolean hasHeadline;
     private boolean hasStartList;
 
-    Builder(int segmentSize, Batch batch) {
-      this.segmentSize = segmentSize;
+    Builder(Segment segment, Batch batch) {
+      this.segment = segment;
       this.batch = batch;
     }
 
     void add(Postings list) {
-      if (listCount > 0 && list.size() <= MAX_POOLED_LIST) {
-        int[] members = batch.aside().positions;
-        int count = list.decode(0, segmentSize, members, MAX_POOLED_LIST);
-        append(members, count, pool);
-        append(members, list.hasHeadline() ? list.keepHeadline(members, count) : 0, headlinePool);
-        account(list);
-      } else {
-        add(new Source(list, List.of()));
-      }
+      add(new Source(list, List.of()));
     }
 
-    void addStartList(Postings list) {
-      add(list);
-      hasStartList = true;
+    /** Adds every word that has a start. */
+    void addCompletions(BytesRef start) {
+      Postings all = segment.postings(Term.start(start));
+      if (all == null) {
+        new Lexicon(segment).gather(start, pool, this::add);
+        hasHeadline |= pool.length() > 0;
+      } else {
+        add(all);
+        hasStartList = true;
+      }
     }
 
     /** Sorts the lists. */
@@ -74,8 +77,8 @@ final class Holders implements Clause {
       add(new Source(lists.getFirst(), lists.subList(1, lists.size())));
     }
 
-    int listCount() {
-      return listCount;
+    int sourceCount() {
+      return sources.size();
     }
 
     /** Ends the use of the builder. */
@@ -85,40 +88,34 @@ final class Holders implements Clause {
 
     private void add(Source source) {
       sources.add(source);
-      account(source.list());
-    }
-
-    private void account(Postings list) {
-      listCount++;
-      size += list.size();
-      hasHeadline |= list.hasHeadline();
+      listed += source.list().size();
+      hasHeadline |= source.list().hasHeadline();
     }
   }
 
   private final Builder parts;
   private final List<Source> sources;
+  private final int segmentSize;
   private final int size;
 
   private Holders(Builder parts) {
     this.parts = parts;
     sources = parts.sources;
-    size = (int) Math.min(parts.segmentSize, parts.size);
+    segmentSize = parts.segment.size();
+    size = (int) Math.min(segmentSize, parts.listed + parts.pool.length());
   }
 
   Builder toBuilder() {
-    Builder copy = new Builder(parts.segmentSize, parts.batch);
-    copy.sources.addAll(sources);
+    Builder copy = new Builder(parts.segment, parts.batch);
+    sources.forEach(copy::add);
     copy.pool.copyInts(parts.pool.get());
-    copy.headlinePool.copyInts(parts.headlinePool.get());
-    copy.listCount = parts.listCount;
-    copy.size = parts.size;
     copy.hasHeadline = parts.hasHeadline;
     copy.hasStartList = parts.hasStartList;
     return copy;
   }
 
-  int listCount() {
-    return parts.listCount;
+  int sourceCount() {
+    return sources.size();
   }
 
   /** The list of one word, if that is all there is to this. */
@@ -158,11 +155,11 @@ final class Holders implements Clause {
     }
     // Visiting a list has a cost of its own, so ask for a member or two of each.
     long expected = Math.min(Math.max(want, 2L * sources.size()), Batch.CAPACITY * 3 / 4);
-    int horizon = (int) Math.min(to, from + expected * parts.segmentSize / size);
+    int horizon = (int) Math.min(to, from + expected * segmentSize / size);
     IntsRefBuilder found = batch.aside().gathered;
     found.clear();
     for (int i = 0; i < parts.pool.length(); i++) {
-      int position = parts.pool.intAt(i);
+      int position = parts.pool.intAt(i) >>> 1;
       if (Integer.compareUnsigned(position - from, horizon - from) < 0) {
         found.append(position);
       }
@@ -182,20 +179,28 @@ final class Holders implements Clause {
   }
 
   private boolean isOneList() {
-    return parts.listCount == 1 && sources.getFirst().others().isEmpty();
+    return isOneSource() && sources.getFirst().others().isEmpty();
+  }
+
+  private boolean isOneSource() {
+    return sources.size() == 1 && parts.pool.length() == 0;
   }
 
   private int keep(int[] positions, int count, boolean inHeadline) {
-    if (count == 0 || parts.listCount == 0) {
+    if (count == 0 || size == 0) {
       return 0;
     }
-    if (parts.listCount == 1) {
+    if (isOneSource()) {
       return sources.getFirst().keep(positions, count, inHeadline);
     }
     Candidates candidates = parts.batch.aside().candidates;
     candidates.reset(positions, count);
-    IntsRefBuilder pool = inHeadline ? parts.headlinePool : parts.pool;
-    candidates.tick(pool.ints(), pool.length());
+    for (int i = 0; i < parts.pool.length(); i++) {
+      int pooled = parts.pool.intAt(i);
+      if (candidates.spans(pooled >>> 1) && (!inHeadline || (pooled & 1) != 0)) {
+        candidates.tick(pooled >>> 1);
+      }
+    }
     for (int i = 0; i < sources.size() && candidates.untickedCount() > 0; i++) {
       Source source = sources.get(i);
       if (!inHeadline || source.list().hasHeadline()) {
@@ -208,7 +213,7 @@ final class Holders implements Clause {
   private void tick(Source source, Candidates candidates, boolean inHeadline) {
     int[] found = parts.batch.aside().positions;
     int end = candidates.last() + 1;
-    long inRange = (long) source.list().size() * (end - candidates.first()) / parts.segmentSize;
+    long inRange = (long) source.list().size() * (end - candidates.first()) / segmentSize;
     if (inRange > READS_PER_PROBE * candidates.untickedCount()) {
       candidates.tick(found, source.keep(found, candidates.list(false, found), inHeadline));
       return;

@@ -7,9 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.apache.lucene.util.BytesRef;
-import org.apache.lucene.util.StringHelper;
 import org.jspecify.annotations.Nullable;
-import tessera.index.segment.Lexicon;
 import tessera.index.segment.Postings;
 import tessera.index.segment.Segment;
 import tessera.index.segment.Term;
@@ -81,12 +79,12 @@ final class Sought {
 
   /** The listings that have it without a typo. */
   Holders exactlyIn(Segment segment, Batch batch) {
-    Holders.Builder holders = new Holders.Builder(segment.size(), batch);
+    Holders.Builder holders = new Holders.Builder(segment, batch);
     for (List<Term> phrase : phrases) {
       addPhrase(phrase, segment, holders);
     }
     if (start != null) {
-      addCompletions(start, segment, holders);
+      holders.addCompletions(start);
     }
     return holders.build();
   }
@@ -101,7 +99,7 @@ final class Sought {
     }
     Holders.Builder holders = exact.toBuilder();
     typos.forEachIn(segment, holders::add);
-    return holders.listCount() == exact.listCount() ? exact : holders.build();
+    return holders.sourceCount() == exact.sourceCount() ? exact : holders.build();
   }
 
   private void add(List<String> phrase) {
@@ -120,19 +118,5 @@ final class Sought {
       lists.add(postings);
     }
     holders.addIntersection(lists);
-  }
-
-  private static void addCompletions(BytesRef start, Segment segment, Holders.Builder holders) {
-    Postings all = segment.postings(Term.start(start));
-    if (all != null) {
-      holders.addStartList(all);
-      return;
-    }
-    Lexicon words = new Lexicon(segment);
-    for (boolean more = words.skipTo(start);
-        more && StringHelper.startsWith(words.word(), start);
-        more = words.next()) {
-      holders.add(words.postings());
-    }
   }
 }

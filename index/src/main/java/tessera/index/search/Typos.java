@@ -4,171 +4,180 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.apache.lucene.util.BytesRef;
-import org.apache.lucene.util.UnicodeUtil;
+import org.jspecify.annotations.Nullable;
 import tessera.index.segment.Lexicon;
 import tessera.index.segment.Postings;
 import tessera.index.segment.Segment;
 import tessera.index.segment.Term;
-import tessera.index.text.Analysis;
+import tessera.index.text.Alphabets;
 import tessera.index.text.Plurals;
 import tessera.index.text.QueryWord;
 
 /**
- * Finds the other words that a typed word may be a slip for. One search uses it.
+ * Finds the other words that a typed word may be a slip for. An edit adds, drops or changes a
+ * letter, or swaps two neighbours. One search uses it.
  *
- * <p>It walks a segment's sorted words beside an automaton, and from each word that cannot be one
- * skips to the next text that could. A segment has "battery" where the slip was in "batteries", so
- * the walk lets y stand for i and f for v, and the words that it reaches are then tried in each of
- * their {@linkplain Plurals#spellings spellings}.
+ * <p>It makes every possible last edit and looks the result up by its hash, where a miss costs a
+ * hundredth of a seek in the sorted words. One edit gives a few hundred results. Two would give a
+ * hundred thousand, so there it goes on only from starts that the segment has.
  */
 final class Typos {
   private static final int ONE_EDIT_FROM = 5;
   private static final int TWO_EDITS_FROM = 9;
-  private static final int NO_LETTER = Character.MAX_CODE_POINT + 1;
+  private static final int MAX_LETTERS = 40;
+
+  /**
+   * What is left of the typed word.
+   *
+   * @param swapped whether its first letter has just been swapped, and so is not to be edited
+   */
+  private record Rest(String text, int edits, boolean swapped) {}
+
+  private static final class Guess {
+    final Term term;
+
+    /** Several edits may lead to one guess. */
+    @Nullable Segment lastFoundIn;
+
+    Guess(String word) {
+      term = Term.word(new BytesRef(word));
+    }
+  }
 
   private final String exact;
-  private final Edits edits;
-  private final List<Term> irregular = new ArrayList<>(0);
-
-  /** Segments mostly have the same words. */
-  private final Map<BytesRef, Boolean> verdicts = new HashMap<>();
-
-  // The text being tried, and the state before each of its letters.
-  private final int[] letters = new int[Analysis.MAX_WORD_BYTES + 1];
-  private final Edits.State[] states = new Edits.State[letters.length + 1];
+  private final String alphabet;
+  private final boolean twoEdits;
+  private final Start root = new Start("");
+  private final Map<String, Guess> guesses = new HashMap<>();
 
   Typos(QueryWord word) {
     exact = word.word();
-    edits = new Edits(word.typed(), lengthOf(word) < TWO_EDITS_FROM ? 1 : 2);
-    states[0] = edits.start();
-    Plurals.irregular()
-        .forEach(
-            (form, spellings) -> {
-              if (!form.equals(exact) && acceptsAny(spellings)) {
-                irregular.add(Term.word(new BytesRef(form)));
-              }
-            });
+    alphabet = Alphabets.of(word.typed());
+    twoEdits = word.typed().length() >= TWO_EDITS_FROM;
+    root.add(new Rest(word.typed(), twoEdits ? 2 : 1, false));
   }
 
   static boolean areAllowedIn(QueryWord word) {
     return word.spelt()
-        && lengthOf(word) >= ONE_EDIT_FROM
-        && lengthOf(word) <= Edits.MAX_LETTERS
-        && word.typed().chars().noneMatch(Typos::isDigit);
+        && word.typed().length() >= ONE_EDIT_FROM
+        && word.typed().length() <= MAX_LETTERS
+        && !Alphabets.of(word.typed()).isEmpty();
   }
 
-  /** Gives the list of each such word that the segment has. */
+  /** Gives the list of each such word that the segment has. Ask once for each segment. */
   void forEachIn(Segment segment, Consumer<Postings> found) {
-    for (Term term : irregular) {
-      Postings postings = segment.postings(term);
-      if (postings != null) {
-        found.accept(postings);
+    root.visit(segment, twoEdits ? new Lexicon(segment) : null, 0, found);
+  }
+
+  /** A node in the trie of what the intended word may start with. It grows as it is visited. */
+  private final class Start {
+    private final String text;
+    private final BytesRef utf8;
+    private final int settledLength;
+    private final List<Rest> rests = new ArrayList<>(2);
+    private @Nullable List<Start> longer;
+    private List<Guess> lastEdits = List.of();
+
+    Start(String text) {
+      this.text = text;
+      utf8 = new BytesRef(text);
+      settledLength = Plurals.settledLength(text);
+    }
+
+    void add(Rest rest) {
+      rests.add(rest);
+      if (rest.edits() == 2 && !rest.text().isEmpty()) {
+        rests.add(new Rest(rest.text().substring(1), 1, false));
       }
     }
-    Lexicon words = new Lexicon(segment);
-    for (boolean more = words.next(); more; ) {
-      int length = decode(words.word());
-      int alive = run(length);
-      if (alive == length && mayEnd(states[length]) && isSlipFor(words.word())) {
-        found.accept(words.postings());
+
+    /**
+     * @param words not yet past this start; null to try every guess
+     * @param known how much of the start before this one some word has
+     */
+    void visit(Segment segment, @Nullable Lexicon words, int known, Consumer<Postings> found) {
+      boolean exists = words == null || (known >= text.length() - 1 && words.skipToStart(utf8));
+      if (!exists && known < settledLength) {
+        return;
       }
-      int next = nextText(alive, length);
-      more = next > 0 && words.skipTo(new BytesRef(new String(letters, 0, next)));
-    }
-  }
-
-  private int decode(BytesRef word) {
-    return UnicodeUtil.UTF8toUTF32(word, letters);
-  }
-
-  /** How many of the letters the automaton survives. */
-  private int run(int length) {
-    int alive = 0;
-    while (alive < length && !isDigit(letters[alive]) && !step(alive).isDead()) {
-      alive++;
-    }
-    return alive;
-  }
-
-  private Edits.State step(int at) {
-    long places = edits.placesOf(letters[at]);
-    places |= letters[at] == 'y' ? edits.placesOf('i') : 0;
-    places |= letters[at] == 'f' ? edits.placesOf('v') : 0;
-    states[at + 1] = edits.step(states[at], places);
-    return states[at + 1];
-  }
-
-  /** Turns the letters into the least later text that a word may start with; 0 if there is none. */
-  private int nextText(int alive, int length) {
-    for (int at = alive; at >= 0; at--) {
-      letters[at] = letterAfter(at < length ? letters[at] : '9', states[at]);
-      if (letters[at] != NO_LETTER) {
-        // While no word can end here, one must go on with at least the least possible letter.
-        int end = at + 1;
-        for (; !step(end - 1).hasEditLeft() && !mayEnd(states[end]); end++) {
-          letters[end] = letterAfter('9', states[end]);
+      if (longer == null) {
+        longer = grow();
+        lastEdits = guess();
+      }
+      for (Guess guess : lastEdits) {
+        Postings postings = segment.equals(guess.lastFoundIn) ? null : segment.postings(guess.term);
+        if (postings != null) {
+          guess.lastFoundIn = segment;
+          found.accept(postings);
         }
-        return end;
+      }
+      for (Start start : longer) {
+        start.visit(segment, words, exists ? text.length() : known, found);
       }
     }
-    return 0;
-  }
 
-  /** The least later letter that keeps a state alive. No letter sorts before the digits. */
-  private int letterAfter(int letter, Edits.State state) {
-    if (state.hasEditLeft()) {
-      return letter == Character.MIN_SURROGATE - 1
-          ? Character.MAX_SURROGATE + 1
-          : Math.max(letter + 1, 'a');
+    private List<Start> grow() {
+      Map<Character, Start> byLetter = new TreeMap<>();
+      for (Rest rest : rests) {
+        Consumer<Rest> step =
+            next ->
+                byLetter
+                    .computeIfAbsent(next.text().charAt(0), letter -> new Start(text + letter))
+                    .add(new Rest(next.text().substring(1), next.edits(), next.swapped()));
+        String left = rest.text();
+        if (!left.isEmpty()) {
+          step.accept(new Rest(left, rest.edits(), false));
+        }
+        if (rest.edits() == 2) {
+          addOrChangeFirst(left, edited -> step.accept(new Rest(edited, 1, false)));
+          if (left.length() > 1) {
+            step.accept(new Rest(swapFirst(left), 1, true));
+          }
+        }
+      }
+      return List.copyOf(byLetter.values());
     }
-    int least = NO_LETTER;
-    for (long places = edits.expected(state); places != 0; places &= places - 1) {
-      int expected = edits.letterAt(Long.numberOfTrailingZeros(places));
-      int standIn = expected == 'i' ? 'y' : expected == 'v' ? 'f' : expected;
-      least = Math.min(least, expected > letter ? expected : NO_LETTER);
-      least = Math.min(least, standIn > letter ? standIn : NO_LETTER);
+
+    private List<Guess> guess() {
+      List<Guess> made = new ArrayList<>();
+      Consumer<String> finish =
+          ending -> {
+            String word = Plurals.fold(text.concat(ending));
+            if (!word.equals(exact)) {
+              made.add(guesses.computeIfAbsent(word, Guess::new));
+            }
+          };
+      for (Rest rest : rests) {
+        if (rest.edits() == 1 && !rest.swapped()) {
+          String left = rest.text();
+          finish.accept(left);
+          addOrChangeFirst(left, finish);
+          if (!left.isEmpty()) {
+            finish.accept(left.substring(1));
+          }
+          if (left.length() > 1) {
+            finish.accept(swapFirst(left));
+          }
+        }
+      }
+      return made;
     }
-    return least;
   }
 
-  /** Whether a word could end here, by itself or with the ending of a plural. */
-  private boolean mayEnd(Edits.State state) {
-    Edits.State withE = edits.step(state, edits.placesOf('e'));
-    long s = edits.placesOf('s');
-    return edits.accepts(state)
-        || edits.accepts(withE)
-        || edits.accepts(edits.step(state, s))
-        || edits.accepts(edits.step(withE, s));
-  }
-
-  private boolean isSlipFor(BytesRef word) {
-    Boolean verdict = verdicts.get(word);
-    if (verdict == null) {
-      String form = word.utf8ToString();
-      verdict =
-          !form.equals(exact)
-              && (edits.accepts(edits.start(), form) || acceptsAny(Plurals.spellings(form)));
-      verdicts.put(BytesRef.deepCopyOf(word), verdict);
-    }
-    return verdict;
-  }
-
-  private boolean acceptsAny(List<String> spellings) {
-    for (String spelling : spellings) {
-      if (edits.accepts(edits.start(), spelling)) {
-        return true;
+  private void addOrChangeFirst(String text, Consumer<String> edited) {
+    String tail = text.isEmpty() ? null : text.substring(1);
+    for (int i = 0; i < alphabet.length(); i++) {
+      edited.accept(alphabet.charAt(i) + text);
+      if (tail != null && alphabet.charAt(i) != text.charAt(0)) {
+        edited.accept(alphabet.charAt(i) + tail);
       }
     }
-    return false;
   }
 
-  private static int lengthOf(QueryWord word) {
-    return word.typed().codePointCount(0, word.typed().length());
-  }
-
-  private static boolean isDigit(int letter) {
-    return letter >= '0' && letter <= '9';
+  private static String swapFirst(String text) {
+    return "" + text.charAt(1) + text.charAt(0) + text.substring(2);
   }
 }

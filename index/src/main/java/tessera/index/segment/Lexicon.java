@@ -1,15 +1,21 @@
 package tessera.index.segment;
 
+import java.util.function.Consumer;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
+import org.apache.lucene.util.IntsRefBuilder;
+import org.apache.lucene.util.StringHelper;
 
 /** A walk through one segment's words, in order of their UTF-8. One thread uses it. */
 public final class Lexicon {
+  private static final int MAX_POOLED = 32;
+
+  private final int[] postings = new int[MAX_POOLED];
   private final TermDictionary dictionary;
   private final TermDictionary.Cursor cursor;
   private final BytesRefBuilder key = new BytesRefBuilder();
   private final BytesRefBuilder sought = new BytesRefBuilder();
-  private final BytesRef word = new BytesRef();
+  private boolean ended;
 
   /** Starts before the first word. */
   public Lexicon(Segment segment) {
@@ -18,43 +24,59 @@ public final class Lexicon {
     sought.append((byte) Term.WORD);
   }
 
-  /** Moves to the next word. After false, the walk is over. */
-  public boolean next() {
-    do {
-      if (!cursor.next()) {
-        return false;
-      }
-      cursor.updateKey(key);
-    } while (Term.isStart(key.get()));
-    return Term.kindOf(key.get()) == Term.WORD;
-  }
-
-  /** As {@link #next}, but passes over the words that sort before this text. */
-  public boolean skipTo(BytesRef text) {
+  /**
+   * Moves to the first word that has this start, if there is one and the walk has not passed it.
+   * Returns whether it is then on a word with that start.
+   */
+  public boolean skipToStart(BytesRef start) {
     sought.setLength(Term.KIND_BYTES);
-    sought.append(text);
-    int block = lastBlockUpToSought();
-    if (block > cursor.block()) {
-      cursor.moveBefore(block);
+    sought.append(start);
+    if (isBeforeSought()) {
+      int block = lastBlockUpToSought();
+      if (block > cursor.block()) {
+        cursor.moveBefore(block);
+      }
+      do {
+        next();
+      } while (isBeforeSought());
     }
-    while (next()) {
-      if (key.get().compareTo(sought.get()) >= 0) {
-        return true;
+    return hasSoughtStart();
+  }
+
+  /**
+   * Takes the lists of all the words with a start, as {@link #skipToStart} finds them. Most are so
+   * short that just their members are added to a pool, each as its position times two, plus one if
+   * the word is in a headline field there.
+   */
+  public void gather(BytesRef start, IntsRefBuilder pool, Consumer<Postings> longer) {
+    for (skipToStart(start); hasSoughtStart(); next()) {
+      Postings list = cursor.postings();
+      if (list.size() > MAX_POOLED) {
+        longer.accept(list);
+      } else {
+        int count = list.decodePostings(0, postings);
+        for (int i = 0; i < count; i++) {
+          pool.append(postings[i]);
+        }
       }
     }
-    return false;
   }
 
-  /** The current word. The ref is reused. */
-  public BytesRef word() {
-    word.bytes = key.bytes();
-    word.offset = Term.KIND_BYTES;
-    word.length = key.length() - Term.KIND_BYTES;
-    return word;
+  private void next() {
+    do {
+      ended = !cursor.next();
+      if (!ended) {
+        cursor.updateKey(key);
+      }
+    } while (!ended && Term.isStart(key.get()));
   }
 
-  public Postings postings() {
-    return cursor.postings();
+  private boolean isBeforeSought() {
+    return !ended && key.get().compareTo(sought.get()) < 0;
+  }
+
+  private boolean hasSoughtStart() {
+    return !ended && StringHelper.startsWith(key.get(), sought.get());
   }
 
   /** Gallops ahead, since most skips but the first are short. */

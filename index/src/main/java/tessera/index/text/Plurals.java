@@ -2,13 +2,15 @@ package tessera.index.text;
 
 import static java.util.stream.Collectors.groupingBy;
 
+import java.util.Arrays;
 import java.util.BitSet;
-import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 
 /**
@@ -63,18 +65,28 @@ public final class Plurals {
           .sorted()
           .toList();
 
+  /** Every start of what folding takes off the end of a word. */
+  private static final Set<String> CHANGED = changed();
+
+  private static final int MAX_CHANGED = CHANGED.stream().mapToInt(String::length).max().orElse(0);
+
   private Plurals() {}
 
-  /** The ways of writing a form, itself first: "cooky", "cookys", "cookies", "cookie". */
+  /** Every word that folds to a form, itself first: "cooky", "cookies", "cookie", "cookys". */
   public static List<String> spellings(String form) {
+    String before = form.substring(0, startOfLetters(form));
     Set<String> spellings = new LinkedHashSet<>(List.of(form));
-    for (Ending ending : ENDINGS) {
-      if (form.endsWith(ending.singular())) {
-        String stem = form.substring(0, form.length() - ending.singular().length());
-        spellings.add(stem + ending.plural());
+    for (String plural : IRREGULAR.getOrDefault(form.substring(before.length()), List.of())) {
+      spellings.add(before + plural);
+    }
+    for (String singular : List.copyOf(spellings)) {
+      for (Ending ending : ENDINGS) {
+        if (singular.endsWith(ending.singular())) {
+          String stem = singular.substring(0, singular.length() - ending.singular().length());
+          spellings.add(stem + ending.plural());
+        }
       }
     }
-    spellings.addAll(IRREGULAR.getOrDefault(form, List.of()));
     spellings.removeIf(spelling -> !spelling.equals(form) && !fold(spelling).equals(form));
     return List.copyOf(spellings);
   }
@@ -89,9 +101,13 @@ public final class Plurals {
         .toList();
   }
 
-  /** By form, its spellings that follow no rule: "mice" for "mouse". */
-  public static Map<String, List<String>> irregular() {
-    return Collections.unmodifiableMap(IRREGULAR);
+  /** How much of a start is kept by the form of every word that has it: 3 of "kniv". */
+  public static int settledLength(String start) {
+    int length = Math.max(0, start.length() - MAX_CHANGED);
+    while (length < start.length() && !CHANGED.contains(start.substring(length))) {
+      length++;
+    }
+    return length;
   }
 
   /** A quick test on a word's last two ASCII letters. If false, it folds to itself. */
@@ -100,16 +116,35 @@ public final class Plurals {
   }
 
   /** Folds the ASCII letters that end a word: 10packs becomes 10pack, but 6s stays. */
-  static String fold(String word) {
+  public static String fold(String word) {
     int end = word.length();
-    int start = end;
-    while (start > 0 && Ascii.isLetter(word.charAt(start - 1))) {
-      start--;
-    }
+    int start = startOfLetters(word);
     if (end - start < 3 || !mayFold(word.charAt(end - 2), word.charAt(end - 1))) {
       return word;
     }
     return word.substring(0, start).concat(singular(word.substring(start)));
+  }
+
+  private static int startOfLetters(String word) {
+    int start = word.length();
+    while (start > 0 && Ascii.isLetter(word.charAt(start - 1))) {
+      start--;
+    }
+    return start;
+  }
+
+  private static Set<String> changed() {
+    Set<String> changed = new HashSet<>();
+    BiConsumer<String, String> add =
+        (word, form) -> {
+          int kept = Arrays.mismatch(word.toCharArray(), form.toCharArray());
+          for (int end = kept + 1; kept >= 0 && end <= word.length(); end++) {
+            changed.add(word.substring(kept, end));
+          }
+        };
+    ENDINGS.forEach(ending -> add.accept(ending.plural(), ending.singular()));
+    IRREGULAR.keySet().forEach(form -> spellings(form).forEach(word -> add.accept(word, form)));
+    return changed;
   }
 
   private static String singular(String word) {

@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
 import org.apache.lucene.util.BytesRef;
-import org.apache.lucene.util.StringHelper;
+import org.apache.lucene.util.IntsRefBuilder;
 import org.junit.jupiter.api.Test;
 import tessera.index.listing.Listing;
 
@@ -27,12 +27,20 @@ class StartListsTest {
       Postings union = segment.postings(Term.start(new BytesRef(start)));
       TreeSet<Integer> members = new TreeSet<>();
       TreeSet<Integer> headline = new TreeSet<>();
-      Lexicon words = new Lexicon(segment);
-      for (boolean more = words.skipTo(new BytesRef(start));
-          more && StringHelper.startsWith(words.word(), new BytesRef(start));
-          more = words.next()) {
-        members.addAll(members(words.postings(), false));
-        headline.addAll(members(words.postings(), true));
+      IntsRefBuilder pool = new IntsRefBuilder();
+      new Lexicon(segment)
+          .gather(
+              new BytesRef(start),
+              pool,
+              list -> {
+                members.addAll(members(list, false));
+                headline.addAll(members(list, true));
+              });
+      for (int i = 0; i < pool.length(); i++) {
+        members.add(PostingList.positionOf(pool.intAt(i)));
+        if (PostingList.headlineBitOf(pool.intAt(i)) == 1) {
+          headline.add(PostingList.positionOf(pool.intAt(i)));
+        }
       }
       assertThat(members(union, false)).as(start).isEqualTo(List.copyOf(members)).isNotEmpty();
       assertThat(members(union, true)).as(start).isEqualTo(List.copyOf(headline));

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import tessera.index.text.Alphabets;
 import tessera.index.text.Plurals;
 import tessera.index.text.QueryWord;
 import tools.jackson.databind.JsonNode;
@@ -31,9 +32,9 @@ final class Wanted {
     if (unfinished) {
       exact.addAll(vocabulary.words(other -> completes(other, typed, length >= 4)));
     }
-    if (typos && word.spelt() && length >= 5 && length <= 63 && !hasDigit(typed)) {
-      int[] letters = typed.codePoints().toArray();
-      slips.addAll(vocabulary.words(other -> isSlipFor(letters, other, length >= 9 ? 2 : 1)));
+    String alphabet = Alphabets.of(typed);
+    if (typos && word.spelt() && length >= 5 && length <= 40 && !alphabet.isEmpty()) {
+      slips.addAll(vocabulary.words(other -> isSlipFor(typed, other, alphabet)));
     }
   }
 
@@ -103,27 +104,25 @@ final class Wanted {
             && anySpelling(word, spelling -> spelling.startsWith(start)));
   }
 
-  private static boolean isSlipFor(int[] typed, String word, int edits) {
+  private static boolean isSlipFor(String typed, String word, String alphabet) {
+    int edits = typed.length() >= 9 ? 2 : 1;
     return mayBeNear(typed, word, edits)
-        && !hasDigit(word)
-        && anySpelling(word, spelling -> distance(typed, spelling.codePoints().toArray()) <= edits);
+        && word.chars().allMatch(letter -> alphabet.indexOf(letter) >= 0)
+        && anySpelling(
+            word, spelling -> distance(typed.toCharArray(), spelling.toCharArray()) <= edits);
   }
 
-  /** Each letter that was not typed takes an edit. A regular plural keeps all but the last two. */
-  private static boolean mayBeNear(int[] typed, String word, int edits) {
+  /** Each letter that was not typed takes an edit. A plural lacks three of its form at most. */
+  private static boolean mayBeNear(String typed, String word, int edits) {
     int strangers = 0;
-    for (int at = 0; at < word.length() - 2 && strangers <= edits; at++) {
-      boolean known = Character.isSurrogate(word.charAt(at));
-      for (int letter : typed) {
-        known |= letter == word.charAt(at);
-      }
-      strangers += known ? 0 : 1;
+    for (int at = 0; at < word.length(); at++) {
+      strangers += typed.indexOf(word.charAt(at)) < 0 ? 1 : 0;
     }
-    return strangers <= edits || Plurals.irregular().containsKey(word);
+    return strangers <= edits + 3;
   }
 
   /** Letters added, dropped, changed, or swapped with a neighbour; none is edited twice. */
-  private static int distance(int[] a, int[] b) {
+  private static int distance(char[] a, char[] b) {
     int[][] d = new int[a.length + 1][b.length + 1];
     for (int i = 0; i <= a.length; i++) {
       for (int j = 0; j <= b.length; j++) {
@@ -143,9 +142,5 @@ final class Wanted {
 
   private static boolean anySpelling(String word, Predicate<String> test) {
     return Plurals.spellings(word).stream().anyMatch(test);
-  }
-
-  private static boolean hasDigit(String word) {
-    return word.chars().anyMatch(c -> c >= '0' && c <= '9');
   }
 }

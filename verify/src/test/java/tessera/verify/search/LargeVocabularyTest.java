@@ -23,7 +23,8 @@ import tools.jackson.databind.node.ObjectNode;
 class LargeVocabularyTest {
   private static final int LISTINGS = 20_000;
   private static final int REQUESTS = Integer.getInteger("requests", 200);
-  private static final int[] LETTERS = "eeeesiyxfvж𐐨".codePoints().toArray();
+  private static final List<String> ALPHABETS =
+      List.of("eeeesiyxfv", "eeeesiyxfv", "eeesi", "жжзи", "eeesж7𐐨");
   private static final List<String> REAL_WORDS =
       List.of(
           "knives",
@@ -114,8 +115,9 @@ class LargeVocabularyTest {
   }
 
   private String word(int length) {
-    int[] letters = random.ints(length, 0, LETTERS.length).map(i -> LETTERS[i]).toArray();
-    return new String(letters, 0, length);
+    int[] alphabet = pick(ALPHABETS).codePoints().toArray();
+    return new String(
+        random.ints(length, 0, alphabet.length).map(i -> alphabet[i]).toArray(), 0, length);
   }
 
   private <T> T pick(List<T> pool) {
