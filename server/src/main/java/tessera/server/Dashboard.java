@@ -1,12 +1,8 @@
 package tessera.server;
 
-import java.io.IOException;
-import java.io.InputStream;
-import java.io.UncheckedIOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import tessera.server.http.Response;
 
 /** The files of the page that every node serves. They hold no data, so they need no key. */
@@ -33,14 +29,7 @@ final class Dashboard {
   }
 
   private static Response read(String name, String contentType) {
-    try (InputStream in = Dashboard.class.getResourceAsStream("dashboard/" + name)) {
-      byte[] bytes = Objects.requireNonNull(in, name).readAllBytes();
-      return Response.of(contentType, bytes, bytes.length)
-          .withHeader("Content-Security-Policy", POLICY)
-          .withHeader("X-Content-Type-Options", "nosniff")
-          .withHeader("Cache-Control", "no-cache");
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    return Resources.read("dashboard/" + name, contentType)
+        .withHeader("Content-Security-Policy", POLICY);
   }
 }

@@ -27,7 +27,7 @@ public final class HttpServer implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(HttpServer.class);
 
   private final Service service;
-  private final Routes routes;
+  final Routes routes;
   private final Searches searches;
   private final Exports exports;
   private final Warming warming;

@@ -11,6 +11,7 @@ import static tessera.index.listing.Operations.MAX_BATCH_BYTES;
 import static tessera.index.listing.Operations.MAX_LISTING_BYTES;
 
 import java.util.HashMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
@@ -26,7 +27,6 @@ import tessera.server.http.Response;
 import tessera.server.read.Configs;
 import tessera.server.read.Exports;
 import tessera.server.read.Gets;
-import tessera.server.read.Schemas;
 import tessera.server.read.Searches;
 import tessera.server.read.Warming;
 
@@ -56,7 +56,6 @@ final class Routes implements Application {
     add(SEARCH, "GET", "/v1/search", "search", searches::search);
     add(SEARCH, "POST", "/v1/search", "search", searches::search);
     add(EXPORT, "POST", "/v1/export", "export", exports::export);
-    add(SEARCH, "GET", "/v1/schema", "schema", new Schemas(service)::get);
 
     var writes = new Writes(service);
     add(WRITE, "POST", "/v1/writes", "writes", MAX_BATCH_BYTES, writes::batch);
@@ -73,6 +72,8 @@ final class Routes implements Application {
 
     Dashboard.filesByPath()
         .forEach((path, file) -> add(PUBLIC, "GET", path, "dashboard", page -> page.respond(file)));
+    Response openApi = Resources.read("openapi.yaml", "application/yaml");
+    add(PUBLIC, "GET", "/openapi.yaml", "openapi", exchange -> exchange.respond(openApi));
 
     admin = new Administration(service, warming, metrics);
     add(PUBLIC, "GET", "/health/live", "live", admin::live);
@@ -92,6 +93,13 @@ final class Routes implements Application {
   /** See {@link Administration#drain}. */
   void drain() {
     admin.drain();
+  }
+
+  /** Each method and path, such as {@code GET /v1/status}. */
+  List<String> all() {
+    return byPathAndMethod.entrySet().stream()
+        .flatMap(path -> path.getValue().keySet().stream().map(verb -> verb + " " + path.getKey()))
+        .toList();
   }
 
   @Override

@@ -1,0 +1,137 @@
+// Drives a cluster through a client whose types are generated from the file that the cluster serves.
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import createClient from "openapi-fetch";
+import type { components, paths } from "./api.js";
+import { Contract } from "./contract.js";
+
+type Schemas = components["schemas"];
+
+const baseUrl = process.env.TESSERA_URL;
+const api = createClient<paths>({
+  baseUrl,
+  querySerializer: { array: { style: "form", explode: false } },
+});
+const contract = new Contract(await (await fetch(`${baseUrl}/openapi.yaml`)).text());
+api.use(contract.checks);
+
+const fresh = { fresh: true, wait_ms: 30_000 };
+
+async function ok<T>(call: Promise<{ data?: T; error?: unknown }>): Promise<T> {
+  const { data, error } = await call;
+  assert(data !== undefined, JSON.stringify(error));
+  return data;
+}
+
+function write(operations: Schemas["Operation"][], key: string) {
+  return api.POST("/v1/writes", {
+    params: { header: { "Idempotency-Key": key } },
+    headers: { "Content-Type": "application/x-ndjson" },
+    body: operations.map((operation) => JSON.stringify(operation)).join("\n"),
+    bodySerializer: (lines) => lines,
+  });
+}
+
+test("a batch is applied once", async () => {
+  const batch = Array.from({ length: 1500 }, (_, n) => ({
+    put: { id: n, title: "Red kettle", brand: n < 500 ? "Acme" : "Bolt", price: n },
+  }));
+  const first = await ok(write([...batch, { delete: { id: "absent" } }], "load"));
+  assert.deepEqual(first.missing, ["absent"]);
+  assert.deepEqual(await ok(write([...batch, { delete: { id: "absent" } }], "load")), first);
+  assert.equal((await write([{ patch: { id: 1, stock: 1 } }], "load")).error?.code, "key_reused");
+});
+
+test("one listing is put, patched, read and deleted", async () => {
+  const path = { id: "mug/é 1" };
+  await ok(api.PUT("/v1/listings/{id}", { params: { path }, body: { title: "Mug", stock: 1 } }));
+  const { token } = await ok(api.PATCH("/v1/listings/{id}", { params: { path }, body: { stock: 2 } }));
+  const query = { token, wait_ms: 30_000, fields: ["stock", "price"] };
+  const found = await ok(api.GET("/v1/listings/{id}", { params: { path, query } }));
+  assert.deepEqual(found.listing, { id: path.id, stock: 2 });
+
+  await ok(api.DELETE("/v1/listings/{id}", { params: { path } }));
+  const gone = await api.GET("/v1/listings/{id}", { params: { path, query: fresh } });
+  assert.equal(gone.error?.code, "not_found");
+});
+
+test("a search pages, counts and facets", async () => {
+  const body: Schemas["SearchRequest"] = {
+    q: "rad kettel",
+    prefix: true,
+    typos: true,
+    match: "most",
+    synonyms: false,
+    filter: { brand: ["Acme"], price: { gte: 10 } },
+    exclude: { id: 499 },
+    sort: "price:desc",
+    limit: 1,
+    fields: ["price"],
+    count_up_to: "all",
+    facet_limit: 5,
+    facets: [
+      { field: "brand", ignore_own_filter: true },
+      { field: "price", ranges: [{ lt: 100 }] },
+      "seller",
+    ],
+    ...fresh,
+  };
+  const page = await ok(api.POST("/v1/search", { body }));
+  assert.deepEqual(page.hits, [{ id: "498", price: 498 }]);
+  assert.deepEqual(page.total, { value: 489, exact: true });
+  assert.deepEqual(page.facets?.price, [{ value: { lt: 100 }, count: 90 }]);
+  const next = await ok(api.POST("/v1/search", { body: { ...body, after: page.next, newest: true } }));
+  assert.equal(next.hits[0]?.id, "497");
+
+  const query = { q: "kett", prefix: true, limit: 2, facets: ["brand"], at: page.snapshot };
+  assert.equal((await ok(api.GET("/v1/search", { params: { query } }))).hits.length, 2);
+  const refused = await api.POST("/v1/search", { body: { sort: "title:asc" } });
+  assert.equal(refused.error?.code, "invalid_request");
+});
+
+test("an export goes on from its cursor", async () => {
+  const lines = async (body: Schemas["ExportRequest"]): Promise<Schemas["ExportLine"][]> => {
+    const text = await ok(api.POST("/v1/export", { body, parseAs: "text" }));
+    return text.trim().split("\n").map((line) => JSON.parse(line));
+  };
+  const whole = await lines({ part: [0, 1], ...fresh });
+  assert.deepEqual(whole.at(-1), { done: true, count: 1500 });
+  const after = whole.flatMap((line) => ("cursor" in line ? [line.cursor] : []))[0];
+  assert.deepEqual((await lines({ part: [0, 1], after })).at(-1), { done: true, count: 500 });
+});
+
+test("the configuration is read and changed", async () => {
+  await ok(api.PATCH("/v1/config/limits", { body: { max_lag_ms: 7000 } }));
+  const config = await ok(api.GET("/v1/config", { params: { query: fresh } }));
+  assert.equal(config.limits.max_lag_ms, 7000);
+  assert.equal(config.schema.fields.price?.type, "decimal");
+});
+
+test("a backup's files are read", async () => {
+  const { id, files, listings } = await ok(api.POST("/v1/backup"));
+  assert.equal(listings, 1500);
+  const body = { id, file: files[0]!.name, offset: 0, length: 4 };
+  const bytes = await ok(api.POST("/v1/backup/read", { body, parseAs: "arrayBuffer" }));
+  assert.equal(bytes.byteLength, 4);
+  await ok(api.POST("/v1/backup/end", { body: { id } }));
+});
+
+test("an operator watches the cluster and moves its primary", async () => {
+  assert((await ok(api.GET("/health/live"))).live);
+  assert((await ok(api.GET("/health/ready"))).ready);
+  assert.equal((await ok(api.GET("/v1/status"))).listings, 1500);
+  assert((await ok(api.GET("/v1/storage"))).segments.length > 0);
+  assert.match(await ok(api.GET("/metrics", { parseAs: "text" })), /tessera_listings/);
+  assert.match(await ok(api.GET("/openapi.yaml", { parseAs: "text" })), /^openapi/);
+
+  const needless = await api.POST("/v1/cluster/recover", { body: { accept_data_loss: true } });
+  assert.equal(needless.error?.code, "invalid_request");
+  const { nodes } = await ok(api.GET("/v1/cluster"));
+  const successor = nodes.find((node) => node.role === "standby")!.name;
+  const moved = await ok(api.POST("/v1/cluster/handover", { body: { successor } }));
+  assert.equal(moved.primary, successor);
+});
+
+test("every operation in the file was used", () => {
+  assert.deepEqual(contract.unusedOperations(), []);
+});

@@ -1,0 +1,771 @@
+openapi: 3.1.0
+info:
+  title: Tessera
+  version: "1"
+  description: |
+    A replicated search index for marketplaces. Every node serves this whole API.
+
+    Each read is answered from one snapshot, and each write becomes visible whole or not at all.
+    A request with an unknown member or parameter is refused. Answers may gain members.
+servers:
+  - url: /
+# A cluster that runs without secrets needs no key.
+security:
+  - apiKey: []
+  - {}
+
+paths:
+  /v1/search:
+    post:
+      operationId: search
+      tags: [reads]
+      summary: Search
+      requestBody:
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/SearchRequest"}
+      responses:
+        "200": {$ref: "#/components/responses/Page"}
+        default: {$ref: "#/components/responses/Problem"}
+    get:
+      operationId: simpleSearch
+      tags: [reads]
+      summary: Search, with the simple members as parameters
+      parameters:
+        - {name: q, in: query, schema: {type: string}}
+        - {name: prefix, in: query, schema: {type: boolean}}
+        - {name: typos, in: query, schema: {type: boolean}}
+        - {name: sort, in: query, schema: {type: string}}
+        - {name: limit, in: query, schema: {type: integer, minimum: 0, maximum: 1000}}
+        - {name: after, in: query, schema: {type: string}}
+        - {name: facets, in: query, explode: false, schema: {type: array, items: {type: string}}}
+        - $ref: "#/components/parameters/fields"
+        - $ref: "#/components/parameters/token"
+        - $ref: "#/components/parameters/at"
+        - $ref: "#/components/parameters/fresh"
+        - $ref: "#/components/parameters/wait_ms"
+      responses:
+        "200": {$ref: "#/components/responses/Page"}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/export:
+    post:
+      operationId: exportListings
+      tags: [reads]
+      summary: Stream every match, in rank order
+      requestBody:
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/ExportRequest"}
+      responses:
+        "200":
+          description: One object on each line. The export is whole only if the last has `done`.
+          content:
+            application/x-ndjson:
+              schema: {type: string}
+              x-line-schema: {$ref: "#/components/schemas/ExportLine"}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/listings/{id}:
+    parameters:
+      - {name: id, in: path, required: true, schema: {type: string, minLength: 1}}
+    get:
+      operationId: getListing
+      tags: [reads]
+      summary: Read one listing
+      parameters:
+        - $ref: "#/components/parameters/fields"
+        - $ref: "#/components/parameters/token"
+        - $ref: "#/components/parameters/at"
+        - $ref: "#/components/parameters/fresh"
+        - $ref: "#/components/parameters/wait_ms"
+      responses:
+        "200":
+          description: The listing. An absent one gets 404, which names its snapshot too.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [snapshot, token, listing]
+                properties:
+                  snapshot: {$ref: "#/components/schemas/Seq"}
+                  token: {$ref: "#/components/schemas/Token"}
+                  listing: {$ref: "#/components/schemas/Listing"}
+        default: {$ref: "#/components/responses/Problem"}
+    put:
+      operationId: putListing
+      tags: [writes]
+      summary: Create a listing, or replace all of it
+      parameters:
+        - $ref: "#/components/parameters/idempotencyKey"
+      requestBody: {$ref: "#/components/requestBodies/Fields"}
+      responses:
+        "200": {$ref: "#/components/responses/Written"}
+        default: {$ref: "#/components/responses/Problem"}
+    patch:
+      operationId: patchListing
+      tags: [writes]
+      summary: Set some of a listing's fields, and remove those that are null
+      parameters:
+        - $ref: "#/components/parameters/idempotencyKey"
+      requestBody: {$ref: "#/components/requestBodies/Fields"}
+      responses:
+        "200": {$ref: "#/components/responses/Written"}
+        default: {$ref: "#/components/responses/Problem"}
+    delete:
+      operationId: deleteListing
+      tags: [writes]
+      summary: Remove a listing
+      parameters:
+        - $ref: "#/components/parameters/idempotencyKey"
+      responses:
+        "200": {$ref: "#/components/responses/Written"}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/writes:
+    post:
+      operationId: writeBatch
+      tags: [writes]
+      summary: Apply a batch, all at once or not at all
+      parameters:
+        - $ref: "#/components/parameters/idempotencyKey"
+      requestBody:
+        required: true
+        description: One operation on each line; up to 10,000 and 32 MiB.
+        content:
+          application/x-ndjson:
+            schema: {type: string}
+            x-line-schema: {$ref: "#/components/schemas/Operation"}
+      responses:
+        "200": {$ref: "#/components/responses/Written"}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/config:
+    get:
+      operationId: getConfig
+      tags: [configuration]
+      summary: Read a snapshot's configuration
+      parameters:
+        - $ref: "#/components/parameters/token"
+        - $ref: "#/components/parameters/at"
+        - $ref: "#/components/parameters/fresh"
+        - $ref: "#/components/parameters/wait_ms"
+      responses:
+        "200":
+          description: The configuration.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Config"}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/config/limits:
+    patch:
+      operationId: setLimits
+      tags: [configuration]
+      summary: Change some of the cluster's limits
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/Limits"}
+      responses:
+        "200": {$ref: "#/components/responses/Reconfigured"}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/status:
+    get:
+      operationId: getStatus
+      tags: [operations]
+      summary: Describe this node
+      responses:
+        "200":
+          description: The node.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Status"}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/storage:
+    get:
+      operationId: getStorage
+      tags: [operations]
+      summary: List this node's segments and pinned snapshots
+      responses:
+        "200":
+          description: What the node holds.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Storage"}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/cluster:
+    get:
+      operationId: getCluster
+      tags: [operations]
+      summary: Describe every node
+      responses:
+        "200":
+          description: The cluster, as this node finds it.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Cluster"}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/cluster/handover:
+    post:
+      operationId: handOver
+      tags: [operations]
+      summary: Have the primary pass its role to a standby
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                successor: {type: string, description: "A standby's name. Default: either."}
+      responses:
+        "200": {$ref: "#/components/responses/Primary"}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/cluster/recover:
+    post:
+      operationId: recover
+      tags: [operations]
+      summary: Choose a primary without the awaited nodes, giving up writes that only they hold
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [accept_data_loss]
+              properties:
+                accept_data_loss: {type: boolean, const: true}
+      responses:
+        "200": {$ref: "#/components/responses/Primary"}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/backup:
+    post:
+      operationId: startBackup
+      tags: [backups]
+      summary: Hold one snapshot's files on this node, to be read
+      responses:
+        "200":
+          description: The files.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Backup"}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/backup/read:
+    post:
+      operationId: readBackup
+      tags: [backups]
+      summary: Read part of a held file
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [id, file]
+              properties:
+                id: {type: string}
+                file: {type: string}
+                offset: {type: integer, format: int64, minimum: 0}
+                length: {type: integer, minimum: 0, maximum: 4194304}
+      responses:
+        "200":
+          description: The bytes.
+          content:
+            application/octet-stream: {}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/backup/end:
+    post:
+      operationId: endBackup
+      tags: [backups]
+      summary: Let go of a backup's files
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [id]
+              properties:
+                id: {type: string}
+      responses:
+        "200":
+          description: They are no longer held.
+          content:
+            application/json:
+              schema: {type: object}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /health/live:
+    get:
+      operationId: isLive
+      tags: [operations]
+      summary: Whether the process answers at all
+      security: []
+      responses:
+        "200":
+          description: It does.
+          content:
+            application/json:
+              schema: {type: object, required: [live], properties: {live: {type: boolean}}}
+
+  /health/ready:
+    get:
+      operationId: isReady
+      tags: [operations]
+      summary: Whether the node serves reads
+      security: []
+      responses:
+        "200":
+          description: It does.
+          content:
+            application/json:
+              schema: {type: object, required: [ready], properties: {ready: {type: boolean}}}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /metrics:
+    get:
+      operationId: getMetrics
+      tags: [operations]
+      summary: The node's metrics
+      responses:
+        "200":
+          description: In Prometheus's text format.
+          content:
+            text/plain:
+              schema: {type: string}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /openapi.yaml:
+    get:
+      operationId: getOpenApi
+      tags: [operations]
+      summary: This file
+      security: []
+      responses:
+        "200":
+          description: This file.
+          content:
+            application/yaml:
+              schema: {type: string}
+
+components:
+  securitySchemes:
+    apiKey:
+      type: http
+      scheme: bearer
+      description: A key's role is search, export, write or admin, and includes those before it.
+
+  parameters:
+    token: {name: token, in: query, schema: {$ref: "#/components/schemas/Token"}}
+    at: {name: at, in: query, schema: {$ref: "#/components/schemas/At"}}
+    fresh: {name: fresh, in: query, schema: {$ref: "#/components/schemas/Fresh"}}
+    wait_ms: {name: wait_ms, in: query, schema: {$ref: "#/components/schemas/WaitMillis"}}
+    fields:
+      name: fields
+      in: query
+      explode: false
+      schema: {$ref: "#/components/schemas/FieldNames"}
+    idempotencyKey:
+      name: Idempotency-Key
+      in: header
+      description: A repeat within 10 minutes applies nothing, and gets the first answer.
+      schema: {type: string, minLength: 1, maxLength: 256}
+
+  requestBodies:
+    Fields:
+      required: true
+      content:
+        application/json:
+          schema:
+            type: object
+            description: A listing's fields. An `id` must agree with the path's.
+            additionalProperties: true
+
+  responses:
+    Page:
+      description: A page of hits.
+      content:
+        application/json:
+          schema: {$ref: "#/components/schemas/Page"}
+    Written:
+      description: The batch is durable.
+      content:
+        application/json:
+          schema: {$ref: "#/components/schemas/Written"}
+    Reconfigured:
+      description: The change is committed.
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [seq, token]
+            properties:
+              seq: {$ref: "#/components/schemas/Seq"}
+              token: {$ref: "#/components/schemas/Token"}
+    Primary:
+      description: The new primary.
+      content:
+        application/json:
+          schema: {type: object, required: [primary], properties: {primary: {type: string}}}
+    Problem:
+      description: A refusal.
+      headers:
+        Retry-After:
+          description: Seconds, if it is retryable. Another node may succeed at once.
+          schema: {type: integer}
+      content:
+        application/problem+json:
+          schema: {$ref: "#/components/schemas/Problem"}
+
+  schemas:
+    Seq:
+      type: integer
+      format: int64
+      description: A batch's place in the commit order, and the snapshot that ends with it.
+    Token:
+      type: string
+      description: Opaque. A read that carries it sees at least what it names, or is refused.
+    At:
+      type: integer
+      format: int64
+      minimum: 0
+      description: Answer from exactly this snapshot, which an earlier read named.
+    Fresh:
+      type: boolean
+      description: See every write that was acknowledged before the read arrived.
+    WaitMillis:
+      type: integer
+      minimum: 0
+      maximum: 60000
+      description: "How long `token`, `at` and `fresh` may wait before `too_stale`. Default: 250."
+    FieldNames:
+      type: array
+      items: {type: string}
+      description: Return only these fields, and `id`.
+
+    Listing:
+      type: object
+      description: Any JSON object. The cluster's schema gives the types of its indexed fields.
+      required: [id]
+      properties:
+        id: {type: string}
+      additionalProperties: true
+    Change:
+      type: object
+      description: A listing, or the fields that a patch sets.
+      required: [id]
+      properties:
+        id: {type: [string, integer]}
+      additionalProperties: true
+    Operation:
+      oneOf:
+        - {type: object, required: [put], properties: {put: {$ref: "#/components/schemas/Change"}}}
+        - {type: object, required: [patch], properties: {patch: {$ref: "#/components/schemas/Change"}}}
+        - {type: object, required: [delete], properties: {delete: {$ref: "#/components/schemas/Change"}}}
+    Written:
+      type: object
+      required: [seq, token, missing]
+      properties:
+        seq: {$ref: "#/components/schemas/Seq"}
+        token: {$ref: "#/components/schemas/Token"}
+        missing:
+          type: array
+          items: {type: string}
+          description: The ids that a patch or a delete did not find, in line order.
+
+    Value:
+      type: [string, number]
+      description: A keyword, an id, a number or an RFC 3339 time.
+    Range:
+      type: object
+      properties:
+        gt: {$ref: "#/components/schemas/Value"}
+        gte: {$ref: "#/components/schemas/Value"}
+        lt: {$ref: "#/components/schemas/Value"}
+        lte: {$ref: "#/components/schemas/Value"}
+    Condition:
+      oneOf:
+        - $ref: "#/components/schemas/Value"
+        - $ref: "#/components/schemas/Range"
+    Conditions:
+      type: object
+      description: For each field, a condition, or a list of which any must hold.
+      additionalProperties:
+        oneOf:
+          - $ref: "#/components/schemas/Condition"
+          - {type: array, items: {$ref: "#/components/schemas/Condition"}}
+    Selection:
+      type: object
+      description: What a search and an export have in common.
+      properties:
+        q: {type: string, description: Words that must each be in some searched field.}
+        prefix: {type: boolean, description: The last word may be the start of a word.}
+        typos: {type: boolean, description: Words may be slightly misspelt.}
+        match: {type: string, enum: [all, most], description: How many of the words must match.}
+        synonyms: {type: boolean, description: "Use the cluster's synonyms. Default: true."}
+        filter: {$ref: "#/components/schemas/Conditions"}
+        exclude: {$ref: "#/components/schemas/Conditions"}
+        fields: {$ref: "#/components/schemas/FieldNames"}
+        after: {type: string, description: A cursor from the same request. It holds its snapshot.}
+        token: {$ref: "#/components/schemas/Token"}
+        at: {$ref: "#/components/schemas/At"}
+        fresh: {$ref: "#/components/schemas/Fresh"}
+        wait_ms: {$ref: "#/components/schemas/WaitMillis"}
+    SearchRequest:
+      allOf:
+        - $ref: "#/components/schemas/Selection"
+        - type: object
+          properties:
+            sort:
+              type: string
+              description: "`best_match`, which is the default, `FIELD:asc` or `FIELD:desc`."
+            limit: {type: integer, minimum: 0, maximum: 1000, description: "Default: 20."}
+            newest: {type: boolean, description: Go on from `after` in the newest snapshot.}
+            count_up_to:
+              description: "How many matches to count and facet. Default: 1,000."
+              oneOf:
+                - {type: integer, format: int64, minimum: 0}
+                - {type: string, const: all}
+            facets: {type: array, items: {$ref: "#/components/schemas/Facet"}}
+            facet_limit: {type: integer, minimum: 0, maximum: 1000, description: "Default: 10."}
+    Facet:
+      oneOf:
+        - {type: string, description: A keyword field.}
+        - type: object
+          required: [field]
+          properties:
+            field: {type: string}
+            ranges:
+              type: array
+              items: {$ref: "#/components/schemas/Range"}
+              description: What to count in a numeric field.
+            ignore_own_filter:
+              type: boolean
+              description: Count as if `filter` did not name this field.
+    Page:
+      type: object
+      required: [snapshot, token, hits, total]
+      properties:
+        snapshot: {$ref: "#/components/schemas/Seq"}
+        token: {$ref: "#/components/schemas/Token"}
+        hits: {type: array, items: {$ref: "#/components/schemas/Listing"}}
+        total: {$ref: "#/components/schemas/Total"}
+        fallback:
+          type: boolean
+          description: With `typos` or `match`, whether near matches were admitted.
+        facets:
+          type: object
+          additionalProperties: {type: array, items: {$ref: "#/components/schemas/Bucket"}}
+        facet_totals:
+          type: object
+          description: What each facet that ignores its own filter was counted over.
+          additionalProperties: {$ref: "#/components/schemas/Total"}
+        next: {type: string, description: The next page's `after`. Present just when this is full.}
+    Total:
+      type: object
+      required: [value, exact]
+      properties:
+        value: {type: integer, format: int64}
+        exact: {type: boolean, description: "If false, there are more."}
+    Bucket:
+      type: object
+      required: [value, count]
+      properties:
+        value:
+          oneOf:
+            - {type: string}
+            - $ref: "#/components/schemas/Range"
+        count: {type: integer, format: int64}
+    ExportRequest:
+      allOf:
+        - $ref: "#/components/schemas/Selection"
+        - type: object
+          properties:
+            part:
+              type: array
+              items: {type: integer}
+              minItems: 2
+              maxItems: 2
+              description: "`[i, n]`: only the i-th of n disjoint slices, from 0."
+    ExportLine:
+      oneOf:
+        - type: object
+          required: [snapshot, token]
+          properties:
+            snapshot: {$ref: "#/components/schemas/Seq"}
+            token: {$ref: "#/components/schemas/Token"}
+        - {type: object, required: [listing], properties: {listing: {$ref: "#/components/schemas/Listing"}}}
+        - {type: object, required: [cursor], properties: {cursor: {type: string}}}
+        - type: object
+          required: [done, count]
+          properties:
+            done: {type: boolean, const: true}
+            count: {type: integer, format: int64}
+        - {type: object, required: [error], properties: {error: {$ref: "#/components/schemas/Problem"}}}
+
+    Problem:
+      type: object
+      required: [status, code, detail, retryable]
+      properties:
+        status: {type: integer}
+        code:
+          type: string
+          enum:
+            - invalid_request
+            - unauthorized
+            - forbidden
+            - not_found
+            - snapshot_expired
+            - write_lost
+            - too_large
+            - key_reused
+            - overloaded
+            - internal_error
+            - too_stale
+            - lagging
+            - unavailable
+            - outcome_unknown
+        detail: {type: string}
+        retryable: {type: boolean}
+        snapshot: {$ref: "#/components/schemas/Seq"}
+        token: {$ref: "#/components/schemas/Token"}
+
+    Limits:
+      type: object
+      properties:
+        max_lag_ms: {type: integer, format: int64}
+        pin_lease_ms: {type: integer, format: int64}
+        max_pin_age_ms: {type: integer, format: int64}
+        max_pinned_bytes: {type: integer, format: int64, description: 0 is half of the free space.}
+    Field:
+      type: object
+      required: [type]
+      properties:
+        type: {type: string, enum: [id, text, keyword, decimal, integer, time, number]}
+        searched: {type: boolean}
+        headline: {type: boolean}
+        places: {type: integer, minimum: 0, maximum: 18}
+    Schema:
+      type: object
+      required: [fields, rank]
+      properties:
+        fields: {type: object, additionalProperties: {$ref: "#/components/schemas/Field"}}
+        rank: {type: string}
+    Config:
+      type: object
+      required: [snapshot, token, limits, schema]
+      properties:
+        snapshot: {$ref: "#/components/schemas/Seq"}
+        token: {$ref: "#/components/schemas/Token"}
+        limits: {$ref: "#/components/schemas/Limits"}
+        schema: {$ref: "#/components/schemas/Schema"}
+
+    Role: {type: string, enum: [primary, standby, replica]}
+    Lag:
+      type: [integer, "null"]
+      format: int64
+      description: The most that a node may be behind, in ms. Null until it has first caught up.
+    Formats:
+      type: [object, "null"]
+      description: Versions of the formats in which nodes talk and store.
+      additionalProperties: {type: integer}
+    Status:
+      type: object
+      required: [name, role, epoch, serving, snapshot, oldest_snapshot, lag_ms, listings, segments,
+                 merges, disk_bytes, pinned_bytes]
+      properties:
+        name: {type: string}
+        role: {$ref: "#/components/schemas/Role"}
+        epoch: {type: integer, format: int64}
+        serving: {type: boolean}
+        snapshot: {$ref: "#/components/schemas/Seq"}
+        oldest_snapshot: {$ref: "#/components/schemas/Seq"}
+        lag_ms: {$ref: "#/components/schemas/Lag"}
+        listings: {type: integer, format: int64}
+        segments: {type: integer}
+        merges: {type: integer, format: int64}
+        disk_bytes: {type: integer, format: int64}
+        pinned_bytes: {type: integer, format: int64}
+    Cluster:
+      type: object
+      required: [epoch, primary, can_fail_over, waiting_for, nodes]
+      properties:
+        epoch: {type: integer, format: int64}
+        primary: {type: [string, "null"]}
+        can_fail_over: {type: boolean}
+        waiting_for:
+          type: array
+          items: {type: string}
+          description: The nodes without which no primary can be chosen.
+        formats: {$ref: "#/components/schemas/Formats"}
+        nodes:
+          type: array
+          items:
+            type: object
+            required: [name, role, http, serving]
+            properties:
+              name: {type: string}
+              role: {$ref: "#/components/schemas/Role"}
+              http: {type: string, description: "HOST:PORT"}
+              serving: {type: boolean}
+              lag_ms: {$ref: "#/components/schemas/Lag"}
+              parent: {type: [string, "null"], description: The node from which it takes the log.}
+              trouble: {type: [string, "null"], description: Why it stands aside.}
+              reads:
+                type: [object, "null"]
+                properties:
+                  oldest: {$ref: "#/components/schemas/Formats"}
+                  newest: {$ref: "#/components/schemas/Formats"}
+    Storage:
+      type: object
+      required: [index_memory_bytes, segments, pins]
+      properties:
+        index_memory_bytes: {type: integer, format: int64}
+        segments:
+          type: array
+          items:
+            type: object
+            properties:
+              name: {type: string}
+              listings: {type: integer}
+              deleted: {type: integer}
+              bytes: {type: integer, format: int64}
+              loaded: {type: boolean}
+              merging: {type: boolean}
+        pins:
+          type: array
+          items:
+            type: object
+            properties:
+              snapshot: {$ref: "#/components/schemas/Seq"}
+              age_ms: {type: integer, format: int64}
+              bytes: {type: integer, format: int64}
+              readers: {type: integer}
+    Backup:
+      type: object
+      required: [id, snapshot, token, listings, epoch, position, files]
+      properties:
+        id: {type: string}
+        snapshot: {$ref: "#/components/schemas/Seq"}
+        token: {$ref: "#/components/schemas/Token"}
+        listings: {type: integer, format: int64}
+        epoch: {type: integer, format: int64}
+        position: {type: integer, format: int64}
+        files:
+          type: array
+          items:
+            type: object
+            required: [name, bytes, crc32c]
+            properties:
+              name: {type: string}
+              bytes: {type: integer, format: int64}
+              crc32c: {type: integer}
