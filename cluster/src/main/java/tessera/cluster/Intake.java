@@ -15,7 +15,6 @@ import tessera.cluster.primary.Primary;
 import tessera.index.Refusal;
 import tessera.index.Refusal.Code;
 import tessera.index.schema.Schema;
-import tessera.store.env.Loop;
 import tessera.store.read.Snapshot;
 import tessera.store.write.Batch;
 import tessera.store.write.WriteOutcome;
@@ -32,11 +31,13 @@ final class Intake {
 
   private final Self self;
   private final Supplier<Optional<Primary>> primary;
+  private final Parsing parsing;
   private final WriteBudget budget = new WriteBudget();
   private final Backlog backlog = new Backlog();
 
   Intake(Self self, Supplier<Optional<Primary>> primary) {
     this.self = self;
+    this.parsing = new Parsing(self.loop());
     this.primary = primary;
   }
 
@@ -62,12 +63,11 @@ final class Intake {
           reply.accept(message);
         };
     Schema schema = schema();
-    self.loop()
-        .offload(
-            Loop.Lane.PARSE,
-            () -> Batch.parse(write.body(), write.key(), schema),
-            batch -> submit(write.id(), batch, finish),
-            failure -> finish.accept(new Forwarded(write.id(), refusalFor(failure))));
+    parsing.add(
+        write.body().length,
+        () -> Batch.parse(write.body(), write.key(), schema),
+        batch -> submit(write.id(), batch, finish),
+        failure -> finish.accept(new Forwarded(write.id(), refusalFor(failure))));
   }
 
   /** As for a batch. A change is never shed, since it may be what ends an overload. */
