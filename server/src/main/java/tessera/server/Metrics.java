@@ -75,6 +75,10 @@ final class Metrics {
             gauge("oldest_snapshot", "The oldest snapshot kept", store.oldestSnapshot()),
             gauge("listings", "Listings in the newest snapshot", store.listings()),
             gauge("segments", "Segments in the newest snapshot", store.segments()),
+            gauge(
+                "segment_bytes",
+                "The size of those segments",
+                inventory.segments().stream().mapToLong(Inventory.Segment::bytes).sum()),
             gauge("disk_bytes", "Segments and log on disk", store.diskBytes()),
             gauge("pinned_bytes", "What only older snapshots need", store.pinnedBytes()),
             gauge("index_memory_bytes", "Taken by loaded segments", inventory.indexMemoryBytes()),

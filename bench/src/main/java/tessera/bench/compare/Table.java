@@ -20,7 +20,7 @@ final class Table {
               + "|driver cores|.* growth|index MiB (early|late)");
 
   private static final Pattern DETAIL_BESIDE_SEARCHES =
-      Pattern.compile(".*(B/update|MiB.*|load.*)|updates/CPU-s");
+      Pattern.compile(".*(B/update|MiB.*|load.*|B/listing.*)|updates/CPU-s");
 
   private Table() {}
 

@@ -37,15 +37,22 @@ public interface Engine {
   /** The answer to a read. Its body, in Tessera's form, is parsed only if someone looks. */
   record Answer(boolean served, Supplier<JsonNode> body) {}
 
-  /** A server's own account of itself. NaN stands for what it does not tell. */
+  /**
+   * A server's own account of itself. NaN stands for what it does not tell.
+   *
+   * @param indexBytes the segments that a search reads, deleted listings included
+   * @param fileBytes those, the log, unfinished merges and whatever old readers keep
+   */
   record Stats(
       double cpuSeconds,
       double memoryBytes,
       double writtenBytes,
       double receivedBytes,
       double segments,
-      double indexBytes) {
-    public static final Stats UNKNOWN = new Stats(NaN, NaN, NaN, NaN, NaN, NaN);
+      double listings,
+      double indexBytes,
+      double fileBytes) {
+    public static final Stats UNKNOWN = new Stats(NaN, NaN, NaN, NaN, NaN, NaN, NaN, NaN);
   }
 
   Server primary();

@@ -126,7 +126,10 @@ public record OpenSearchEngine(Http http, Server primary, List<Server> replicas)
 
   @Override
   public Stats stats(Server server) {
-    Request request = Request.get("/_nodes/_local/stats/indices,transport/store,segments");
+    Request request =
+        Request.get(
+            "/_nodes/_local/stats/indices,transport/store,segments,docs,translog"
+                + "?include_segment_file_sizes=true");
     JsonNode node = http.call(server.http(), request).json().required("nodes").iterator().next();
     return new Stats(
         Double.NaN,
@@ -134,6 +137,12 @@ public record OpenSearchEngine(Http http, Server primary, List<Server> replicas)
         Double.NaN,
         node.requiredAt("/transport/rx_size_in_bytes").asDouble(),
         node.requiredAt("/indices/segments/count").asDouble(),
-        node.requiredAt("/indices/store/size_in_bytes").asDouble());
+        node.requiredAt("/indices/docs/count").asDouble(),
+        node.requiredAt("/indices/segments/file_sizes")
+            .valueStream()
+            .mapToDouble(kind -> kind.required("size_in_bytes").asDouble())
+            .sum(),
+        node.requiredAt("/indices/store/size_in_bytes").asDouble()
+            + node.requiredAt("/indices/translog/size_in_bytes").asDouble());
   }
 }

@@ -30,7 +30,9 @@ public final class Proc {
           Double.isNaN(own.writtenBytes()) && writtenBytes > 0 ? writtenBytes : own.writtenBytes(),
           own.receivedBytes(),
           own.segments(),
-          own.indexBytes());
+          own.listings(),
+          own.indexBytes(),
+          own.fileBytes());
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

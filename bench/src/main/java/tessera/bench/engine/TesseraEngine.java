@@ -180,7 +180,8 @@ public record TesseraEngine(
         metrics.getOrDefault("tessera_written_bytes_total", Double.NaN),
         metrics.getOrDefault("tessera_peer_received_bytes_total", Double.NaN),
         metrics.getOrDefault("tessera_segments", Double.NaN),
-        metrics.getOrDefault("tessera_disk_bytes", Double.NaN)
-            - metrics.getOrDefault("tessera_pinned_bytes", 0.0));
+        metrics.getOrDefault("tessera_listings", Double.NaN),
+        metrics.getOrDefault("tessera_segment_bytes", Double.NaN),
+        metrics.getOrDefault("tessera_disk_bytes", Double.NaN));
   }
 }

@@ -93,6 +93,14 @@ final class Figures {
     put("index MiB early", mean(early, Stats::indexBytes) / MIB);
     put("index MiB late", mean(late, Stats::indexBytes) / MIB);
     put("index MiB at end", last.primary().indexBytes() / MIB);
+    put("late B/listing", mean(late, stats -> stats.indexBytes() / stats.listings()));
+    put("late B/listing, all files", mean(late, stats -> stats.fileBytes() / stats.listings()));
+  }
+
+  void addLoaded(Stats loaded) {
+    put("loaded B/listing", loaded.indexBytes() / loaded.listings());
+    put("loaded B/listing, all files", loaded.fileBytes() / loaded.listings());
+    put("loaded segments", loaded.segments());
   }
 
   private void addTimings(String name, Timings timings) {

@@ -72,7 +72,7 @@ public final class Run {
   public Result run(Encore encore) throws InterruptedException {
     double loadedPerSecond = load.slice() == 0 ? loadCatalogue() : Double.NaN;
     awaitEverywhere(LOADED);
-    double loadedBytes = stats(engine.primary()).indexBytes();
+    Stats loaded = stats(engine.primary());
     Map<String, Long> digests = tour.digests();
 
     long startNanos = System.nanoTime() + load.warmUp().toNanos();
@@ -100,7 +100,7 @@ public final class Run {
       more.forEach(figures::put);
     }
     figures.put("first load/s", loadedPerSecond);
-    figures.put("loaded B/listing", loadedBytes / (double) load.listings());
+    figures.addLoaded(loaded);
     figures.addIndex();
 
     List<Optional<String>> checks = load.slice() == 0 ? check() : List.of();

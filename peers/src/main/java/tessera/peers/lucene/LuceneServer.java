@@ -123,7 +123,10 @@ public final class LuceneServer {
   private String metrics() throws IOException {
     return listings.read(
         searcher ->
-            "tessera_segments %d\ntessera_disk_bytes %d\n"
-                .formatted(searcher.getLeafContexts().size(), Listings.sizeBytes(searcher)));
+            "tessera_segments %d\ntessera_listings %d\ntessera_segment_bytes %d\n"
+                .formatted(
+                    searcher.getLeafContexts().size(),
+                    searcher.getIndexReader().numDocs(),
+                    Listings.sizeBytes(searcher)));
   }
 }
