@@ -17,6 +17,12 @@ import tessera.index.text.Analysis;
  * A listing, analysed and ready for a segment. Immutable, so many threads can prepare them at once.
  */
 public final class Document {
+  /** How often a listing's bytes stand on the heap at once, on their way into a log record. */
+  public static final int BUILD_COPIES = 5;
+
+  /** The four arrays of {@link Occurrences}, and the term's place in a dictionary. */
+  private static final int OCCURRENCE_BYTES = 48;
+
   /** A u16: the length of the key that follows times two, plus its headline bit. */
   static final int TERM_HEADER_BYTES = Character.BYTES;
 
@@ -61,6 +67,18 @@ public final class Document {
 
   public Listing listing() {
     return listing;
+  }
+
+  /** About the most heap that it takes while its segment is built. */
+  public long buildBytes() {
+    return (long) BUILD_COPIES * listing.stored().length
+        + (long) OCCURRENCE_BYTES * termCount
+        + 3L * terms.length();
+  }
+
+  /** Whether its terms are so much larger than it that they are better made again than kept. */
+  public boolean isSwollen() {
+    return terms.length() > 4 * listing.stored().length;
   }
 
   byte[] id() {

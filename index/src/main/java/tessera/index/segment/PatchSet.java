@@ -11,6 +11,7 @@ import org.apache.lucene.store.ByteBuffersDataOutput;
 import org.apache.lucene.store.DataInput;
 import org.apache.lucene.store.DataOutput;
 import org.apache.lucene.util.ArrayUtil;
+import tessera.index.Prefixed;
 import tessera.index.listing.Numeral;
 
 /**
@@ -31,9 +32,7 @@ public record PatchSet(byte[] bytes) {
 
   /** Reads what {@link #write} wrote. */
   public static PatchSet read(DataInput in) throws IOException {
-    byte[] bytes = new byte[in.readVInt()];
-    in.readBytes(bytes, 0, bytes.length);
-    return new PatchSet(bytes);
+    return new PatchSet(Prefixed.bytes(in));
   }
 
   /** Writes the length and the bytes. */

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.apache.lucene.store.ByteArrayDataInput;
+import tessera.index.Prefixed;
 import tessera.index.segment.CorruptDataException;
 import tessera.store.file.Checksums;
 import tessera.store.file.Extent;
@@ -150,7 +151,7 @@ public final class KeyRun implements Stored {
     List<String> ids = new ArrayList<>();
     try {
       while (!in.eof()) {
-        ids.add(in.readString());
+        ids.add(Prefixed.text(in));
       }
     } catch (IOException impossible) {
       throw new UncheckedIOException(impossible);

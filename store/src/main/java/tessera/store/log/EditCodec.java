@@ -3,10 +3,12 @@ package tessera.store.log;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import org.apache.lucene.store.DataInput;
 import org.apache.lucene.store.DataOutput;
+import tessera.index.Prefixed;
 import tessera.index.segment.PatchSet;
 import tessera.store.Config;
 import tessera.store.Formats;
@@ -73,11 +75,7 @@ public final class EditCodec {
       case RECLAIM -> new Edit.Reclaim(new Position(in.readVLong()), in.readVLong());
       case CONFIG -> new Edit.Configure(readConfig(in));
       case EPOCH -> new Edit.Lead(in.readByte() != 0);
-      case GROUP -> {
-        byte[] group = new byte[in.readVInt()];
-        in.readBytes(group, 0, group.length);
-        yield new Edit.Group(group);
-      }
+      case GROUP -> new Edit.Group(Prefixed.bytes(in));
       default -> throw new IOException("unknown record type " + type);
     };
   }
@@ -161,7 +159,7 @@ public final class EditCodec {
 
   private static Config readConfig(DataInput in) throws IOException {
     return new Config(
-        in.readString(),
+        Prefixed.text(in),
         new Limits(
             Duration.ofNanos(in.readVLong()),
             Duration.ofNanos(in.readVLong()),
@@ -192,9 +190,13 @@ public final class EditCodec {
   }
 
   private static int[] readPositions(DataInput in) throws IOException {
-    int[] positions = new int[in.readVInt()];
+    int count = Prefixed.length(in);
+    int[] positions = {};
     int position = 0;
-    for (int i = 0; i < positions.length; i++) {
+    for (int i = 0; i < count; i++) {
+      if (i == positions.length) {
+        positions = Arrays.copyOf(positions, Prefixed.nextCapacity(i, count));
+      }
       position += in.readVInt();
       positions[i] = position;
     }

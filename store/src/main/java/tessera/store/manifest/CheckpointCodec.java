@@ -14,6 +14,7 @@ import org.apache.lucene.store.ByteBuffersDataInput;
 import org.apache.lucene.store.DataInput;
 import org.apache.lucene.store.DataOutput;
 import org.apache.lucene.store.OutputStreamDataOutput;
+import tessera.index.Prefixed;
 import tessera.index.schema.Schema;
 import tessera.index.segment.CorruptDataException;
 import tessera.index.segment.Deletes;
@@ -198,7 +199,7 @@ public final class CheckpointCodec {
   }
 
   private static Extent readPlace(DataInput in, Part part, Locator locator) throws IOException {
-    String logFile = in.readString();
+    String logFile = Prefixed.text(in);
     long offset = in.readVLong();
     if (logFile.isEmpty()) {
       return locator.inOwnFile(part);

@@ -24,7 +24,11 @@ public record Part(PartId id, long lengthBytes, int checksum, boolean inline) {
   }
 
   public static Part read(DataInput in) throws IOException {
-    return new Part(PartId.read(in), in.readVLong(), in.readInt(), in.readByte() != 0);
+    Part part = new Part(PartId.read(in), in.readVLong(), in.readInt(), in.readByte() != 0);
+    if (part.lengthBytes < 0 || (part.inline && part.lengthBytes > Integer.MAX_VALUE)) {
+      throw new IOException(part.id.name() + " cannot have " + part.lengthBytes + " bytes");
+    }
+    return part;
   }
 
   public void write(DataOutput out) throws IOException {

@@ -1,5 +1,6 @@
 package tessera.store.write;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tessera.index.listing.Numeral;
@@ -20,7 +21,8 @@ public final class Batch {
   /**
    * An operation, prepared.
    *
-   * @param document its listing analysed, if it is a put
+   * @param document its listing analysed, if it is a put and that is small enough to keep while it
+   *     waits
    * @param numerals what it sets, if it is a patch of nothing else
    */
   record Line(
@@ -31,7 +33,7 @@ public final class Batch {
   }
 
   private Batch(byte[] ndjson, @Nullable String idempotencyKey, Schema schema) {
-    this.lines = Operations.parse(ndjson, schema).stream().map(each -> line(each, schema)).toList();
+    this.lines = prepare(Operations.parse(ndjson, schema), schema);
     this.key = idempotencyKey == null ? null : RequestKey.of(idempotencyKey);
     this.digest = idempotencyKey == null ? 0 : RequestKey.digest(ndjson);
     this.sizeBytes = ndjson.length;
@@ -44,6 +46,19 @@ public final class Batch {
    */
   public static Batch parse(byte[] ndjson, @Nullable String idempotencyKey, Schema schema) {
     return new Batch(ndjson, idempotencyKey, schema);
+  }
+
+  private static List<Line> prepare(List<Operation> operations, Schema schema) {
+    List<Line> lines = new ArrayList<>(operations.size());
+    long buildBytes = 0;
+    for (Operation operation : operations) {
+      Line line = line(operation, schema);
+      Document document = line.document;
+      buildBytes += document == null ? 0 : document.buildBytes();
+      FlushMemory.require(buildBytes);
+      lines.add(document != null && document.isSwollen() ? new Line(operation, null, null) : line);
+    }
+    return lines;
   }
 
   private static Line line(Operation operation, Schema schema) {

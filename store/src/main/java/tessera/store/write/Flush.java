@@ -45,7 +45,7 @@ import tessera.store.part.StoredSegment;
  */
 final class Flush {
   /** Short patches can rewrite long listings, so a body's size does not bound its record's. */
-  static final long MAX_BATCH_RESULT_BYTES = 128 << 20;
+  static final long MAX_BATCH_RESULT_BYTES = Math.min(128 << 20, FlushMemory.LISTING_BYTES);
 
   /** No further batch joins a flush that has this much to index. */
   private static final long FULL_BYTES = 16 << 20;
@@ -88,6 +88,7 @@ final class Flush {
   private final Map<RequestKey, Receipt> receiptsInBase = new HashMap<>();
   private final List<Verdict> verdicts = new ArrayList<>();
   private final BytesRefBuilder stored = new BytesRefBuilder();
+  private final FlushMemory memory = new FlushMemory();
   private List<LiveSegment> segments = List.of();
   private List<Change> live = List.of();
   private List<Edit.Removal> removals = List.of();
@@ -128,7 +129,9 @@ final class Flush {
     segments = readers;
     List<Change> inBase = found.stream().flatMap(share -> share.listings.stream()).toList();
     found.forEach(share -> receiptsInBase.putAll(share.receipts));
-    for (int i = 0, from = 0; i < batches.size() && sizeBytes < FULL_BYTES; i++) {
+    for (int i = 0, from = 0;
+        i < batches.size() && sizeBytes < FULL_BYTES && !memory.isFull();
+        i++) {
       Batch batch = batches.get(i);
       verdicts.add(judge(batch, inBase.subList(from, from + batch.lines.size())));
       from += batch.lines.size();
@@ -218,6 +221,7 @@ final class Flush {
       for (int i = 0; i < batch.lines.size(); i++) {
         draft.apply(batch.lines.get(i), inBase.get(i));
       }
+      memory.take(draft.own, base.schema());
     } catch (Refusal refusal) {
       return new Verdict.Refused(refusal);
     }

@@ -1,0 +1,63 @@
+package tessera.store.write;
+
+import static tessera.index.Refusal.Code.TOO_LARGE;
+
+import java.util.Map;
+import tessera.index.listing.Listing;
+import tessera.index.schema.Schema;
+import tessera.index.segment.Document;
+
+/**
+ * Keeps a flush within the heap. Bytes say little about that: prose takes some 17 times its size to
+ * index, and a run of characters that each fold into several words takes 300 times.
+ */
+final class FlushMemory {
+  private static final long BATCH_BYTES = Runtime.getRuntime().maxMemory() / 3;
+
+  /** The most bytes of listings that could fit, if none had a word in it. */
+  static final long LISTING_BYTES = BATCH_BYTES / Document.BUILD_COPIES;
+
+  private static final int WORST_GROWTH = 300;
+
+  /** So little is safe whatever it holds, and is left for the builders to analyse in parallel. */
+  private static final long UNSEEN_BYTES = BATCH_BYTES / 2 / WORST_GROWTH;
+
+  private long takenBytes;
+  private long unseenBytes;
+
+  /** Throws {@code too_large} if a batch cannot have so much. */
+  static void require(long buildBytes) {
+    if (buildBytes > BATCH_BYTES) {
+      throw TOO_LARGE.because(
+          "indexing this batch would take over %d MiB, a third of the primary's heap; split it"
+              .formatted(BATCH_BYTES >> 20));
+    }
+  }
+
+  /** Whether the flush should take no further batch. */
+  boolean isFull() {
+    return takenBytes > BATCH_BYTES / 2;
+  }
+
+  /** Counts one batch's changes, analysing those that it must, or throws {@code too_large}. */
+  void take(Map<Id, Change> changes, Schema schema) {
+    long buildBytes = 0;
+    long unseen = unseenBytes;
+    for (Map.Entry<Id, Change> entry : changes.entrySet()) {
+      Listing listing = entry.getValue().listing();
+      Document document = entry.getValue().document();
+      if (listing != null && document == null) {
+        if (unseen + listing.stored().length <= UNSEEN_BYTES) {
+          unseen += listing.stored().length;
+        } else {
+          document = Document.of(listing, schema);
+          entry.setValue(entry.getValue().rewritten(listing, document));
+        }
+      }
+      buildBytes += document == null ? 0 : document.buildBytes();
+      require(buildBytes);
+    }
+    takenBytes += buildBytes;
+    unseenBytes = unseen;
+  }
+}
