@@ -19,6 +19,7 @@
     <module>bench</module>
     <module>peers</module>
     <module>sim</module>
+    <module>fuzz</module>
     <module>acceptance</module>
   </modules>
 

@@ -1,0 +1,112 @@
+package tessera.fuzz;
+
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
+
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import tessera.index.listing.Numeral;
+import tessera.index.segment.CorruptDataException;
+import tessera.index.segment.PatchSet;
+import tessera.store.Config;
+import tessera.store.Limits;
+import tessera.store.file.DataFile;
+import tessera.store.file.Extent;
+import tessera.store.keys.KeyRun;
+import tessera.store.log.Edit;
+import tessera.store.log.Epoch;
+import tessera.store.log.LogId;
+import tessera.store.log.Position;
+import tessera.store.manifest.CheckpointCodec;
+import tessera.store.manifest.History;
+import tessera.store.manifest.Manifest;
+import tessera.store.part.Part;
+import tessera.store.part.PartId;
+import tessera.store.part.StoredSegment;
+
+/**
+ * A checkpoint, with its deletes and patches, is read or throws, which stops the node from
+ * starting.
+ */
+final class Checkpoints implements Target, CheckpointCodec.Locator {
+  private static final PartId SEGMENT = new PartId(PartId.Kind.SEGMENT, new Epoch(1), 1);
+  private static final int LISTINGS = 20;
+
+  private final Scratch scratch;
+  private final Map<PartId, byte[]> parts;
+  private final Map<PartId, Extent> opened = new HashMap<>();
+
+  Checkpoints(Path directory) throws IOException {
+    scratch = new Scratch(directory);
+    var segment = new ByteArrayOutputStream();
+    segment.writeBytes(Shop.segment(0, LISTINGS));
+    StoredSegment.writeTrailer(segment, LISTINGS, IntStream.empty(), PatchSet.EMPTY);
+    parts = Map.of(SEGMENT, segment.toByteArray(), KeyRunFiles.ID, KeyRunFiles.sound());
+  }
+
+  @Override
+  public List<byte[]> seeds() throws IOException {
+    try (scratch) {
+      Extent segmentFile = open(SEGMENT);
+      Extent keysFile = open(KeyRunFiles.ID);
+      var segment =
+          StoredSegment.open(Part.filling(SEGMENT, segmentFile), segmentFile, null, Shop.SCHEMA);
+      var patches = new PatchSet.Builder();
+      var stock = new Numeral(Shop.SCHEMA.field("stock").orElseThrow(), 9, 0);
+      segment.live().addPatch(3, stock, patches);
+      var id = new LogId(new Epoch(1), new Position(9));
+      var manifest =
+          new Manifest(
+              id,
+              5,
+              100,
+              10,
+              new Edit.Reclaim(new Position(2), 1),
+              new History(List.of(new History.Term(id, 0, false))),
+              new Manifest.Settings(new Config(Shop.SCHEMA.toJson(), Limits.DEFAULT), Shop.SCHEMA),
+              Optional.of(new Edit.Group(new byte[] {1})),
+              List.of(segment.delete(new int[] {1, 7}).patch(patches.build())),
+              List.of(new KeyRun(Part.filling(KeyRunFiles.ID, keysFile), keysFile)));
+      DataFile file = scratch.create("checkpoint");
+      CheckpointCodec.write(manifest, CheckpointCodec.Use.ANY_NODE, file, () -> false);
+      return List.of(CheckpointCodec.verify(file).orElseThrow().bytes().toArray(JAVA_BYTE));
+    } finally {
+      opened.clear();
+    }
+  }
+
+  @Override
+  public boolean run(byte[] input) {
+    try (scratch) {
+      return CheckpointCodec.read(MemorySegment.ofArray(input), this).isReadable();
+    } catch (RuntimeException malformed) {
+      return false;
+    } finally {
+      opened.clear();
+    }
+  }
+
+  @Override
+  public Extent inOwnFile(Part part) {
+    return open(part.id());
+  }
+
+  @Override
+  public Extent inLog(Part part, String logFile, long offset) {
+    return part.at(open(part.id()).file(), offset);
+  }
+
+  private Extent open(PartId id) {
+    byte[] bytes = parts.get(id);
+    if (bytes == null) {
+      throw new CorruptDataException(id.name(), "there is no such file");
+    }
+    return opened.computeIfAbsent(id, _ -> scratch.fileOf(id.name(), bytes));
+  }
+}

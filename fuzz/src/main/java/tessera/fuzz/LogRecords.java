@@ -1,0 +1,68 @@
+package tessera.fuzz;
+
+import java.util.List;
+import java.util.Optional;
+import tessera.index.segment.CorruptDataException;
+import tessera.index.segment.PatchSet;
+import tessera.store.Config;
+import tessera.store.Limits;
+import tessera.store.file.UnknownFormatException;
+import tessera.store.log.Edit;
+import tessera.store.log.Epoch;
+import tessera.store.log.LogId;
+import tessera.store.log.LogRecord;
+import tessera.store.log.Position;
+import tessera.store.part.Part;
+import tessera.store.part.PartId;
+
+/** A log record is read, or is called damaged or of another version. */
+final class LogRecords implements Target {
+  private static final Epoch EPOCH = new Epoch(3);
+  private static final PartId SEGMENT = new PartId(PartId.Kind.SEGMENT, EPOCH, 1);
+
+  @Override
+  public List<byte[]> seeds() {
+    byte[] inline = {1, 2, 3};
+    var patches = new PatchSet(new byte[] {9, 0, -1});
+    var commit =
+        new Edit.Commit(
+            1,
+            5,
+            9,
+            List.of(Part.inline(SEGMENT, inline)),
+            Optional.empty(),
+            List.of(new Edit.Removal(SEGMENT, new int[] {0, 7, 900})),
+            List.of(new Edit.Patching(SEGMENT, patches)));
+    var merged = new Part(SEGMENT, 5L << 30, -1, false);
+    return List.of(
+        record(commit, inline),
+        record(new Edit.Merge(List.of(SEGMENT), Optional.of(merged), new int[] {4}, patches)),
+        record(new Edit.Reclaim(new Position(8), 3)),
+        record(new Edit.Configure(new Config("{\"é\": 1}", Limits.DEFAULT))),
+        record(new Edit.Lead(true)),
+        record(new Edit.Group(inline)));
+  }
+
+  private static byte[] record(Edit edit, byte[]... parts) {
+    var previous = new LogId(EPOCH, new Position(300));
+    return LogRecord.of(previous, EPOCH, new Position(299), edit, List.of(parts)).bytes();
+  }
+
+  @Override
+  public boolean run(byte[] input) {
+    LogRecord record;
+    try {
+      record = LogRecord.decode(input);
+    } catch (CorruptDataException | UnknownFormatException refused) {
+      return false;
+    }
+    var _ = record.previous();
+    var _ = record.needs();
+    for (Part part : record.edit().parts()) {
+      if (part.lengthBytes() < 0 || (part.inline() && part.lengthBytes() > input.length)) {
+        throw new AssertionError("a record cannot hold " + part);
+      }
+    }
+    return true;
+  }
+}
