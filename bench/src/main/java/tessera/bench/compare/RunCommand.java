@@ -54,7 +54,7 @@ public final class RunCommand implements Callable<Integer> {
       return rig.alternate(List.of(rig.tessera(NAME, Rig.HOME, rig.javaOptions)), rounds, traffic);
     }
     Load load = traffic.load(slice, slices);
-    try (var http = new Http()) {
+    try (var http = new Http(rig.secrets.security())) {
       Engine engine = alone ? alone(http, node) : new Fleet(http, TesseraEngine.find(http, node));
       String layout =
           ", %d replicas, slice %d of %d".formatted(engine.replicas().size(), slice, slices);
