@@ -76,6 +76,11 @@ public final class Exchange {
     }
   }
 
+  /** How many cores stand idle while this request's event loop is behind. Call it on the loop. */
+  public int spareCores() {
+    return connection.pressure().spareCores();
+  }
+
   /** Answers, from any thread. */
   public void respond(Response response) {
     int length = head.method().equals(HttpMethod.HEAD) ? 0 : response.length();

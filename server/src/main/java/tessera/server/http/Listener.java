@@ -22,10 +22,12 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
 import tessera.cluster.net.Encryption;
 
 /** A listening socket, its connections, and one event loop for each core. */
 public final class Listener implements AutoCloseable {
+  private static final int LOOPS = Runtime.getRuntime().availableProcessors();
   private final Encryption encryption;
   private final Application application;
   private final HttpLimits limits;
@@ -37,6 +39,7 @@ public final class Listener implements AutoCloseable {
   /** Apart from the loops, or a client that connects would wait behind their requests, unseen. */
   private final EventLoopGroup acceptor = loopsOf("accept", 1);
 
+  private final AtomicInteger idleLoops = new AtomicInteger(LOOPS);
   private final Map<EventLoop, Pressure> pressures = new ConcurrentHashMap<>();
   private final ChannelGroup channels;
   private final Channel socket;
@@ -51,7 +54,7 @@ public final class Listener implements AutoCloseable {
     this.limits = limits;
     this.connectionSlots = new Semaphore(limits.connections());
     this.budgets = new Budgets(limits);
-    this.loops = loopsOf("http", Runtime.getRuntime().availableProcessors());
+    this.loops = loopsOf("http", LOOPS);
     this.channels = new DefaultChannelGroup(loops.next(), /* stayClosed= */ true);
     ChannelFuture bound = bootstrap().bind(wanted).awaitUninterruptibly();
     if (!bound.isSuccess()) {
@@ -145,7 +148,7 @@ public final class Listener implements AutoCloseable {
     encryption.addTo(channel);
     Pressure pressure =
         pressures.computeIfAbsent(
-            channel.eventLoop(), loop -> new Pressure(loop, System::nanoTime));
+            channel.eventLoop(), loop -> new Pressure(loop, idleLoops, System::nanoTime));
     var connection = new Connection(channel, served, terms, budgets, pressure);
     channel
         .pipeline()

@@ -1,12 +1,14 @@
 package tessera.server.http;
 
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongSupplier;
 
 /**
- * Whether one event loop is sent more than it can answer.
+ * Whether one event loop is behind, and whether it is sent more than it can answer.
  *
  * <p>Its queue is in the kernel, out of sight. But a loop works in rounds, taking a request from
  * each socket that has one, so a request waits for about as long as a round lasts. One long round
@@ -14,6 +16,7 @@ import java.util.function.LongSupplier;
  * standing, and from then on each round refuses what it did not reach in time.
  */
 final class Pressure {
+  private static final long BEHIND_NANOS = MICROSECONDS.toNanos(250);
   private static final long ROUND_NANOS = MILLISECONDS.toNanos(8);
   private static final long STANDING_NANOS = MILLISECONDS.toNanos(250);
 
@@ -21,15 +24,21 @@ final class Pressure {
   private static final int ALWAYS_ADMITTED = 32;
 
   private final Executor loop;
+  private final AtomicInteger idleLoops;
   private final LongSupplier nanoTime;
   private int requests;
   private long roundStartNanos;
   private long roundEndNanos;
   private long calmNanos;
 
-  /** The loop must run its tasks between rounds. */
-  Pressure(Executor loop, LongSupplier nanoTime) {
+  /**
+   * The loop must run its tasks between rounds.
+   *
+   * @param idleLoops how many of the server's loops are not in a round
+   */
+  Pressure(Executor loop, AtomicInteger idleLoops, LongSupplier nanoTime) {
     this.loop = loop;
+    this.idleLoops = idleLoops;
     this.nanoTime = nanoTime;
     roundEndNanos = nanoTime.getAsLong();
     calmNanos = roundEndNanos;
@@ -46,7 +55,14 @@ final class Pressure {
         || roundStartNanos - calmNanos < STANDING_NANOS;
   }
 
+  /** How many loops are idle, if the request last admitted has had to wait, and otherwise 0. */
+  int spareCores() {
+    boolean behind = requests > 1 && nanoTime.getAsLong() - roundStartNanos > BEHIND_NANOS;
+    return behind ? idleLoops.get() : 0;
+  }
+
   private void startRound(long now) {
+    idleLoops.decrementAndGet();
     boolean wasIdle = now - roundEndNanos > STANDING_NANOS;
     if (wasIdle || roundEndNanos - roundStartNanos < ROUND_NANOS) {
       calmNanos = now;
@@ -56,6 +72,7 @@ final class Pressure {
   }
 
   private void endRound() {
+    idleLoops.incrementAndGet();
     requests = 0;
     roundEndNanos = nanoTime.getAsLong();
   }

@@ -30,14 +30,21 @@ public final class Searches implements AutoCloseable {
     }
   }
 
+  /** One running and one ready, since the loop passes more only between searches of its own. */
+  private static final int PASSED_PER_CORE = 2;
+
   private final Service service;
   private final ReadLimits limits;
+  private final Pool spare;
   private final Pool overrun;
   private final Pool heavy;
 
   public Searches(Service service, ReadLimits limits) {
     this.service = service;
     this.limits = limits;
+    int cores = Runtime.getRuntime().availableProcessors();
+    // Every loop may see the last room at once.
+    this.spare = new Pool("spare searches", cores, (PASSED_PER_CORE + 1) * cores);
     this.overrun = new Pool("long searches", limits.threads(), limits.queuedSearches());
     this.heavy = new Pool("heavy searches", limits.threads(), limits.queuedSearches());
   }
@@ -59,8 +66,12 @@ public final class Searches implements AutoCloseable {
     if (request.isHeavy()) {
       var courtesy = new Courtesy();
       heavy.execute(() -> read.run(_ -> answerOrShed(read, page, startNanos, courtesy::giveWay)));
-    } else if (!answerOnLoop(read, page, startNanos)) {
-      overrun.execute(() -> read.run(_ -> answerOrShed(read, page, startNanos, _ -> {})));
+      return;
+    }
+    Runnable elsewhere = () -> read.run(_ -> answerOrShed(read, page, startNanos, _ -> {}));
+    if (!spare.offer(elsewhere, PASSED_PER_CORE * read.exchange().spareCores())
+        && !answerOnLoop(read, page, startNanos)) {
+      overrun.execute(elsewhere);
     }
   }
 
@@ -118,6 +129,7 @@ public final class Searches implements AutoCloseable {
 
   @Override
   public void close() {
+    spare.close();
     overrun.close();
     heavy.close();
   }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -12,7 +13,8 @@ class PressureTest {
 
   private final Queue<Runnable> tasks = new ArrayDeque<>();
   private long now;
-  private final Pressure pressure = new Pressure(tasks::add, () -> now);
+  private final AtomicInteger idleLoops = new AtomicInteger(4);
+  private final Pressure pressure = new Pressure(tasks::add, idleLoops, () -> now);
 
   @Test
   void aBurstIsWorkedOffWhole() {
@@ -39,6 +41,18 @@ class PressureTest {
   @Test
   void aFewClientsOfASlowMachineAreNeverRefused() {
     assertThat(IntStream.range(0, 10).map(_ -> admittedOf(20, 50 * MILLI))).containsOnly(20);
+  }
+
+  @Test
+  void onlyARequestThatHasWaitedIsToldOfIdleLoops() {
+    pressure.admit();
+    now += MILLI;
+    assertThat(pressure.spareCores()).isZero();
+    pressure.admit();
+    assertThat(pressure.spareCores()).isEqualTo(3);
+    tasks.remove().run();
+    assertThat(pressure.spareCores()).isZero();
+    assertThat(idleLoops).hasValue(4);
   }
 
   /** Runs one round, in which a refusal takes no time. */
