@@ -15,6 +15,7 @@
     <module>server</module>
     <module>client</module>
     <module>cli</module>
+    <module>release</module>
     <module>verify</module>
     <module>bench</module>
     <module>peers</module>

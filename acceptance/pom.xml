@@ -27,6 +27,13 @@
       <version>4.53.0</version>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>tessera</groupId>
+      <artifactId>tessera-release</artifactId>
+      <version>${project.version}</version>
+      <type>pom</type>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 
   <build>
@@ -51,6 +58,7 @@
           <argLine>${test.jvm}</argLine>
           <systemPropertyVariables>
             <tessera.home>${project.basedir}/..</tessera.home>
+            <tessera.version>${project.version}</tessera.version>
           </systemPropertyVariables>
         </configuration>
         <executions>
