@@ -98,7 +98,12 @@ final class Sought {
       typos = new Typos(word);
     }
     Holders.Builder holders = exact.toBuilder();
-    typos.forEachIn(segment, holders::add);
+    for (Term term : typos.likelyIn(segment)) {
+      Postings postings = segment.postings(term);
+      if (postings != null) {
+        holders.add(postings);
+      }
+    }
     return holders.sourceCount() == exact.sourceCount() ? exact : holders.build();
   }
 

@@ -9,9 +9,9 @@ import java.util.function.Consumer;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 import tessera.index.segment.Lexicon;
-import tessera.index.segment.Postings;
 import tessera.index.segment.Segment;
 import tessera.index.segment.Term;
+import tessera.index.segment.TermSieve;
 import tessera.index.text.Alphabets;
 import tessera.index.text.Plurals;
 import tessera.index.text.QueryWord;
@@ -36,22 +36,16 @@ final class Typos {
    */
   private record Rest(String text, int edits, boolean swapped) {}
 
-  private static final class Guess {
-    final Term term;
-
-    /** Several edits may lead to one guess. */
-    @Nullable Segment lastFoundIn;
-
-    Guess(String word) {
-      term = Term.word(new BytesRef(word));
-    }
-  }
-
   private final String exact;
   private final String alphabet;
   private final boolean twoEdits;
   private final Start root = new Start("");
-  private final Map<String, Guess> guesses = new HashMap<>();
+  private final TermSieve sieve = new TermSieve();
+
+  /** Several edits may lead to one word, which then has one term. */
+  private final Map<String, Term> guessed = new HashMap<>();
+
+  private final List<Term> guesses = new ArrayList<>();
 
   Typos(QueryWord word) {
     exact = word.word();
@@ -67,28 +61,37 @@ final class Typos {
         && !Alphabets.of(word.typed()).isEmpty();
   }
 
-  /** Gives the list of each such word that the segment has. Ask once for each segment. */
-  void forEachIn(Segment segment, Consumer<Postings> found) {
-    root.visit(segment, twoEdits ? new Lexicon(segment) : null, 0, found);
+  /** The terms of all such words that the segment has, and of a few that it lacks. */
+  List<Term> likelyIn(Segment segment) {
+    if (twoEdits || guesses.isEmpty()) {
+      guesses.clear();
+      root.visit(twoEdits ? new Lexicon(segment) : null, 0);
+    }
+    return sieve.sift(segment, guesses).stream().distinct().toList();
   }
 
   /** A node in the trie of what the intended word may start with. It grows as it is visited. */
   private final class Start {
     private final String text;
     private final BytesRef utf8;
-    private final int settledLength;
     private final List<Rest> rests = new ArrayList<>(2);
+
+    /** How much of this start a word must have. Near its end, a word may differ from its plural. */
+    private int settledLength;
+
     private @Nullable List<Start> longer;
-    private List<Guess> lastEdits = List.of();
+    private List<Term> lastEdits = List.of();
 
     Start(String text) {
       this.text = text;
       utf8 = new BytesRef(text);
-      settledLength = Plurals.settledLength(text);
+      settledLength = text.length();
     }
 
     void add(Rest rest) {
       rests.add(rest);
+      int leastToCome = Math.max(0, rest.text().length() - rest.edits());
+      settledLength = Math.min(settledLength, Plurals.settledLength(text, leastToCome));
       if (rest.edits() == 2 && !rest.text().isEmpty()) {
         rests.add(new Rest(rest.text().substring(1), 1, false));
       }
@@ -98,7 +101,7 @@ final class Typos {
      * @param words not yet past this start; null to try every guess
      * @param known how much of the start before this one some word has
      */
-    void visit(Segment segment, @Nullable Lexicon words, int known, Consumer<Postings> found) {
+    void visit(@Nullable Lexicon words, int known) {
       boolean exists = words == null || (known >= text.length() - 1 && words.skipToStart(utf8));
       if (!exists && known < settledLength) {
         return;
@@ -107,15 +110,9 @@ final class Typos {
         longer = grow();
         lastEdits = guess();
       }
-      for (Guess guess : lastEdits) {
-        Postings postings = segment.equals(guess.lastFoundIn) ? null : segment.postings(guess.term);
-        if (postings != null) {
-          guess.lastFoundIn = segment;
-          found.accept(postings);
-        }
-      }
+      guesses.addAll(lastEdits);
       for (Start start : longer) {
-        start.visit(segment, words, exists ? text.length() : known, found);
+        start.visit(words, exists ? text.length() : known);
       }
     }
 
@@ -141,13 +138,13 @@ final class Typos {
       return List.copyOf(byLetter.values());
     }
 
-    private List<Guess> guess() {
-      List<Guess> made = new ArrayList<>();
+    private List<Term> guess() {
+      List<Term> made = new ArrayList<>();
       Consumer<String> finish =
           ending -> {
             String word = Plurals.fold(text.concat(ending));
             if (!word.equals(exact)) {
-              made.add(guesses.computeIfAbsent(word, Guess::new));
+              made.add(guessed.computeIfAbsent(word, _ -> Term.word(new BytesRef(word))));
             }
           };
       for (Rest rest : rests) {

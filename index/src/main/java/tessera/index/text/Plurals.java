@@ -101,9 +101,12 @@ public final class Plurals {
         .toList();
   }
 
-  /** How much of a start is kept by the form of every word that has it: 3 of "kniv". */
-  public static int settledLength(String start) {
-    int length = Math.max(0, start.length() - MAX_CHANGED);
+  /**
+   * How much of a start is kept by the form of every word that has it and at least so many more
+   * letters: 3 of "kniv", with up to two more.
+   */
+  public static int settledLength(String start, int more) {
+    int length = Math.clamp(start.length() + more - MAX_CHANGED, 0, start.length());
     while (length < start.length() && !CHANGED.contains(start.substring(length))) {
       length++;
     }
