@@ -33,6 +33,11 @@ We first thought of a timeout. That destroys the last copy of a write when its o
 takeover's own: give up only if there would be evidence with this node, and every other damaged one, empty. Counting the other damaged
 nodes as absent would have left two standbys with useless damage waiting for each other.
 
+## On real processes
+
+Three bytes were overwritten in the same 281 MB segment under a running primary and a standby. The scrub found each, and the two nodes were whole
+again 0.44 s and 0.36 s later, over loopback. The primary had stepped down, so there was one takeover; writes could resume 1.5 s after it found the damage.
+
 ## What the simulator found
 
 A new fault flips a byte of one file on several nodes at once. In the first 2,500 seeds, 421 repairs kept the log and 69 gave it up.

@@ -105,6 +105,9 @@ test("the configuration is read and changed", async () => {
   const config = await ok(api.GET("/v1/config", { params: { query: fresh } }));
   assert.equal(config.limits.max_lag_ms, 7000);
   assert.equal(config.schema.fields.price?.type, "decimal");
+  const fields = { price: { type: "decimal", places: 2 } };
+  await ok(api.PATCH("/v1/config/schema", { body: { fields } }));
+  await ok(api.DELETE("/v1/config/adding"));
 });
 
 test("a backup's files are read", async () => {

@@ -37,6 +37,7 @@ import tessera.cluster.net.Address;
       BackupCommand.class,
       RestoreCommand.class,
       SetCommand.class,
+      SchemaCommand.class,
       HandoverCommand.class,
       RecoverCommand.class
     })

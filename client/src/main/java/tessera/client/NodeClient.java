@@ -115,6 +115,16 @@ public final class NodeClient implements AutoCloseable {
     return send("PATCH", "/v1/config/limits", json);
   }
 
+  /** Begins to add fields. The JSON has {@code fields}, as a schema file does. */
+  public Reply addFields(String json) throws IOException {
+    return send("PATCH", "/v1/config/schema", json);
+  }
+
+  /** Gives up the fields that are being added. */
+  public Reply cancelFields() throws IOException {
+    return send("DELETE", "/v1/config/adding", "");
+  }
+
   /** Closes its connections, failing any call in progress. */
   @Override
   public void close() {

@@ -12,7 +12,6 @@ import tessera.cluster.env.Message.Forwarded;
 import tessera.cluster.env.Message.Reconfigure;
 import tessera.cluster.env.Self;
 import tessera.cluster.primary.Primary;
-import tessera.index.Refusal;
 import tessera.index.Refusal.Code;
 import tessera.index.schema.Schema;
 import tessera.store.read.Snapshot;
@@ -100,9 +99,7 @@ final class Intake {
 
   /** Nothing is logged yet, so even a bug in parsing costs only this batch. */
   private static WriteOutcome refusalFor(Exception failure) {
-    if (failure instanceof Refusal refusal) {
-      return new WriteOutcome.Refused(refusal.code(), refusal.detail());
-    }
+
     LOG.error("A batch could not be read", failure);
     return new WriteOutcome.Refused(
         Code.INVALID_REQUEST, "the batch could not be read: " + failure);

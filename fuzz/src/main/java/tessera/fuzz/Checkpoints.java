@@ -69,7 +69,8 @@ final class Checkpoints implements Target, CheckpointCodec.Locator {
               10,
               new Edit.Reclaim(new Position(2), 1),
               new History(List.of(new History.Term(id, 0, false))),
-              new Manifest.Settings(new Config(Shop.SCHEMA.toJson(), Limits.DEFAULT), Shop.SCHEMA),
+              new Manifest.Settings(
+                  new Config(Shop.SCHEMA.toJson(), Limits.DEFAULT), Shop.SCHEMA, null),
               Optional.of(new Edit.Group(new byte[] {1})),
               List.of(segment.delete(new int[] {1, 7}).patch(patches.build())),
               List.of(new KeyRun(Part.filling(KeyRunFiles.ID, keysFile), keysFile)));

@@ -37,6 +37,11 @@ final class HttpRequests implements Target {
 
   private record Fixed(Token token, IndexView index, boolean isRevoked) implements Snapshot {
     @Override
+    public long listingsToIndex() {
+      return 0;
+    }
+
+    @Override
     public Config config() {
       return new Config(Shop.SCHEMA.toJson(), Limits.DEFAULT);
     }

@@ -13,6 +13,7 @@ import tessera.server.http.Problem;
 import tessera.server.http.Response;
 import tessera.store.ConfigChange;
 import tessera.store.write.WriteOutcome;
+import tools.jackson.databind.JsonNode;
 
 /** Passes operators' changes of the configuration to the service. */
 final class Reconfigurations {
@@ -46,6 +47,18 @@ final class Reconfigurations {
           "body: needs max_lag_ms, pin_lease_ms, max_pin_age_ms or max_pinned_bytes");
     }
     submit(exchange, change);
+  }
+
+  void addFields(Exchange exchange) {
+    Arguments arguments = Arguments.of(exchange);
+    JsonNode fields = arguments.rest().remove("fields");
+    arguments.refuseRest();
+    submit(exchange, new ConfigChange.AddFields(String.valueOf(fields)));
+  }
+
+  void cancelFields(Exchange exchange) {
+    Arguments.of(exchange).refuseRest();
+    submit(exchange, new ConfigChange.CancelFields());
   }
 
   private void submit(Exchange exchange, ConfigChange change) {

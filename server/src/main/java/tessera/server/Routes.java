@@ -88,6 +88,8 @@ final class Routes implements Application {
     var changes = new Reconfigurations(service);
     add(SEARCH, "GET", "/v1/config", "config", new Configs(service)::get);
     add(ADMIN, "PATCH", "/v1/config/limits", "set_limits", changes::setLimits);
+    add(ADMIN, "PATCH", "/v1/config/schema", "add_fields", changes::addFields);
+    add(ADMIN, "DELETE", "/v1/config/adding", "cancel_fields", changes::cancelFields);
   }
 
   /** See {@link Administration#drain}. */

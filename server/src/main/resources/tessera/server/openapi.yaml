@@ -172,6 +172,33 @@ paths:
         "200": {$ref: "#/components/responses/Reconfigured"}
         default: {$ref: "#/components/responses/Problem"}
 
+  /v1/config/schema:
+    patch:
+      operationId: addFields
+      tags: [configuration]
+      summary: Begin to add fields, which come into force once every listing is indexed for them
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [fields]
+              properties:
+                fields: {$ref: "#/components/schemas/NewFields"}
+      responses:
+        "200": {$ref: "#/components/responses/Reconfigured"}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/config/adding:
+    delete:
+      operationId: cancelFields
+      tags: [configuration]
+      summary: Give up the fields that are being added
+      responses:
+        "200": {$ref: "#/components/responses/Reconfigured"}
+        default: {$ref: "#/components/responses/Problem"}
+
   /v1/status:
     get:
       operationId: getStatus
@@ -662,12 +689,24 @@ components:
         rank: {type: string}
     Config:
       type: object
-      required: [snapshot, token, limits, schema]
+      required: [snapshot, token, limits, schema, schema_since, adding]
       properties:
         snapshot: {$ref: "#/components/schemas/Seq"}
         token: {$ref: "#/components/schemas/Token"}
         limits: {$ref: "#/components/schemas/Limits"}
         schema: {$ref: "#/components/schemas/Schema"}
+        schema_since: {$ref: "#/components/schemas/Seq"}
+        adding:
+          type: [object, "null"]
+          description: The fields that are being added, if any.
+          required: [fields, listings_left]
+          properties:
+            fields: {$ref: "#/components/schemas/NewFields"}
+            listings_left: {type: integer, format: int64}
+    NewFields:
+      type: object
+      description: Definitions by name, as in a schema's `fields`.
+      additionalProperties: {type: object, additionalProperties: true}
 
     Role: {type: string, enum: [primary, standby, replica]}
     Lag:

@@ -290,6 +290,11 @@ final class FakeService implements Service {
     }
 
     @Override
+    public long listingsToIndex() {
+      return 4;
+    }
+
+    @Override
     public boolean isRevoked() {
       return revoked || token.seq() < oldestSeq;
     }

@@ -1,21 +1,37 @@
 package tessera.store;
 
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
 /**
  * What a cluster is created with, and its log then carries. A {@link ConfigChange} gives the next.
- * Each snapshot has the one that was in force at its record. The schema is its JSON.
+ * Each snapshot has the one that was in force at its record. Schemas are their JSON.
+ *
+ * @param schemaSince the first snapshot that had this schema
+ * @param nextSchema a wider schema, for which the listings are being indexed
  */
-public record Config(String schema, Limits limits, Formats formats) {
+public record Config(
+    String schema, long schemaSince, @Nullable String nextSchema, Limits limits, Formats formats) {
   /** A new cluster's. */
   public Config(String schema, Limits limits) {
-    this(schema, limits, Formats.Range.THIS_RELEASE.oldest());
+    this(schema, 0, null, limits, Formats.Range.THIS_RELEASE.oldest());
   }
 
   public Config withFormats(Formats next) {
-    return new Config(schema, limits, next);
+    return new Config(schema, schemaSince, nextSchema, limits, next);
   }
 
   public Config withLimits(Limits next) {
-    return new Config(schema, next, formats);
+    return new Config(schema, schemaSince, nextSchema, next, formats);
+  }
+
+  public Config withNextSchema(@Nullable String next) {
+    return new Config(schema, schemaSince, next, limits, formats);
+  }
+
+  /** With the next schema in force from this snapshot on. */
+  public Config underNextSchema(long snapshot) {
+    return new Config(Objects.requireNonNull(nextSchema), snapshot, null, limits, formats);
   }
 
   /** Whether every read gets the same answer under both. If not, the change takes a seq. */

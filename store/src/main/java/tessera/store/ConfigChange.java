@@ -3,6 +3,7 @@ package tessera.store;
 import java.time.Duration;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import tessera.index.schema.Schema;
 
 /**
  * What an operator asks to have changed in the cluster's {@link Config}. The primary applies it to
@@ -18,6 +19,29 @@ public sealed interface ConfigChange {
     @Override
     public Config applyTo(Config config) {
       return config.withFormats(config.formats().max(formats));
+    }
+  }
+
+  /**
+   * Begins to add fields, together with any that are being added. The primary puts the wider schema
+   * in force once every listing is indexed for it.
+   *
+   * @param definitions what {@code fields} holds in a schema file
+   */
+  record AddFields(String definitions) implements ConfigChange {
+    @Override
+    public Config applyTo(Config config) {
+      String base = Objects.requireNonNullElse(config.nextSchema(), config.schema());
+      String wider = Schema.parse(base).with(definitions).toJson();
+      return wider.equals(base) ? config : config.withNextSchema(wider);
+    }
+  }
+
+  /** Gives up the fields that are being added. */
+  record CancelFields() implements ConfigChange {
+    @Override
+    public Config applyTo(Config config) {
+      return config.withNextSchema(null);
     }
   }
 

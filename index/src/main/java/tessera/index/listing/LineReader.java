@@ -55,6 +55,19 @@ final class LineReader {
     }
   }
 
+  /** Whether a write could give this JSON, which is not null, as the field's value. */
+  static boolean fits(BytesRef value, Field field, Schema schema) {
+    try (JsonParser parser =
+        Json.FACTORY.createParser(
+            ObjectReadContext.empty(), value.bytes, value.offset, value.length)) {
+      parser.nextToken();
+      new LineReader(value, parser, schema).check(field);
+      return true;
+    } catch (Refusal misfit) {
+      return false;
+    }
+  }
+
   static Refusal listingTooLarge() {
     return TOO_LARGE.because("a listing may hold up to " + Operations.MAX_LISTING_BYTES + " bytes");
   }

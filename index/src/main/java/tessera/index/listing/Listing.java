@@ -5,6 +5,7 @@ import static tessera.index.Refusal.Code.TOO_LARGE;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.OptionalLong;
 import org.apache.lucene.util.BytesRef;
@@ -93,6 +94,9 @@ public final class Listing {
     while (members.next() && members.tag != Member.NAMED) {
       Field field = schema.fields().get(members.tag);
       BytesRef json = members.value();
+      if (Member.isMisfit(stored, json.offset)) {
+        continue;
+      }
       if (field.type().isNumeric()) {
         visitor.number(field, sortable(field, json));
 
@@ -102,6 +106,17 @@ public final class Listing {
         decode(json).forEach(value -> visitor.string(field, new BytesRef(value)));
       }
     }
+  }
+
+  /**
+   * This listing under a schema that has further fields. A value that does not fit its new field
+   * stays stored, and the listing is indexed as if it lacked the field.
+   */
+  public Listing under(Schema wider) {
+    List<Member> members = Members.decode(stored);
+    members.replaceAll(member -> member.under(wider));
+    Collections.sort(members);
+    return new Listing(Member.encode(members), wider, id);
   }
 
   /**
@@ -142,7 +157,10 @@ public final class Listing {
     Members members = new Members(stored, 0, stored.length);
     for (int start = 0; restBytes > LARGE_BYTES && members.next(); ) {
       int end = members.valueOffset + members.valueLength;
-      restBytes -= Numeral.isNumeralTag(members.tag, schema) ? end - start : 0;
+      restBytes -=
+          Numeral.isNumeralTag(members.tag, schema) && !Member.isMisfit(stored, members.valueOffset)
+              ? end - start
+              : 0;
       start = end;
     }
     return restBytes > LARGE_BYTES;
@@ -180,7 +198,7 @@ public final class Listing {
     Members members = new Members(stored, 0, stored.length);
     while (members.next() && members.tag <= ordinal) {
       if (members.tag == ordinal) {
-        return members.value();
+        return Member.isMisfit(stored, members.valueOffset) ? null : members.value();
       }
     }
     return null;

@@ -5,8 +5,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.Optional;
 import org.apache.lucene.store.ByteArrayDataOutput;
 import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.BytesRefBuilder;
+import tessera.index.schema.Field;
 import tessera.index.schema.Schema;
 import tools.jackson.core.io.JsonStringEncoder;
 
@@ -21,7 +24,8 @@ import tools.jackson.core.io.JsonStringEncoder;
  * value   = vint bytes     JSON as it was sent, on one line; in a patch, empty to remove the field
  * </pre>
  *
- * The segment that holds a listing {@linkplain Packing packs} its long values, and supplies the
+ * A value that starts with a space was stored before its field was added, and does not fit it. The
+ * segment that holds a listing {@linkplain Packing packs} its long values, and supplies the
  * version, the checksum and the schema.
  */
 record Member(int tag, BytesRef name, BytesRef value) implements Comparable<Member> {
@@ -29,11 +33,33 @@ record Member(int tag, BytesRef name, BytesRef value) implements Comparable<Memb
   static final int NAMED = 255;
   static final BytesRef NONE = new BytesRef();
 
+  /** Comes before a value that is older than its field, and does not fit it. JSON ignores it. */
+  private static final byte MISFIT = ' ';
+
   static Member of(String name, BytesRef value, Schema schema) {
     return schema
         .field(name)
         .map(field -> new Member(field.ordinal(), NONE, value))
         .orElseGet(() -> new Member(NAMED, new BytesRef(escape(name)), value));
+  }
+
+  /** This member under a schema that may have a field of its name. */
+  Member under(Schema wider) {
+    Optional<Field> field = tag == NAMED ? wider.field(name.utf8ToString()) : Optional.empty();
+    if (field.isEmpty()) {
+      return this;
+    }
+    BytesRefBuilder marked = new BytesRefBuilder();
+    if (!LineReader.fits(value, field.get(), wider)) {
+      marked.append(MISFIT);
+    }
+    marked.append(value);
+    return new Member(field.get().ordinal(), NONE, marked.get());
+  }
+
+  /** Whether a value is only stored, though the schema has its field. */
+  static boolean isMisfit(byte[] stored, int valueOffset) {
+    return stored[valueOffset] == MISFIT;
   }
 
   static String escape(String text) {

@@ -57,6 +57,16 @@ public final class Schema {
     return SchemaFile.read(Json.read(json.getBytes(UTF_8)));
   }
 
+  /**
+   * This schema with more fields after its own, or a {@link tessera.index.Refusal}. A field that it
+   * has already may be named again, just as it is.
+   *
+   * @param definitions what {@code fields} holds in a schema file
+   */
+  public Schema with(String definitions) {
+    return SchemaFile.extend(this, Json.read(definitions.getBytes(UTF_8)));
+  }
+
   public String toJson() {
     return json;
   }

@@ -72,6 +72,23 @@ final class SchemaFile {
                     "\"rank\" must name a decimal, integer, time or number field"));
   }
 
+  static Schema extend(Schema schema, JsonNode definitions) {
+    require(
+        definitions.isObject() && !definitions.isEmpty(),
+        "\"fields\" must be an object that maps names to definitions");
+    JsonNode file = Json.MAPPER.readTree(schema.toJson());
+    file.withObjectProperty("fields").setAll((ObjectNode) definitions);
+    Schema wider = read(file);
+    for (Field field : schema.fields()) {
+      require(
+          wider.fields().get(field.ordinal()).equals(field),
+          "field "
+              + Json.excerpt(field.name())
+              + ": is in the schema already, and cannot be changed");
+    }
+    return wider;
+  }
+
   private static Field field(int ordinal, String name, JsonNode definition) {
     require(
         NAME.matcher(name).matches(),

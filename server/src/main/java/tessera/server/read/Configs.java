@@ -23,11 +23,12 @@ public final class Configs {
     Arguments arguments = Arguments.of(exchange);
     ReadTerms terms = Terms.take(arguments, null, /* newest= */ false);
     arguments.refuseRest();
-    Read.start(
-        service, exchange, terms, read -> read.answer(describe(read.token(), read.config())));
+    Read.start(service, exchange, terms, read -> read.answer(describe(read)));
   }
 
-  private static Response describe(Token snapshot, Config config) {
+  private static Response describe(Read read) {
+    Token snapshot = read.token();
+    Config config = read.config();
     ObjectNode json =
         Json.MAPPER
             .createObjectNode()
@@ -40,6 +41,14 @@ public final class Configs {
         .put("max_pin_age_ms", limits.maxPinAge().toMillis())
         .put("max_pinned_bytes", limits.maxPinnedBytes());
     json.set("schema", Json.MAPPER.readTree(config.schema()));
+    json.put("schema_since", config.schemaSince());
+    if (config.nextSchema() == null) {
+      json.putNull("adding");
+    } else {
+      ObjectNode fields = Json.MAPPER.readTree(config.nextSchema()).withObjectProperty("fields");
+      fields.remove(json.path("schema").path("fields").propertyNames());
+      json.putObject("adding").put("listings_left", read.listingsToIndex()).set("fields", fields);
+    }
     return Response.json(json);
   }
 }

@@ -117,6 +117,10 @@ final class Read {
     return snapshot.config();
   }
 
+  long listingsToIndex() {
+    return snapshot.listingsToIndex();
+  }
+
   /** Runs a stage of the read on this thread. If it throws, the read ends with the reason. */
   void run(Consumer<Read> stage) {
     try {

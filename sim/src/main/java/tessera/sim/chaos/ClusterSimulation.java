@@ -27,6 +27,7 @@ public final class ClusterSimulation {
                   "changes of standbys",
                   "handovers done",
                   "changes of limits",
+                  "schemas widened",
                   "merges replayed",
                   "commits with patches in place",
                   "merges that carry patches over",

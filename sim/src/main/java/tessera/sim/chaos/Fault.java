@@ -43,7 +43,9 @@ enum Fault {
   COORDINATOR_UNRELIABLE,
   HANDOVER,
   /** An operator sets other limits. */
-  NEW_LIMITS;
+  NEW_LIMITS,
+  /** An operator adds a field that clients have been writing all along. */
+  NEW_FIELD;
 
   String label() {
     return name().toLowerCase(Locale.ROOT).replace('_', ' ');

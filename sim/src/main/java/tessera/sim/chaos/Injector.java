@@ -18,6 +18,7 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import tessera.cluster.env.Message;
 import tessera.cluster.env.Message.Channel;
+import tessera.index.schema.Schema;
 import tessera.sim.cluster.Cluster;
 import tessera.sim.cluster.Layout;
 import tessera.sim.cluster.Machine;
@@ -34,6 +35,9 @@ import tessera.sim.world.Tear;
 import tessera.store.Limits;
 import tessera.store.env.Loop.Lane;
 import tessera.store.write.WriteOutcome;
+import tessera.verify.oracle.Json;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /** Carries out each kind of fault. Each method returns what ends the fault. */
 final class Injector {
@@ -67,7 +71,8 @@ final class Injector {
   Optional<Runnable> inject(Fault fault, Machine victim) {
     boolean possible =
         switch (fault) {
-          case PAUSE, SUSPEND, CLOCK_JUMP, STALL, STOP, HANDOVER, NEW_LIMITS -> victim.isRunning();
+          case PAUSE, SUSPEND, CLOCK_JUMP, STALL, STOP, HANDOVER, NEW_LIMITS, NEW_FIELD ->
+              victim.isRunning();
           case EMPTY_DISK, ROTTEN_FILE -> model.allows(victim, Loss.EMPTY);
           case OLD_DISK, FLIPPED_BYTE -> model.allows(victim, Loss.OLD);
           default -> true;
@@ -107,6 +112,7 @@ final class Injector {
       case COORDINATOR_DOWN -> failCalls(_ -> true);
       case COORDINATOR_CUT_OFF -> failCalls(call -> call.node().equals(victim.name()));
       case COORDINATOR_UNRELIABLE -> garbleCalls();
+      case NEW_FIELD -> once(() -> addField(victim));
       case NEW_LIMITS -> once(() -> setLimits(victim));
       case HANDOVER -> once(() -> handOver(victim, dice.pick(cluster.machines())));
     };
@@ -248,6 +254,24 @@ final class Injector {
     Predicate<Call> calls =
         call -> (!changesOnly || call.kind() == Kind.COMPARE_AND_SET) && dice.chance(0.6);
     return cluster.coordinator().impose(dice.pick(List.of(Fate.values())), calls)::lift;
+  }
+
+  private void addField(Machine through) {
+    JsonNode usual = Json.parse(Schema.listings().toJson()).path("fields");
+    List<String> lacking =
+        usual.propertyNames().stream()
+            .filter(name -> cluster.layout().schema().field(name).isEmpty())
+            .toList();
+    ObjectNode field = Json.object();
+    if (lacking.isEmpty() || dice.chance(0.2)) {
+      field
+          .putObject("note")
+          .put("type", dice.pick(List.of("text", "keyword", "number", "integer")));
+    } else {
+      String name = dice.pick(lacking);
+      field.set(name, usual.path(name));
+    }
+    var _ = cluster.addFields(through, field.toString());
   }
 
   private void setLimits(Machine through) {

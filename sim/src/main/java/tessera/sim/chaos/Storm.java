@@ -9,6 +9,7 @@ import java.util.stream.Stream;
 import tessera.cluster.env.Message;
 import tessera.cluster.group.Member;
 import tessera.cluster.group.Roster;
+import tessera.index.schema.Schema;
 import tessera.sim.client.Clients;
 import tessera.sim.cluster.Cluster;
 import tessera.sim.cluster.Machine;
@@ -48,9 +49,15 @@ final class Storm {
     injector = new Injector(cluster, dice);
     double share = dice.pick(List.of(0.03, 0.05, 0.1, 0.2, 0.4, 1.0));
     List<Fault> theme = dice.pick(THEMES);
+    boolean narrow = !cluster.layout().schema().equals(Schema.listings());
     kinds =
         Stream.of(Fault.values())
-            .filter(fault -> dice.chance(theme.contains(fault) ? 0.8 : share))
+            .filter(
+                fault ->
+                    dice.chance(
+                        theme.contains(fault) || (narrow && fault == Fault.NEW_FIELD)
+                            ? 0.8
+                            : share))
             .toList();
     maxGapMillis = (int) dice.spread(500, 10_000);
     world.note(() -> "faults up to %d ms apart: %s".formatted(maxGapMillis, kinds));

@@ -114,6 +114,9 @@ public final class Clients {
   }
 
   private Verdict check() {
+    cluster
+        .schemaChanges()
+        .forEach((seq, schema) -> market.history.add(new History.SchemaChange(seq, schema)));
     for (Machine machine : cluster.machines()) {
       machine
           .startsNanos()
@@ -124,7 +127,7 @@ public final class Clients {
     return Checker.check(
         market.history,
         new Rules(
-            Cluster.SCHEMA,
+            cluster.layout().schema(),
             Collections.max(asked.stream().map(Limits::maxLag).toList()),
             Collections.min(asked.stream().map(Limits::pinLease).toList()),
             Collections.min(asked.stream().map(Limits::maxPinAge).toList()),

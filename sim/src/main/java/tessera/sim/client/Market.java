@@ -5,7 +5,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import tessera.cluster.ReadTerms;
+import tessera.index.Refusal;
+import tessera.index.listing.Operations;
+import tessera.index.schema.Schema;
 import tessera.sim.cluster.Cluster;
 import tessera.sim.cluster.Machine;
 import tessera.sim.world.Dice;
@@ -58,6 +64,32 @@ final class Market {
     ObjectNode line = Json.object();
     line.putObject("put").put("id", "bulky-" + dice.nextInt(4)).put("note", noise);
     return Json.bytes(line);
+  }
+
+  /** One that even the first schema refuses. */
+  byte[] drawInvalidBatch() {
+    while (true) {
+      byte[] batch = batches.invalidBatch();
+      try {
+        Operations.parse(batch, cluster.layout().schema());
+      } catch (Refusal invalid) {
+        return batch;
+      }
+    }
+  }
+
+  /** Takes out of a query what names a field that the schema lacks. */
+  static ObjectNode suit(ObjectNode query, Schema schema) {
+    Predicate<String> lacking =
+        name -> schema.field(name).isEmpty() && Schema.listings().field(name).isPresent();
+    for (String member : List.copyOf(query.propertyNames())) {
+      String text = query.get(member).toString();
+      if (!Set.of("q", "fields").contains(member)
+          && Stream.of(text.split("[^a-z]+")).anyMatch(lacking)) {
+        query.remove(member);
+      }
+    }
+    return query;
   }
 
   /** Connects to any machine that has a process, even a paused or deposed one. */

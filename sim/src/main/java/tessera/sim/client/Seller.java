@@ -84,7 +84,7 @@ final class Seller {
       return market.dice.pick(saved);
     }
     return market.dice.chance(0.03)
-        ? SentBatch.invalid(key, market.batches.invalidBatch())
+        ? SentBatch.invalid(key, market.drawInvalidBatch())
         : SentBatch.of(key, market.drawBatch());
   }
 

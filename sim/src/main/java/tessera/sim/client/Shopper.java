@@ -1,10 +1,14 @@
 package tessera.sim.client;
 
+import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import tessera.cluster.ReadTerms;
 import tessera.index.Refusal;
+import tessera.index.schema.Field;
+import tessera.index.schema.FieldType;
+import tessera.index.schema.Schema;
 import tessera.sim.probe.Reader;
 import tessera.store.read.Snapshot;
 import tessera.verify.history.Answer;
@@ -41,12 +45,30 @@ final class Shopper {
 
   private void search(Visit visit) {
     ObjectNode query = market.requests.search();
-    ObjectNode request = query.deepCopy();
+    ObjectNode request = Json.object();
     read(
         visit,
         market.drawTerms(request),
-        snapshot -> Answers.ofSearch(snapshot.token(), reader.search(snapshot.index(), query)),
+        snapshot -> {
+          Schema schema = snapshot.index().schema();
+          ObjectNode asked = withNote(Market.suit(query, schema), schema);
+          ObjectNode page = reader.search(snapshot.index(), asked);
+          request.setAll(asked);
+          return Answers.ofSearch(snapshot.token(), page);
+        },
         (call, answer) -> new Read.Search(call, request.toString(), answer));
+  }
+
+  /** Notes are of every kind, so as a field they have values that do not fit. */
+  private ObjectNode withNote(ObjectNode query, Schema schema) {
+    Optional<FieldType> type = schema.field("note").map(Field::type);
+    if (type.isEmpty() || type.get() == FieldType.TEXT || market.dice.chance(0.5)) {
+      return query;
+    }
+    ObjectNode other = Json.object();
+    return type.get().isNumeric()
+        ? other.put("sort", "note:desc")
+        : other.set("facets", other.arrayNode().add("note"));
   }
 
   private void read(

@@ -49,7 +49,10 @@ final class SlowExport {
   }
 
   static SlowExport random(Market market, Visit visit) {
-    ObjectNode query = market.dice.chance(0.7) ? Json.object() : market.requests.export();
+    ObjectNode query =
+        market.dice.chance(0.7)
+            ? Json.object()
+            : Market.suit(market.requests.export(), market.cluster.layout().schema());
     SlowExport export = new SlowExport(market, visit, query, market.dice.millis(50, 2_500), null);
     export.open(market.drawTerms(export.request));
     return export;

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -49,7 +50,6 @@ import tessera.store.write.WriteOutcome.Saved;
  * }</pre>
  */
 public final class Cluster {
-  public static final Schema SCHEMA = Schema.listings();
 
   /** How long anything that should happen may take. */
   public static final Duration PATIENCE = Duration.ofSeconds(60);
@@ -62,6 +62,7 @@ public final class Cluster {
   private final SimulatedNetwork network;
   private final SimulatedCoordinator coordinator;
   private final OneHistory history;
+  private final OneSchema schemas = new OneSchema(this);
   private final List<Machine> machines = new ArrayList<>();
   private final List<Invariant> invariants = new ArrayList<>();
   private final List<Limits> limitsAsked = new ArrayList<>();
@@ -71,7 +72,7 @@ public final class Cluster {
     this.world = world;
     this.layout = layout;
     limitsAsked.add(layout.limits());
-    Config config = new Config(SCHEMA.toJson(), layout.limits());
+    Config config = new Config(layout.schema().toJson(), layout.limits());
     network = new SimulatedNetwork(world);
     coordinator =
         new SimulatedCoordinator(world, new ClusterRecord(CLUSTER_ID, config, Roster.INITIAL));
@@ -82,6 +83,7 @@ public final class Cluster {
     }
     history = new OneHistory(this);
     invariants.add(history);
+    invariants.add(schemas);
     invariants.add(new CommittedIsDurable(this, history));
     invariants.add(new SyncedIsKept(this, history));
     invariants.add(new ServesWithinLag(this));
@@ -228,7 +230,7 @@ public final class Cluster {
 
   /**
    * Whether the group is as full as the running nodes can make it and all its members live, and
-   * every running node serves all that the primary has logged.
+   * every running node serves all that the primary has logged, with no field still to be added.
    */
   public boolean isHealthy() {
     Roster roster = coordinator.roster();
@@ -236,6 +238,7 @@ public final class Cluster {
     return roster.members().size() == Math.min(3, running.size())
         && roster.members().stream().allMatch(member -> machine(member).is(member))
         && roster.primary().isPresent()
+        && primary().store().config().filter(config -> config.nextSchema() != null).isEmpty()
         && running.stream()
             .allMatch(
                 each ->
@@ -264,6 +267,16 @@ public final class Cluster {
         new ConfigChange.SetLimits(
             limits.maxLag(), limits.pinLease(), limits.maxPinAge(), limits.maxPinnedBytes());
     return through.call(service -> service.reconfigure(change));
+  }
+
+  /** Starts to add fields, given as {@code fields} in a schema file, through this machine. */
+  public CompletableFuture<WriteOutcome> addFields(Machine through, String definitions) {
+    return through.call(service -> service.reconfigure(new ConfigChange.AddFields(definitions)));
+  }
+
+  /** Each later schema that a node has committed, under the seq that it took. */
+  public Map<Long, Schema> schemaChanges() {
+    return schemas.changes();
   }
 
   /** The first limits, and all that may have been in force since. */

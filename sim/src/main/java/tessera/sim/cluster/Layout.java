@@ -2,25 +2,34 @@ package tessera.sim.cluster;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Stream;
+import tessera.index.schema.Schema;
 import tessera.sim.world.Dice;
 import tessera.sim.world.Tunings;
 import tessera.store.Limits;
 import tessera.store.Tuning;
+import tessera.verify.oracle.Json;
+import tools.jackson.databind.JsonNode;
 
 /** What a simulated cluster is made of. The nodes are dealt out over the zones in turn. */
-public record Layout(int nodes, int zones, Limits limits, Tuning tuning) {
+public record Layout(int nodes, int zones, Limits limits, Tuning tuning, Schema schema) {
   private static final Limits SHORT =
       new Limits(Duration.ofSeconds(5), Duration.ofSeconds(3), Duration.ofSeconds(20), 0, 1);
 
   /** So many nodes in one zone, with short pins and tiny files. */
   public static Layout of(int nodes) {
-    return new Layout(nodes, 1, SHORT, Tunings.SMALL);
+    return new Layout(nodes, 1, SHORT, Tunings.SMALL, Schema.listings());
   }
 
   public static Layout draw(Dice dice) {
     Limits limits = drawLimits(dice);
     int nodes = dice.pick(List.of(2, 3, 3, 3, 4, 4, 4, 5, 5, 6, 7, 8));
-    return new Layout(nodes, dice.between(1, 3), limits, Tunings.draw(dice, List.of(2, 3, 4, 8)));
+    return new Layout(
+        nodes,
+        dice.between(1, 3),
+        limits,
+        Tunings.draw(dice, List.of(2, 3, 4, 8)),
+        dice.chance(0.7) ? Schema.listings() : drawSchema(dice));
   }
 
   public static Limits drawLimits(Dice dice) {
@@ -33,10 +42,21 @@ public record Layout(int nodes, int zones, Limits limits, Tuning tuning) {
   }
 
   public Layout with(Limits other) {
-    return new Layout(nodes, zones, other, tuning);
+    return new Layout(nodes, zones, other, tuning, schema);
   }
 
   public Layout with(Tuning other) {
-    return new Layout(nodes, zones, limits, other);
+    return new Layout(nodes, zones, limits, other, schema);
+  }
+
+  /** The usual schema without some fields, which clients write all the same. */
+  private static Schema drawSchema(Dice dice) {
+    List<String> fields =
+        Stream.of("brand", "description", "tags", "stock", "created")
+            .filter(_ -> dice.chance(0.5))
+            .toList();
+    JsonNode file = Json.parse(Schema.listings().toJson());
+    file.withObjectProperty("fields").remove(fields);
+    return Schema.parse(file.toString());
   }
 }

@@ -13,6 +13,7 @@ import tessera.cluster.env.Message.Ack;
 import tessera.cluster.env.Message.Append;
 import tessera.cluster.env.Message.Confirmed;
 import tessera.cluster.env.Message.Follow;
+import tessera.index.schema.Schema;
 import tessera.sim.cluster.Cluster;
 import tessera.sim.cluster.Layout;
 import tessera.sim.cluster.Machine;
@@ -149,7 +150,9 @@ class StandbyChangeTest extends Scenario {
 
   @Test
   void betterZonesOnOfferStopNoWriteWhileTheCoordinatorIsDown() {
-    cluster = new Cluster(world, new Layout(7, 3, Layout.of(7).limits(), Tunings.SMALL));
+    cluster =
+        new Cluster(
+            world, new Layout(7, 3, Layout.of(7).limits(), Tunings.SMALL, Schema.listings()));
     boot(cluster.machine("n1"), cluster.machine("n4"), cluster.machine("n7"));
     cluster.awaitHealthy();
     cast();

@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import org.apache.lucene.store.DataInput;
 import org.apache.lucene.store.DataOutput;
@@ -24,7 +25,8 @@ import tessera.store.part.PartId;
  *             (partId patches)...
  * MERGE   = 2 partId... part? positions patches
  * RECLAIM = 3 position seq
- * CONFIG  = 4 schema maxLag pinLease maxPinAge maxPinnedBytes nodesPerDisk    times in ns
+ * CONFIG  = 4 schema schemaSince nextSchema                            "" for none
+ *             maxLag pinLease maxPinAge maxPinnedBytes nodesPerDisk    times in ns
  *             wire log segment analysis                                versions
  * EPOCH   = 5 forced:i8
  * GROUP   = 6 bytes
@@ -145,6 +147,8 @@ public final class EditCodec {
     Limits limits = config.limits();
     out.writeByte(CONFIG);
     out.writeString(config.schema());
+    out.writeVLong(config.schemaSince());
+    out.writeString(Objects.requireNonNullElse(config.nextSchema(), ""));
     out.writeVLong(limits.maxLag().toNanos());
     out.writeVLong(limits.pinLease().toNanos());
     out.writeVLong(limits.maxPinAge().toNanos());
@@ -158,8 +162,13 @@ public final class EditCodec {
   }
 
   private static Config readConfig(DataInput in) throws IOException {
+    String schema = Prefixed.text(in);
+    long schemaSince = in.readVLong();
+    String nextSchema = Prefixed.text(in);
     return new Config(
-        Prefixed.text(in),
+        schema,
+        schemaSince,
+        nextSchema.isEmpty() ? null : nextSchema,
         new Limits(
             Duration.ofNanos(in.readVLong()),
             Duration.ofNanos(in.readVLong()),

@@ -54,9 +54,12 @@ public record Manifest(
           List.of());
 
   /** A configuration, with its schema parsed. */
-  public record Settings(Config config, Schema schema) {
+  public record Settings(Config config, Schema schema, @Nullable Schema nextSchema) {
     static Settings of(Config config) {
-      return new Settings(config, Schema.parse(config.schema()));
+      return new Settings(
+          config,
+          Schema.parse(config.schema()),
+          config.nextSchema() == null ? null : Schema.parse(config.nextSchema()));
     }
   }
 
@@ -77,6 +80,19 @@ public record Manifest(
   /** Of a readable manifest. */
   public Schema schema() {
     return Objects.requireNonNull(settings).schema;
+  }
+
+  /** Of a readable manifest: the schema for which its listings are being indexed, if any. */
+  public @Nullable Schema nextSchema() {
+    return Objects.requireNonNull(settings).nextSchema;
+  }
+
+  /** Of a readable manifest: the segments that keep the next schema from coming into force. */
+  public List<StoredSegment> awaitingNextSchema() {
+    Schema next = nextSchema();
+    return next == null
+        ? List.of()
+        : segments.stream().filter(each -> !each.hasEdition(next)).toList();
   }
 
   /** The token of a seq that this state holds. */

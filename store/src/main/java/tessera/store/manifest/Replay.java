@@ -133,7 +133,11 @@ final class Replay {
       seq += configure.config().answersAs(settings.config()) ? 0 : 1;
       turnoverBytes += record.bytes().length;
     }
-    settings = Manifest.Settings.of(configure.config());
+    Manifest.Settings next = Manifest.Settings.of(configure.config());
+    if (settings != null && !next.schema().equals(settings.schema())) {
+      segments.replaceAll(segment -> segment.under(next.schema()));
+    }
+    settings = next;
   }
 
   private void lead(Edit.Lead lead) {

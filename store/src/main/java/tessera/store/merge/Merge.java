@@ -58,6 +58,10 @@ final class Merge {
     return stage == Stage.RUNNING && outputId.kind() == kind && tier == someTier;
   }
 
+  boolean isRunningAlone() {
+    return stage == Stage.RUNNING && rewrite.inputs().size() == 1;
+  }
+
   List<PartId> inputs() {
     return rewrite.inputs().stream().map(Stored::id).toList();
   }
@@ -112,6 +116,10 @@ final class Merge {
         failed);
   }
 
+  boolean suits(Manifest staged) {
+    return rewrite.suits(staged);
+  }
+
   Edit.Merge edit(Manifest staged) {
     return new Edit.Merge(
         inputs(), output, rewrite.deletedSince(staged), rewrite.patchedSince(staged));
@@ -142,6 +150,7 @@ final class Merge {
       List<DataFile> outputs, Callable<T> job, Consumer<T> done, Consumer<Exception> failed) {
     List<DataFile> uses = new ArrayList<>(outputs);
     rewrite.inputs().forEach(input -> uses.add(input.extent().file()));
+    uses.addAll(rewrite.spills());
     host.jobs().run(Lane.MERGE, uses, job, done, failed);
   }
 }

@@ -8,6 +8,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import tessera.index.schema.Schema;
 import tessera.index.segment.CorruptDataException;
 import tessera.index.segment.LiveSegment;
 import tessera.store.Blob;
@@ -37,6 +39,12 @@ public final class Merges {
 
   /** A journal of twice as many patches as listings is worth a rewrite of its segment. */
   private static final long PATCHES_PER_LISTING = 2;
+
+  /** Rewrites for a change of schema take no more than this many cores from writes. */
+  private static final int MAX_RUNNING_ALONE = 2;
+
+  /** Two editions, and the scratch file from which the second is merged. */
+  private static final int REINDEXING_ROOM_FACTOR = 3;
 
   private static final int MAX_DEBT_IN_WIDTHS = 8;
   private static final Duration PAUSE_AFTER_FAILURE = Duration.ofSeconds(1);
@@ -79,6 +87,7 @@ public final class Merges {
     List<KeyRun> youngKeys =
         committed.keyRuns().stream().filter(run -> run.oldestMillis() >= youngMillis).toList();
     int debt = plan(ofSegments, committed.segments(), idle) + plan(ofKeys, youngKeys, idle);
+    planEditions(ofSegments, committed);
     behind = debt > (long) MAX_DEBT_IN_WIDTHS * width;
   }
 
@@ -103,7 +112,7 @@ public final class Merges {
       }
       try {
         // Keys can expire while their merge waits to be copied.
-        if (stagedIds().containsAll(merge.inputs())) {
+        if (stagedIds().containsAll(merge.inputs()) && merge.suits(tail.staged())) {
           tail.append(merge.edit(tail.staged()), merge.payload());
         }
         end(merge);
@@ -123,8 +132,7 @@ public final class Merges {
 
   /** Returns the debt of these parts. */
   private int plan(MergePolicy policy, List<? extends Stored> parts, boolean idle) {
-    Set<PartId> free = stagedIds();
-    merges.forEach(merge -> merge.inputs().forEach(free::remove));
+    Set<PartId> free = freeIds();
     List<Candidate> candidates =
         parts.stream().map(part -> candidate(part, !free.contains(part.id()))).toList();
     if (host.jobs().nanos() - resumeNanos >= 0) {
@@ -138,25 +146,56 @@ public final class Merges {
     return policy.debt(candidates);
   }
 
+  /**
+   * Rewrites, largest first, the segments that lack an edition for the next schema; or if there is
+   * no next schema, those that have an edition to spare. Any other merge does the same for its
+   * inputs.
+   */
+  private void planEditions(MergePolicy policy, Manifest committed) {
+    List<StoredSegment> due =
+        committed.nextSchema() != null
+            ? committed.awaitingNextSchema()
+            : committed.segments().stream().filter(segment -> segment.editions() != null).toList();
+    if (due.isEmpty() || host.jobs().nanos() - resumeNanos < 0) {
+      return;
+    }
+    Set<PartId> free = freeIds();
+    for (StoredSegment segment : due) {
+      if (free.contains(segment.id())
+          && merges.stream().filter(Merge::isRunningAlone).count() < MAX_RUNNING_ALONE) {
+        start(policy, List.of(candidate(segment, false)));
+      }
+    }
+  }
+
   private void start(MergePolicy policy, List<Candidate> inputs) {
     PartId.Kind kind = inputs.getFirst().id().kind();
     long liveBytes = inputs.stream().mapToLong(Candidate::liveBytes).sum();
     int tier = policy.tierOf(inputs.getLast().liveBytes());
     long running = merges.stream().filter(other -> other.isRunningIn(kind, tier)).count();
-    if (running >= MAX_RUNNING_PER_TIER || (liveBytes > 0 && !host.room().reserve(liveBytes))) {
+    long roomBytes =
+        liveBytes * (tail.committed().nextSchema() == null ? 1 : REINDEXING_ROOM_FACTOR);
+    if (running >= MAX_RUNNING_PER_TIER || (roomBytes > 0 && !host.room().reserve(roomBytes))) {
       return;
     }
-    Rewrite rewrite = rewriteOf(kind, inputs.stream().map(Candidate::id).toList());
+    Rewrite rewrite;
+    try {
+      rewrite = rewriteOf(kind, inputs.stream().map(Candidate::id).toList());
+    } catch (DiskFullException full) {
+      host.room().release(roomBytes);
+      host.absorb(full);
+      return;
+    }
     Merge merge = new Merge(host, rewrite, tail.newPartId(kind), tier);
     merges.add(merge);
-    Runnable done = () -> finished(merge, liveBytes);
-    Consumer<Exception> failed = failure -> failed(merge, liveBytes, failure);
+    Runnable done = () -> finished(merge, roomBytes);
+    Consumer<Exception> failed = failure -> failed(merge, roomBytes, failure);
     if (liveBytes == 0 || !needsFile(kind, rewrite.inputs())) {
       merge.runInline(done, failed);
       return;
     }
     try {
-      merge.runToFile(blobs, () -> closed || host.jobs().isStopped(), done, failed);
+      merge.runToFile(blobs, this::isCancelled, done, failed);
     } catch (DiskFullException full) {
       failed.accept(full);
     }
@@ -177,7 +216,20 @@ public final class Merges {
         : new SegmentRewrite(
             committed.segments().stream().filter(isInput).toList(),
             committed.schema(),
+            reindexing(committed),
             tail::committed);
+  }
+
+  private @Nullable Reindexing reindexing(Manifest committed) {
+    Schema next = committed.nextSchema();
+    return next == null
+        ? null
+        : new Reindexing(
+            committed.schema(), next, host.directory().createScratch(), this::isCancelled);
+  }
+
+  private boolean isCancelled() {
+    return closed || host.jobs().isStopped();
   }
 
   private void finished(Merge merge, long reservedBytes) {
@@ -201,6 +253,12 @@ public final class Merges {
   private void end(Merge merge) {
     merges.remove(merge);
     merge.release();
+  }
+
+  private Set<PartId> freeIds() {
+    Set<PartId> free = stagedIds();
+    merges.forEach(merge -> merge.inputs().forEach(free::remove));
+    return free;
   }
 
   private Set<PartId> stagedIds() {

@@ -5,6 +5,7 @@ import java.io.OutputStream;
 import java.lang.foreign.Arena;
 import java.util.List;
 import tessera.index.segment.PatchSet;
+import tessera.store.file.DataFile;
 import tessera.store.keys.KeyRun;
 import tessera.store.keys.KeyRuns;
 import tessera.store.manifest.Manifest;
@@ -16,6 +17,16 @@ sealed interface Rewrite permits SegmentRewrite, Rewrite.OfKeys {
 
   /** Writes the output's part, or nothing if it would be empty. For a job. */
   void write(OutputStream out, Arena scratch) throws IOException;
+
+  /** The scratch files that {@link #write} uses. */
+  default List<DataFile> spills() {
+    return List.of();
+  }
+
+  /** Whether this state could open the output. */
+  default boolean suits(Manifest staged) {
+    return true;
+  }
 
   /** Copies to the heap what it still needs of the scratch arena, which may then close. */
   default void leaveScratch() {}

@@ -1,5 +1,6 @@
 package tessera.store.merge;
 
+import java.io.FilterOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.lang.foreign.Arena;
@@ -8,13 +9,16 @@ import java.util.List;
 import java.util.function.IntBinaryOperator;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import tessera.index.schema.Schema;
 import tessera.index.segment.Deletes;
 import tessera.index.segment.LiveSegment;
 import tessera.index.segment.PatchSet;
 import tessera.index.segment.Reading;
 import tessera.index.segment.SegmentMerger;
+import tessera.store.file.DataFile;
 import tessera.store.manifest.Manifest;
+import tessera.store.part.Editions;
 import tessera.store.part.StoredSegment;
 
 /**
@@ -25,6 +29,7 @@ import tessera.store.part.StoredSegment;
 final class SegmentRewrite implements Rewrite {
   private final List<StoredSegment> inputs;
   private final Schema schema;
+  private final @Nullable Reindexing next;
   private final Supplier<Manifest> committed;
 
   /** The state of each input that the output accounts for. */
@@ -32,7 +37,12 @@ final class SegmentRewrite implements Rewrite {
 
   private IntBinaryOperator moved = (_, _) -> -1;
 
-  SegmentRewrite(List<StoredSegment> inputs, Schema schema, Supplier<Manifest> committed) {
+  SegmentRewrite(
+      List<StoredSegment> inputs,
+      Schema schema,
+      @Nullable Reindexing next,
+      Supplier<Manifest> committed) {
+    this.next = next;
     this.inputs = inputs;
     this.schema = schema;
     this.committed = committed;
@@ -50,11 +60,28 @@ final class SegmentRewrite implements Rewrite {
     if (isEmpty()) {
       return;
     }
-    SegmentMerger.Moves moves = SegmentMerger.merge(live, schema, out, scratch);
+    Counting first = new Counting(out);
+    SegmentMerger.Moves moves = SegmentMerger.merge(live, schema, first, scratch);
+    if (next != null) {
+      // The same listings in the same rank order, and so at the same positions.
+      SegmentMerger.merge(next.of(inputs, scratch), next.schema(), out, scratch);
+      Editions.finish(out, first.bytes, next.schema());
+    }
     moved = moves::moved;
     List<LiveSegment> now = inputsIn(committed.get());
     StoredSegment.writeTrailer(out, moves.size(), movedDeletes(now), movedPatches(now));
     accounted = now;
+  }
+
+  @Override
+  public List<DataFile> spills() {
+    return next == null ? List.of() : List.of(next.spill());
+  }
+
+  @Override
+  public boolean suits(Manifest staged) {
+    return staged.schema().equals(schema)
+        || (next != null && staged.schema().equals(next.schema()));
   }
 
   @Override
@@ -117,5 +144,25 @@ final class SegmentRewrite implements Rewrite {
       now.get(input).forEachPatchAfter(accounted.get(input).patched(), carry);
     }
     return patches.build();
+  }
+
+  private static final class Counting extends FilterOutputStream {
+    long bytes;
+
+    Counting(OutputStream out) {
+      super(out);
+    }
+
+    @Override
+    public void write(int oneByte) throws IOException {
+      out.write(oneByte);
+      bytes++;
+    }
+
+    @Override
+    public void write(byte[] from, int offset, int length) throws IOException {
+      out.write(from, offset, length);
+      bytes += length;
+    }
   }
 }

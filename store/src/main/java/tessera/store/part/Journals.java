@@ -1,8 +1,10 @@
 package tessera.store.part;
 
+import org.jspecify.annotations.Nullable;
 import tessera.index.segment.CheckedBytes;
 import tessera.index.segment.Deletes;
 import tessera.index.segment.Patches;
 
 /** All that changes about a segment once it is written, and the bytes that it changes. */
-public record Journals(CheckedBytes bytes, Deletes deletes, Patches patches) {}
+public record Journals(
+    CheckedBytes bytes, @Nullable Editions editions, Deletes deletes, Patches patches) {}

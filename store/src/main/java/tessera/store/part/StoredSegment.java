@@ -28,12 +28,13 @@ import tessera.store.file.Stamp;
 /**
  * A segment as one manifest sees it.
  *
- * <p>Its part is the index's segment; then a trailer of what changed while a merge wrote it, which
- * is the deleted positions ({@code i32}) and a {@link PatchSet}; then a {@link Stamp} of: listings,
- * deletes, the length of the patches, the CRC32C of the trailer. With the trailer in the part, a
- * node loads it off the loop, and the merge's record stays small.
+ * <p>Its part is the index's segment, or two {@link Editions} of it; then a trailer of what changed
+ * while a merge wrote it, which is the deleted positions ({@code i32}) and a {@link PatchSet}; then
+ * a {@link Stamp} of: listings, deletes, the length of the patches, the CRC32C of the trailer. With
+ * the trailer in the part, a node loads it off the loop, and the merge's record stays small.
  */
-public record StoredSegment(Part part, Extent extent, LiveSegment live) implements Stored {
+public record StoredSegment(Part part, Extent extent, LiveSegment live, @Nullable Editions editions)
+    implements Stored {
   private static final Stamp FOOTER = new Stamp(0x47535354, 1, 4); // "TSSG"
 
   /** Completes a part whose segment has been written. */
@@ -71,22 +72,52 @@ public record StoredSegment(Part part, Extent extent, LiveSegment live) implemen
     MemorySegment patchBytes = bytes.asSlice((long) trailer.deletes * Integer.BYTES);
     patches.apply(new PatchSet(patchBytes.toArray(ValueLayout.JAVA_BYTE)));
     MemorySegment segment = extent.bytes().asSlice(0, trailer.offset);
-    return new Journals(new CheckedBytes(name, segment), deletes, patches);
+    Editions editions = Editions.of(segment);
+    return new Journals(
+        new CheckedBytes(name, editions == null ? segment : editions.first()),
+        editions,
+        deletes,
+        patches);
   }
 
   /** Opens a part, with what {@link #loadJournals} gave if that was done ahead. */
   public static StoredSegment open(
       Part part, Extent extent, @Nullable Journals loaded, Schema schema) {
     Journals journals = loaded != null ? loaded : readJournals(part.id().name(), extent);
-    Segment segment = Segment.open(journals.bytes(), schema);
+    Editions editions = journals.editions();
+    Segment segment =
+        editions != null && editions.secondIsFor(schema)
+            ? Segment.open(part.id().name(), editions.second(), schema)
+            : Segment.open(journals.bytes(), schema);
     LiveSegment asWritten = new LiveSegment(segment, journals.deletes(), 0, journals.patches(), 0);
-    return new StoredSegment(part, extent, asWritten.newest());
+    return new StoredSegment(part, extent, asWritten.newest(), editions);
   }
 
   /** See {@link CheckedBytes#load}. Any thread, while its file is leased. */
   public StoredSegment load() {
     live.segment().bytes().load(extent.file()::takeMemory);
     return this;
+  }
+
+  /** Whether it has been indexed for a schema that was to follow the one it was written under. */
+  public boolean hasEdition(Schema next) {
+    return editions != null && editions.secondIsFor(next);
+  }
+
+  /**
+   * The same listings, with the same journals, as indexed for a schema that it {@link #hasEdition}
+   * for.
+   */
+  public StoredSegment under(Schema next) {
+    if (editions == null || !editions.secondIsFor(next)) {
+      throw new IllegalStateException(id().name() + " is not indexed for the next schema");
+    }
+    Segment second = Segment.open(id().name(), editions.second(), next);
+    return new StoredSegment(
+        part,
+        extent,
+        new LiveSegment(second, live.deletes(), live.deleted(), live.patches(), live.patched()),
+        editions);
   }
 
   /** Adds to the journal, of which this must see all. Older manifests go on seeing their prefix. */
@@ -107,7 +138,7 @@ public record StoredSegment(Part part, Extent extent, LiveSegment live) implemen
 
   /** This segment, seeing all of its journals. */
   public StoredSegment newest() {
-    return new StoredSegment(part, extent, live.newest());
+    return new StoredSegment(part, extent, live.newest(), editions);
   }
 
   private void requireNewest() {

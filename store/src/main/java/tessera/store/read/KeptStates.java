@@ -264,6 +264,13 @@ public final class KeptStates implements Snapshots {
     }
 
     @Override
+    public long listingsToIndex() {
+      return state.manifest().awaitingNextSchema().stream()
+          .mapToLong(each -> each.live().liveCount())
+          .sum();
+    }
+
+    @Override
     public boolean isRevoked() {
       return state.isRevoked();
     }

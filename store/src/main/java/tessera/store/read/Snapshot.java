@@ -16,6 +16,9 @@ public interface Snapshot extends AutoCloseable {
   /** The configuration that was in force in this state. */
   Config config();
 
+  /** How many of its listings have yet to be indexed for the fields that are being added. */
+  long listingsToIndex();
+
   /**
    * Whether this node has let the state go, so that the reader must close. The snapshot may live
    * on, after a merge or on another node: {@link Snapshots#at} pins it again or says why it cannot.

@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import tessera.index.Refusal;
 import tessera.index.segment.CorruptDataException;
 import tessera.store.file.Host;
@@ -49,11 +50,27 @@ final class Answers {
 
   /** Refuses a request that was not logged, unless an earlier try with its key was. */
   void refuse(Request request, Refusal.Code code, String detail) {
+    refuse(request, code, detail, _ -> true);
+  }
+
+  /** Refuses a batch for what it holds, unless that very batch was logged under an older schema. */
+  void refuseInvalid(Request request, Refusal refusal) {
+    refuse(
+        request,
+        refusal.code(),
+        refusal.detail(),
+        first -> first.digest() == request.batch().digest);
+  }
+
+  private void refuse(
+      Request request, Refusal.Code code, String detail, Predicate<Receipt> counts) {
     RequestKey key = request.batch().key;
     try {
       Optional<Receipt> first = key == null ? Optional.empty() : tail.staged().receipt(key);
-      first.ifPresentOrElse(
-          receipt -> await(request, receipt), () -> send(request.done(), code, detail));
+      first
+          .filter(counts)
+          .ifPresentOrElse(
+              receipt -> await(request, receipt), () -> send(request.done(), code, detail));
     } catch (CorruptDataException damage) {
       host.onDamage().accept(damage);
       send(request.done(), OUTCOME_UNKNOWN, "the primary could not look up the idempotency key");

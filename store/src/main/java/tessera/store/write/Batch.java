@@ -3,6 +3,7 @@ package tessera.store.write;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import tessera.index.Refusal;
 import tessera.index.listing.Numeral;
 import tessera.index.listing.Operation;
 import tessera.index.listing.Operations;
@@ -10,13 +11,15 @@ import tessera.index.schema.Schema;
 import tessera.index.segment.Document;
 import tessera.store.keys.RequestKey;
 
-/** One write request, valid and analysed. */
+/** One write request, analysed, or with the reason why it could not be. */
 public final class Batch {
   final List<Line> lines;
   final @Nullable RequestKey key;
   final long digest;
   final int sizeBytes;
   final Schema schema;
+  final @Nullable Refusal refusal;
+  private final byte[] ndjson;
 
   /**
    * An operation, prepared.
@@ -32,20 +35,34 @@ public final class Batch {
     }
   }
 
-  private Batch(byte[] ndjson, @Nullable String idempotencyKey, Schema schema) {
-    this.lines = prepare(Operations.parse(ndjson, schema), schema);
-    this.key = idempotencyKey == null ? null : RequestKey.of(idempotencyKey);
-    this.digest = idempotencyKey == null ? 0 : RequestKey.digest(ndjson);
+  private Batch(byte[] ndjson, @Nullable RequestKey key, Schema schema) {
+    List<Line> read = List.of();
+    Refusal invalid = null;
+    try {
+      read = prepare(Operations.parse(ndjson, schema), schema);
+    } catch (Refusal why) {
+      invalid = why;
+    }
+    this.lines = read;
+    this.refusal = invalid;
+    this.ndjson = ndjson;
+    this.key = key;
+    this.digest = key == null ? 0 : RequestKey.digest(ndjson);
     this.sizeBytes = ndjson.length;
     this.schema = schema;
   }
 
   /**
-   * Does the slow, stateless part of a write, on any thread. Throws a {@link
-   * tessera.index.Refusal}.
+   * Does the slow, stateless part of a write, on any thread. An invalid batch is refused when it is
+   * submitted, unless it repeats one that an older schema took.
    */
   public static Batch parse(byte[] ndjson, @Nullable String idempotencyKey, Schema schema) {
-    return new Batch(ndjson, idempotencyKey, schema);
+    return new Batch(ndjson, idempotencyKey == null ? null : RequestKey.of(idempotencyKey), schema);
+  }
+
+  /** The same request, parsed for another schema. */
+  Batch under(Schema other) {
+    return new Batch(ndjson, key, other);
   }
 
   private static List<Line> prepare(List<Operation> operations, Schema schema) {

@@ -42,6 +42,7 @@ public final class EpochWriter implements Writer {
   private final Flusher flusher;
   private final Merges merges;
   private final Reconfigurer reconfigurer;
+  private final Rereading rereading;
   private boolean forcingReclaims;
   private Phase phase = Phase.WAITING;
   private Edit.@Nullable Group unloggedGroup;
@@ -58,6 +59,7 @@ public final class EpochWriter implements Writer {
     this.flusher = new Flusher(host, tail, answers, () -> servedMillis, this::advance);
     this.merges = new Merges(host, tail, blobs, this::advance);
     this.reconfigurer = new Reconfigurer(host, tail, clusterId);
+    this.rereading = new Rereading(host, tail, answers, this::submit);
     host.jobs().after(TICK, this::tick);
   }
 
@@ -78,7 +80,9 @@ public final class EpochWriter implements Writer {
           .later(
               () -> done.accept(new WriteOutcome.Refused(UNAVAILABLE, "the primary has changed")));
     } else if (batch.schema.fingerprint() != tail.staged().schema().fingerprint()) {
-      throw new IllegalArgumentException("the batch was parsed for another schema");
+      rereading.add(request);
+    } else if (batch.refusal != null) {
+      answers.refuseInvalid(request, batch.refusal);
     } else if (phase == Phase.WAITING) {
       answers.refuse(request, UNAVAILABLE, "the primary is still taking over");
     } else if (host.room().isShort()) {
@@ -111,6 +115,7 @@ public final class EpochWriter implements Writer {
     return phase == Phase.CLOSED
         || (flusher.isEmpty()
             && reconfigurer.isEmpty()
+            && rereading.isEmpty()
             && tail.committed().seq() == tail.staged().seq());
   }
 
@@ -177,6 +182,7 @@ public final class EpochWriter implements Writer {
     if (phase != Phase.CLOSED) {
       phase = Phase.CLOSED;
       flusher.refuseAll("the primary has changed");
+      rereading.close();
       answers.close();
       reconfigurer.close();
       merges.close();
@@ -193,6 +199,7 @@ public final class EpochWriter implements Writer {
     committedSinceTick = true;
     answers.release();
     reconfigurer.release();
+    rereading.advance();
     planMerges();
     advance();
   }
@@ -204,6 +211,9 @@ public final class EpochWriter implements Writer {
     }
     merges.logReady();
     reconfigurer.logQueued();
+    if (reconfigurer.logNextSchema()) {
+      flusher.takeAll().forEach(rereading::add);
+    }
     if (tail.isSound()) {
       flusher.flushIfDue();
     } else {

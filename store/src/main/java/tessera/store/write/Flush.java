@@ -23,6 +23,7 @@ import tessera.index.Refusal;
 import tessera.index.listing.Listing;
 import tessera.index.listing.Numeral;
 import tessera.index.listing.Operation;
+import tessera.index.schema.Schema;
 import tessera.index.segment.Document;
 import tessera.index.segment.IdFinder;
 import tessera.index.segment.LiveSegment;
@@ -35,6 +36,7 @@ import tessera.store.keys.Receipt;
 import tessera.store.keys.RequestKey;
 import tessera.store.log.Edit;
 import tessera.store.manifest.Manifest;
+import tessera.store.part.Editions;
 import tessera.store.part.Part;
 import tessera.store.part.PartId;
 import tessera.store.part.StoredSegment;
@@ -239,6 +241,16 @@ final class Flush {
     byte[] segment = SegmentBuilder.build(documents, base.schema());
     ByteArrayOutputStream part = new ByteArrayOutputStream(segment.length + 64);
     part.write(segment);
+    Schema next = base.nextSchema();
+    if (next != null) {
+      part.write(
+          SegmentBuilder.build(
+              documents.stream()
+                  .map(each -> Document.of(each.listing().under(next), next))
+                  .toList(),
+              next));
+      Editions.finish(part, segment.length, next);
+    }
     StoredSegment.writeTrailer(part, documents.size(), IntStream.empty(), PatchSet.EMPTY);
     return part.toByteArray();
   }

@@ -95,9 +95,16 @@ final class Flusher {
     if (running != null) {
       running.refuse(why);
     }
+    takeAll().forEach(request -> answers.refuse(request, UNAVAILABLE, why));
+  }
+
+  /** Gives back all that is queued. */
+  List<Request> takeAll() {
+    List<Request> all = new ArrayList<>();
     while (!queue.isEmpty()) {
-      take().forEach(request -> answers.refuse(request, UNAVAILABLE, why));
+      all.addAll(take());
     }
+    return all;
   }
 
   private void onTimer() {

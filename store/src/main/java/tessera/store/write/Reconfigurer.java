@@ -58,6 +58,28 @@ final class Reconfigurer {
     release();
   }
 
+  /**
+   * Puts the next schema in force if every segment has an edition for it, and says whether it did.
+   * Call it between flushes.
+   */
+  boolean logNextSchema() {
+    Manifest staged = tail.staged();
+    if (staged.nextSchema() == null
+        || !tail.isSound()
+        || !staged.awaitingNextSchema().isEmpty()
+        || !staged.config().equals(tail.committed().config())) {
+      return false;
+    }
+    try {
+      tail.append(new Edit.Configure(staged.config().underNextSchema(staged.seq() + 1)), List.of());
+    } catch (DiskFullException evenWithBallast) {
+      return false;
+    }
+    LOG.info(
+        "Every listing is indexed for the new fields, which come in snapshot {}", staged.seq() + 1);
+    return true;
+  }
+
   /** Answers all whose record is now committed. */
   void release() {
     Manifest committed = tail.committed();

@@ -20,11 +20,13 @@ public final class Checker {
   private final Rules rules;
   private final int threads;
   private final Findings findings = new Findings();
+  private final Oracle oracle;
 
   private Checker(History history, Rules rules, int threads) {
     this.history = history;
     this.rules = rules;
     this.threads = threads;
+    this.oracle = new Oracle(rules.schema(), history.schemaChanges());
   }
 
   /** Runs on the calling thread alone, and gives equal verdicts for equal histories. */
@@ -40,7 +42,7 @@ public final class Checker {
   private Verdict run() {
     List<Write> writes = history.writes();
     List<Read> reads = history.reads();
-    Commits commits = new Commits(writes, findings);
+    Commits commits = new Commits(writes, history.schemaChanges().keySet(), findings);
     Handles handles = new Handles(writes, reads);
     commits.checkOrder(reads);
     checkTerms(writes, reads, commits, handles);
@@ -63,7 +65,7 @@ public final class Checker {
     Forms forms = new Forms(findings);
     Freshness freshness = new Freshness(reads, history.restarts(), rules, commits, findings);
     Pins pins = new Pins(reads, history.faults(), rules, commits, findings);
-    forms.checkWrites(writes);
+    forms.checkWrites(writes, batch -> !oracle.fits(oracle.prepare(batch.body()), Long.MAX_VALUE));
     forEach(
         reads,
         read -> {
@@ -83,7 +85,7 @@ public final class Checker {
   }
 
   private Contents replay(Commits commits, Handles handles) {
-    Oracle oracle = new Oracle(rules.schema());
+
     Contents contents = new Contents(oracle, handles, findings);
     for (List<Commit> window :
         commits.gapless().stream()
@@ -96,6 +98,7 @@ public final class Checker {
         contents.apply(window.get(i), batches.get(i));
       }
     }
+    oracle.skipTo(commits.gaplessSeq());
     return contents;
   }
 

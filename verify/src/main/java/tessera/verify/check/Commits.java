@@ -10,7 +10,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.TreeMap;
 import tessera.verify.history.Read;
 import tessera.verify.history.SentBatch;
@@ -31,17 +33,19 @@ final class Commits {
   private final NavigableMap<Long, Long> newestSeqByAckNanos = new TreeMap<>();
   private final List<SentBatch> unresolved = new ArrayList<>();
   private final List<Commit> gapless = new ArrayList<>();
+  private final Set<Long> configSeqs;
+  private long gaplessSeq;
 
-  Commits(List<Write> writes, Findings findings) {
+  /** {@code configSeqs} went to changes of the configuration. */
+  Commits(List<Write> writes, Set<Long> configSeqs, Findings findings) {
+    this.configSeqs = configSeqs;
     this.findings = findings;
     writes.stream()
         .sorted(Comparator.comparingLong(write -> write.call().receivedNanos()))
         .collect(groupingBy(Write::batch, LinkedHashMap::new, toList()))
         .forEach(this::resolve);
-    for (Commit commit : bySeq.values()) {
-      if (commit.seq() == gapless.size() + 1) {
-        gapless.add(commit);
-      }
+    while (bySeq.containsKey(gaplessSeq + 1) || configSeqs.contains(gaplessSeq + 1)) {
+      Optional.ofNullable(bySeq.get(++gaplessSeq)).ifPresent(gapless::add);
     }
     long firstAckOfAnyLater = Long.MAX_VALUE;
     for (Commit commit : bySeq.descendingMap().values()) {
@@ -57,6 +61,11 @@ final class Commits {
     return gapless;
   }
 
+  /** The last seq before the first gap. */
+  long gaplessSeq() {
+    return gaplessSeq;
+  }
+
   /** The greatest seq acknowledged strictly before then, or 0. */
   long newestAckedBefore(long nanos) {
     Map.Entry<Long, Long> entry = newestSeqByAckNanos.lowerEntry(nanos);
@@ -65,7 +74,15 @@ final class Commits {
 
   /** The earliest that a snapshot can have stopped being the newest; empty if it still is. */
   OptionalLong supersededNanos(long snapshot) {
-    Commit next = bySeq.get(snapshot + 1);
+    // Nobody sends a new schema at any one time, so it may follow the batch before it at once.
+    long nextSeq = snapshot + 1;
+    while (configSeqs.contains(nextSeq)) {
+      nextSeq--;
+    }
+    if (nextSeq == 0) {
+      return OptionalLong.of(Long.MIN_VALUE / 2);
+    }
+    Commit next = bySeq.get(nextSeq);
     if (next != null) {
       return OptionalLong.of(next.earliestNanos());
     }
@@ -99,7 +116,7 @@ final class Commits {
                   .formatted(sighting.seq(), commit.seq(), commit.firstAck()));
         }
       }
-      if (seen <= gapless.size() && sighting.seq() > gapless.size()) {
+      if (seen <= gaplessSeq && sighting.seq() > gaplessSeq) {
         reportGap(sighting.where(), sighting.seq());
       }
       seen = sighting.seq();
@@ -107,7 +124,7 @@ final class Commits {
   }
 
   private void reportGap(Object where, long seq) {
-    String gap = "named seq " + seq + ", but no batch was given seq " + (gapless.size() + 1);
+    String gap = "named seq " + seq + ", but no batch was given seq " + (gaplessSeq + 1);
     if (unresolved.isEmpty()) {
       findings.add(Promise.ONE_ORDER, where, gap);
     } else {
@@ -138,7 +155,7 @@ final class Commits {
         unrefused.stream().mapToLong(write -> write.call().sentNanos()).min().orElseThrow();
     Commit commit = new Commit(first.answer().seq(), first, earliestNanos);
     Commit rival = bySeq.putIfAbsent(commit.seq(), commit);
-    if (rival != null || commit.seq() < 1) {
+    if (rival != null || commit.seq() < 1 || configSeqs.contains(commit.seq())) {
       Object holder = Objects.requireNonNullElse(rival, "no batch");
       findings.add(
           Promise.ONE_ORDER, first, "got seq " + commit.seq() + ", which is for " + holder);

@@ -36,6 +36,10 @@ final class Contents {
   }
 
   void apply(Commit commit, Oracle.Prepared batch) {
+    if (!oracle.fits(batch, commit.seq())) {
+      findings.add(
+          Promise.WELL_FORMED, commit.firstAck(), "was saved with a value that the schema refuses");
+    }
     List<String> missing = oracle.apply(batch, commit.seq());
     JsonNode claimed = commit.firstAck().answer().json().path("missing");
     if (!claimed.isArray()

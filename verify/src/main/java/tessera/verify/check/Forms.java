@@ -7,6 +7,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tessera.verify.history.Answer;
@@ -34,7 +35,8 @@ record Forms(Findings findings) {
       Set.of("overloaded", "lagging", "snapshot_expired");
   private static final Pattern URL_SAFE = Pattern.compile("[A-Za-z0-9._~-]+");
 
-  void checkWrites(List<Write> writes) {
+  /** A batch that is {@code outgrown} was valid at first, and is not under the last schema. */
+  void checkWrites(List<Write> writes, Predicate<SentBatch> outgrown) {
     Map<String, SentBatch> committedByKey = new HashMap<>();
     Set<@Nullable String> sharedKeys = new HashSet<>();
     Map<String, SentBatch> firstByKey = new HashMap<>();
@@ -57,7 +59,7 @@ record Forms(Findings findings) {
       boolean fits =
           switch (code) {
             case "" -> valid;
-            case "invalid_request", "too_large" -> !valid;
+            case "invalid_request", "too_large" -> !valid || outgrown.test(write.batch());
             case "key_reused" -> sharedKeys.contains(write.batch().key());
             default -> ANY_WRITE_MAY_GET.contains(code);
           };

@@ -1,8 +1,11 @@
 package tessera.verify.history;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.stream.Collectors;
+import tessera.index.schema.Schema;
 
 /**
  * Every write that a cluster was ever sent, any of its reads, and what was done to it.
@@ -17,6 +20,10 @@ public final class History {
   /** A time in which some process or link was dead, paused, slow or cut. */
   public record Fault(long fromNanos, long toNanos) {}
 
+  /** A wider schema came into force, and took this seq. */
+  public record SchemaChange(long seq, Schema schema) {}
+
+  private final Queue<SchemaChange> schemaChanges = new ConcurrentLinkedQueue<>();
   private final Queue<Write> writes = new ConcurrentLinkedQueue<>();
   private final Queue<Read> reads = new ConcurrentLinkedQueue<>();
   private final Queue<Restart> restarts = new ConcurrentLinkedQueue<>();
@@ -39,6 +46,17 @@ public final class History {
   /** Excuses the primary for not hearing that a snapshot was in use. It excuses nothing else. */
   public void add(Fault fault) {
     faults.add(fault);
+  }
+
+  public void add(SchemaChange change) {
+    schemaChanges.add(change);
+  }
+
+  /** Each later schema, under its seq. */
+  public Map<Long, Schema> schemaChanges() {
+    return schemaChanges.stream()
+        .distinct()
+        .collect(Collectors.toMap(SchemaChange::seq, SchemaChange::schema));
   }
 
   public List<Write> writes() {

@@ -54,6 +54,7 @@ final class Item {
       if (!value.isNull()) {
         schema
             .field(name)
+            .filter(field -> Fit.fits(field, value))
             .ifPresentOrElse(
                 field -> cells[field.ordinal()] = vocabulary.cell(field, value),
                 () -> unindexed.put(name, value));
@@ -80,6 +81,11 @@ final class Item {
 
   @Nullable Cell cell(Field field) {
     return cellsByOrdinal[field.ordinal()];
+  }
+
+  /** Whether it has a value that this schema would refuse. */
+  boolean hasMisfit(Schema under) {
+    return unindexed.keySet().stream().anyMatch(name -> under.field(name).isPresent());
   }
 
   Stream<Cell> cells() {

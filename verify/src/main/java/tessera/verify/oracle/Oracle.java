@@ -34,7 +34,12 @@ public final class Oracle {
 
   private record Line(String verb, List<String> names, Item members) {}
 
-  private final Schema schema;
+  /**
+   * The widest, for which every listing is analysed. A read uses the fields of its own snapshot.
+   */
+  private final Schema widest;
+
+  private final NavigableMap<Long, Schema> schemas = new TreeMap<>();
   private final Vocabulary vocabulary = new Vocabulary();
   private final Map<String, Versions> byId = new HashMap<>();
   private final List<Versions> byNumber = new ArrayList<>();
@@ -42,7 +47,28 @@ public final class Oracle {
   private long seq;
 
   public Oracle(Schema schema) {
-    this.schema = schema;
+    this(schema, Map.of());
+  }
+
+  /** {@code wider} has each later schema under the seq at which it came into force. */
+  public Oracle(Schema first, Map<Long, Schema> wider) {
+    schemas.put(0L, first);
+    schemas.putAll(wider);
+    widest = schemas.lastEntry().getValue();
+  }
+
+  public Schema schemaAt(long snapshot) {
+    return Objects.requireNonNull(schemas.floorEntry(snapshot)).getValue();
+  }
+
+  /** Whether the schema of this snapshot takes every value in the batch. */
+  public boolean fits(Prepared batch, long snapshot) {
+    return batch.lines.stream().noneMatch(line -> line.members().hasMisfit(schemaAt(snapshot)));
+  }
+
+  /** Passes over seqs that went to changes of the configuration. */
+  public void skipTo(long laterSeq) {
+    seq = Math.max(seq, laterSeq);
   }
 
   /** The seq of the last batch applied; 0 before the first. */
@@ -117,6 +143,7 @@ public final class Oracle {
   }
 
   private Search prepareSearch(long snapshot, JsonNode request) {
+    Schema schema = schemaAt(snapshot);
     return new Search(
         request,
         schema,
@@ -125,6 +152,7 @@ public final class Oracle {
   }
 
   private Selection selection(long snapshot, JsonNode request) {
+    Schema schema = schemaAt(snapshot);
     Map.Entry<Long, JsonNode> rules = synonymsBySeq.floorEntry(snapshot);
     return new Selection(
         request, rules == null ? MissingNode.getInstance() : rules.getValue(), schema, vocabulary);
@@ -136,7 +164,7 @@ public final class Oracle {
     return new Line(
         operation.getKey(),
         List.copyOf(object.propertyNames()),
-        Item.of(object, schema, vocabulary));
+        Item.of(object, widest, vocabulary));
   }
 
   private void addVersion(Item written, @Nullable Item result) {

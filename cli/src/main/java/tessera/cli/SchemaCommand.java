@@ -1,0 +1,171 @@
+package tessera.cli;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.time.Duration;
+import java.util.Locale;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+import tessera.client.NodeClient;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.JsonNodeFactory;
+import tools.jackson.databind.node.ObjectNode;
+
+@Command(
+    name = "schema",
+    description = "Show the schema of a running cluster, or add a field to it.",
+    synopsisSubcommandLabel = "COMMAND",
+    subcommands = {SchemaCommand.Show.class, SchemaCommand.Add.class, SchemaCommand.Cancel.class})
+final class SchemaCommand {
+  private SchemaCommand() {}
+
+  @Command(name = "show", description = "Print the schema in force, as a schema file.")
+  static final class Show implements Callable<Integer> {
+    @Mixin Target target;
+    @Spec CommandSpec spec;
+
+    @Override
+    public Integer call() throws IOException {
+      JsonNode config = target.ask(NodeClient::config);
+      spec.commandLine().getOut().println(config.path("schema").toPrettyString());
+      if (config.hasNonNull("adding")) {
+        spec.commandLine().getErr().println(progress(config));
+      }
+      return 0;
+    }
+  }
+
+  @Command(
+      name = "add",
+      sortOptions = false,
+      description = {
+        "Add a field, and wait until every listing is indexed for it.",
+        "A value that a listing already has, and that does not fit the type, stays stored and is not indexed."
+      })
+  static final class Add implements Callable<Integer> {
+    private static final Duration POLL = Duration.ofMillis(250);
+    private static final Duration REPORT = Duration.ofSeconds(5);
+    private static final Duration PATIENCE = Duration.ofMinutes(1);
+
+    @Parameters(paramLabel = "NAME", description = "The member of a listing that is to be indexed.")
+    String name;
+
+    @Option(
+        names = "--type",
+        required = true,
+        paramLabel = "TYPE",
+        description = "text, keyword, decimal, integer, time or number.")
+    String type;
+
+    @Option(names = "--places", paramLabel = "N", description = "The decimal places of a decimal.")
+    @Nullable Integer places;
+
+    @Option(
+        names = "--searched",
+        description = "Have q look in a keyword. It always does in a text.")
+    boolean searched;
+
+    @Option(names = "--headline", description = "Put listings first that match in it.")
+    boolean headline;
+
+    @Option(
+        names = "--no-wait",
+        description = "Return at once. Fields that are added meanwhile come together.")
+    boolean noWait;
+
+    @Mixin Target target;
+    @Spec CommandSpec spec;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+      target.ask(client -> client.addFields(request()));
+      PrintWriter out = spec.commandLine().getOut();
+      if (noWait) {
+        out.println(name + " is being added; 'tessera schema show' says how far that is.");
+      } else {
+        out.println(
+            name + " can be queried from snapshot " + await(out).path("schema_since") + " on.");
+      }
+      return 0;
+    }
+
+    private String request() {
+      ObjectNode request = JsonNodeFactory.instance.objectNode();
+      ObjectNode definition = request.putObject("fields").putObject(name).put("type", type);
+      if (places != null) {
+        definition.put("places", places);
+      }
+      if (searched) {
+        definition.put("searched", true);
+      }
+      if (headline) {
+        definition.put("headline", true);
+      }
+      return request.toString();
+    }
+
+    /**
+     * Outlasts a takeover or a restart of the node. The request takes no seq, so no token can say
+     * when this node has heard of it: for a while, not finding the field means nothing.
+     */
+    private JsonNode await(PrintWriter out) throws InterruptedException {
+      long shownNanos = System.nanoTime() - REPORT.toNanos();
+      String silence = "";
+      boolean seen = false;
+      for (long seenNanos = System.nanoTime();
+          System.nanoTime() - seenNanos < PATIENCE.toNanos();
+          Thread.sleep(POLL)) {
+        JsonNode config;
+        try {
+          config = target.ask(NodeClient::config);
+        } catch (IOException | Failure failure) {
+          silence = Failure.describe(failure) + "; the cluster goes on adding the field";
+          continue;
+        }
+        if (config.path("schema").path("fields").has(name)) {
+          return config;
+        }
+        silence = name + " is no longer being added: someone has cancelled it";
+        if (config.path("adding").path("fields").has(name)) {
+          seen = true;
+          seenNanos = System.nanoTime();
+          if (seenNanos - shownNanos >= REPORT.toNanos()) {
+            out.println(progress(config));
+            shownNanos = seenNanos;
+          }
+        } else if (seen) {
+          break;
+        }
+      }
+      throw new Failure(silence);
+    }
+  }
+
+  @Command(name = "cancel", description = "Give up the fields that are still being added.")
+  static final class Cancel implements Callable<Integer> {
+    @Mixin Target target;
+    @Spec CommandSpec spec;
+
+    @Override
+    public Integer call() throws IOException {
+      target.ask(NodeClient::cancelFields);
+      spec.commandLine().getOut().println("No field is being added.");
+      return 0;
+    }
+  }
+
+  private static String progress(JsonNode config) {
+    JsonNode adding = config.path("adding");
+    return String.format(
+        Locale.ROOT,
+        "Adding %s: %,d listings are left to index.",
+        String.join(", ", adding.path("fields").propertyNames()),
+        adding.path("listings_left").asLong());
+  }
+}

@@ -1,0 +1,48 @@
+package tessera.sim.cluster;
+
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import tessera.cluster.group.Roster;
+import tessera.index.schema.Schema;
+import tessera.store.Config;
+import tessera.store.log.Epoch;
+
+/** Every node changes its schema at the same snapshot, until a forced recovery gives some up. */
+final class OneSchema implements Invariant {
+  private final Cluster cluster;
+  private final NavigableMap<Long, String> bySeq = new TreeMap<>();
+  private boolean forced;
+
+  OneSchema(Cluster cluster) {
+    this.cluster = cluster;
+  }
+
+  Map<Long, Schema> changes() {
+    Map<Long, Schema> changes = new TreeMap<>();
+    bySeq.tailMap(0L, false).forEach((seq, schema) -> changes.put(seq, Schema.parse(schema)));
+    return changes;
+  }
+
+  @Override
+  public void afterTask(Machine machine) {
+    Config config = machine.store().config().orElse(null);
+    if (config == null || forced) {
+      return;
+    }
+    if (bySeq.putIfAbsent(config.schemaSince(), config.schema()) == null
+        && config.schemaSince() > 0) {
+      cluster.world().coverage().count("schemas widened");
+    }
+    long seq = machine.store().snapshots().newestSeq();
+    if (!config.schema().equals(Objects.requireNonNull(bySeq.floorEntry(seq)).getValue())) {
+      throw cluster.stuck("%s has another schema in snapshot %d".formatted(machine, seq));
+    }
+  }
+
+  @Override
+  public void afterRoster(Roster roster) {
+    forced |= roster.forcedIn().isAfter(Epoch.NONE);
+  }
+}

@@ -1,0 +1,166 @@
+package tessera.sim.scenario;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+import static tessera.sim.cluster.Cluster.carrying;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import tessera.cluster.ReadTerms;
+import tessera.cluster.env.Message.Chunk;
+import tessera.index.Refusal.Code;
+import tessera.sim.cluster.Machine;
+import tessera.sim.probe.Reader;
+import tessera.store.Blob;
+import tessera.store.Config;
+import tessera.store.ConfigChange;
+import tessera.store.Token;
+import tessera.store.env.Loop.Lane;
+import tessera.store.read.Snapshot;
+import tessera.store.write.WriteOutcome;
+import tessera.store.write.WriteOutcome.Refused;
+import tessera.store.write.WriteOutcome.Saved;
+import tessera.verify.oracle.Json;
+
+/** A field comes into force at one snapshot, and no answer changes before. */
+class SchemaTest extends Scenario {
+  private static final String COLOUR = "{\"colour\":{\"type\":\"text\"}}";
+  private static final String WEIGHT = "{\"weight\":{\"type\":\"integer\"}}";
+  private static final String RED = "{\"q\":\"red\"}";
+
+  @Test
+  void wordsOfANewFieldAreFoundFromOneSnapshotOnAndNotBefore() {
+    start(4);
+    writeFor(ofSeconds(1));
+    write("old", "{'put':{'id':'old','colour':'red'}}");
+    // One large segment cannot be copied, so all the others get their second edition first.
+    var chunks = drop(carrying(Chunk.class));
+    cluster.await(cluster.addFields(r, COLOUR));
+    Token before = ((Saved) write("new", "{'put':{'id':'new','colour':'red'}}")).token();
+    cluster.runFor(ofSeconds(1));
+    assertThat(chunks.caught()).isPositive();
+    assertThat(config().nextSchema()).as("the schema that waits for a segment").isNotNull();
+
+    chunks.lift();
+    cluster.awaitHealthy();
+
+    assertThat(config().schemaSince()).isEqualTo(before.seq() + 1);
+    for (Machine machine : cluster.machines()) {
+      assertThat(ids(machine, at(before), RED)).isEmpty();
+      assertThat(ids(machine, ReadTerms.NEWEST, RED)).containsExactly("new", "old");
+    }
+  }
+
+  @Test
+  void aValueThatDoesNotFitStaysStoredAndCountsAsAbsent() {
+    start(3);
+    write("a", "{'put':{'id':'a','weight':'heavy','stock':1}}\n{'put':{'id':'b','weight':7}}");
+    cluster.await(cluster.addFields(p, WEIGHT));
+    cluster.awaitHealthy();
+
+    write("patch", "{'patch':{'id':'a','title':'anvil'}}\n{'patch':{'id':'b','weight':8}}");
+    cluster.awaitHealthy();
+
+    assertThat(ids(s1, ReadTerms.NEWEST, "{\"filter\":{\"weight\":{\"gt\":7}}}"))
+        .containsExactly("b");
+    try (Snapshot newest = cluster.read(s1, ReadTerms.NEWEST)) {
+      assertThat(new Reader().get(newest.index(), "a").orElseThrow().path("weight").stringValue())
+          .isEqualTo("heavy");
+    }
+    assertThat(refusalOf(write("again", "{'put':{'id':'c','weight':'light'}}")))
+        .isEqualTo(Code.INVALID_REQUEST);
+  }
+
+  @Test
+  void aRepeatOfABatchThatNoLongerFitsGetsItsFirstAnswer() {
+    start(3);
+    String batch = "{'put':{'id':'a','weight':'heavy'}}";
+    WriteOutcome first = write("key", batch);
+    cluster.await(cluster.addFields(p, WEIGHT));
+    cluster.awaitHealthy();
+
+    assertThat(write("key", batch)).as("the answer to a repeat").isEqualTo(first);
+  }
+
+  @Test
+  void aBatchThatWasParsedForTheOldSchemaIsParsedAgain() {
+    start(3);
+    p.loop().stall(Lane.PARSE);
+    CompletableFuture<WriteOutcome> fitting = send("one", "{'put':{'id':'a','weight':7}}");
+    CompletableFuture<WriteOutcome> misfit = send("two", "{'put':{'id':'b','weight':'heavy'}}");
+    cluster.await(cluster.addFields(p, WEIGHT));
+    cluster.awaitHealthy();
+
+    p.loop().unstall(Lane.PARSE);
+
+    assertThat(cluster.await(fitting)).isInstanceOf(Saved.class);
+    assertThat(refusalOf(cluster.await(misfit))).isEqualTo(Code.INVALID_REQUEST);
+    assertThat(ids(p, ReadTerms.NEWEST, "{\"filter\":{\"weight\":7}}")).containsExactly("a");
+  }
+
+  @Test
+  void theWorkGoesOnAfterEveryNodeHasLostPowerAndLeavesNoSecondEditions() {
+    start(3);
+    writeFor(ofSeconds(2));
+    write("old", "{'put':{'id':'old','colour':'red'}}");
+    cluster.runFor(A_WHILE);
+    long bytes = largeBytes();
+    p.loop().stall(Lane.MERGE);
+    cluster.await(cluster.addFields(p, COLOUR));
+    write("new", "{'put':{'id':'new','colour':'red'}}");
+
+    cluster.machines().forEach(Machine::cutPower);
+    recover();
+    cluster.runFor(A_WHILE);
+
+    assertThat(ids(s2, ReadTerms.NEWEST, RED)).containsExactly("new", "old");
+    assertThat(largeBytes()).isLessThan(bytes * 3 / 2);
+  }
+
+  @Test
+  void aFieldThatIsCancelledNeverComesAndOneInForceCannotChange() {
+    start(3);
+    p.loop().stall(Lane.MERGE);
+    cluster.await(cluster.addFields(p, COLOUR));
+    write("new", "{'put':{'id':'new','colour':'red'}}");
+
+    cluster.await(p.call(service -> service.reconfigure(new ConfigChange.CancelFields())));
+    recover();
+
+    assertThat(ids(s1, ReadTerms.NEWEST, RED)).isEmpty();
+    assertThat(config().schemaSince()).isZero();
+    assertThat(
+            ((Refused) cluster.await(cluster.addFields(s1, "{\"stock\":{\"type\":\"text\"}}")))
+                .detail())
+        .contains("stock", "cannot be changed");
+  }
+
+  private Config config() {
+    return cluster.primary().store().config().orElseThrow();
+  }
+
+  private long largeBytes() {
+    return s1.store().largeBlobs().stream().mapToLong(Blob::lengthBytes).sum();
+  }
+
+  private CompletableFuture<WriteOutcome> send(String key, String lines) {
+    return cluster
+        .primary()
+        .call(service -> service.write(lines.replace('\'', '"').getBytes(UTF_8), key));
+  }
+
+  private WriteOutcome write(String key, String lines) {
+    return cluster.await(send(key, lines));
+  }
+
+  private List<String> ids(Machine machine, ReadTerms terms, String query) {
+    try (Snapshot snapshot = cluster.read(machine, terms)) {
+      return new Reader()
+          .search(snapshot.index(), Json.parse(query))
+          .path("hits")
+          .findValuesAsString("id");
+    }
+  }
+}

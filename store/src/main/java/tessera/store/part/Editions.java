@@ -1,0 +1,44 @@
+package tessera.store.part;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.lang.foreign.MemorySegment;
+import org.jspecify.annotations.Nullable;
+import tessera.index.schema.Schema;
+import tessera.store.file.Stamp;
+
+/**
+ * The same listings indexed twice, at the same positions: for the schema in force when they were
+ * written, and for the one that was to follow. Deletes and patches name positions, so one journal
+ * serves both, and a snapshot changes schema by reading the other edition.
+ *
+ * <pre>
+ * editions = segment segment stamp(the length of the first, the fingerprint of the second's schema)
+ * </pre>
+ */
+public record Editions(MemorySegment first, MemorySegment second, long secondSchema) {
+  private static final Stamp FOOTER = new Stamp(0x44455354, 1, 2); // "TSED"
+
+  /** Ends the two segments that have just been written. */
+  public static void finish(OutputStream out, long firstBytes, Schema second) throws IOException {
+    out.write(FOOTER.encode(firstBytes, second.fingerprint()));
+  }
+
+  /** Null if the bytes are just one segment. */
+  static @Nullable Editions of(MemorySegment bytes) {
+    long end = bytes.byteSize() - FOOTER.sizeBytes();
+    return FOOTER
+        .decodeFooter(bytes)
+        .map(
+            footer ->
+                new Editions(
+                    bytes.asSlice(0, footer[0]),
+                    bytes.asSlice(footer[0], end - footer[0]),
+                    footer[1]))
+        .orElse(null);
+  }
+
+  boolean secondIsFor(Schema schema) {
+    return secondSchema == schema.fingerprint();
+  }
+}
