@@ -1,5 +1,7 @@
 package tessera.store.merge;
 
+import static java.util.stream.Collectors.toSet;
+
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -94,6 +96,11 @@ public final class Merges {
   /** Whether so many parts await merging that writes must wait. */
   public boolean isBehind() {
     return behind;
+  }
+
+  /** The parts that are being merged. */
+  public Set<PartId> inputs() {
+    return merges.stream().flatMap(merge -> merge.inputs().stream()).collect(toSet());
   }
 
   public List<Blob> offers() {
@@ -257,7 +264,7 @@ public final class Merges {
 
   private Set<PartId> freeIds() {
     Set<PartId> free = stagedIds();
-    merges.forEach(merge -> merge.inputs().forEach(free::remove));
+    free.removeAll(inputs());
     return free;
   }
 

@@ -157,9 +157,9 @@ public final class EpochWriter implements Writer {
             });
   }
 
-  /** The segments that are being merged. */
+  /** The parts that are being merged. */
   public Set<PartId> merging() {
-    return Set.of();
+    return merges.inputs();
   }
 
   /** A limit that binds does so at every tick, so only the first reclaim of a spell is logged. */
