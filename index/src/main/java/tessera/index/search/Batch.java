@@ -1,8 +1,11 @@
 package tessera.index.search;
 
 import java.util.Arrays;
+import org.apache.lucene.util.ArrayUtil;
+import org.apache.lucene.util.BytesRefBuilder;
+import org.apache.lucene.util.IntsRefBuilder;
 import org.jspecify.annotations.Nullable;
-import tessera.index.segment.Prefetcher;
+import tessera.index.segment.KeywordColumn;
 
 /** The positions being worked on, and room for the work. One search or export uses it at a time. */
 final class Batch {
@@ -19,7 +22,9 @@ final class Batch {
 
   final long[] bits = new long[CAPACITY / Long.SIZE];
 
-  final Prefetcher prefetcher = new Prefetcher();
+  final IntsRefBuilder ordinals = new IntsRefBuilder();
+  final BytesRefBuilder value = new BytesRefBuilder();
+  private long[] codes = {};
 
   private @Nullable Aside aside;
 
@@ -28,6 +33,13 @@ final class Batch {
       aside = new Aside();
     }
     return aside;
+  }
+
+  /** The code of each ordinal, in an array that the next call overwrites. */
+  long[] codes(KeywordColumn column, int[] of, int ordinalCount) {
+    codes = ArrayUtil.growNoCopy(codes, ordinalCount);
+    column.codes(of, ordinalCount, codes, value);
+    return codes;
   }
 
   static int nextWant(int want) {

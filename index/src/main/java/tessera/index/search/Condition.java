@@ -6,9 +6,8 @@ import java.util.List;
 import java.util.Set;
 import org.apache.lucene.util.BytesRef;
 import tessera.index.schema.Field;
-import tessera.index.segment.Postings;
-import tessera.index.segment.Segment;
 import tessera.index.segment.Term;
+import tessera.index.segment.ValueCode;
 
 /** One entry of {@code filter} or {@code exclude}. It holds if a listing has any of its values. */
 sealed interface Condition {
@@ -18,7 +17,11 @@ sealed interface Condition {
 
   void addTo(Fingerprint fingerprint);
 
-  record Ids(Field field, Set<BytesRef> ids) implements Condition {
+  record Ids(Field field, Set<BytesRef> ids, List<byte[]> arrays) implements Condition {
+    Ids(Field field, Set<BytesRef> ids) {
+      this(field, ids, ids.stream().map(id -> BytesRef.deepCopyOf(id).bytes).toList());
+    }
+
     @Override
     public int valueCount() {
       return ids.size();
@@ -30,9 +33,21 @@ sealed interface Condition {
     }
   }
 
-  record Keywords(Field field, Set<BytesRef> values, List<Term> terms) implements Condition {
+  /** The codes are those of the values, if there are several. Nothing is added to them. */
+  record Keywords(Field field, Set<BytesRef> values, List<Term> terms, CodeIndex codes)
+      implements Condition {
+    private static final CodeIndex NO_CODES = new CodeIndex();
+
     Keywords(Field field, Set<BytesRef> values) {
-      this(field, values, values.stream().map(value -> Term.keyword(field, value)).toList());
+      List<Term> terms = new ArrayList<>(values.size());
+      CodeIndex codes = values.size() > 1 ? new CodeIndex() : NO_CODES;
+      for (BytesRef value : values) {
+        terms.add(Term.keyword(field, value));
+        if (values.size() > 1) {
+          codes.add(ValueCode.of(value));
+        }
+      }
+      this(field, values, terms, codes);
     }
 
     @Override
@@ -43,18 +58,6 @@ sealed interface Condition {
     @Override
     public void addTo(Fingerprint fingerprint) {
       fingerprint.add(values);
-    }
-
-    /** The lists of those values that the segment has. */
-    List<Postings> listsIn(Segment segment) {
-      List<Postings> lists = new ArrayList<>(1);
-      for (Term term : terms) {
-        Postings postings = segment.postings(term);
-        if (postings != null) {
-          lists.add(postings);
-        }
-      }
-      return lists;
     }
   }
 

@@ -2,12 +2,14 @@ package tessera.index.search;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
-import org.apache.lucene.util.BytesRefBuilder;
 import org.apache.lucene.util.IntsRefBuilder;
 import tessera.index.schema.Field;
 import tessera.index.segment.KeywordColumn;
+import tessera.index.segment.Prefetcher;
 import tessera.index.segment.Segment;
+import tessera.index.segment.ValueCode;
 
 /** Counts the values of keyword fields among matches. One thread reuses it. */
 final class Facets {
@@ -16,7 +18,6 @@ final class Facets {
 
   private final Batch batch;
   private final IntsRefBuilder ordinals = new IntsRefBuilder();
-  private final BytesRefBuilder value = new BytesRefBuilder();
 
   Facets(Batch batch) {
     this.batch = batch;
@@ -42,12 +43,8 @@ final class Facets {
 
   /** Appends a list of a field's commonest values. */
   void write(Field field, int limit, List<Span> spans, JsonOutput out) {
-    Tally tally = new Tally(field);
-    for (Span span : spans) {
-      count(span, field, tally);
-    }
     out.raw("[");
-    List<Tally.Entry> commonest = tally.commonest(limit);
+    List<Tally.Entry> commonest = limit == 0 ? List.of() : commonest(field, limit, spans);
     for (int i = 0; i < commonest.size(); i++) {
       out.commaUnlessFirst(i).raw("{\"value\":").string(commonest.get(i).value().utf8ToString());
       out.raw(",\"count\":").number(commonest.get(i).count()).raw("}");
@@ -56,24 +53,113 @@ final class Facets {
     out.raw("]");
   }
 
-  private void count(Span span, Field field, Tally tally) {
+  /** Counts codes, and then the values of just those groups that may hold one of the commonest. */
+  private List<Tally.Entry> commonest(Field field, int limit, List<Span> spans) {
+    Groups groups = new Groups(field);
+    spans.forEach(span -> countCodes(span, field, groups));
+    List<Tally.Entry> entries = new ArrayList<>();
+    for (Groups.Bar bar = groups.guessBar(limit); ; ) {
+      CodeIndex hashed = new CodeIndex();
+      groups.take(
+          bar,
+          group -> {
+            if (ValueCode.isExact(groups.code(group))) {
+              ValueCode.value(groups.code(group), batch.value);
+              entries.add(new Tally.Entry(batch.value.toBytesRef(), groups.count(group)));
+            } else {
+              hashed.add(groups.code(group));
+            }
+          });
+      if (hashed.size() > 0) {
+        Tally tally = new Tally(field);
+        spans.forEach(span -> countValues(span, field, hashed, tally));
+        entries.addAll(tally.commonest(limit));
+      }
+      Collections.sort(entries);
+      entries.subList(Math.min(limit, entries.size()), entries.size()).clear();
+      if (hashed.size() == 0) {
+        return entries;
+      }
+      // If a group fell apart, the true bar is lower than the guess.
+      Tally.Entry worst = entries.getLast();
+      bar =
+          entries.size() < limit
+              ? Groups.Bar.NONE
+              : new Groups.Bar(worst.count(), ValueCode.of(worst.value()));
+    }
+  }
+
+  private void countCodes(Span span, Field field, Groups groups) {
+    KeywordColumn column = span.matches().segment().keywords(field);
+    int[] byOrdinal = {};
+    long seen = 0;
+    for (int next = span.matches().plan.start(); next < span.end(); ) {
+      next = gather(span, next, column);
+      int[] found = ordinals.ints();
+      seen += ordinals.length();
+      // A counter for each of the segment's values pays once there are about as many matches.
+      if (byOrdinal.length == 0 && seen > column.valueCount() / 4) {
+        byOrdinal = new int[column.valueCount()];
+      }
+      if (byOrdinal.length > 0) {
+        for (int i = 0; i < ordinals.length(); i++) {
+          byOrdinal[found[i]]++;
+        }
+      } else {
+        long[] codes = batch.codes(column, found, ordinals.length());
+        for (int i = 0; i < ordinals.length(); i++) {
+          groups.add(codes[i], 1);
+        }
+      }
+    }
+    addCounts(byOrdinal, column, groups);
+  }
+
+  private void addCounts(int[] byOrdinal, KeywordColumn column, Groups groups) {
+    int[] counted = batch.positions;
+    for (int ordinal = 0; ordinal < byOrdinal.length; ) {
+      int count = 0;
+      for (; ordinal < byOrdinal.length && count < Batch.CAPACITY; ordinal++) {
+        counted[count] = ordinal;
+        count += Integer.signum(byOrdinal[ordinal]);
+      }
+      long[] codes = batch.codes(column, counted, count);
+      for (int i = 0; i < count; i++) {
+        groups.add(codes[i], byOrdinal[counted[i]]);
+      }
+    }
+  }
+
+  private void countValues(Span span, Field field, CodeIndex wanted, Tally tally) {
     Segment segment = span.matches().segment();
     KeywordColumn column = segment.keywords(field);
+    Prefetcher prefetcher = new Prefetcher();
     for (int next = span.matches().plan.start(); next < span.end(); ) {
-      next = span.matches().read(next, span.end(), Batch.CAPACITY, batch);
-      column.gather(batch.positions, batch.count, ordinals);
-      // Sorted, equal ordinals form a run, whose value is fetched once.
+      next = gather(span, next, column);
       int[] sorted = ordinals.ints();
-      int length = ordinals.length();
+      long[] codes = batch.codes(column, sorted, ordinals.length());
+      int length = 0;
+      for (int i = 0; i < ordinals.length(); i++) {
+        sorted[length] = sorted[i];
+        length += wanted.find(codes[i]) == CodeIndex.ABSENT ? 0 : 1;
+      }
+      // Sorted, equal ordinals form a run, whose value is fetched once.
       Arrays.sort(sorted, 0, length);
-      batch.prefetcher.values(segment, column, sorted, length);
+      prefetcher.values(segment, column, sorted, length);
       for (int first = 0, i = 1; i <= length; i++) {
         if (i == length || sorted[i] != sorted[first]) {
-          column.value(sorted[first], value);
-          tally.add(value.get(), i - first);
+          column.value(sorted[first], batch.value);
+          tally.add(batch.value.get(), i - first);
           first = i;
         }
       }
     }
+  }
+
+  /** Takes the ordinals of a batch of matches, and returns where the next batch starts. */
+  private int gather(Span span, int from, KeywordColumn column) {
+    int next = span.matches().read(from, span.end(), Batch.CAPACITY, batch);
+    column.gather(batch.positions, batch.count, ordinals);
+    return next;
   }
 }

@@ -57,6 +57,17 @@ final class Matches {
     return next;
   }
 
+  /** As {@link #read}, for the matches that pass a sieve. It remembers no new ones. */
+  int read(int from, int to, int want, Sieve also, Batch batch) {
+    if (from >= frontier) {
+      checkpoint.run();
+      return plan.read(from, to, want, also, batch);
+    }
+    int next = read(from, to, want, batch);
+    batch.count = also.keep(batch.positions, batch.count);
+    return next;
+  }
+
   /** As {@link #read}, for the matches that have every word in their headline. */
   int readHeadline(int from, int to, int want, Batch batch) {
     if (!plan.mayHaveHeadline()) {

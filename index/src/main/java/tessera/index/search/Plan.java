@@ -26,6 +26,8 @@ record Plan(
     List<Holders> unions,
     @Nullable Postings rarest) {
 
+  private static final int MAX_COVER = 64;
+
   Segment segment() {
     return live.segment();
   }
@@ -34,6 +36,13 @@ record Plan(
   int read(int from, int to, int want, Batch batch) {
     int next = lead.read(from, to, want, batch);
     batch.count = sift(batch.positions, batch.count);
+    return next;
+  }
+
+  /** As {@link #read}, for those that also pass a sieve, which is put first. */
+  int read(int from, int to, int want, Sieve first, Batch batch) {
+    int next = lead.read(from, to, want, batch);
+    batch.count = sift(batch.positions, first.keep(batch.positions, batch.count));
     return next;
   }
 
@@ -88,10 +97,35 @@ record Plan(
     return best != null && best.size() < lead.size() ? best : null;
   }
 
-  /** Keeps the matches among some positions of {@link #best}. */
-  int keepMatches(int[] positions, int count) {
+  /**
+   * A few lists that hold every match between them, if they are shorter than the rarest list. So a
+   * choice of aisles is sorted through the prefixes of each.
+   */
+  @Nullable List<Postings> cover() {
+    if (lead instanceof Impatient impatient) {
+      for (Shortcut shortcut : impatient.shortcuts) {
+        if (shortcut instanceof Shortcut.Lists lists
+            && lists.valueCount() <= MAX_COVER
+            && lists.surveyCost() < lead.size()
+            && lists.size() < lead.size() / 2) {
+          return lists.lists();
+        }
+      }
+    }
+    return null;
+  }
+
+  /** Keeps, of any positions, the matches that pass a sieve. */
+  int keepMatches(int[] positions, int count, Sieve also) {
+    return sift(positions, also.keep(positions, lead.keep(positions, count)));
+  }
+
+  /** As {@link #keepMatches}, for positions of {@link #best}. */
+  int keepPrefixMatches(int[] positions, int count, Sieve also) {
     // A lead that is one list is the rarest, which is where these positions came from.
-    return sift(positions, lead instanceof Clause.Listed ? count : lead.keep(positions, count));
+    return lead instanceof Clause.Listed
+        ? sift(positions, also.keep(positions, count))
+        : keepMatches(positions, count, also);
   }
 
   private int sift(int[] positions, int count) {

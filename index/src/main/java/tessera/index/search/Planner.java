@@ -4,9 +4,11 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 import tessera.index.schema.Field;
+import tessera.index.segment.IdFinder;
 import tessera.index.segment.IndexView;
 import tessera.index.segment.LiveSegment;
 import tessera.index.segment.NumericColumn;
@@ -14,6 +16,7 @@ import tessera.index.segment.Postings;
 import tessera.index.segment.Prefetcher;
 import tessera.index.segment.Segment;
 import tessera.index.segment.Term;
+import tessera.index.segment.ValueOrder;
 
 /**
  * Turns a query into one segment's plan, giving up at the first sign that nothing there matches.
@@ -23,7 +26,10 @@ final class Planner {
   private static final Comparator<Clause> RAREST_CLAUSE = Comparator.comparingInt(Clause::size);
 
   /** Most segments are ruled out before a long query's later terms are asked for. */
-  private static final int MAX_PREFETCHED_TERMS = 6;
+  private static final int MAX_PREFETCHED_TERMS = 12;
+
+  /** Few candidates are left for a segment's later lists. */
+  private static final int PREFETCHED_LISTS = 2;
 
   private final LiveSegment live;
   private final Segment segment;
@@ -33,6 +39,11 @@ final class Planner {
   private final List<Postings> lists = new ArrayList<>();
   private final List<Clause> clauses = new ArrayList<>();
   private final List<Sieve> sieves = new ArrayList<>();
+  private final List<Shortcut> shortcuts = new ArrayList<>();
+
+  /** These drop few candidates. */
+  private final List<Sieve> mildSieves = new ArrayList<>();
+
   private int start;
   private int end;
 
@@ -50,14 +61,20 @@ final class Planner {
     if (query.isWordless()) {
       return plans;
     }
-    prefetch(view, query, batch.prefetcher);
-    for (LiveSegment live : view.segments()) {
+    Prefetcher prefetcher = new Prefetcher();
+    List<Postings> opened = new ArrayList<>(2 * view.segments().size());
+    for (LiveSegment live : prefetcher.terms(view.segments(), firstTerms(query))) {
       checkpoint.run();
-      Plan plan = new Planner(live, view.schema().rank(), batch).lookUpAndPlan(query);
+      Planner planner = new Planner(live, view.schema().rank(), batch);
+      Plan plan = planner.lookUpAndPlan(query);
       if (plan != null) {
         plans.add(plan);
+        for (int i = 0; i < planner.lists.size() && i < PREFETCHED_LISTS; i++) {
+          opened.add(planner.lists.get(i));
+        }
       }
     }
+    prefetcher.heads(opened);
     return plans;
   }
 
@@ -77,18 +94,15 @@ final class Planner {
     return planner.plan(query, unions, demand.sieves());
   }
 
-  /** Term look-ups are most of what each further segment costs, and nearly all cache misses. */
-  static void prefetch(IndexView view, Query query, Prefetcher prefetcher) {
+  /** Some of the terms that every match has. Looking them up is nearly all cache misses. */
+  static List<Term> firstTerms(Query query) {
     List<Term> terms = new ArrayList<>(query.words());
     for (Condition condition : query.filter()) {
-      if (condition instanceof Condition.Keywords keywords) {
-        terms.addAll(keywords.terms());
+      if (condition instanceof Condition.Keywords keywords && keywords.valueCount() == 1) {
+        terms.add(keywords.terms().getFirst());
       }
     }
-    List<Segment> segments = view.segments().stream().map(LiveSegment::segment).toList();
-    for (Term term : terms.subList(0, Math.min(terms.size(), MAX_PREFETCHED_TERMS))) {
-      prefetcher.term(segments, term);
-    }
+    return terms.size() > MAX_PREFETCHED_TERMS ? terms.subList(0, MAX_PREFETCHED_TERMS) : terms;
   }
 
   private @Nullable Plan lookUpAndPlan(Query query) {
@@ -113,6 +127,7 @@ final class Planner {
     }
     query.exclude().forEach(this::exclude);
     clauses.addAll(unions);
+    sieves.addAll(mildSieves);
     sieves.addAll(last);
 
     lists.sort(RAREST_LIST);
@@ -120,6 +135,12 @@ final class Planner {
     clauses.sort(RAREST_CLAUSE);
     Clause lead = clauses.isEmpty() ? new Clause.Everything(segment.size()) : clauses.removeFirst();
     sieves.addAll(0, clauses);
+    for (Shortcut shortcut : shortcuts) {
+      if (shortcut.surveyCost() < lead.size()) {
+        lead = new Impatient(lead, shortcuts);
+        break;
+      }
+    }
     return new Plan(
         live, start, end, lead, sieves, words, unions, lists.isEmpty() ? null : lists.getFirst());
   }
@@ -141,17 +162,26 @@ final class Planner {
         clauses.add(chosen);
         yield chosen.size() > 0;
       }
-      case Condition.Keywords keywords -> {
-        List<Postings> found = keywords.listsIn(segment);
-        if (found.size() == 1) {
-          lists.add(found.getFirst());
-        } else if (found.size() > 1) {
-          clauses.add(new Union(keywords, found, segment, batch));
-        }
-        yield !found.isEmpty();
-      }
+      case Condition.Keywords keywords -> requireKeywords(keywords);
       case Condition.Ranges ranges -> requireRanges(ranges);
     };
+  }
+
+  private boolean requireKeywords(Condition.Keywords keywords) {
+    if (keywords.valueCount() > 1) {
+      sieves.add(new KeywordSieve(keywords, segment.keywords(keywords.field()), true, batch));
+      shortcuts.add(new Shortcut.Lists(keywords, live, batch));
+      return true;
+    }
+    Postings list = onlyList(keywords);
+    if (list != null) {
+      lists.add(list);
+    }
+    return list != null;
+  }
+
+  private @Nullable Postings onlyList(Condition.Keywords keywords) {
+    return keywords.terms().isEmpty() ? null : segment.postings(keywords.terms().getFirst());
   }
 
   private boolean requireRanges(Condition.Ranges ranges) {
@@ -161,10 +191,18 @@ final class Planner {
     }
     long min = ranges.min();
     long max = ranges.max();
+    if (min > column.min() || max < column.max() || column.presentCount() < segment.size()) {
+      (column.hasBitsFor(min, max) ? mildSieves : sieves)
+          .add((positions, count) -> column.keepInRange(positions, count, min, max));
+    }
     if (ranges.valueCount() > 1) {
       sieves.add(Sieve.where(inRanges(ranges, column)));
-    } else if (min > column.min() || max < column.max() || column.presentCount() < segment.size()) {
-      sieves.add((positions, count) -> column.keepInRange(positions, count, min, max));
+    }
+    ValueOrder order = column.order();
+    if (order != null
+        && !column.hasBitsFor(min, max)
+        && (ranges.valueCount() > 1 || min > column.min() || max < column.max())) {
+      shortcuts.add(new Shortcut.Stretches(ranges, column, order));
     }
     if (ranges.field().ordinal() == rank.ordinal()) {
       // Positions are in order of this field, so its range is a range of positions.
@@ -182,7 +220,15 @@ final class Planner {
           sieves.add(Sieve.where(chosen.negate()));
         }
       }
-      case Condition.Keywords keywords -> sieves.add(Union.noneOf(keywords, segment));
+      case Condition.Keywords keywords when keywords.valueCount() > 1 ->
+          mildSieves.add(
+              new KeywordSieve(keywords, segment.keywords(keywords.field()), false, batch));
+      case Condition.Keywords keywords -> {
+        Postings list = onlyList(keywords);
+        if (list != null) {
+          mildSieves.add(list::remove);
+        }
+      }
       case Condition.Ranges ranges -> {
         NumericColumn column = live.numbers(ranges.field());
         if (overlap(ranges, column)) {
@@ -197,10 +243,11 @@ final class Planner {
   }
 
   private Clause.Chosen find(Condition.Ids condition) {
+    IdFinder finder = new IdFinder(List.of(live), condition.arrays());
     return new Clause.Chosen(
-        condition.ids().stream()
-            .mapToInt(id -> live.find(BytesRef.deepCopyOf(id).bytes))
-            .filter(position -> position >= 0)
+        IntStream.range(0, condition.valueCount())
+            .filter(i -> finder.segment(i) != IdFinder.NOWHERE)
+            .map(finder::position)
             .sorted()
             .toArray());
   }

@@ -23,6 +23,8 @@ final class RankMerge {
 
   /** One segment's place in the merge. */
   static final class Lane {
+    private static final int MAX_RANKED = 64;
+
     private final LiveSegment live;
     private final Segment segment;
     private final Source source;
@@ -33,6 +35,12 @@ final class RankMerge {
     private int unexamined;
     private int want = Batch.FIRST_WANT;
     private long headRank;
+
+    /** The ranks of the matches in hand from {@link #firstRanked} on, read ahead together. */
+    private long[] ranks = {};
+
+    private int firstRanked;
+    private int rankedCount;
 
     /** Covers the part of the plan's range that comes after a place, if one is given. */
     Lane(Plan plan, Source source, @Nullable Place after) {
@@ -63,6 +71,23 @@ final class RankMerge {
       System.arraycopy(batch.positions, 0, inHand, 0, batch.count);
       inHandCount = batch.count;
       taken = 0;
+      firstRanked = 0;
+      rankedCount = 0;
+    }
+
+    private void updateHeadRank(Batch batch) {
+      if (!hasMatch()) {
+        headRank = segment.rank(unexamined);
+        return;
+      }
+      if (taken >= firstRanked + rankedCount) {
+        firstRanked = taken;
+        rankedCount = Math.min(inHandCount - taken, Math.min(MAX_RANKED, 2 * ranks.length + 4));
+        ranks = rankedCount > ranks.length ? new long[rankedCount] : ranks;
+        System.arraycopy(inHand, taken, batch.positions, 0, rankedCount);
+        segment.ranks(batch.positions, rankedCount, ranks);
+      }
+      headRank = ranks[taken - firstRanked];
     }
   }
 
@@ -82,7 +107,7 @@ final class RankMerge {
         };
     for (Lane lane : lanes) {
       if (!lane.isDone()) {
-        lane.headRank = lane.segment.rank(lane.head());
+        lane.updateHeadRank(batch);
         queue.add(lane);
       }
     }
@@ -108,7 +133,7 @@ final class RankMerge {
     if (lane.isDone()) {
       queue.pop();
     } else if (queue.size() > 1) {
-      lane.headRank = lane.segment.rank(lane.head());
+      lane.updateHeadRank(batch);
       queue.updateTop();
     }
     return hit;

@@ -9,6 +9,7 @@ import tessera.index.Refusal;
 import tessera.index.listing.Projection;
 import tessera.index.segment.IndexView;
 import tessera.index.segment.LiveSegment;
+import tessera.index.segment.Prefetcher;
 
 /** Answers searches and gets for one thread, reusing its buffers. */
 public final class Searcher {
@@ -80,7 +81,7 @@ public final class Searcher {
     return switch (request.order) {
       case Order.ByValue order ->
           new SortedPage(order, request.limit, batch, values, checkpoint)
-              .collect(strata.all(), after);
+              .collect(strata.all(), request.query, after);
       case Order.BestMatch _ when !request.query.words().isEmpty() ->
           bestMatches(strata, request.limit, after);
       case Order.BestMatch _, Order.ByRank _ ->
@@ -105,7 +106,7 @@ public final class Searcher {
       batch.positions[segments.size()] = hit.position();
       segments.add(hit.live());
     }
-    batch.prefetcher.stored(segments, batch.positions);
+    new Prefetcher().stored(segments, batch.positions);
     out.raw("\"hits\":[");
     for (int i = 0; i < hits.size(); i++) {
       out.commaUnlessFirst(i);

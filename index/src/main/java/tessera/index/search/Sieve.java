@@ -6,6 +6,8 @@ import java.util.function.IntPredicate;
 /** A test that is put to a whole batch of one segment's positions, which may be in any order. */
 @FunctionalInterface
 interface Sieve {
+  Sieve ALL = (_, count) -> count;
+
   /** Moves the positions that pass to the front, in their order, and returns how many they are. */
   int keep(int[] positions, int count);
 

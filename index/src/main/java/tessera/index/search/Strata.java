@@ -5,6 +5,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tessera.index.segment.IndexView;
 import tessera.index.segment.LiveSegment;
+import tessera.index.segment.Prefetcher;
 import tessera.index.text.Synonyms;
 
 /**
@@ -46,7 +47,7 @@ final class Strata {
     for (LiveSegment live : view.segments()) {
       wordings.add(new Wording(live, words, batch));
     }
-    Planner.prefetch(view, query, batch.prefetcher);
+    new Prefetcher().eachTerm(view.segments(), Planner.firstTerms(query));
     return new Strata(view, query, words.size(), wordings, batch, checkpoint);
   }
 

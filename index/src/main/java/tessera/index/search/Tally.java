@@ -41,13 +41,17 @@ final class Tally {
       return;
     }
     sizeBytes += value.length;
-    if (values.size() > MAX_VALUES || sizeBytes > MAX_BYTES) {
+    requireRoom(field, values.size(), sizeBytes);
+    counts = ArrayUtil.grow(counts, id + 1);
+    counts[id] = count;
+  }
+
+  static void requireRoom(Field field, int valueCount, long sizeBytes) {
+    if (valueCount > MAX_VALUES || sizeBytes > MAX_BYTES) {
       throw TOO_LARGE.because(
           "facets: field %s: has more than %d distinct values, or %d MiB of them; lower count_up_to"
               .formatted(Json.excerpt(field.name()), MAX_VALUES, MAX_BYTES >> 20));
     }
-    counts = ArrayUtil.grow(counts, id + 1);
-    counts[id] = count;
   }
 
   List<Entry> commonest(int limit) {

@@ -42,8 +42,12 @@ final class BytesColumn {
     bytes.appendTo(into, offset + start, requireFrom(start, position));
   }
 
-  long offsetOf(int position) {
-    return offset + starts.get(position);
+  void addStart(int position, Loads loads) {
+    starts.addTo(loads, position);
+  }
+
+  void addString(int position, Loads loads) {
+    loads.add(bytes, offset + starts.get(position));
   }
 
   /** Compares a position's string with a key, by unsigned bytes. */

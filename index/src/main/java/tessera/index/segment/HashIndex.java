@@ -98,6 +98,18 @@ final class HashIndex {
     return Long.numberOfTrailingZeros((difference - LOW_BITS) & ~difference & HIGH_BITS) >>> 3;
   }
 
+  void addBucket(int hash, Loads loads) {
+    starts.addTo(loads, bucketOf(hash, bucketCount));
+  }
+
+  void addFingerprints(int hash, Loads loads) {
+    loads.add(bytes, fingerprintsOffset + starts.get(bucketOf(hash, bucketCount)));
+  }
+
+  void addPlace(int slot, Loads loads) {
+    places.addTo(loads, slot);
+  }
+
   private static int bucketOf(int hash, int bucketCount) {
     return (int) ((Integer.toUnsignedLong(hash) * bucketCount) >>> Integer.SIZE);
   }

@@ -35,6 +35,14 @@ public final class KeywordColumn {
     return layout.valueCount();
   }
 
+  /** How many distinct values a position has. */
+  public int valueCount(int position) {
+    Packed starts = layout.starts();
+    return starts == null
+        ? Long.signum(layout.entries().get(position))
+        : (int) (starts.get(position + 1) - starts.get(position));
+  }
+
   /**
    * Replaces the builder's content with the ordinals of every position of the batch, in the batch's
    * order. A position gives each of its distinct values once, and nothing if it has none.

@@ -38,8 +38,8 @@ abstract sealed class ListedPostings extends Postings permits DensePostings, Spa
   final Headline headline;
   final long offset;
   final long headlineOffset;
+  final long prefixesOffset;
   private final ListContext context;
-  private final long prefixesOffset;
 
   /** Where a list is and what it holds. */
   record Address(int size, Headline headline, long offset) {}

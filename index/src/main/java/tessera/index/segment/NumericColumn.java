@@ -256,6 +256,10 @@ public final class NumericColumn {
     }
   }
 
+  void addCode(int position, Loads loads) {
+    codes.addTo(loads, position);
+  }
+
   private long writtenRequired(int position) {
     return origin + codes.getRequired(position) * step;
   }

@@ -86,12 +86,16 @@ final class Packed {
   }
 
   /** Reads consecutive numbers, which fit in an int. */
-  void read(int from, int[] into, int count) {
+  void read(int from, int[] into, int at, int count) {
     long start = ((long) from * width) >>> 3;
     bytes.require(offset + start, ((((long) from + count) * width) >>> 3) - start + 1);
     for (int i = 0; i < count; i++) {
-      into[i] = (int) getRequired(from + i);
+      into[at + i] = (int) getRequired(from + i);
     }
+  }
+
+  void addTo(Loads loads, int index) {
+    loads.add(bytes, offset + (((long) index * width) >>> 3));
   }
 
   private void require(int index) {

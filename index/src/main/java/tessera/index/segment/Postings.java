@@ -58,6 +58,9 @@ public abstract sealed class Postings permits InlinePostings, ListedPostings {
    */
   public abstract @Nullable SortedPrefix best(Field field, boolean descending);
 
+  /** Asks for the cache lines that its first use will read. */
+  void addHead(Loads loads) {}
+
   /** Keeps the members if {@code invert} is 0, and the others if it is 1. */
   abstract int filter(int[] batch, int count, int invert);
 

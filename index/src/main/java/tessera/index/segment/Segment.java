@@ -126,6 +126,11 @@ public final class Segment {
     return ranks.get(Objects.checkIndex(position, size));
   }
 
+  /** Sets {@code into[i]} to the {@link #rank} of {@code batch[i]}. */
+  public void ranks(int[] batch, int count, long[] into) {
+    ranks.gather(batch, count, into, 0);
+  }
+
   /** Negative if the first listing comes before the second in rank order; 0 for equal keys. */
   public static int compareRankOrder(Segment a, int positionA, Segment b, int positionB) {
     int byRank = Long.compare(b.rank(positionB), a.rank(positionA));
@@ -210,12 +215,12 @@ public final class Segment {
     return idIndex;
   }
 
-  long idOffset(int position) {
-    return ids.offsetOf(position);
+  BytesColumn ids() {
+    return ids;
   }
 
-  long storedOffset(int position) {
-    return stored.offsetOf(position);
+  StoredListings listings() {
+    return stored;
   }
 
   TermDictionary.Cursor terms() {

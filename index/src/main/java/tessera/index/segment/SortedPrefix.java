@@ -57,6 +57,6 @@ public final class SortedPrefix {
   /** Writes entries [from, from + count), which must exist, to the start of the batch. */
   public void read(int from, int[] batch, int count) {
     Objects.checkFromIndexSize(from, count, size);
-    positions.read(from, batch, count);
+    positions.read(from, batch, 0, count);
   }
 }

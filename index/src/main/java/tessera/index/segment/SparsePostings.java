@@ -19,6 +19,12 @@ final class SparsePostings extends ListedPostings {
   /** With fewer members than this to a window, directory entries cost more than wide members. */
   private static final int MIN_MEMBERS_PER_WINDOW = 4;
 
+  /** A list of up to so many cache lines is prefetched whole. */
+  private static final int HEAD_LINES = 4;
+
+  /** The sum of what was loaded ahead, kept so that the compiler cannot drop the loads. */
+  int loaded;
+
   private final boolean wide;
   private final int shift;
   private final long membersOffset;
@@ -82,7 +88,13 @@ final class SparsePostings extends ListedPostings {
   }
 
   @Override
+  void addHead(Loads loads) {
+    loads.add(bytes, offset, prefixesOffset, HEAD_LINES);
+  }
+
+  @Override
   int filter(int[] batch, int count, int invert) {
+    loadBuckets(batch, count);
     int kept = 0;
     for (int i = 0; i < count; i++) {
       int position = batch[i];
@@ -94,6 +106,7 @@ final class SparsePostings extends ListedPostings {
 
   @Override
   int keepByHeadlineBits(int[] batch, int count) {
+    loadBuckets(batch, count);
     int kept = 0;
     for (int i = 0; i < count; i++) {
       int position = batch[i];
@@ -133,6 +146,23 @@ final class SparsePostings extends ListedPostings {
         batch[i] = base | bytes.shortAt(start + (long) i * Short.BYTES);
       }
     }
+  }
+
+  /**
+   * A probe is too many instructions for the misses of more than a few to overlap: see {@link
+   * Loads}.
+   */
+  private void loadBuckets(int[] batch, int count) {
+    if (size < count * 4L) {
+      return; // Every line is read, in order, and the processor fetches those ahead by itself.
+    }
+    int memberShift = wide ? 2 : 1;
+    int sum = 0;
+    for (int i = 0; i < count; i++) {
+      long start = membersOffset + ((long) bucketStart(batch[i] >>> shift) << memberShift);
+      sum += bytes.byteAt(start) + bytes.byteAt(start + VectorProbe.BYTES - 1);
+    }
+    loaded = sum;
   }
 
   /** The index of a member, or -1. */

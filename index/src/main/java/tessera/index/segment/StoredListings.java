@@ -57,6 +57,10 @@ final class StoredListings {
     into.setLength(length);
   }
 
+  void addStart(int position, Loads loads) {
+    starts.addTo(loads, position);
+  }
+
   long offsetOf(int position) {
     return starts.get(position);
   }

@@ -43,8 +43,13 @@ final class TermDictionary {
     return index;
   }
 
-  long blockOffset(int block) {
-    return blocksOffset + blockStarts.get(block);
+  void addBlockStart(int block, Loads loads) {
+    blockStarts.addTo(loads, block);
+  }
+
+  void addBlock(int block, int maxLines, Loads loads) {
+    long start = blocksOffset + blockStarts.get(block);
+    loads.add(context.bytes(), start, blocksOffset + blockStarts.get(block + 1), maxLines);
   }
 
   /** A cursor before the first term. */

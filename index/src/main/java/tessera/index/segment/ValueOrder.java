@@ -88,10 +88,10 @@ public final class ValueOrder {
     return within ? origin + last * step : greatest;
   }
 
-  /** Writes entries [from, from + count), which must exist, to the start of the batch. */
-  public void read(int from, int[] batch, int count) {
+  /** Writes entries [from, from + count), which must exist, into an array at an index. */
+  public void read(int from, int[] into, int at, int count) {
     Objects.checkFromIndexSize(from, count, size);
-    positions.read(from, batch, count);
+    positions.read(from, into, at, count);
   }
 
   private int countBelow(long grade) {

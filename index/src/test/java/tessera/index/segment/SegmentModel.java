@@ -131,8 +131,8 @@ final class SegmentModel {
   /** Prefetching has no answer. It must only stay inside the segment, even with no terms there. */
   private void prefetchTheEdges(Segment segment) {
     Prefetcher prefetcher = new Prefetcher();
-    prefetcher.term(List.of(segment), Term.word(new BytesRef("b")));
     LiveSegment live = new LiveSegment(segment, Deletes.allocate(size(), Arena.ofAuto()), 0);
+    prefetcher.eachTerm(List.of(live), List.of(Term.word(new BytesRef("b"))));
     prefetcher.stored(List.of(live, live), new int[] {0, size() - 1});
     KeywordColumn tags = segment.keywords(SCHEMA.field("tags").orElseThrow());
     int[] ordinals = IntStream.range(0, tags.valueCount()).toArray();

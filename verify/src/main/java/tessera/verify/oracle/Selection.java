@@ -127,7 +127,7 @@ final class Selection {
       List<Term> terms = keywords(field, wanted);
       return item -> terms.stream().anyMatch(term -> item.has(field, term));
     }
-    Predicate<BigDecimal> holds = wanted.isObject() ? range(field, wanted) : anyOf(field, wanted);
+    Predicate<BigDecimal> holds = anyOf(field, wanted);
     return item -> {
       BigDecimal number = item.number(field);
       return number != null && holds.test(number);
@@ -139,9 +139,16 @@ final class Selection {
   }
 
   private static Predicate<BigDecimal> anyOf(Field field, JsonNode wanted) {
-    List<BigDecimal> values =
-        Json.values(wanted).stream().map(value -> Vocabulary.number(field, value)).toList();
-    return number -> values.stream().anyMatch(value -> value.compareTo(number) == 0);
+    List<Predicate<BigDecimal>> each =
+        Json.values(wanted).stream()
+            .map(value -> value.isObject() ? range(field, value) : equalTo(field, value))
+            .toList();
+    return number -> each.stream().anyMatch(holds -> holds.test(number));
+  }
+
+  private static Predicate<BigDecimal> equalTo(Field field, JsonNode value) {
+    BigDecimal wanted = Vocabulary.number(field, value);
+    return number -> number.compareTo(wanted) == 0;
   }
 
   private static Predicate<BigDecimal> range(Field field, JsonNode bounds) {
