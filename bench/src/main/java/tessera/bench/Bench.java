@@ -14,6 +14,7 @@ import tessera.bench.compare.GrowCommand;
 import tessera.bench.compare.RunCommand;
 import tessera.bench.faults.FaultsCommand;
 import tessera.bench.faults.OverloadCommand;
+import tessera.bench.recall.RecallCommand;
 import tessera.bench.search.SearchCommand;
 
 /** The entry point of {@code bin/tessera-bench}. */
@@ -31,6 +32,7 @@ import tessera.bench.search.SearchCommand;
       GrowCommand.class,
       SoakCommand.class,
       TextCommand.class,
+      RecallCommand.class,
       FaultsCommand.class,
       OverloadCommand.class
     })

@@ -1,0 +1,62 @@
+package tessera.bench.recall;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.util.List;
+import org.apache.lucene.util.BytesRefBuilder;
+import tessera.index.Json;
+import tessera.index.listing.Operation;
+import tessera.index.listing.Operations;
+import tessera.index.schema.Schema;
+import tessera.index.search.SearchRequest;
+import tessera.index.search.Searcher;
+import tessera.index.segment.Deletes;
+import tessera.index.segment.Document;
+import tessera.index.segment.IndexView;
+import tessera.index.segment.LiveSegment;
+import tessera.index.segment.Segment;
+import tessera.index.segment.SegmentBuilder;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Products in one segment of Tessera's, under the default schema. None has a popularity. */
+final class Shelf {
+  private static final Schema SCHEMA = Schema.listings();
+
+  private final Searcher searcher = new Searcher();
+  private final IndexView view;
+
+  Shelf(List<Product> products) {
+    byte[] bytes = SegmentBuilder.build(products.stream().map(Shelf::document).toList(), SCHEMA);
+    Arena arena = Arena.ofAuto();
+    MemorySegment memory = arena.allocate(bytes.length).copyFrom(MemorySegment.ofArray(bytes));
+    Segment segment = Segment.open("products", memory, SCHEMA).load(arena);
+    var live = new LiveSegment(segment, Deletes.allocate(segment.size(), arena), 0);
+    view = new IndexView(SCHEMA, List.of(live));
+  }
+
+  /** The ids of the first hits. */
+  List<String> search(String text, int limit, String match, boolean typos) {
+    ObjectNode body = Json.MAPPER.createObjectNode().put("q", text).put("limit", limit);
+    body.put("match", match).put("typos", typos);
+    BytesRefBuilder json = new BytesRefBuilder();
+    searcher.search(view, SearchRequest.parse(body, SCHEMA), null, () -> {}, json);
+    return Json.read(("{" + json.get().utf8ToString() + "}").getBytes(UTF_8))
+        .path("hits")
+        .valueStream()
+        .map(hit -> hit.path("id").stringValue())
+        .toList();
+  }
+
+  private static Document document(Product product) {
+    ObjectNode line = Json.MAPPER.createObjectNode();
+    line.putObject("put")
+        .put("id", product.id())
+        .put("title", product.title())
+        .put("brand", product.manufacturer())
+        .put("description", product.description());
+    var put = (Operation.Put) Operations.parse(line.toString().getBytes(UTF_8), SCHEMA).getFirst();
+    return Document.of(put.listing(), SCHEMA);
+  }
+}
