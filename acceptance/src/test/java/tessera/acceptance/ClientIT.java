@@ -72,10 +72,12 @@ class ClientIT {
         .contains(kettle);
 
     Query query = Query.of("kettles").where("price", Range.below(50)).ascending("price").limit(1);
-    Page first = tessera.search(query.facets("brand"));
+    Page first = tessera.search(query.facets("brand").sidebarFacet("price", Range.above(20)));
     assertThat(first.hits(Product.class)).containsExactly(kettle);
     assertThat(first.total()).isEqualTo(new Page.Total(2, true));
     assertThat(first.facet("brand")).containsExactly(new Page.Bucket("Acme", 2));
+    assertThat(first.facet("price")).extracting(Page.Bucket::count).containsExactly(1L);
+    assertThat(tessera.search(Query.of("kettel blu").prefix().typos()).fellBack()).isTrue();
 
     assertThat(tessera.delete("k2").missing()).isEmpty();
     assertThat(tessera.get("k2", Query.all().fields("title", "price"))).isEmpty();

@@ -27,7 +27,7 @@ import tessera.client.Writer;
 final class ImportCommand implements Callable<Integer> {
   /** The ledger reports invalid rows, with their lines. */
   private static final Writer.Options WRITING =
-      Writer.Options.DEFAULT.batchesInFlight(Integer.getInteger("f", 4)).onInvalid((_, _) -> {});
+      Writer.Options.DEFAULT.batchesInFlight(16).onInvalid((_, _) -> {});
 
   @Parameters(paramLabel = "FILE", description = "Or - for standard input.")
   Path file;

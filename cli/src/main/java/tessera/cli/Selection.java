@@ -27,6 +27,15 @@ final class Selection {
   private static final Map<String, String> BOUNDS =
       Map.of("<", "lt", "<=", "lte", ">", "gt", ">=", "gte");
 
+  @Option(names = "--prefix", description = "The last word may be the start of a word.")
+  boolean prefix;
+
+  @Option(names = "--typos", description = "Words may be slightly misspelt.")
+  boolean typos;
+
+  @Option(names = "--match", paramLabel = "all|most", description = "Of the words. Default: all.")
+  @Nullable String match;
+
   @Option(
       names = "--filter",
       paramLabel = "CONDITION",
@@ -48,6 +57,9 @@ final class Selection {
 
   Query query(String words, Schema schema) {
     return Query.of(words)
+        .with("prefix", prefix)
+        .with("typos", typos)
+        .with("match", match)
         .with("filter", entries(filters, /* narrowing= */ true, schema))
         .with("exclude", entries(exclusions, /* narrowing= */ false, schema))
         .with("fields", fields.isEmpty() ? null : fields);

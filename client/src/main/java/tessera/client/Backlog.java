@@ -15,7 +15,10 @@ import java.util.concurrent.CompletableFuture;
  */
 final class Backlog {
   private static final int MAX_BATCH_OPERATIONS = 10_000;
-  private static final int MAX_BATCH_BYTES = 2 << 20;
+  private static final int MIN_BATCH_BYTES = 512 << 10;
+
+  /** What a primary takes without shedding any, however busy it is. */
+  private static final int WINDOW_BYTES = 4 << 20;
 
   /** An operation, and its place among all that the writer was given. */
   record Entry(long number, Operation operation, CompletableFuture<Written> outcome) {}
@@ -24,12 +27,16 @@ final class Backlog {
   // A batch in flight is known by the number of its first entry.
   private final TreeSet<Long> inFlight = new TreeSet<>();
   private final Map<String, Long> batchById = new HashMap<>();
+  private final int batchBytes;
   private long queuedBytes;
   private long added;
 
-  /** Whether two whole batches are waiting. */
+  Backlog(int batchesInFlight) {
+    batchBytes = Math.max(MIN_BATCH_BYTES, WINDOW_BYTES / batchesInFlight);
+  }
+
   boolean isFull() {
-    return queued.size() >= 2 * MAX_BATCH_OPERATIONS || queuedBytes >= 2 * MAX_BATCH_BYTES;
+    return queued.size() >= 2 * MAX_BATCH_OPERATIONS || queuedBytes >= 2 * WINDOW_BYTES;
   }
 
   CompletableFuture<Written> add(Operation operation) {
@@ -58,7 +65,7 @@ final class Backlog {
     List<Entry> batch = new ArrayList<>();
     Long name = queued.element().number;
     long bytes = 0;
-    while (!queued.isEmpty() && batch.size() < MAX_BATCH_OPERATIONS && bytes < MAX_BATCH_BYTES) {
+    while (!queued.isEmpty() && batch.size() < MAX_BATCH_OPERATIONS && bytes < batchBytes) {
       Operation next = queued.element().operation;
       Long holder = batchById.putIfAbsent(next.id(), name);
       if (holder != null && !holder.equals(name)) {

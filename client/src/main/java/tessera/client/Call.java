@@ -49,6 +49,7 @@ final class Call {
   private final Set<Node> tried = new HashSet<>();
   private final Backoff backoff = new Backoff();
   private int failures;
+  private boolean shed;
   private @Nullable Exception lastFailure;
   private boolean mayHaveTakenEffect;
 
@@ -133,7 +134,9 @@ final class Call {
     if (kind == Kind.ONCE_EACH && failures == known) {
       throw new UnavailableException("could not reach the cluster", lastFailure);
     }
-    return failures % Math.min(TRIES_PER_ROUND, known) == 0 ? backoff.nextNanos() : 0;
+    boolean pause = shed || failures % Math.min(TRIES_PER_ROUND, known) == 0;
+    shed = false;
+    return pause ? backoff.nextNanos() : 0;
   }
 
   private void startTry() throws InterruptedException {
@@ -203,7 +206,11 @@ final class Call {
       cluster.suspect(node);
     } else if (kind == Kind.READ) {
       node.refusedRead();
-    } else if (!refusal.code().equals("overloaded")) {
+    } else if (refusal.code().equals("overloaded")) {
+      // Every node would pass the write to the same primary.
+      tried.remove(node);
+      shed = true;
+    } else {
       cluster.doubt();
     }
   }

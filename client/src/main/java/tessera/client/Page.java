@@ -9,7 +9,7 @@ public final class Page {
   /** How many listings match. If it is not exact, there are more. */
   public record Total(long value, boolean exact) {}
 
-  /** How many of the matches have a value. */
+  /** How many of the matches have a keyword, or are in a range, which is then given as JSON. */
   public record Bucket(String value, long count) {}
 
   private final JsonNode json;
@@ -31,7 +31,7 @@ public final class Page {
     return new Total(total.path("value").asLong(), total.path("exact").asBoolean());
   }
 
-  /** The commonest values of a field that the query named in {@link Query#facets}. */
+  /** The commonest values of a keyword field, or a number's ranges in the order asked for. */
   public List<Bucket> facet(String field) {
     JsonNode buckets = json.path("facets").path(field);
     if (buckets.isMissingNode()) {
@@ -39,8 +39,13 @@ public final class Page {
     }
     return buckets
         .valueStream()
-        .map(bucket -> new Bucket(bucket.path("value").asString(), bucket.path("count").asLong()))
+        .map(bucket -> new Bucket(text(bucket.path("value")), bucket.path("count").asLong()))
         .toList();
+  }
+
+  /** Whether near matches were admitted, by {@link Query#typos} or {@link Query#matchMost}. */
+  public boolean fellBack() {
+    return json.path("fallback").asBoolean(false);
   }
 
   /** The cursor for {@link Query#after}. It is present just when this page is full. */
@@ -64,5 +69,9 @@ public final class Page {
   @Override
   public String toString() {
     return json.toString();
+  }
+
+  private static String text(JsonNode value) {
+    return value.isString() ? value.asString() : value.toString();
   }
 }

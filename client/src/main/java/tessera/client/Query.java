@@ -3,6 +3,7 @@ package tessera.client;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -50,6 +51,20 @@ public final class Query {
     return withEntry("exclude", field, anyOf);
   }
 
+  /** Lets the last word be the start of a word, as it is while a shopper types. */
+  public Query prefix() {
+    return with("prefix", true);
+  }
+
+  public Query typos() {
+    return with("typos", true);
+  }
+
+  /** Admits listings that lack some of the words, if few have them all. */
+  public Query matchMost() {
+    return with("match", "most");
+  }
+
   public Query ascending(String field) {
     return with("sort", field + ":asc");
   }
@@ -67,8 +82,19 @@ public final class Query {
     return with("fields", names);
   }
 
+  /** Adds facets of keyword fields. */
   public Query facets(String... fields) {
-    return with("facets", fields);
+    return withFacets(List.of(fields));
+  }
+
+  /** Adds a facet that counts a number or a time in each of the ranges. */
+  public Query facet(String field, Range... ranges) {
+    return withFacets(List.of(facetOf(field, ranges)));
+  }
+
+  /** As {@link #facet}, as if {@link #where} did not name the field. A keyword takes no ranges. */
+  public Query sidebarFacet(String field, Range... ranges) {
+    return withFacets(List.of(facetOf(field, ranges).put("ignore_own_filter", true)));
   }
 
   public Query facetLimit(int values) {
@@ -129,6 +155,16 @@ public final class Query {
 
   JsonNode members() {
     return members;
+  }
+
+  private static ObjectNode facetOf(String field, Range... ranges) {
+    ObjectNode facet = Reply.JSON.createObjectNode().put("field", field);
+    return ranges.length == 0 ? facet : facet.set("ranges", Reply.JSON.valueToTree(ranges));
+  }
+
+  private Query withFacets(List<?> more) {
+    return with(
+        "facets", Stream.concat(members.path("facets").valueStream(), more.stream()).toList());
   }
 
   private Query withEntry(String member, String field, Collection<?> values) {

@@ -52,13 +52,14 @@ public final class Writer implements AutoCloseable {
   private final ReentrantLock lock = new ReentrantLock();
   private final Condition work = lock.newCondition();
   private final Condition progress = lock.newCondition();
-  private final Backlog backlog = new Backlog();
+  private final Backlog backlog;
   private volatile @Nullable RuntimeException stoppedBy;
   private @Nullable RuntimeException unreported;
   private boolean closed;
 
   Writer(Function<List<Operation>, Written> cluster, Options options) {
     this.cluster = cluster;
+    this.backlog = new Backlog(options.batchesInFlight);
     this.onInvalid =
         options.onInvalid != null ? options.onInvalid : (operation, refusal) -> report(refusal);
     ThreadFactory threads = Cluster.daemons("tessera-writer");

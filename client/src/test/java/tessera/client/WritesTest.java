@@ -47,6 +47,13 @@ class WritesTest {
     assertThat(cluster.seen).extracting(Seen::body).containsOnly("{\"delete\":{\"id\":\"a\"}}\n");
   }
 
+  @Test
+  void aShedWriteIsNotPressedOnThePrimaryThroughOtherNodes() {
+    answer(problem(429, "overloaded"), problem(429, "overloaded"), written(4));
+    tessera.delete("a");
+    assertThat(cluster.seen).extracting(Seen::node).containsExactly(0, 0, 0);
+  }
+
   @ParameterizedTest
   @MethodSource("openOutcomes")
   void noRefusalOverrulesAnOpenOutcome(Answer first) {
