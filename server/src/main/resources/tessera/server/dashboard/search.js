@@ -94,7 +94,7 @@ export async function startSearch() {
   if (fields) {
     return;
   }
-  fields = (await api.json("/v1/schema")).schema.fields;
+  fields = (await api.json("/v1/config")).schema.fields;
   const sorts = namesOf((field) => ["decimal", "integer", "float", "time"].includes(field.type))
     .flatMap((name) => [`${name}:asc`, `${name}:desc`]);
   byId("sort").replaceChildren(...["best_match", ...sorts].map((sort) => html("option", {}, sort)));
