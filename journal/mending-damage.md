@@ -44,5 +44,10 @@ A new fault flips a byte of one file on several nodes at once. In the first 2,50
 Two seeds ended with every remaining copy of a key file damaged, each at another byte, after the sound holders had been wiped. So
 where two copies differ in up to four places, a node now tries each choice among them against the checksum.
 
+Later seeds showed the new fault itself to be wrong. It spared one node at each strike, but a different one each time, so a storm could
+put several flips in every copy, which nothing can mend. It now flips a file once at most on each node, and the case of no sound copy is
+a scenario. One of those seeds also found a real bug: a damaged node that was asked to force a recovery gave up its log, and then refused
+because it was too far behind. It now names a sound node and keeps its log.
+
 The scrub used to read records that the checkpoint had passed, and recovery verified them on its way through the file. Peers may have
 let those go, so they could never be mended. Nothing needs them either, and both now leave them unread.

@@ -126,7 +126,7 @@ final class Operator {
             return;
           }
           if (post.get() instanceof Mender) {
-            parts.host().startOver("an operator is forcing a recovery");
+            parts.host().startOver("an operator is forcing a recovery, and no node is sound");
             forceRecovery(result);
             return;
           }
@@ -160,15 +160,18 @@ final class Operator {
     Map.Entry<Member, Opinion> best =
         Collections.max(
             opinions.entrySet(),
-            Comparator.comparing(entry -> entry.getValue().log(), LogEnd.WORST_FIRST));
+            Comparator.<Map.Entry<Member, Opinion>, Boolean>comparing(
+                    entry -> entry.getValue().trouble() == null)
+                .thenComparing(entry -> entry.getValue().log(), LogEnd.WORST_FIRST));
+    String elsewhere =
+        "; send the request to " + best.getKey().name() + " at " + best.getKey().http();
+    if (post.get() instanceof Aside aside && best.getValue().trouble() == null) {
+      return Optional.of("this node " + aside.trouble() + elsewhere);
+    }
     LogEnd log = best.getValue().log();
     if (log.last().compareTo(self.store().last()) > 0
         && log.retainedAfter().isAfter(self.store().committed().position())) {
-      return Optional.of(
-          "this node is too far behind; send the request to "
-              + best.getKey().name()
-              + " at "
-              + best.getKey().http());
+      return Optional.of("this node is too far behind" + elsewhere);
     }
     return Optional.empty();
   }

@@ -3,6 +3,7 @@ package tessera.cluster.replica;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
@@ -35,6 +36,7 @@ public final class Mender implements Aside {
   private static final Logger LOG = LoggerFactory.getLogger(Mender.class);
   private static final Duration POLL = Duration.ofMillis(500);
   private static final Duration BETWEEN_ROUNDS = Duration.ofMillis(250);
+  private static final Duration LONGEST_REST = Duration.ofSeconds(4);
   private static final Duration STALLED = Duration.ofSeconds(3);
 
   private record Attempt(Member peer, Blob piece) {}
@@ -61,6 +63,7 @@ public final class Mender implements Aside {
   private final Pace rounds;
   private final Pace complaints;
   private @Nullable Round round;
+  private Duration rest = BETWEEN_ROUNDS;
   private boolean polling;
   private boolean closed;
 
@@ -148,8 +151,12 @@ public final class Mender implements Aside {
     Attempt attempt = underWay.attempts.peekFirst();
     if (attempt == null) {
       round = null;
-      rounds.postpone(BETWEEN_ROUNDS);
-      if (underWay.conclusive && underWay.pieces.containsAll(wanted)) {
+      boolean fruitless = underWay.conclusive && underWay.pieces.containsAll(wanted);
+      // Each round may fetch whole files that are damaged too.
+      rest =
+          fruitless ? Collections.min(List.of(rest.multipliedBy(2), LONGEST_REST)) : BETWEEN_ROUNDS;
+      rounds.postpone(rest);
+      if (fruitless) {
         nobodyHasThem(underWay.opinions);
       }
       return;

@@ -24,7 +24,7 @@ enum Fault {
   EMPTY_DISK,
   OLD_DISK,
   FLIPPED_BYTE,
-  /** One segment or run of keys has a byte flipped on several nodes, and never on all. */
+  /** One segment or run of keys has a byte flipped on several nodes, but once at most on each. */
   ROTTEN_FILE,
   ISOLATION,
   PARTITION,

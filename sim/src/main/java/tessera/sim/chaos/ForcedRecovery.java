@@ -22,13 +22,15 @@ record ForcedRecovery(Cluster cluster) {
     try {
       forceThrough(cluster.world().dice().pick(cluster.running()));
     } catch (Refusal refusal) {
-      // A node may be too far behind, or may only now have heard of the last claim.
+      // A node may be damaged or too far behind, or may only now have heard of the last claim.
       if (cluster.coordinator().roster().epoch().isAfter(before)) {
         throw cluster.stuck("a forced recovery failed: " + refusal.detail());
       }
       cluster.runFor(Duration.ofSeconds(1));
       forceThrough(
-          Collections.max(cluster.running(), Comparator.comparing(each -> each.store().last())));
+          Collections.max(
+              cluster.running(),
+              Comparator.comparing(Machine::takesPart).thenComparing(each -> each.store().last())));
     }
     cluster.awaitHealthy();
     Token next = cluster.save("after-recovery").token();

@@ -11,9 +11,11 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import tessera.cluster.env.Message;
@@ -52,6 +54,7 @@ final class Injector {
   private final SimulatedNetwork network;
   private final Dice dice;
   private final FaultModel model;
+  private final Set<String> rotten = new HashSet<>();
   private final Map<Machine, List<Backup>> backups = new HashMap<>();
 
   Injector(Cluster cluster, Dice dice) {
@@ -202,6 +205,7 @@ final class Injector {
         Stream.of(side(victim))
             .filter(each -> !each.equals(spared) && model.allows(each, Loss.EMPTY))
             .filter(each -> each.disk().list().contains(file) && each.disk().length(file) > 0)
+            .filter(each -> rotten.add(each.name() + "/" + file))
             .toList();
     for (Machine machine : hit) {
       machine.kill();

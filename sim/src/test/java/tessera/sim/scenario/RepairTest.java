@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static tessera.sim.cluster.Cluster.carrying;
 import static tessera.sim.cluster.Cluster.sentBy;
 
@@ -14,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import tessera.cluster.Service;
 import tessera.cluster.env.Message.AskChunk;
 import tessera.cluster.env.Message.Chunk;
+import tessera.index.Refusal;
 import tessera.index.segment.CorruptDataException;
 import tessera.sim.cluster.Machine;
 import tessera.sim.world.SimulatedDisk.Backup;
@@ -210,6 +212,45 @@ class RepairTest extends Scenario {
     cluster.await(s2.call(Service::forceRecovery));
 
     assertRecoversWithout(W);
+  }
+
+  @Test
+  void aDamagedNodeThatIsAskedToForceARecoveryNamesASoundOneAndKeepsItsLog() {
+    start(3);
+    long diskId = s1.store().diskId();
+    flipRecordAtRest(s1, saveOnlyOnAndLosePrimary());
+    boot(s1);
+    cluster.runFor(A_WHILE);
+
+    assertThatExceptionOfType(Refusal.class)
+        .isThrownBy(() -> cluster.await(s1.call(Service::forceRecovery)))
+        .withMessageContaining("send the request to " + s2);
+
+    assertThat(s1.store().diskId()).isEqualTo(diskId);
+  }
+
+  @Test
+  void whenEveryCopyOfAFileIsLostTheClusterWaitsAndNoNodeGivesUpItsLog() {
+    start(3);
+    Blob file = largeFile();
+    List<Long> diskIds = diskIds();
+    cluster.machines().forEach(each -> each.flipByte(file.name(), BODY));
+    cluster
+        .machines()
+        .forEach(
+            each ->
+                each.service()
+                    .reportDamage(new CorruptDataException(file.name(), "wrong checksum")));
+    cluster.runFor(A_WHILE);
+
+    assertThat(cluster.await(s1.call(Service::cluster)).waitingFor()).hasSize(3);
+    assertThat(diskIds()).isEqualTo(diskIds);
+
+    // As when an operator puts the file back from a backup.
+    s2.kill();
+    s2.flipByte(file.name(), BODY);
+    assertRecoversWith("batch1-0");
+    assertThat(diskIds()).isEqualTo(diskIds);
   }
 
   @Test
