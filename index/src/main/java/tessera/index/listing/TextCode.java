@@ -1,6 +1,7 @@
 package tessera.index.listing;
 
 import java.util.Arrays;
+import java.util.Objects;
 import org.apache.lucene.util.BitUtil;
 import org.apache.lucene.util.BytesRefBuilder;
 
@@ -75,6 +76,7 @@ final class TextCode {
 
   /** Appends the {@code length} bytes whose code starts at {@code from}. */
   static void decode(byte[] code, int from, int length, BytesRefBuilder to) {
+    Objects.checkIndex(length, (long) (code.length - from) * Byte.SIZE + 1); // No code is empty.
     to.grow(to.length() + length + CODES_PER_WORD);
     byte[] out = to.bytes();
     int end = to.length() + length;

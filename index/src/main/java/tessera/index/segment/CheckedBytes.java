@@ -3,6 +3,7 @@ package tessera.index.segment;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.nio.ByteOrder;
+import java.util.Objects;
 import org.apache.lucene.search.DocIdSetIterator;
 import org.apache.lucene.util.BytesRefBuilder;
 import org.apache.lucene.util.SparseFixedBitSet;
@@ -166,6 +167,7 @@ public final class CheckedBytes {
   }
 
   void appendTo(BytesRefBuilder to, long offset, int length) {
+    Objects.checkFromIndexSize(offset, length, memory.byteSize()); // Before it sizes an array.
     to.grow(to.length() + length);
     MemorySegment.copy(memory, ValueLayout.JAVA_BYTE, offset, to.bytes(), to.length(), length);
     to.setLength(to.length() + length);
