@@ -71,7 +71,7 @@ final class Searches implements Target {
       if (export.advance() == Export.Step.LISTING) {
         var json = new BytesRefBuilder();
         export.write(json);
-        Shop.parse(json);
+        Shop.requireJson(json);
       }
     }
   }

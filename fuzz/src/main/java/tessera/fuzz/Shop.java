@@ -25,7 +25,8 @@ import tessera.index.segment.IndexView;
 import tessera.index.segment.LiveSegment;
 import tessera.index.segment.Segment;
 import tessera.index.segment.SegmentBuilder;
-import tools.jackson.databind.JsonNode;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
 
 /** Sound listings, segments and searches, for the targets to start from. */
 final class Shop {
@@ -99,11 +100,17 @@ final class Shop {
     json.append((byte) '{');
     Optional<Place> next = new Searcher().search(view, request, after, () -> {}, json);
     json.append((byte) '}');
-    parse(json);
+    requireJson(json);
     return next;
   }
 
-  static JsonNode parse(BytesRefBuilder json) {
-    return Json.MAPPER.readTree(json.bytes(), 0, json.length());
+  /** Builds no tree, since a listing may hold a number that no Java type can. */
+  static void requireJson(BytesRefBuilder json) {
+    try (JsonParser parser = Json.MAPPER.createParser(json.bytes(), 0, json.length())) {
+      if (parser.nextToken() != JsonToken.START_OBJECT
+          || parser.skipChildren().nextToken() != null) {
+        throw new AssertionError("not one object: " + json.get().utf8ToString());
+      }
+    }
   }
 }

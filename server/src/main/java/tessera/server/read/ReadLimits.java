@@ -15,10 +15,11 @@ import java.time.Duration;
 public record ReadLimits(
     Duration loopSlice, Duration deadline, int threads, int queuedSearches, int exports) {
   public static final ReadLimits DEFAULT =
-      new ReadLimits(
-          Duration.ofMillis(2),
-          Duration.ofSeconds(10),
-          Math.max(2, Runtime.getRuntime().availableProcessors() / 4),
-          256,
-          64);
+      new ReadLimits(Duration.ofMillis(2), Duration.ofSeconds(10), threadsThatFit(), 256, 64);
+
+  /** One for four cores, and for each GiB of heap: a facet of many values takes 150 MiB. */
+  private static int threadsThatFit() {
+    Runtime jvm = Runtime.getRuntime();
+    return (int) Math.max(2, Math.min(jvm.availableProcessors() / 4, jvm.maxMemory() >> 30));
+  }
 }

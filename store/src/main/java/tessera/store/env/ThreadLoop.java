@@ -71,7 +71,9 @@ public final class ThreadLoop implements Loop, AutoCloseable {
     int cores = Runtime.getRuntime().availableProcessors();
     return switch (lane) {
       case SYNC, COPY, UPKEEP -> 4;
-      case PARSE, FLUSH -> Math.max(2, cores);
+      // Analysing one listing can take 80 MiB.
+      case PARSE -> Math.max(2, Math.min(cores, (int) (Runtime.getRuntime().maxMemory() >> 28)));
+      case FLUSH -> Math.max(2, cores);
       case MERGE -> 16;
     };
   }
