@@ -3,7 +3,6 @@ package tessera.fuzz;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
-import static java.util.concurrent.CompletableFuture.failedFuture;
 import static tessera.index.Refusal.Code.UNAVAILABLE;
 
 import java.io.IOException;
@@ -15,12 +14,10 @@ import java.net.Socket;
 import java.net.SocketException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import tessera.cluster.IoTotals;
 import tessera.cluster.Service;
-import tessera.index.Refusal;
 import tessera.index.segment.IndexView;
 import tessera.server.Entrance;
 import tessera.server.HttpServer;
@@ -62,22 +59,17 @@ final class HttpRequests implements Target {
             switch (method.getName()) {
               case "read" -> completedFuture(snapshot);
               case "isServing" -> true;
-              default -> refuse(method.getReturnType());
+              default -> {
+                if (method.getReturnType() != boolean.class) {
+                  throw UNAVAILABLE.because("there is no cluster");
+                }
+                yield false;
+              }
             };
     Class<?>[] types = {Service.class};
     var service = (Service) Proxy.newProxyInstance(Service.class.getClassLoader(), types, node);
     var anyPort = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
     server = HttpServer.start(Entrance.open(anyPort), service, () -> new IoTotals(0, 0));
-  }
-
-  private static Object refuse(Class<?> expected) {
-    Refusal refusal = UNAVAILABLE.because("there is no cluster");
-    if (expected == boolean.class) {
-      return false;
-    } else if (expected == CompletableFuture.class) {
-      return failedFuture(refusal);
-    }
-    throw refusal;
   }
 
   @Override

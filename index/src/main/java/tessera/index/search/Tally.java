@@ -14,8 +14,10 @@ import tessera.index.schema.Field;
  * How often each value of one field occurs, by its bytes, since ordinals differ between segments.
  */
 final class Tally {
-  private static final int MAX_VALUES = 2_000_000;
-  private static final int MAX_BYTES = 64 << 20;
+  // Several searches count at once, so a heap under 2 GiB allows each of them less.
+  private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
+  private static final long MAX_VALUES = Math.min(2_000_000, HEAP_BYTES / 1024);
+  private static final long MAX_BYTES = Math.min(64 << 20, HEAP_BYTES / 32);
 
   /** Sorts the commonest first, and ties by their bytes. */
   record Entry(BytesRef value, long count) implements Comparable<Entry> {

@@ -46,7 +46,7 @@ final class StoredListings {
     long end = starts.get(position + 1);
     int length = (int) (end - start) - Integer.BYTES;
     // A reader in place learns only afterwards that the starts were damaged.
-    if (length < 0 || end > file.byteSize()) {
+    if (start < 0 || length < 0 || end > file.byteSize()) {
       throw new CorruptDataException(bytes.name(), "listing " + position + " is out of bounds");
     }
     into.growNoCopy(length + Integer.BYTES);

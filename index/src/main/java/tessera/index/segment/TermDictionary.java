@@ -1,5 +1,6 @@
 package tessera.index.segment;
 
+import java.util.Objects;
 import org.apache.lucene.util.BitUtil;
 import org.apache.lucene.util.BytesRefBuilder;
 import org.jspecify.annotations.Nullable;
@@ -175,7 +176,9 @@ final class TermDictionary {
     }
 
     private int length(int half) {
-      return half < TermDictionaryWriter.HALF_MAX ? half : half + reader.nextInt();
+      return half < TermDictionaryWriter.HALF_MAX
+          ? half
+          : Objects.checkIndex(half + reader.nextInt(), Short.MAX_VALUE);
     }
   }
 }
