@@ -77,7 +77,8 @@ class ClientIT {
     assertThat(first.total()).isEqualTo(new Page.Total(2, true));
     assertThat(first.facet("brand")).containsExactly(new Page.Bucket("Acme", 2));
     assertThat(first.facet("price")).extracting(Page.Bucket::count).containsExactly(1L);
-    assertThat(tessera.search(Query.of("kettel blu").prefix().typos()).fellBack()).isTrue();
+    assertThat(tessera.search(Query.of("kettel tin blu").prefix().typos().matchMost()).fellBack())
+        .isTrue();
 
     assertThat(tessera.delete("k2").missing()).isEmpty();
     assertThat(tessera.get("k2", Query.all().fields("title", "price"))).isEmpty();

@@ -43,7 +43,7 @@ public final class Page {
         .toList();
   }
 
-  /** Whether near matches were admitted, by {@link Query#typos} or {@link Query#matchMost}. */
+  /** Whether some match lacks a word, which {@link Query#matchMost} allows. */
   public boolean fellBack() {
     return json.path("fallback").asBoolean(false);
   }
