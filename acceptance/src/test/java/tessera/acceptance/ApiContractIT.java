@@ -81,6 +81,27 @@ class ApiContractIT {
   }
 
   @Test
+  void anUpdateChangesOnlyTheFieldsInWhichItIsNewer() throws Exception {
+    JsonNode saved =
+        write(
+            """
+            {'version':1,'put':{'id':'v1','price':1,'stock':1}}
+            {'patch':{'id':'v1','stock':3},'version':3}
+            {'patch':{'id':'v1','price':2,'stock':2},'version':2}
+            {'delete':{'id':'v2'},'version':9223372036854775807}
+            {'put':{'id':'v2'},'version':4}
+            """);
+
+    assertThat(saved.get("stale")).isEqualTo(json("['v2']"));
+    assertThat(ok(getAfter(nodes.getLast(), "v1", saved)).get("listing"))
+        .isEqualTo(json("{'id':'v1','price':2,'stock':3}"));
+    assertThat(ok(send("DELETE", "/v1/listings/v1?version=1", "")).get("stale"))
+        .isEqualTo(json("['v1']"));
+    assertProblem(send("DELETE", "/v1/listings/v1?version=", ""), 400, "invalid_request");
+    assertThat(ok(send("DELETE", "/v1/listings/v1", "")).has("stale")).isFalse();
+  }
+
+  @Test
   void aBatchIsAppliedInOrderAndValuesComeBackAsGiven() throws IOException {
     JsonNode saved =
         write(

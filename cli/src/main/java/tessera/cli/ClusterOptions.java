@@ -51,6 +51,12 @@ final class ClusterOptions {
           "The most disk that old snapshots may hold on a node. Default: half the free space.")
   Units.@Nullable Size maxPinnedBytes;
 
+  @Option(
+      names = "--keep-deletes",
+      paramLabel = "DURATION",
+      description = "How long a deleted listing keeps its versions. Default: 24h.")
+  @Nullable Duration keepDeletes;
+
   /** The first record of a new cluster. */
   ClusterRecord newCluster(int nodesPerDisk) throws IOException {
     return firstRecord(newClusterId(), nodesPerDisk);
@@ -68,7 +74,8 @@ final class ClusterOptions {
             requireNonNullElse(pinLease, usual.pinLease()),
             requireNonNullElse(maxPinAge, usual.maxPinAge()),
             maxPinnedBytes == null ? usual.maxPinnedBytes() : maxPinnedBytes.bytes(),
-            nodesPerDisk);
+            nodesPerDisk,
+            requireNonNullElse(keepDeletes, usual.keepDeletes()));
 
     return new ClusterRecord(clusterId, new Config(schema().toJson(), limits), Roster.INITIAL);
   }
@@ -94,6 +101,7 @@ final class ClusterOptions {
     compare("--max-lag", maxLag, limits.maxLag(), differences);
     compare("--pin-lease", pinLease, limits.pinLease(), differences);
     compare("--max-pin-age", maxPinAge, limits.maxPinAge(), differences);
+    compare("--keep-deletes", keepDeletes, limits.keepDeletes(), differences);
     if (maxPinnedBytes != null && maxPinnedBytes.bytes() != limits.maxPinnedBytes()) {
       differences.add(
           limits.maxPinnedBytes() == 0

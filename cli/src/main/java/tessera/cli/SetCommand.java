@@ -49,6 +49,12 @@ final class SetCommand implements Callable<Integer> {
           "The most disk that old snapshots may hold on a node; 'auto' for half the free space.")
   Units.@Nullable Size maxPinnedBytes;
 
+  @Option(
+      names = "--keep-deletes",
+      paramLabel = "DURATION",
+      description = "How long a deleted listing keeps its versions.")
+  @Nullable Duration keepDeletes;
+
   @Spec CommandSpec spec;
 
   static final class SizeOrAuto implements ITypeConverter<Units.Size> {
@@ -66,6 +72,7 @@ final class SetCommand implements Callable<Integer> {
     put(changes, "max_lag_ms", maxLag);
     put(changes, "pin_lease_ms", pinLease);
     put(changes, "max_pin_age_ms", maxPinAge);
+    put(changes, "keep_deletes_ms", keepDeletes);
     if (maxPinnedBytes != null) {
       changes.put("max_pinned_bytes", maxPinnedBytes.bytes());
     }

@@ -3,6 +3,7 @@ package tessera.client;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -14,7 +15,17 @@ import tools.jackson.databind.node.ObjectNode;
  */
 public final class Operation {
   private final String id;
-  private final byte[] line;
+
+  /** Its line, but for the ending. */
+  private final byte[] verbAndListing;
+
+  private final String ending;
+
+  private Operation(String id, byte[] verbAndListing, String ending) {
+    this.id = id;
+    this.verbAndListing = verbAndListing;
+    this.ending = ending;
+  }
 
   private Operation(String verb, JsonNode members) {
     JsonNode key = members.path("id");
@@ -22,7 +33,9 @@ public final class Operation {
       throw new IllegalArgumentException("a listing needs an \"id\": a string or an integer");
     }
     this.id = key.asString();
-    this.line = Reply.JSON.writeValueAsBytes(Reply.JSON.createObjectNode().set(verb, members));
+    byte[] line = Reply.JSON.writeValueAsBytes(Reply.JSON.createObjectNode().set(verb, members));
+    this.verbAndListing = Arrays.copyOf(line, line.length - 1);
+    this.ending = "}";
   }
 
   /** Creates the listing, or replaces all of it. */
@@ -43,6 +56,19 @@ public final class Operation {
     return new Operation("delete", Reply.JSON.createObjectNode().put("id", id));
   }
 
+  /**
+   * This operation, applied only to the fields in which it is newer than all before it. If there
+   * are none, its id is among the answer's {@link Written#stale}.
+   *
+   * @param version from 0 up: a counter or a time of the system that owns the listing
+   */
+  public Operation version(long version) {
+    if (version < 0) {
+      throw new IllegalArgumentException("a version cannot be negative");
+    }
+    return new Operation(id, verbAndListing, ",\"version\":" + version + "}");
+  }
+
   public String id() {
     return id;
   }
@@ -50,15 +76,15 @@ public final class Operation {
   /** Its line in a batch. */
   @Override
   public String toString() {
-    return new String(line, UTF_8);
+    return new String(verbAndListing, UTF_8) + ending;
   }
 
   int sizeBytes() {
-    return line.length + 1;
+    return verbAndListing.length + ending.length() + 1;
   }
 
   void writeTo(ByteBuffer batch) {
-    batch.put(line).put((byte) '\n');
+    batch.put(verbAndListing).put(ending.getBytes(UTF_8)).put((byte) '\n');
   }
 
   private static ObjectNode tree(Object value) {

@@ -9,12 +9,19 @@ import tools.jackson.databind.JsonNode;
  * @param seq its place in the commit order
  * @param token makes any read that carries it see the batch
  * @param missing the ids that a patch or a delete did not find, in order
+ * @param stale the ids of the operations whose {@linkplain Operation#version version} was newer in
+ *     no field, in order
  */
-public record Written(long seq, String token, List<String> missing) {
+public record Written(long seq, String token, List<String> missing, List<String> stale) {
   static Written of(JsonNode answer) {
     return new Written(
         answer.required("seq").asLong(),
         answer.required("token").asString(),
-        answer.path("missing").valueStream().map(JsonNode::asString).toList());
+        ids(answer.path("missing")),
+        ids(answer.path("stale")));
+  }
+
+  private static List<String> ids(JsonNode list) {
+    return list.valueStream().map(JsonNode::asString).toList();
   }
 }

@@ -18,7 +18,7 @@ import org.junit.jupiter.api.Test;
 import tessera.client.Writer.Options;
 
 class WriterTest {
-  private static final Written WRITTEN = new Written(1, "t1", List.of());
+  private static final Written WRITTEN = new Written(1, "t1", List.of(), List.of());
 
   private final List<Operation> applied = Collections.synchronizedList(new ArrayList<>());
 

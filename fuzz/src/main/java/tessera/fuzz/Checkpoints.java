@@ -73,6 +73,7 @@ final class Checkpoints implements Target, CheckpointCodec.Locator {
                   new Config(Shop.SCHEMA.toJson(), Limits.DEFAULT), Shop.SCHEMA, null),
               Optional.of(new Edit.Group(new byte[] {1})),
               List.of(segment.delete(new int[] {1, 7}).patch(patches.build())),
+              List.of(),
               List.of(new KeyRun(Part.filling(KeyRunFiles.ID, keysFile), keysFile)));
       DataFile file = scratch.create("checkpoint");
       CheckpointCodec.write(manifest, CheckpointCodec.Use.ANY_NODE, file, () -> false);

@@ -27,8 +27,8 @@ final class KeyRunFiles implements Target {
 
   static byte[] sound() throws IOException {
     var receipts = new TreeMap<RequestKey, Receipt>();
-    receipts.put(KEYS.getFirst(), new Receipt(1, 2, List.of()));
-    receipts.put(KEYS.getLast(), new Receipt(3, 4, List.of("k1", "a longer id")));
+    receipts.put(KEYS.getFirst(), new Receipt(1, 2, List.of(), null));
+    receipts.put(KEYS.getLast(), new Receipt(3, 4, List.of("k1", "a longer id"), List.of("late")));
     return KeyRuns.build(receipts, 10);
   }
 

@@ -39,12 +39,15 @@ final class Reconfigurations {
     Arguments arguments = Arguments.of(exchange);
     var change =
         new ConfigChange.SetLimits(
-            takeDuration(arguments, "max_lag_ms"), takeDuration(arguments, "pin_lease_ms"),
-            takeDuration(arguments, "max_pin_age_ms"), takePinnedBytes(arguments));
+            takeDuration(arguments, "max_lag_ms"),
+            takeDuration(arguments, "pin_lease_ms"),
+            takeDuration(arguments, "max_pin_age_ms"),
+            takePinnedBytes(arguments),
+            takeDuration(arguments, "keep_deletes_ms"));
     arguments.refuseRest();
-    if (change.equals(new ConfigChange.SetLimits(null, null, null, null))) {
+    if (change.equals(new ConfigChange.SetLimits(null, null, null, null, null))) {
       throw INVALID_REQUEST.because(
-          "body: needs max_lag_ms, pin_lease_ms, max_pin_age_ms or max_pinned_bytes");
+          "body: needs max_lag_ms, pin_lease_ms, max_pin_age_ms, max_pinned_bytes or keep_deletes_ms");
     }
     submit(exchange, change);
   }

@@ -4,6 +4,7 @@ import static tessera.index.Refusal.Code.INVALID_REQUEST;
 import static tessera.index.Refusal.Code.TOO_LARGE;
 
 import java.util.List;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import tessera.cluster.Service;
 import tessera.index.Json;
@@ -26,16 +27,19 @@ final class Writes {
   }
 
   void batch(Exchange exchange) {
+    Arguments.ofQuery(exchange).refuseRest();
     submit(exchange, exchange.body());
   }
 
   /** A batch of one {@code put}, {@code patch} or {@code delete}. */
   void single(Exchange exchange, String verb, String id) {
-    submit(exchange, Operations.batchOfOne(verb, id, exchange.body()));
+    Arguments arguments = Arguments.ofQuery(exchange);
+    OptionalLong version = arguments.takeNumber("version", Long.MAX_VALUE);
+    arguments.refuseRest();
+    submit(exchange, Operations.batchOfOne(verb, id, version, exchange.body()));
   }
 
   private void submit(Exchange exchange, byte[] ndjson) {
-    Arguments.ofQuery(exchange).refuseRest();
     exchange.respondWhen(service.write(ndjson, idempotencyKey(exchange)), Writes::answer);
   }
 
@@ -56,10 +60,13 @@ final class Writes {
 
   private static Response answer(WriteOutcome outcome) {
     return switch (outcome) {
-      case WriteOutcome.Saved(var token, var missing) -> {
+      case WriteOutcome.Saved(var token, var missing, var stale) -> {
         ObjectNode json =
             Json.MAPPER.createObjectNode().put("seq", token.seq()).put("token", token.encode());
         missing.forEach(json.putArray("missing")::add);
+        if (stale != null) {
+          stale.forEach(json.putArray("stale")::add);
+        }
         yield Response.json(json);
       }
       case WriteOutcome.Refused(var code, var detail) -> Problem.of(code, detail).toResponse();

@@ -98,6 +98,7 @@ paths:
       summary: Create a listing, or replace all of it
       parameters:
         - $ref: "#/components/parameters/idempotencyKey"
+        - $ref: "#/components/parameters/version"
       requestBody: {$ref: "#/components/requestBodies/Fields"}
       responses:
         "200": {$ref: "#/components/responses/Written"}
@@ -108,6 +109,7 @@ paths:
       summary: Set some of a listing's fields, and remove those that are null
       parameters:
         - $ref: "#/components/parameters/idempotencyKey"
+        - $ref: "#/components/parameters/version"
       requestBody: {$ref: "#/components/requestBodies/Fields"}
       responses:
         "200": {$ref: "#/components/responses/Written"}
@@ -118,6 +120,7 @@ paths:
       summary: Remove a listing
       parameters:
         - $ref: "#/components/parameters/idempotencyKey"
+        - $ref: "#/components/parameters/version"
       responses:
         "200": {$ref: "#/components/responses/Written"}
         default: {$ref: "#/components/responses/Problem"}
@@ -401,6 +404,10 @@ components:
       in: query
       explode: false
       schema: {$ref: "#/components/schemas/FieldNames"}
+    version:
+      name: version
+      in: query
+      schema: {$ref: "#/components/schemas/Version"}
     idempotencyKey:
       name: Idempotency-Key
       in: header
@@ -493,7 +500,14 @@ components:
       properties:
         id: {type: [string, integer]}
       additionalProperties: true
+    Version:
+      type: integer
+      format: int64
+      minimum: 0
+      description: The operation changes only the fields in which this is greater than any before it.
     Operation:
+      properties:
+        version: {$ref: "#/components/schemas/Version"}
       oneOf:
         - {type: object, required: [put], properties: {put: {$ref: "#/components/schemas/Change"}}}
         - {type: object, required: [patch], properties: {patch: {$ref: "#/components/schemas/Change"}}}
@@ -508,6 +522,10 @@ components:
           type: array
           items: {type: string}
           description: The ids that a patch or a delete did not find, in line order.
+        stale:
+          type: array
+          items: {type: string}
+          description: The ids of the operations that were newer in no field, in line order. Present if any had a version.
 
     Value:
       type: [string, number]
@@ -673,6 +691,7 @@ components:
         pin_lease_ms: {type: integer, format: int64}
         max_pin_age_ms: {type: integer, format: int64}
         max_pinned_bytes: {type: integer, format: int64, description: 0 is half of the free space.}
+        keep_deletes_ms: {type: integer, format: int64}
     Field:
       type: object
       required: [type]

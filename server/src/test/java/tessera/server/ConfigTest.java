@@ -17,7 +17,7 @@ class ConfigTest extends ServerFixture {
             json(
                 """
         {"max_lag_ms":2000,"pin_lease_ms":15000,"max_pin_age_ms":300000,
-         "max_pinned_bytes":1073741824}
+         "max_pinned_bytes":1073741824,"keep_deletes_ms":86400000}
         """));
 
     ok(call("PATCH /v1/config/limits", "{\"max_pinned_bytes\":0}"));

@@ -50,7 +50,8 @@ public sealed interface ConfigChange {
       @Nullable Duration maxLag,
       @Nullable Duration pinLease,
       @Nullable Duration maxPinAge,
-      @Nullable Long maxPinnedBytes)
+      @Nullable Long maxPinnedBytes,
+      @Nullable Duration keepDeletes)
       implements ConfigChange {
     @Override
     public Config applyTo(Config config) {
@@ -61,7 +62,8 @@ public sealed interface ConfigChange {
               Objects.requireNonNullElse(pinLease, old.pinLease()),
               Objects.requireNonNullElse(maxPinAge, old.maxPinAge()),
               Objects.requireNonNullElse(maxPinnedBytes, old.maxPinnedBytes()),
-              old.nodesPerDisk()));
+              old.nodesPerDisk(),
+              Objects.requireNonNullElse(keepDeletes, old.keepDeletes())));
     }
   }
 }

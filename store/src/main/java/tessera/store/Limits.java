@@ -7,9 +7,25 @@ import java.time.Duration;
  *
  * @param maxPinnedBytes the most that only older snapshots may hold on a node, or 0 for half of the
  *     room that live data leaves free, divided by {@code nodesPerDisk}
+ * @param keepDeletes for how much served time a deleted listing keeps its versions
  */
 public record Limits(
-    Duration maxLag, Duration pinLease, Duration maxPinAge, long maxPinnedBytes, int nodesPerDisk) {
+    Duration maxLag,
+    Duration pinLease,
+    Duration maxPinAge,
+    long maxPinnedBytes,
+    int nodesPerDisk,
+    Duration keepDeletes) {
   public static final Limits DEFAULT =
       new Limits(Duration.ofSeconds(5), Duration.ofSeconds(15), Duration.ofMinutes(5), 0, 1);
+
+  /** Deletes are kept for a day. */
+  public Limits(
+      Duration maxLag,
+      Duration pinLease,
+      Duration maxPinAge,
+      long maxPinnedBytes,
+      int nodesPerDisk) {
+    this(maxLag, pinLease, maxPinAge, maxPinnedBytes, nodesPerDisk, Duration.ofDays(1));
+  }
 }

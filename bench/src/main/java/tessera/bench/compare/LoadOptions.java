@@ -25,7 +25,7 @@ final class LoadOptions {
   @Spec(Spec.Target.MIXEE)
   CommandSpec spec;
 
-  @Option(names = "--workload", description = "reference, churn, flash or long.")
+  @Option(names = "--workload", description = "reference, churn, flash, long or versioned.")
   Mix mix = Mix.REFERENCE;
 
   @Option(names = "--listings", description = "How many to load first.")

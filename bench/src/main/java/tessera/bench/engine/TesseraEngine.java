@@ -123,7 +123,8 @@ public record TesseraEngine(
       Update update = updates.getFirst();
       String method = update.verb().toUpperCase(Locale.ROOT);
       String body = method.equals("DELETE") ? "" : update.object();
-      request = new Request(method, "/v1/listings/" + update.id(), body, idempotencyKey);
+      String query = update.version().isEmpty() ? "" : "?version=" + update.version();
+      request = new Request(method, "/v1/listings/" + update.id() + query, body, idempotencyKey);
     } else {
       String body = updates.stream().map(Update::line).collect(joining("\n"));
       request = new Request("POST", "/v1/writes", body, idempotencyKey);

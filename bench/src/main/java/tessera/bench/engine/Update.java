@@ -20,7 +20,13 @@ public record Update(String line) {
 
   /** The object that follows the verb. */
   public String object() {
-    return line.substring(line.indexOf(':') + 1, line.length() - 1);
+    return line.substring(line.indexOf(':') + 1, line.lastIndexOf('}', line.length() - 2) + 1);
+  }
+
+  /** The digits of its version, or an empty string. */
+  public String version() {
+    int end = line.length() - 1;
+    return line.charAt(end - 1) == '}' ? "" : line.substring(line.lastIndexOf(':') + 1, end);
   }
 
   public String id() {

@@ -53,7 +53,11 @@ final class Market {
 
   /** Puts the catalogue's n-th listing. */
   Update load(long n) {
-    return mix == Mix.LONG ? lengthened(plain(n), random(~n)) : plain(n);
+    return switch (mix) {
+      case REFERENCE, CHURN, FLASH -> plain(n);
+      case LONG -> lengthened(plain(n), random(~n));
+      case VERSIONED -> new Update(Workload.withVersion(plain(n).line(), Workload.FIRST_VERSION));
+    };
   }
 
   Update update(long n) {
@@ -63,6 +67,7 @@ final class Market {
       case CHURN -> background ? reference(n) : churn(n - n / REFERENCE_ONE_IN - 1);
       case FLASH -> background ? reference(n) : sale(random(n));
       case LONG -> lengthened(reference(n), random(n));
+      case VERSIONED -> new Update(workload.versionedWrite(n));
     };
   }
 

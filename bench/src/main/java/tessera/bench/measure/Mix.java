@@ -9,5 +9,7 @@ public enum Mix {
   /** 90% price and stock patches to twenty listings, and 10% of the reference mix. */
   FLASH,
   /** The reference mix, with descriptions of about 1 KB and a tail to 20 KB. */
-  LONG
+  LONG,
+  /** The reference mix with a version on every operation, some of them late. For Tessera only. */
+  VERSIONED
 }

@@ -44,7 +44,8 @@ final class Writes {
 
   void send(long number, long dueNanos) throws InterruptedException {
     long from = number * plan.batchLines();
-    SentBatch batch = batch("write-" + number, from, from + plan.batchLines(), workload::write);
+    LongFunction<String> line = number % 2 == 0 ? workload::write : workload::versionedWrite;
+    SentBatch batch = batch("write-" + number, from, from + plan.batchLines(), line);
     Answer ack = driver.commit(batch);
     latencies.record("any node", driver.nowNanos() - dueNanos);
     latestToken.set(ack.token());

@@ -12,6 +12,9 @@ public final class Workload {
   public static final List<String> CLASSES =
       List.of("keywords", "filtered", "sorted", "faceted", "browse", "get");
 
+  /** Below that of any {@linkplain #versionedWrite write}. */
+  public static final long FIRST_VERSION = 1_800_000_000_000_000L;
+
   private static final int CATEGORIES = 2_000;
   private static final int CATEGORIES_PER_DEPARTMENT = 50;
   private static final int COMMON_WORDS = 200_000;
@@ -110,6 +113,18 @@ public final class Workload {
       return "{\"put\":" + json(listing(catalog + n, 0)) + "}";
     }
     return "{\"delete\":{\"id\":\"" + id(target) + "\"}}";
+  }
+
+  /**
+   * The n-th write with a version, like a time in microseconds. Writes up to 50,000 apart may be in
+   * the wrong order.
+   */
+  public String versionedWrite(long n) {
+    return withVersion(write(n), FIRST_VERSION + 16 * (n + random(7, n, 0).nextInt(50_000)) + 1);
+  }
+
+  public static String withVersion(String line, long version) {
+    return line.substring(0, line.length() - 1) + ",\"version\":" + version + "}";
   }
 
   /** One request with its class. 70% of searches repeat with Zipf skew; 30% are drawn afresh. */

@@ -25,7 +25,7 @@ import tools.jackson.core.ObjectReadContext;
 final class LineReader {
   private static final List<String> VERBS = List.of("put", "patch", "delete");
   private static final String SHAPE =
-      "must be an object with one member: \"put\", \"patch\" or \"delete\"";
+      "must be an object with one member: \"put\", \"patch\" or \"delete\", and perhaps a \"version\"";
 
   /** A listing with room for its wrapping. A longer line is refused unread. */
   private static final int MAX_LINE_BYTES = Operations.MAX_LISTING_BYTES + 1024;
@@ -35,6 +35,7 @@ final class LineReader {
   private final Schema schema;
   private final List<Member> members = new ArrayList<>();
   private @Nullable String id;
+  private long version = Operation.UNVERSIONED;
 
   private LineReader(BytesRef text, JsonParser parser, Schema schema) {
     this.text = text;
@@ -82,7 +83,7 @@ final class LineReader {
   }
 
   private Operation operation(int line) {
-    String verb = parser.nextToken() == JsonToken.START_OBJECT ? parser.nextName() : null;
+    String verb = parser.nextToken() == JsonToken.START_OBJECT ? nextNameAfterVersion() : null;
     if (verb == null) {
       throw INVALID_REQUEST.because(SHAPE);
     }
@@ -91,7 +92,7 @@ final class LineReader {
           "unknown operation " + Json.excerpt(verb) + "; a line " + SHAPE);
     }
     readListing(verb);
-    String extra = parser.nextName();
+    String extra = nextNameAfterVersion();
     if (extra != null) {
       throw INVALID_REQUEST.because("unknown member " + Json.excerpt(extra) + "; a line " + SHAPE);
     }
@@ -112,11 +113,28 @@ final class LineReader {
       case "put" -> {
         members.removeIf(member -> member.value().length == 0);
         members.addFirst(new Member(Member.ID, Member.NONE, new BytesRef(Member.quote(id))));
-        yield new Operation.Put(line, new Listing(Member.encode(members), schema, key));
+        yield new Operation.Put(line, version, new Listing(Member.encode(members), schema, key));
       }
-      case "patch" -> new Operation.Patch(line, key, Member.encode(members));
-      default -> new Operation.Delete(line, key);
+      case "patch" -> new Operation.Patch(line, version, key, Member.encode(members));
+      default -> new Operation.Delete(line, version, key);
     };
+  }
+
+  /** The line's next member, but for its version, which may stand on either side of the verb. */
+  private @Nullable String nextNameAfterVersion() {
+    String name = parser.nextName();
+    if (!"version".equals(name)) {
+      return name;
+    }
+    if (parser.nextToken() != JsonToken.VALUE_NULL) {
+      if (!parser.hasToken(JsonToken.VALUE_NUMBER_INT)
+          || parser.getNumberType() == JsonParser.NumberType.BIG_INTEGER
+          || parser.getLongValue() < 0) {
+        throw INVALID_REQUEST.because("\"version\" must be an integer from 0 to " + Long.MAX_VALUE);
+      }
+      version = parser.getLongValue();
+    }
+    return parser.nextName();
   }
 
   private void readListing(String verb) {

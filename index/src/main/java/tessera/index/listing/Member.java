@@ -62,6 +62,11 @@ record Member(int tag, BytesRef name, BytesRef value) implements Comparable<Memb
     return stored[valueOffset] == MISFIT;
   }
 
+  /** Its name, escaped for JSON. */
+  String nameIn(Schema schema) {
+    return tag == NAMED ? name.utf8ToString() : schema.fields().get(tag).name();
+  }
+
   static String escape(String text) {
     StringBuilder escaped = new StringBuilder();
     JsonStringEncoder.getInstance().quoteAsString(text, escaped);

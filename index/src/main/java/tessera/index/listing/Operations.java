@@ -12,6 +12,7 @@ import java.nio.charset.CoderResult;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.OptionalLong;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.StringHelper;
 import tessera.index.Json;
@@ -24,6 +25,7 @@ public final class Operations {
   public static final int MAX_LINES = 10_000;
   public static final int MAX_BATCH_BYTES = 32 << 20;
   public static final int MAX_LISTING_BYTES = 1 << 20;
+  public static final int MAX_VERSIONS_BYTES = 1 << 20;
   public static final int MAX_ID_BYTES = 256;
   public static final int MAX_KEYWORD_BYTES = 4096;
   public static final int MAX_KEYWORD_VALUES = 1000;
@@ -69,10 +71,11 @@ public final class Operations {
    * @param verb {@code put}, {@code patch} or {@code delete}
    * @param body a JSON object, whose {@code id}, if it has one, must agree; ignored for a delete
    */
-  public static byte[] batchOfOne(String verb, String id, byte[] body) {
+  public static byte[] batchOfOne(String verb, String id, OptionalLong version, byte[] body) {
     ByteArrayOutputStream line = new ByteArrayOutputStream();
     line.writeBytes(("{\"" + verb + "\":").getBytes(UTF_8));
     line.writeBytes(withId(id, verb.equals("delete") ? "{}".getBytes(UTF_8) : body));
+    version.ifPresent(given -> line.writeBytes((",\"version\":" + given).getBytes(UTF_8)));
     line.writeBytes("}\n".getBytes(UTF_8));
     return line.toByteArray();
   }

@@ -16,10 +16,13 @@ public final class SegmentBuilder {
 
   /** The documents have distinct ids and come in any order. There is at least one. */
   public static byte[] build(List<Document> documents, Schema schema) {
-    long guessBytes = (long) documents.size() * USUAL_LISTING_BYTES;
+    return build(new FlushSource(documents), schema, (long) documents.size() * USUAL_LISTING_BYTES);
+  }
+
+  static byte[] build(Source source, Schema schema, long guessBytes) {
     var out = new ByteArrayOutputStream((int) Math.min(guessBytes, MAX_FIRST_GUESS_BYTES));
     try (Arena scratch = Arena.ofConfined()) {
-      SegmentWriter.write(new FlushSource(documents), schema, out, scratch);
+      SegmentWriter.write(source, schema, out, scratch);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

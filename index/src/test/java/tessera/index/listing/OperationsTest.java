@@ -11,6 +11,7 @@ import static tessera.index.Refusal.Code.TOO_LARGE;
 
 import java.util.Collections;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Random;
 import java.util.function.IntFunction;
 import org.junit.jupiter.api.Test;
@@ -183,7 +184,9 @@ class OperationsTest {
           12  | {"stock": 1, "id": 12}             | {"id":"12","stock":1}
           """)
   void singleListingBecomesABatch(String id, String body, String listing) {
-    byte[] batch = Operations.batchOfOne("put", id, body.replace('~', '\n').getBytes(UTF_8));
+    byte[] batch =
+        Operations.batchOfOne(
+            "put", id, OptionalLong.empty(), body.replace('~', '\n').getBytes(UTF_8));
     assertThat(((Operation.Put) Operations.parse(batch, SCHEMA).getFirst()).listing())
         .hasToString(listing);
   }
@@ -192,13 +195,40 @@ class OperationsTest {
   @ValueSource(
       strings = {"", "[]", "{\"id\":\"b\"}", "{\"t\":\"a\nb\"}", "{}}\n{\"delete\":{\"id\":\"b\"}"})
   void singleListingMustBeOneObjectWithTheSameId(String body) {
-    assertThatThrownBy(() -> Operations.batchOfOne("put", "a", body.getBytes(UTF_8)))
+    assertThatThrownBy(
+            () -> Operations.batchOfOne("put", "a", OptionalLong.empty(), body.getBytes(UTF_8)))
         .isInstanceOf(Refusal.class);
   }
 
   @Test
   void singleDeleteIgnoresItsBody() {
-    assertThat(Operations.batchOfOne("delete", "a", "junk".getBytes(UTF_8)))
+    assertThat(
+            Operations.parse(
+                    Operations.batchOfOne("delete", "a", OptionalLong.of(7), new byte[0]), SCHEMA)
+                .getFirst()
+                .version())
+        .isEqualTo(7);
+    assertThat(Operations.batchOfOne("delete", "a", OptionalLong.empty(), "junk".getBytes(UTF_8)))
         .isEqualTo(DELETE.getBytes(UTF_8));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "-1",
+        "1.0",
+        "1e3",
+        "\"7\"",
+        "true",
+        "[1]",
+        "9223372036854775808",
+        "1,\"version\":2"
+      })
+  void aVersionIsOneWholeNumber(String version) {
+    byte[] line = ("{\"delete\":{\"id\":\"a\"},\"version\":" + version + "}").getBytes(UTF_8);
+
+    assertThatThrownBy(() -> Operations.parse(line, SCHEMA))
+        .isInstanceOf(Refusal.class)
+        .hasMessageContainingAll("line 1", "version");
   }
 }

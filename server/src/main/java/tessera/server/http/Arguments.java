@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static tessera.index.Refusal.Code.INVALID_REQUEST;
 import static tessera.index.Refusal.Code.TOO_LARGE;
 
+import java.math.BigInteger;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -31,6 +32,7 @@ public final class Arguments {
   static final int MAX_BYTES = MAX_VALUES * VALUE_BYTES;
 
   private static final Pattern DIGITS = Pattern.compile("[0-9]{1,18}");
+  private static final Pattern VERSION = Pattern.compile("[0-9]{1,19}");
 
   private final ObjectNode members;
 
@@ -109,6 +111,11 @@ public final class Arguments {
         }
         yield text.isEmpty() ? nodes.nullNode() : nodes.stringNode(text);
       }
+      // An empty one is refused, since the write would then apply whatever its age.
+      case "version" ->
+          VERSION.matcher(text).matches()
+              ? nodes.numberNode(new BigInteger(text))
+              : nodes.stringNode(text);
       case "fresh", "newest", "prefix", "typos", "synonyms" ->
           text.equals("true") || text.equals("false")
               ? nodes.booleanNode(text.equals("true"))

@@ -39,7 +39,8 @@ public final class Configs {
         .put("max_lag_ms", limits.maxLag().toMillis())
         .put("pin_lease_ms", limits.pinLease().toMillis())
         .put("max_pin_age_ms", limits.maxPinAge().toMillis())
-        .put("max_pinned_bytes", limits.maxPinnedBytes());
+        .put("max_pinned_bytes", limits.maxPinnedBytes())
+        .put("keep_deletes_ms", limits.keepDeletes().toMillis());
     json.set("schema", Json.MAPPER.readTree(config.schema()));
     json.put("schema_since", config.schemaSince());
     if (config.nextSchema() == null) {

@@ -19,6 +19,9 @@ final class Answers {
       case WriteOutcome.Saved saved -> {
         ObjectNode body = Json.object().put("seq", saved.token().seq());
         saved.missing().forEach(body.putArray("missing")::add);
+        if (saved.stale() != null) {
+          saved.stale().forEach(body.putArray("stale")::add);
+        }
         yield Answer.of(200, Json.bytes(body.put("token", saved.token().encode())));
       }
     };

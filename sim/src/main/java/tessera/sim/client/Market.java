@@ -51,7 +51,8 @@ final class Market {
     dice = world.dice().fork();
     bulkyShare = dice.chance(0.02) ? 0.1 : 0;
     int idCount = (int) dice.spread(4, 60);
-    batches = new RandomBatches(dice.nextLong(), idCount);
+    batches =
+        new RandomBatches(dice.nextLong(), idCount).withVersions(dice.pick(List.of(0.0, 0.5, 0.9)));
     requests = new RandomRequests(dice.nextLong(), idCount);
   }
 

@@ -265,7 +265,7 @@ public final class Cluster {
     limitsAsked.add(limits);
     var change =
         new ConfigChange.SetLimits(
-            limits.maxLag(), limits.pinLease(), limits.maxPinAge(), limits.maxPinnedBytes());
+            limits.maxLag(), limits.pinLease(), limits.maxPinAge(), limits.maxPinnedBytes(), null);
     return through.call(service -> service.reconfigure(change));
   }
 

@@ -125,9 +125,10 @@ final class Ledger {
     }
     world.coverage().count("batches saved");
     for (Entry next; (next = bySeq.get(oracle.seq() + 1)) != null; ) {
-      List<String> missing = oracle.apply(next.body);
-      if (next.answer == null || !missing.equals(next.answer.missing())) {
-        throw new Violation("%s should miss %s but got %s", next.key, missing, next.answer);
+      Oracle.Outcome due = oracle.apply(next.body);
+      if (next.answer == null
+          || !due.equals(new Oracle.Outcome(next.answer.missing(), next.answer.stale()))) {
+        throw new Violation("%s should get %s but got %s", next.key, due, next.answer);
       }
     }
     if (isSettled() && oracle.seq() != entries.size()) {

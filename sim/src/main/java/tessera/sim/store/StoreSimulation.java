@@ -68,7 +68,8 @@ public final class StoreSimulation {
     // A narrow store that cannot merge rightly refuses writes.
     tuning = Tunings.draw(dice, merging ? List.of(2, 3, 4, 8) : List.of(64));
     int idCount = (int) dice.spread(4, 100);
-    batches = new RandomBatches(dice.nextLong(), idCount);
+    batches =
+        new RandomBatches(dice.nextLong(), idCount).withVersions(dice.pick(List.of(0.0, 0.5, 0.9)));
     ledger = new Ledger(world, SCHEMA);
     examiner =
         new Examiner(

@@ -27,8 +27,7 @@ public record SealedFile(Part part, Extent extent, @Nullable Journals journals) 
     directory.sync();
     PartId id = PartId.parse(file.name()).orElseThrow();
     Extent extent = new Extent(file, 0, file.bytes().byteSize(), Checksums.of(file.bytes()));
-    Journals journals =
-        id.kind() == PartId.Kind.SEGMENT ? StoredSegment.loadJournals(extent) : null;
+    Journals journals = id.kind().isSegment() ? StoredSegment.loadJournals(extent) : null;
     return new SealedFile(Part.filling(id, extent), extent, journals);
   }
 

@@ -102,7 +102,7 @@ public final class KeyRun implements Stored {
       Entry entry = entry(at);
       int order = entry.key().compareTo(key);
       if (order == 0) {
-        return Optional.of(new Receipt(entry.digest, entry.seq, missing(entry.missingOffset)));
+        return Optional.of(Receipt.of(entry.digest, entry.seq, missing(entry.missingOffset)));
       } else if (order < 0) {
         from = at + 1;
         fromHash = (double) entry.high;

@@ -24,7 +24,7 @@ import tessera.store.keys.KeyRun.Entry;
  * run    = entry... filter list... footer   entries in key order
  * entry  = key:i64,i64 digest:i64 seq:i64 list:i32 check:i32    list is an offset, or -1
  * filter = word:i64...                     see {@link KeyFilter}
- * list   = length:i32 crc32c:i32 id:string...
+ * list   = length:i32 crc32c:i32 id:string...   the missing; then, if it had versions, "" and the stale
  * footer = stamp(entries, oldest, newest)   times in milliseconds served
  * </pre>
  */
@@ -44,7 +44,7 @@ public final class KeyRuns {
     for (Map.Entry<RequestKey, Receipt> each : receipts.entrySet()) {
       RequestKey key = each.getKey();
       Receipt receipt = each.getValue();
-      int list = receipt.missing().isEmpty() ? KeyRun.NONE_MISSING : add(lists, receipt.missing());
+      int list = receipt.ids().isEmpty() ? KeyRun.NONE_MISSING : add(lists, receipt.ids());
       write(out, index++, new Entry(key.high(), key.low(), receipt.digest(), receipt.seq(), list));
       filter.add(key);
     }

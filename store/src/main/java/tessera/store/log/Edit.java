@@ -19,7 +19,8 @@ public sealed interface Edit {
    * The batches of one flush.
    *
    * @param servedMillis for how long primaries have served, by which keys age
-   * @param segments the listings that it leaves live, split so that they were built in parallel
+   * @param segments the listings that it leaves live, split so that they were built in parallel;
+   *     and the versions that it sets
    */
   record Commit(
       long firstSeq,
@@ -56,8 +57,8 @@ public sealed interface Edit {
       return output.stream().toList();
     }
 
-    public boolean isOfSegments() {
-      return inputs.getFirst().kind() == PartId.Kind.SEGMENT;
+    public PartId.Kind kind() {
+      return inputs.getFirst().kind();
     }
   }
 

@@ -26,7 +26,7 @@ import tessera.store.part.PartId;
  * MERGE   = 2 partId... part? positions patches
  * RECLAIM = 3 position seq
  * CONFIG  = 4 schema schemaSince nextSchema                            "" for none
- *             maxLag pinLease maxPinAge maxPinnedBytes nodesPerDisk    times in ns
+ *             maxLag pinLease maxPinAge maxPinnedBytes nodesPerDisk keepDeletes    times in ns
  *             wire log segment analysis                                versions
  * EPOCH   = 5 forced:i8
  * GROUP   = 6 bytes
@@ -154,6 +154,7 @@ public final class EditCodec {
     out.writeVLong(limits.maxPinAge().toNanos());
     out.writeVLong(limits.maxPinnedBytes());
     out.writeVInt(limits.nodesPerDisk());
+    out.writeVLong(limits.keepDeletes().toNanos());
     Formats formats = config.formats();
     out.writeVInt(formats.wire());
     out.writeVInt(formats.log());
@@ -174,7 +175,8 @@ public final class EditCodec {
             Duration.ofNanos(in.readVLong()),
             Duration.ofNanos(in.readVLong()),
             in.readVLong(),
-            in.readVInt()),
+            in.readVInt(),
+            Duration.ofNanos(in.readVLong())),
         new Formats(in.readVInt(), in.readVInt(), in.readVInt(), in.readVInt()));
   }
 

@@ -32,6 +32,7 @@ import tessera.store.log.Epoch;
 import tessera.store.log.LogId;
 import tessera.store.log.Position;
 import tessera.store.part.Part;
+import tessera.store.part.PartId;
 import tessera.store.part.Stored;
 import tessera.store.part.StoredSegment;
 
@@ -40,7 +41,7 @@ import tessera.store.part.StoredSegment;
  *
  * <pre>
  * file    = logId seq turnoverBytes servedMillis RECLAIM CONFIG GROUP? term...
- *           (placed deletes patches)... placed... footer   segments, then runs of keys
+ *           (placed deletes patches)... placed... footer   segments of both kinds, then runs of keys
  * logId   = epoch position
  * term    = logId seqBefore forced:i8
  * placed  = part logFile:string offset                     "" and 0 for a file of its own
@@ -87,8 +88,8 @@ public final class CheckpointCodec {
       EditCodec.write(out, manifest.group().get());
     }
     writeHistory(out, manifest.history());
-    out.writeVInt(manifest.segments().size());
-    for (StoredSegment segment : manifest.segments()) {
+    out.writeVInt(manifest.allSegments().size());
+    for (StoredSegment segment : manifest.allSegments()) {
       writePlaced(out, segment, use);
       writeDeletes(out, segment.live());
       segment.live().allPatches().write(out);
@@ -161,8 +162,13 @@ public final class CheckpointCodec {
         history,
         settings,
         group,
-        List.copyOf(segments),
+        ofKind(PartId.Kind.SEGMENT, segments),
+        ofKind(PartId.Kind.VERSIONS, segments),
         List.copyOf(keyRuns));
+  }
+
+  private static List<StoredSegment> ofKind(PartId.Kind kind, List<StoredSegment> segments) {
+    return segments.stream().filter(segment -> segment.id().kind() == kind).toList();
   }
 
   private static void writeId(DataOutput out, LogId id) throws IOException {

@@ -15,6 +15,7 @@ import tessera.store.log.LogRecord;
 import tessera.store.log.Position;
 import tessera.store.part.Journals;
 import tessera.store.part.Part;
+import tessera.store.part.PartId;
 
 /**
  * One disk id's log, and the manifests that its records add up to. A replica applies a record when
@@ -117,7 +118,7 @@ public final class Ledger {
   void unstage() {
     staged.clear();
     stagedBytes = 0;
-    committed.segments().forEach(each -> each.live().truncate());
+    committed.allSegments().forEach(each -> each.live().truncate());
   }
 
   public void commit(Position position) {
@@ -140,7 +141,8 @@ public final class Ledger {
 
   private Step next(Manifest before) {
     LogRecord record = log.read(before.position().next());
-    boolean mergesSegments = record.edit() instanceof Edit.Merge merge && merge.isOfSegments();
+    boolean mergesSegments =
+        record.edit() instanceof Edit.Merge merge && merge.kind() == PartId.Kind.SEGMENT;
     return new Step(Replay.apply(before, record, parts), record.bytes().length, mergesSegments);
   }
 

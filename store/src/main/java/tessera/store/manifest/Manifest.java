@@ -27,6 +27,7 @@ import tessera.store.part.StoredSegment;
  * @param servedMillis for how long primaries have served, by which keys age
  * @param reclaimed the cluster's reclaim point
  * @param segments largest first
+ * @param versions segments of rows, largest first, which only a primary reads
  */
 public record Manifest(
     LogId id,
@@ -38,6 +39,7 @@ public record Manifest(
     @Nullable Settings settings,
     Optional<Edit.Group> group,
     List<StoredSegment> segments,
+    List<StoredSegment> versions,
     List<KeyRun> keyRuns) {
   /** The state before the first record. */
   public static final Manifest EMPTY =
@@ -50,6 +52,7 @@ public record Manifest(
           History.EMPTY,
           null,
           Optional.empty(),
+          List.of(),
           List.of(),
           List.of());
 
@@ -104,8 +107,13 @@ public record Manifest(
     return segments.stream().mapToLong(segment -> segment.live().liveCount()).sum();
   }
 
+  /** Those of versions, and then those of listings. */
+  public List<StoredSegment> allSegments() {
+    return Stream.concat(versions.stream(), segments.stream()).toList();
+  }
+
   public Optional<StoredSegment> segment(PartId part) {
-    return segments.stream().filter(segment -> segment.id().equals(part)).findFirst();
+    return allSegments().stream().filter(segment -> segment.id().equals(part)).findFirst();
   }
 
   /** What was answered to the batch that had this key. */
@@ -120,7 +128,7 @@ public record Manifest(
   }
 
   public List<Stored> parts() {
-    return Stream.<Stored>concat(segments.stream(), keyRuns.stream()).toList();
+    return Stream.<Stored>concat(allSegments().stream(), keyRuns.stream()).toList();
   }
 
   /** The files in which its parts lie, with repeats. */

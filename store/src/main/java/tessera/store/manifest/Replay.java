@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import tessera.store.file.Extent;
 import tessera.store.keys.KeyRun;
@@ -38,6 +39,7 @@ final class Replay {
   private final LogRecord record;
   private final Parts parts;
   private final List<StoredSegment> segments;
+  private final List<StoredSegment> versions;
   private final List<KeyRun> keyRuns;
   private long seq;
   private long turnoverBytes;
@@ -51,6 +53,7 @@ final class Replay {
     this.record = record;
     this.parts = parts;
     segments = new ArrayList<>(before.segments());
+    versions = new ArrayList<>(before.versions());
     keyRuns = new ArrayList<>(before.keyRuns());
     seq = before.seq();
     turnoverBytes = before.turnoverBytes();
@@ -77,6 +80,7 @@ final class Replay {
       case Edit.Group next -> group = Optional.of(next);
     }
     segments.sort(LARGEST_FIRST);
+    versions.sort(LARGEST_FIRST);
     return new Manifest(
         record.id(),
         seq,
@@ -87,20 +91,19 @@ final class Replay {
         settings,
         group,
         List.copyOf(segments),
+        List.copyOf(versions),
         List.copyOf(keyRuns));
   }
 
   private void commit(Edit.Commit commit) {
     require(commit.firstSeq() == seq + 1, "leaves a gap in the seqs");
-    commit.segments().forEach(part -> segments.add(openSegment(part)));
+    commit.segments().forEach(part -> segmentsOf(part.id().kind()).add(openSegment(part)));
     commit.keys().ifPresent(part -> keyRuns.add(openKeys(part)));
     for (Edit.Removal removal : commit.removals()) {
-      int index = indexOf(removal.segment());
-      segments.set(index, segments.get(index).delete(removal.positions()));
+      change(removal.segment(), segment -> segment.delete(removal.positions()));
     }
     for (Edit.Patching patching : commit.patchings()) {
-      int index = indexOf(patching.segment());
-      segments.set(index, segments.get(index).patch(patching.patches()));
+      change(patching.segment(), segment -> segment.patch(patching.patches()));
     }
     seq = commit.lastSeq();
     servedMillis = commit.servedMillis();
@@ -110,15 +113,15 @@ final class Replay {
 
   private void merge(Edit.Merge merge) {
     Predicate<Stored> isInput = part -> merge.inputs().contains(part.id());
-    if (merge.isOfSegments()) {
-      long listings = listings();
-      require(retire(segments, isInput) == merge.inputs().size(), "merges an unknown segment");
+    if (merge.kind().isSegment()) {
+      List<StoredSegment> family = segmentsOf(merge.kind());
+      long liveCount = liveCount(family);
+      require(retire(family, isInput) == merge.inputs().size(), "merges an unknown segment");
       merge
           .output()
           .ifPresent(
-              part ->
-                  segments.add(openSegment(part).delete(merge.deleted()).patch(merge.patches())));
-      require(listings() == listings, "changes the number of listings");
+              part -> family.add(openSegment(part).delete(merge.deleted()).patch(merge.patches())));
+      require(liveCount(family) == liveCount, "changes the number of listings");
     } else {
       require(retire(keyRuns, isInput) == merge.inputs().size(), "merges unknown keys");
       keyRuns.add(openKeys(merge.output().orElseThrow()));
@@ -169,17 +172,23 @@ final class Replay {
     return new KeyRun(part, parts.locate(record, part));
   }
 
-  private int indexOf(PartId segment) {
-    for (int index = 0; index < segments.size(); index++) {
-      if (segments.get(index).id().equals(segment)) {
-        return index;
+  private List<StoredSegment> segmentsOf(PartId.Kind kind) {
+    return kind == PartId.Kind.VERSIONS ? versions : segments;
+  }
+
+  private void change(PartId segment, UnaryOperator<StoredSegment> change) {
+    List<StoredSegment> family = segmentsOf(segment.kind());
+    for (int index = 0; index < family.size(); index++) {
+      if (family.get(index).id().equals(segment)) {
+        family.set(index, change.apply(family.get(index)));
+        return;
       }
     }
     throw new IllegalStateException("record " + record.id() + " names " + segment.name());
   }
 
-  private long listings() {
-    return segments.stream().mapToLong(segment -> segment.live().liveCount()).sum();
+  private static long liveCount(List<StoredSegment> family) {
+    return family.stream().mapToLong(segment -> segment.live().liveCount()).sum();
   }
 
   private void require(boolean holds, String otherwise) {

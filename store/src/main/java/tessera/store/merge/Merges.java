@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 import tessera.index.schema.Schema;
 import tessera.index.segment.CorruptDataException;
 import tessera.index.segment.LiveSegment;
+import tessera.index.segment.Rows;
 import tessera.store.Blob;
 import tessera.store.blob.BlobStore;
 import tessera.store.env.DiskFullException;
@@ -88,7 +89,10 @@ public final class Merges {
     long youngMillis = tail.staged().servedMillis() - MAX_MERGED_KEY_AGE.toMillis();
     List<KeyRun> youngKeys =
         committed.keyRuns().stream().filter(run -> run.oldestMillis() >= youngMillis).toList();
-    int debt = plan(ofSegments, committed.segments(), idle) + plan(ofKeys, youngKeys, idle);
+    int debt =
+        plan(ofSegments, committed.segments(), idle)
+            + plan(ofSegments, committed.versions(), idle)
+            + plan(ofKeys, youngKeys, idle);
     planEditions(ofSegments, committed);
     behind = debt > (long) MAX_DEBT_IN_WIDTHS * width;
   }
@@ -218,6 +222,13 @@ public final class Merges {
   private Rewrite rewriteOf(PartId.Kind kind, List<PartId> ids) {
     Manifest committed = tail.committed();
     Predicate<Stored> isInput = part -> ids.contains(part.id());
+    if (kind == PartId.Kind.VERSIONS) {
+      return new SegmentRewrite(
+          committed.versions().stream().filter(isInput).toList(),
+          Rows.SCHEMA,
+          null,
+          tail::committed);
+    }
     return kind == PartId.Kind.KEYS
         ? new Rewrite.OfKeys(committed.keyRuns().stream().filter(isInput).toList())
         : new SegmentRewrite(

@@ -19,6 +19,7 @@ import tessera.index.segment.SegmentMerger;
 import tessera.store.file.DataFile;
 import tessera.store.manifest.Manifest;
 import tessera.store.part.Editions;
+import tessera.store.part.PartId;
 import tessera.store.part.StoredSegment;
 
 /**
@@ -80,7 +81,8 @@ final class SegmentRewrite implements Rewrite {
 
   @Override
   public boolean suits(Manifest staged) {
-    return staged.schema().equals(schema)
+    return inputs.getFirst().id().kind() == PartId.Kind.VERSIONS
+        || staged.schema().equals(schema)
         || (next != null && staged.schema().equals(next.schema()));
   }
 

@@ -12,14 +12,20 @@ import tessera.store.log.Epoch;
 /** Names a part for good: only one primary makes parts in an epoch, and it counts them. */
 public record PartId(Kind kind, Epoch epoch, long number) {
   private static final Pattern NAME =
-      Pattern.compile("(segment|keys|image)-([0-9]{1,18})-([0-9]{1,18})");
+      Pattern.compile("(segment|versions|keys|image)-([0-9]{1,18})-([0-9]{1,18})");
 
   /** What a part holds. */
   public enum Kind {
     SEGMENT,
     KEYS,
+    /** A segment of rows, which hold the versions of ids. */
+    VERSIONS,
     /** A checkpoint for another node. Its epoch and number are those of its last record. */
-    IMAGE
+    IMAGE;
+
+    public boolean isSegment() {
+      return this == SEGMENT || this == VERSIONS;
+    }
   }
 
   /** The part that a blob or file of this name holds, if it is such a name. */
@@ -36,7 +42,13 @@ public record PartId(Kind kind, Epoch epoch, long number) {
   }
 
   public static PartId read(DataInput in) throws IOException {
-    Kind kind = in.readByte() == 0 ? Kind.SEGMENT : Kind.KEYS;
+    Kind kind =
+        switch (in.readByte()) {
+          case 0 -> Kind.SEGMENT;
+          case 1 -> Kind.KEYS;
+          case 2 -> Kind.VERSIONS;
+          default -> throw new IOException("unknown kind of part");
+        };
     return new PartId(kind, new Epoch(in.readVLong()), in.readVLong());
   }
 
@@ -45,6 +57,7 @@ public record PartId(Kind kind, Epoch epoch, long number) {
         switch (kind) {
           case SEGMENT -> (byte) 0;
           case KEYS -> (byte) 1;
+          case VERSIONS -> (byte) 2;
           case IMAGE -> throw new IllegalStateException("no record names an image");
         });
     out.writeVLong(epoch.value());

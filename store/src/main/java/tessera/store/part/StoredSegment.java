@@ -20,6 +20,7 @@ import tessera.index.segment.Deletes;
 import tessera.index.segment.LiveSegment;
 import tessera.index.segment.PatchSet;
 import tessera.index.segment.Patches;
+import tessera.index.segment.Rows;
 import tessera.index.segment.Segment;
 import tessera.store.file.Checksums;
 import tessera.store.file.Extent;
@@ -82,7 +83,8 @@ public record StoredSegment(Part part, Extent extent, LiveSegment live, @Nullabl
 
   /** Opens a part, with what {@link #loadJournals} gave if that was done ahead. */
   public static StoredSegment open(
-      Part part, Extent extent, @Nullable Journals loaded, Schema schema) {
+      Part part, Extent extent, @Nullable Journals loaded, Schema ofListings) {
+    Schema schema = part.id().kind() == PartId.Kind.VERSIONS ? Rows.SCHEMA : ofListings;
     Journals journals = loaded != null ? loaded : readJournals(part.id().name(), extent);
     Editions editions = journals.editions();
     Segment segment =

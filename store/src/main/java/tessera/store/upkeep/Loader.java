@@ -23,7 +23,7 @@ final class Loader {
 
   /** Starts on those of a manifest that there is room for, unless it is still at work. */
   void consider(Manifest manifest) {
-    List<StoredSegment> wanted = manifest.segments().stream().filter(this::isWanted).toList();
+    List<StoredSegment> wanted = manifest.allSegments().stream().filter(this::isWanted).toList();
     if (!loading && wanted.isEmpty()) {
       caughtUp = true;
     }

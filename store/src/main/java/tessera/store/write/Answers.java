@@ -103,7 +103,9 @@ final class Answers {
     Manifest committed = tail.committed();
     WriteOutcome saved =
         new WriteOutcome.Saved(
-            committed.token(clusterId, waiter.receipt.seq()), waiter.receipt.missing());
+            committed.token(clusterId, waiter.receipt.seq()),
+            waiter.receipt.missing(),
+            waiter.receipt.stale());
     host.jobs().later(() -> waiter.done.accept(saved));
   }
 

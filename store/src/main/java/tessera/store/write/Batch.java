@@ -78,7 +78,7 @@ public final class Batch {
     return lines;
   }
 
-  private static Line line(Operation operation, Schema schema) {
+  static Line line(Operation operation, Schema schema) {
     return switch (operation) {
       case Operation.Put put -> new Line(put, Document.of(put.listing(), schema), null);
       case Operation.Patch patch ->

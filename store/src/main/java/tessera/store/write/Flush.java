@@ -17,6 +17,7 @@ import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.lucene.util.BytesRefBuilder;
 import org.jspecify.annotations.Nullable;
 import tessera.index.Refusal;
@@ -72,8 +73,14 @@ final class Flush {
     record Refused(Refusal refusal) implements Verdict {}
   }
 
-  /** What one job found in the base: a share of the lines' listings, or of the keys' receipts. */
-  record Found(List<Change> listings, Map<RequestKey, Receipt> receipts) {}
+  /**
+   * What one job found in the base: a share of the lines' listings or versions, or of the keys'
+   * receipts.
+   */
+  record Found(
+      List<Change> listings,
+      Map<Id, VersionTable.Entry> versions,
+      Map<RequestKey, Receipt> receipts) {}
 
   /** An inline part, with its bytes. */
   record Built(Part part, byte[] bytes) {
@@ -84,6 +91,7 @@ final class Flush {
 
   private final Manifest base;
   private final List<Batch> batches;
+  private final Versioning versioning;
   private final List<Batch.Line> lines = new ArrayList<>();
   private final Map<Id, Change> changes;
   private final SortedMap<RequestKey, Receipt> receipts = new TreeMap<>();
@@ -98,7 +106,8 @@ final class Flush {
   private long seq;
   private long sizeBytes;
 
-  Flush(Manifest base, List<Batch> batches) {
+  Flush(Manifest base, List<Batch> batches, Versioning versioning) {
+    this.versioning = versioning;
     this.base = base;
     this.batches = batches;
     this.seq = base.seq();
@@ -110,10 +119,13 @@ final class Flush {
   List<Callable<Found>> lookUps() {
     List<Callable<Found>> jobs = new ArrayList<>();
     for (List<Batch.Line> share : shares(lines, Math.ceilDiv(lines.size(), LINES_PER_LOOK_UP))) {
-      jobs.add(() -> new Found(lookUp(share), Map.of()));
+      jobs.add(() -> new Found(lookUp(share), Map.of(), Map.of()));
+      if (!base.versions().isEmpty()) {
+        jobs.add(() -> new Found(List.of(), versioning.lookUp(share), Map.of()));
+      }
     }
     for (List<Batch> share : shares(batches, Math.ceilDiv(batches.size(), KEYS_PER_LOOK_UP))) {
-      jobs.add(() -> new Found(List.of(), lookUpKeys(share)));
+      jobs.add(() -> new Found(List.of(), Map.of(), lookUpKeys(share)));
     }
     return jobs;
   }
@@ -131,8 +143,9 @@ final class Flush {
     segments = readers;
     List<Change> inBase = found.stream().flatMap(share -> share.listings.stream()).toList();
     found.forEach(share -> receiptsInBase.putAll(share.receipts));
+    versioning.begin(found.stream().map(Found::versions));
     for (int i = 0, from = 0;
-        i < batches.size() && sizeBytes < FULL_BYTES && !memory.isFull();
+        i < batches.size() && sizeBytes + versioning.sizeBytes() < FULL_BYTES && !memory.isFull();
         i++) {
       Batch batch = batches.get(i);
       verdicts.add(judge(batch, inBase.subList(from, from + batch.lines.size())));
@@ -148,6 +161,11 @@ final class Flush {
     return verdicts;
   }
 
+  /** See {@link Versioning#sweptMillis}. */
+  long sweptMillis() {
+    return versioning.sweptMillis();
+  }
+
   /** Whether any batch took a seq. */
   boolean hasCommit() {
     return seq > base.seq();
@@ -159,6 +177,10 @@ final class Flush {
     for (List<Change> share : shares(live, segmentCount())) {
       PartId id = newId.apply(PartId.Kind.SEGMENT);
       builds.add(() -> new Built(id, buildSegment(share)));
+    }
+    if (versioning.hasRows()) {
+      PartId id = newId.apply(PartId.Kind.VERSIONS);
+      builds.add(() -> new Built(id, versioning.build()));
     }
     if (!receipts.isEmpty()) {
       PartId id = newId.apply(PartId.Kind.KEYS);
@@ -228,8 +250,14 @@ final class Flush {
       return new Verdict.Refused(refusal);
     }
     changes.putAll(draft.own);
+    draft.versions.accept();
     sizeBytes += draft.resultBytes;
-    Receipt receipt = new Receipt(batch.digest, ++seq, List.copyOf(draft.missing));
+    Receipt receipt =
+        new Receipt(
+            batch.digest,
+            ++seq,
+            List.copyOf(draft.missing),
+            draft.hasVersions ? List.copyOf(draft.stale) : null);
     if (key != null) {
       receipts.put(key, receipt);
     }
@@ -262,21 +290,13 @@ final class Flush {
   }
 
   private List<Edit.Removal> findRemovals() {
-    Map<Integer, IntStream.Builder> bySegment = new TreeMap<>();
+    Removals listings = new Removals(base.segments());
     for (Change change : changes.values()) {
       if (change.removesOriginal()) {
-        bySegment
-            .computeIfAbsent(change.segment(), _ -> IntStream.builder())
-            .add(change.position());
+        listings.add(change.segment(), change.position());
       }
     }
-    List<Edit.Removal> found = new ArrayList<>();
-    bySegment.forEach(
-        (segment, positions) ->
-            found.add(
-                new Edit.Removal(
-                    base.segments().get(segment).id(), positions.build().sorted().toArray())));
-    return found;
+    return Stream.concat(listings.edits(), versioning.removals(base.versions()).edits()).toList();
   }
 
   private List<Edit.Patching> findPatchings() {
@@ -307,6 +327,9 @@ final class Flush {
   private final class Draft {
     final Map<Id, Change> own;
     final List<String> missing = new ArrayList<>();
+    final List<String> stale = new ArrayList<>();
+    final Versioning.Pending versions = versioning.new Pending();
+    boolean hasVersions;
     long resultBytes;
 
     Draft(Batch batch) {
@@ -314,25 +337,35 @@ final class Flush {
     }
 
     void apply(Batch.Line line, Change inBase) {
-      Operation operation = line.operation();
-      Id id = line.id();
-      Change now = own.getOrDefault(id, changes.getOrDefault(id, inBase));
-      if (!now.exists() && !(operation instanceof Operation.Put)) {
-        missing.add(new String(operation.id(), UTF_8));
-        return;
+      Operation sent = line.operation();
+      Change now = own.getOrDefault(line.id(), changes.getOrDefault(line.id(), inBase));
+      Operation admitted = versions.admit(line, now.exists() ? () -> listingOf(now) : null);
+      hasVersions |= sent.version() != Operation.UNVERSIONED;
+      if (admitted == null) {
+        stale.add(new String(sent.id(), UTF_8));
       }
+      if (!now.exists() && !(sent instanceof Operation.Put)) {
+        missing.add(new String(sent.id(), UTF_8));
+      } else if (admitted != null) {
+        resultBytes +=
+            change(admitted.equals(sent) ? line : Batch.line(admitted, base.schema()), now);
+      }
+      if (resultBytes + versions.sizeBytes() > MAX_BATCH_RESULT_BYTES) {
+        throw Refusal.Code.TOO_LARGE.because(
+            "line %d: the listings that this batch changes come to more than %d MiB; split it"
+                .formatted(sent.line(), MAX_BATCH_RESULT_BYTES >> 20));
+      }
+    }
+
+    /** Returns how many more bytes there are to index. */
+    private int change(Batch.Line line, Change now) {
       Change next =
-          switch (operation) {
+          switch (line.operation()) {
             case Operation.Put put -> now.rewritten(put.listing(), line.document());
             case Operation.Patch patch -> patched(now, patch, line.numerals());
             case Operation.Delete _ -> now.deleted();
           };
-      resultBytes += sizeOf(next) - sizeOf(own.put(id, next));
-      if (resultBytes > MAX_BATCH_RESULT_BYTES) {
-        throw Refusal.Code.TOO_LARGE.because(
-            "line %d: the listings that this batch changes come to more than %d MiB; split it"
-                .formatted(operation.line(), MAX_BATCH_RESULT_BYTES >> 20));
-      }
+      return sizeOf(next) - sizeOf(own.put(line.id(), next));
     }
 
     private Change patched(Change now, Operation.Patch patch, @Nullable List<Numeral> numerals) {

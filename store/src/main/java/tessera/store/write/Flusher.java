@@ -40,6 +40,10 @@ final class Flusher {
   private @Nullable Run running;
   private long dueNanos;
   private boolean timerSet;
+
+  /** No row is left of the deletes up to this time. A new primary looks again from the start. */
+  private long sweptMillis = VersionTable.NOT_DELETED;
+
   private boolean lastWasAlone = true;
 
   /** {@code onGap} runs when a flush has ended, and when the next has come due. */
@@ -137,7 +141,11 @@ final class Flusher {
 
     Run(List<Request> requests) {
       this.requests = requests;
-      this.flush = new Flush(tail.staged(), requests.stream().map(Request::batch).toList());
+      this.flush =
+          new Flush(
+              tail.staged(),
+              requests.stream().map(Request::batch).toList(),
+              new Versioning(tail.staged(), servedMillis.getAsLong(), sweptMillis));
     }
 
     void resolve() {
@@ -166,6 +174,7 @@ final class Flusher {
         onGap.run();
         return;
       }
+      sweptMillis = flush.sweptMillis();
       answer();
     }
 

@@ -7,6 +7,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -64,7 +65,7 @@ class KeyRunTest {
   void keysThatShareTheirFirstHalfAreStillFound() throws IOException {
     SortedMap<RequestKey, Receipt> receipts = new TreeMap<>();
     for (int i = 0; i < 1000; i++) {
-      receipts.put(new RequestKey(Long.MAX_VALUE, i), new Receipt(0, i, List.of()));
+      receipts.put(new RequestKey(Long.MAX_VALUE, i), new Receipt(0, i, List.of(), null));
     }
     KeyRun run = run(KeyRuns.build(receipts, 0));
 
@@ -91,7 +92,10 @@ class KeyRunTest {
     SortedMap<RequestKey, Receipt> receipts = new TreeMap<>();
     for (int i = from; i < to; i++) {
       List<String> missing = i % 3 == 0 ? List.of("é" + i, "b") : List.of();
-      receipts.put(RequestKey.of("key " + i), new Receipt(-i, i, missing));
+      receipts.put(
+          RequestKey.of("key " + i),
+          new Receipt(
+              -i, i, missing, i % 3 == 0 ? null : Collections.nCopies(i % 3 - 1, "late" + i)));
     }
     return receipts;
   }

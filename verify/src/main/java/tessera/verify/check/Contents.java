@@ -40,11 +40,22 @@ final class Contents {
       findings.add(
           Promise.WELL_FORMED, commit.firstAck(), "was saved with a value that the schema refuses");
     }
-    List<String> missing = oracle.apply(batch, commit.seq());
-    JsonNode claimed = commit.firstAck().answer().json().path("missing");
-    if (!claimed.isArray()
-        || !claimed.valueStream().map(id -> id.stringValue(null)).toList().equals(missing)) {
-      findings.add(Promise.MISSING, commit.firstAck(), claimed + " should be " + missing);
+    Oracle.Outcome due = oracle.apply(batch, commit.seq());
+    compareIds(commit, "missing", due.missing(), Promise.MISSING);
+    compareIds(commit, "stale", due.stale(), Promise.STALE);
+  }
+
+  /** An answer has no such member just when none is due. */
+  private void compareIds(
+      Commit commit, String member, @Nullable List<String> due, Promise promise) {
+    JsonNode claimed = commit.firstAck().answer().json().path(member);
+    boolean agrees =
+        due == null
+            ? claimed.isMissingNode()
+            : claimed.isArray()
+                && claimed.valueStream().map(id -> id.stringValue(null)).toList().equals(due);
+    if (!agrees) {
+      findings.add(promise, commit.firstAck(), claimed + " should be " + due);
     }
   }
 

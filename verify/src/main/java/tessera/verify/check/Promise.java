@@ -10,6 +10,8 @@ public enum Promise {
   IDEMPOTENCY,
   /** {@code missing} names just the absent listings, in line order. */
   MISSING,
+  /** {@code stale} names just the operations that were newer in no field, in line order. */
+  STALE,
   /** A get or search is the oracle's answer at the snapshot that it names. */
   ONE_PREFIX,
   /** An export is the oracle's, or a prefix of it that nobody could take for whole. */

@@ -75,6 +75,17 @@ final class Item {
     return new Item(schema, id, cells, others);
   }
 
+  /** Just the named members. */
+  Item only(List<String> names) {
+    @Nullable Cell[] cells = new Cell[cellsByOrdinal.length];
+    cells[0] = cellsByOrdinal[0];
+    names.forEach(
+        name -> schema.field(name).ifPresent(field -> cells[field.ordinal()] = cell(field)));
+    Map<String, JsonNode> others = new HashMap<>(unindexed);
+    others.keySet().retainAll(names);
+    return new Item(schema, id, cells, others);
+  }
+
   String id() {
     return id;
   }

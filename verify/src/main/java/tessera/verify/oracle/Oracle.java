@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -32,7 +33,10 @@ public final class Oracle {
     }
   }
 
-  private record Line(String verb, List<String> names, Item members) {}
+  /** What a batch is answered. {@code stale} is null unless an operation had a version. */
+  public record Outcome(List<String> missing, @Nullable List<String> stale) {}
+
+  private record Line(String verb, List<String> names, Item members, OptionalLong version) {}
 
   /**
    * The widest, for which every listing is analysed. A read uses the fields of its own snapshot.
@@ -42,6 +46,7 @@ public final class Oracle {
   private final NavigableMap<Long, Schema> schemas = new TreeMap<>();
   private final Vocabulary vocabulary = new Vocabulary();
   private final Map<String, Versions> byId = new HashMap<>();
+  private final Map<String, Stamps> stampsById = new HashMap<>();
   private final List<Versions> byNumber = new ArrayList<>();
   private final NavigableMap<Long, JsonNode> synonymsBySeq = new TreeMap<>();
   private long seq;
@@ -82,32 +87,62 @@ public final class Oracle {
     return new Prepared(lines.map(this::line).toList());
   }
 
-  /** Applies a valid batch as the next seq, and returns its {@code missing}. */
-  public List<String> apply(byte[] ndjson) {
+  /** Applies a valid batch as the next seq. */
+  public Outcome apply(byte[] ndjson) {
     return apply(prepare(ndjson), seq + 1);
   }
 
-  /** Applies a valid batch as a later seq, and returns its {@code missing}. */
-  public List<String> apply(Prepared batch, long batchSeq) {
+  /** Applies a valid batch as a later seq. */
+  public Outcome apply(Prepared batch, long batchSeq) {
     if (batchSeq <= seq) {
       throw new IllegalArgumentException("seq " + batchSeq + " is not after " + seq);
     }
     seq = batchSeq;
     List<String> missing = new ArrayList<>();
+    List<String> stale = new ArrayList<>();
     for (Line line : batch.lines) {
-      Item members = line.members();
-      Item current = find(seq, members.id());
-      if (line.verb().equals("put")) {
-        addVersion(members, members);
-      } else if (current == null) {
-        missing.add(members.id());
-      } else if (line.verb().equals("patch")) {
-        addVersion(members, current.patched(line.names(), members));
-      } else {
-        addVersion(members, null);
+      String id = line.members().id();
+      Item current = find(seq, id);
+      if (current == null && !line.verb().equals("put")) {
+        missing.add(id);
+      }
+      if (line.version().isEmpty()) {
+        apply(line.verb(), line.names(), line.members(), current);
+      } else if (!applyIfNewer(line, line.version().getAsLong(), current)) {
+        stale.add(id);
       }
     }
-    return missing;
+    boolean versioned = batch.lines.stream().anyMatch(line -> line.version().isPresent());
+    return new Outcome(missing, versioned ? stale : null);
+  }
+
+  private void apply(String verb, List<String> names, Item members, @Nullable Item current) {
+    if (verb.equals("put")) {
+      addVersion(members, members);
+    } else if (current != null) {
+      addVersion(members, verb.equals("patch") ? current.patched(names, members) : null);
+    }
+  }
+
+  private boolean applyIfNewer(Line line, long version, @Nullable Item current) {
+    Item members = line.members();
+    Stamps stamps = stampsById.computeIfAbsent(members.id(), _ -> new Stamps());
+    if (line.verb().equals("patch")) {
+      List<String> newer = stamps.olderThan(version, line.names());
+      stamps.stamp(current == null ? List.of() : newer, version);
+      apply("patch", newer, members.only(newer), current);
+      return !newer.isEmpty();
+    }
+    if (!stamps.stampEveryField(version)) {
+      return false;
+    }
+    List<String> kept = stamps.notOlderThan(version);
+    if (line.verb().equals("put") && !kept.isEmpty()) {
+      Item last = Objects.requireNonNull(byId.get(members.id())).lastLive();
+      members = members.patched(kept, last.only(kept));
+    }
+    apply(line.verb(), line.names(), members, current);
+    return true;
   }
 
   /** Replaces the rules for synonyms, as a later seq. */
@@ -159,12 +194,17 @@ public final class Oracle {
   }
 
   private Line line(String text) {
-    Map.Entry<String, JsonNode> operation = Json.parse(text).properties().iterator().next();
+    ObjectNode line = (ObjectNode) Json.parse(text);
+    JsonNode version = line.remove("version");
+    Map.Entry<String, JsonNode> operation = line.properties().iterator().next();
     JsonNode object = operation.getValue();
     return new Line(
         operation.getKey(),
         List.copyOf(object.propertyNames()),
-        Item.of(object, widest, vocabulary));
+        Item.of(object, widest, vocabulary),
+        version == null || version.isNull()
+            ? OptionalLong.empty()
+            : OptionalLong.of(version.longValue()));
   }
 
   private void addVersion(Item written, @Nullable Item result) {

@@ -2,6 +2,7 @@ package tessera.verify.oracle;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Everything that one id has ever been. */
@@ -18,6 +19,15 @@ final class Versions {
 
   void add(long seq, @Nullable Item item) {
     oldestFirst.add(new Version(seq, item));
+  }
+
+  /** What it is, or was before it was deleted. */
+  Item lastLive() {
+    return oldestFirst.reversed().stream()
+        .map(Version::item)
+        .filter(Objects::nonNull)
+        .findFirst()
+        .orElseThrow();
   }
 
   @Nullable Item at(long seq) {

@@ -43,6 +43,8 @@ public final class RandomBatches {
 
   private final RandomGenerator random;
   private final Values values;
+  private double versionedShare;
+  private long versionsDrawn;
 
   /** Draws on {@code idCount} ids, of which about three quarters come to exist at any time. */
   public RandomBatches(long seed, int idCount) {
@@ -52,6 +54,15 @@ public final class RandomBatches {
   public RandomBatches(RandomGenerator random, int idCount) {
     this.random = random;
     values = new Values(random, idCount);
+  }
+
+  /**
+   * Gives this share of the operations a version. Those rise on the whole, with ties and
+   * stragglers.
+   */
+  public RandomBatches withVersions(double share) {
+    versionedShare = share;
+    return this;
   }
 
   /** The NDJSON body of a valid batch of 1 to {@code maxLines} lines. */
@@ -80,6 +91,9 @@ public final class RandomBatches {
       }
     } else if (kind < 27) {
       setPriceOrStock(listing);
+    }
+    if (versionedShare > 0 && random.nextDouble() < versionedShare) {
+      operation.put("version", Math.max(0, versionsDrawn++ / 8 - random.nextInt(12)));
     }
     return operation;
   }

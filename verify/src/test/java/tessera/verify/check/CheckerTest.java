@@ -34,7 +34,9 @@ class CheckerTest {
   private static final Answer EXPIRED = refused(410, "snapshot_expired");
   private static final Answer B_AT_1 = served(1, "'listing':" + B);
 
-  private final SentBatch deleteA = batch("k", "{'delete':{'id':'a'}}");
+  private final SentBatch latePut =
+      batch("late", "{'put':{'id':'z'},'version':2}\n{'put':{'id':'z'},'version':1}");
+  SentBatch deleteA = batch("k", "{'delete':{'id':'a'}}");
   private final SentBatch deleteC = batch("other", "{'delete':{'id':'c'}}");
 
   /** Snapshot 1 holds a, b and c. Snapshot 2 lacks b. */
@@ -150,6 +152,18 @@ class CheckerTest {
             s -> s.write(batch("p", "{'patch':{'id':'b','stock':1}}"), acked(3, "[]"))),
         breaks(
             Promise.MISSING, "a live listing is missing", s -> s.write(deleteA, acked(3, "['a']"))),
+        allowed(
+            "a late put is stale",
+            s ->
+                s.write(latePut, answer(200, "{'seq':3,'token':'t3','missing':[],'stale':['z']}"))),
+        breaks(
+            Promise.STALE,
+            "a late put is applied",
+            s -> s.write(latePut, answer(200, "{'seq':3,'token':'t3','missing':[],'stale':[]}"))),
+        breaks(
+            Promise.STALE,
+            "a batch with versions has no stale",
+            s -> s.write(latePut, acked(3, "[]"))),
         breaks(
             Promise.WELL_FORMED,
             "an invalid batch is taken",

@@ -105,7 +105,7 @@ class OracleTest {
   }
 
   private List<String> apply(String lines) {
-    return oracle.apply(lines.replace('\'', '"').getBytes(UTF_8));
+    return oracle.apply(lines.replace('\'', '"').getBytes(UTF_8)).missing();
   }
 
   private static JsonNode json(String text) {

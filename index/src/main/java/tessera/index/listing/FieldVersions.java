@@ -1,0 +1,171 @@
+package tessera.index.listing;
+
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.apache.lucene.store.ByteArrayDataInput;
+import org.apache.lucene.store.DataOutput;
+import org.apache.lucene.store.OutputStreamDataOutput;
+import org.apache.lucene.util.BytesRef;
+import tessera.index.schema.Field;
+import tessera.index.schema.Schema;
+
+/**
+ * The version of each field of one id: that of its last put or delete, and those of the fields that
+ * newer patches have set. Immutable.
+ *
+ * <pre>
+ * versions = whole field*               whole is zigzag, and -1 if no put or delete had a version
+ * field    = tag name? above value     tag and name as in a {@link Member}; its version above whole or 0
+ * </pre>
+ *
+ * A value is there only while the listing is deleted. A put that arrives then may be newer than the
+ * delete and older than the patch, whose value it must not undo.
+ */
+public final class FieldVersions {
+  public static final FieldVersions NONE =
+      new FieldVersions(Operation.UNVERSIONED, new TreeMap<>());
+
+  /** The value is JSON, or empty. */
+  private record Newer(long version, BytesRef value) {}
+
+  private final long whole;
+
+  /** By name, since a field outside the schema may come to be in it. */
+  private final SortedMap<String, Newer> newer;
+
+  private FieldVersions(long whole, SortedMap<String, Newer> newer) {
+    this.whole = whole;
+    this.newer = newer;
+  }
+
+  /** Whether a put or a delete of this version would be newer in any field. */
+  public boolean admits(long version) {
+    return version > whole;
+  }
+
+  /** Whether any field has a later version than the last put or delete. */
+  public boolean hasNewerFields() {
+    return !newer.isEmpty();
+  }
+
+  /** The patch with just the fields in which it is newer, or nothing if there are none. */
+  public Optional<Operation.Patch> admitted(Operation.Patch patch, Schema schema) {
+    List<Member> changes = Members.decode(patch.changes());
+    boolean narrowed = changes.removeIf(change -> patch.version() <= of(change.nameIn(schema)));
+    if (changes.isEmpty()) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        narrowed
+            ? new Operation.Patch(patch.line(), patch.version(), patch.id(), Member.encode(changes))
+            : patch);
+  }
+
+  /** After a patch that was {@linkplain #admitted admitted}. */
+  public FieldVersions after(Operation.Patch patch, Schema schema) {
+    SortedMap<String, Newer> next = new TreeMap<>(newer);
+    for (Member change : Members.decode(patch.changes())) {
+      next.put(change.nameIn(schema), new Newer(patch.version(), Member.NONE));
+    }
+    return new FieldVersions(whole, next);
+  }
+
+  /**
+   * After a put or a delete that was admitted. A field of just that version still counts as newer,
+   * since the operation leaves it as it is.
+   */
+  public FieldVersions afterWhole(long version) {
+    SortedMap<String, Newer> next = new TreeMap<>(newer);
+    next.values().removeIf(field -> field.version < version);
+    return new FieldVersions(version, next);
+  }
+
+  /** With the newer fields' values, from the listing that is about to be replaced or deleted. */
+  public FieldVersions holding(Listing listing, Schema schema) {
+    SortedMap<String, Newer> next = withoutValues().newer;
+    for (Member member : Members.decode(listing.stored())) {
+      next.computeIfPresent(
+          member.nameIn(schema), (_, field) -> new Newer(field.version, member.value()));
+    }
+    return new FieldVersions(whole, next);
+  }
+
+  /** For when the listing has the values. */
+  public FieldVersions withoutValues() {
+    SortedMap<String, Newer> next = new TreeMap<>(newer);
+    next.replaceAll((_, field) -> new Newer(field.version, Member.NONE));
+    return new FieldVersions(whole, next);
+  }
+
+  /** The put, with the newer fields as they are {@linkplain #holding held} here. */
+  public Operation.Put amended(Operation.Put put, Schema schema) {
+    List<Member> changes = new ArrayList<>();
+    newer.forEach((name, field) -> changes.add(member(name, field.value, schema)));
+    Collections.sort(changes);
+    var patch = new Operation.Patch(put.line(), put.version(), put.id(), Member.encode(changes));
+    return new Operation.Put(put.line(), put.version(), put.listing().patched(patch));
+  }
+
+  public byte[] encode(Schema schema) {
+    var bytes = new ByteArrayOutputStream();
+    DataOutput out = new OutputStreamDataOutput(bytes);
+    try {
+      out.writeZLong(whole);
+      for (Map.Entry<String, Newer> each : newer.entrySet()) {
+        int tag = schema.field(each.getKey()).map(Field::ordinal).orElse(Member.NAMED);
+        out.writeByte((byte) tag);
+        if (tag == Member.NAMED) {
+          out.writeString(each.getKey());
+        }
+        out.writeVLong(each.getValue().version - Math.max(whole, 0));
+        BytesRef value = each.getValue().value;
+        out.writeVInt(value.length);
+        out.writeBytes(value.bytes, value.offset, value.length);
+      }
+    } catch (IOException impossible) {
+      throw new UncheckedIOException(impossible);
+    }
+    return bytes.toByteArray();
+  }
+
+  /** Reads what {@link #encode} gave, under the same schema or a wider one. */
+  public static FieldVersions decode(BytesRef bytes, Schema schema) {
+    var in = new ByteArrayDataInput(bytes.bytes, bytes.offset, bytes.length);
+    SortedMap<String, Newer> newer = new TreeMap<>();
+    try {
+      long whole = in.readZLong();
+      while (!in.eof()) {
+        int tag = Byte.toUnsignedInt(in.readByte());
+        String name = tag == Member.NAMED ? in.readString() : schema.fields().get(tag).name();
+        long version = Math.max(whole, 0) + in.readVLong();
+        byte[] value = new byte[in.readVInt()];
+        in.readBytes(value, 0, value.length);
+        newer.put(name, new Newer(version, new BytesRef(value)));
+      }
+      return new FieldVersions(whole, newer);
+    } catch (IOException impossible) {
+      throw new UncheckedIOException(impossible);
+    }
+  }
+
+  private long of(String name) {
+    Newer field = newer.get(name);
+    return field == null ? whole : field.version;
+  }
+
+  /** A held value may be older than its field, and so is fitted to the schema afresh. */
+  private static Member member(String name, BytesRef value, Schema schema) {
+    Optional<Field> field = schema.field(name);
+    return field.isPresent() && value.length == 0
+        ? new Member(field.get().ordinal(), Member.NONE, value)
+        : new Member(Member.NAMED, new BytesRef(name), value).under(schema);
+  }
+}

@@ -1,0 +1,120 @@
+package tessera.store.write;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.BytesRefBuilder;
+import tessera.index.listing.FieldVersions;
+import tessera.index.schema.Schema;
+import tessera.index.segment.IdFinder;
+import tessera.index.segment.LiveSegment;
+import tessera.index.segment.Reading;
+import tessera.index.segment.Rows;
+import tessera.index.segment.Segment;
+import tessera.store.manifest.Manifest;
+import tessera.store.part.StoredSegment;
+
+/**
+ * One manifest's versions: a {@linkplain Rows row} for each id that has any, in segments of their
+ * own, which no search reads. A row's rank is the served time at which its listing was deleted, so
+ * the rows that expire together lie together.
+ */
+final class VersionTable {
+  /** The rank of a row whose listing exists. Served time is never negative. */
+  static final long NOT_DELETED = -1;
+
+  /** An id's versions, and where the manifest has its row. */
+  record Entry(int segment, int position, FieldVersions versions, long deletedMillis) {
+    static final Entry NONE = new Entry(IdFinder.NOWHERE, 0, FieldVersions.NONE, NOT_DELETED);
+
+    /** Just the place of its row. */
+    Entry forgotten() {
+      return VersionTable.forgotten(segment, position);
+    }
+
+    Entry with(FieldVersions next, long nextDeletedMillis) {
+      return new Entry(segment, position, next, nextDeletedMillis);
+    }
+  }
+
+  /** The rows of one moment's deletes, which have expired. */
+  record Expired(long deletedMillis, List<Entry> entries) {}
+
+  private final List<LiveSegment> segments;
+  private final Schema schema;
+
+  /** A delete before this time has expired, whether or not its row has been swept away. */
+  private final long keptFromMillis;
+
+  VersionTable(Manifest manifest, long servedMillis) {
+    segments = manifest.versions().stream().map(StoredSegment::live).toList();
+    schema = manifest.schema();
+    keptFromMillis = servedMillis - manifest.config().limits().keepDeletes().toMillis();
+  }
+
+  /** The entries of those ids that have a row. */
+  Map<Id, Entry> find(List<Id> ids) {
+    return Reading.of(segments, readers -> find(ids, readers));
+  }
+
+  /**
+   * The earliest deletes after {@code sweptMillis}, if they have expired. Served time moves in
+   * ticks, so these are the deletes of one tick: few enough for one commit.
+   */
+  Expired nextExpired(long sweptMillis) {
+    return Reading.of(segments, readers -> nextExpired(sweptMillis, readers));
+  }
+
+  private Map<Id, Entry> find(List<Id> ids, List<LiveSegment> readers) {
+    IdFinder found = new IdFinder(readers, ids.stream().map(Id::bytes).toList());
+    Map<Id, Entry> entries = HashMap.newHashMap(ids.size());
+    BytesRefBuilder row = new BytesRefBuilder();
+    for (int i = 0; i < ids.size(); i++) {
+      if (found.segment(i) != IdFinder.NOWHERE) {
+        Segment segment = readers.get(found.segment(i)).segment();
+        Entry entry = forgotten(found.segment(i), found.position(i));
+        long deletedMillis = segment.rank(found.position(i));
+        if (deletedMillis == NOT_DELETED || deletedMillis >= keptFromMillis) {
+          segment.stored(found.position(i), row);
+          entry = entry.with(FieldVersions.decode(row.get(), schema), deletedMillis);
+        }
+        entries.put(ids.get(i), entry);
+      }
+    }
+    return entries;
+  }
+
+  private Expired nextExpired(long sweptMillis, List<LiveSegment> readers) {
+    OptionalLong next =
+        readers.stream()
+            .map(LiveSegment::segment)
+            .filter(segment -> segment.rank(0) > sweptMillis)
+            .mapToLong(segment -> segment.rank(firstAtOrBefore(sweptMillis, segment) - 1))
+            .min();
+    if (next.isEmpty() || next.getAsLong() >= keptFromMillis) {
+      return new Expired(sweptMillis, List.of());
+    }
+    List<Entry> entries = new ArrayList<>();
+    for (int index = 0; index < readers.size(); index++) {
+      LiveSegment live = readers.get(index);
+      int end = firstAtOrBefore(sweptMillis, live.segment());
+      for (int at = firstAtOrBefore(next.getAsLong(), live.segment()); at < end; at++) {
+        if (live.isLive(at)) {
+          entries.add(forgotten(index, at));
+        }
+      }
+    }
+    return new Expired(next.getAsLong(), entries);
+  }
+
+  private static Entry forgotten(int segment, int position) {
+    return new Entry(segment, position, FieldVersions.NONE, NOT_DELETED);
+  }
+
+  private static int firstAtOrBefore(long deletedMillis, Segment segment) {
+    return segment.firstAfter(deletedMillis, new BytesRef());
+  }
+}

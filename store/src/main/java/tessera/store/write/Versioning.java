@@ -1,0 +1,206 @@
+package tessera.store.write;
+
+import static tessera.index.listing.Operation.UNVERSIONED;
+import static tessera.store.write.VersionTable.NOT_DELETED;
+
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import tessera.index.Refusal;
+import tessera.index.listing.FieldVersions;
+import tessera.index.listing.Listing;
+import tessera.index.listing.Operation;
+import tessera.index.listing.Operations;
+import tessera.index.schema.Schema;
+import tessera.index.segment.IdFinder;
+import tessera.index.segment.PatchSet;
+import tessera.index.segment.Rows;
+import tessera.store.manifest.Manifest;
+import tessera.store.part.StoredSegment;
+import tessera.store.write.VersionTable.Entry;
+
+/**
+ * The versions of one flush: what each line may still change, and the rows that result. A line
+ * without a version always applies and leaves the versions as they are, but a put or a delete still
+ * stops or starts the time for which they are kept.
+ */
+final class Versioning {
+  /** An entry that has changed, and its row's bytes. */
+  private record Written(Entry entry, byte[] bytes) {}
+
+  private final VersionTable table;
+  private final Schema schema;
+  private final long servedMillis;
+  private final Map<Id, Entry> inBase = new HashMap<>();
+  private final Map<Id, Written> changes = new LinkedHashMap<>();
+  private VersionTable.Expired expired;
+  private long acceptedBytes;
+
+  /** The rows of deletes up to {@code sweptMillis} are gone already. */
+  Versioning(Manifest base, long servedMillis, long sweptMillis) {
+    this.table = new VersionTable(base, servedMillis);
+    this.schema = base.schema();
+    this.servedMillis = servedMillis;
+    this.expired = new VersionTable.Expired(sweptMillis, List.of());
+  }
+
+  /** What the base has for those of the lines that need it. Calls may overlap. */
+  Map<Id, Entry> lookUp(List<Batch.Line> lines) {
+    return table.find(lines.stream().filter(Versioning::needsEntry).map(Batch.Line::id).toList());
+  }
+
+  /** Takes in what {@link #lookUp} gave, and chooses the expired rows that this flush removes. */
+  void begin(Stream<Map<Id, Entry>> found) {
+    found.forEach(inBase::putAll);
+    expired = table.nextExpired(expired.deletedMillis());
+  }
+
+  /** As given to the constructor, once this flush is logged. */
+  long sweptMillis() {
+    return expired.deletedMillis();
+  }
+
+  /** The base's rows that are replaced or have expired. */
+  Removals removals(List<StoredSegment> segments) {
+    Removals removals = new Removals(segments);
+    Set<Entry> swept = new HashSet<>(expired.entries());
+    swept.forEach(entry -> removals.add(entry.segment(), entry.position()));
+    for (Written written : changes.values()) {
+      Entry entry = written.entry;
+      if (entry.segment() != IdFinder.NOWHERE && !swept.contains(entry.forgotten())) {
+        removals.add(entry.segment(), entry.position());
+      }
+    }
+    return removals;
+  }
+
+  boolean hasRows() {
+    return !changes.isEmpty();
+  }
+
+  /** About how large its rows are. */
+  long sizeBytes() {
+    return acceptedBytes;
+  }
+
+  /** The part that holds its rows. */
+  byte[] build() throws IOException {
+    ByteArrayOutputStream part = new ByteArrayOutputStream();
+    part.write(Rows.build(rows()));
+    StoredSegment.writeTrailer(part, changes.size(), IntStream.empty(), PatchSet.EMPTY);
+    return part.toByteArray();
+  }
+
+  private List<Rows.Row> rows() {
+    return changes.entrySet().stream()
+        .map(
+            each ->
+                new Rows.Row(
+                    each.getKey().bytes(),
+                    each.getValue().entry.deletedMillis(),
+                    each.getValue().bytes))
+        .toList();
+  }
+
+  private static boolean needsEntry(Batch.Line line) {
+    return line.operation().version() != UNVERSIONED
+        || !(line.operation() instanceof Operation.Patch);
+  }
+
+  /** One batch's changes, kept apart until all its lines have succeeded. */
+  final class Pending {
+    private final Map<Id, Written> own = new LinkedHashMap<>();
+    private long sizeBytes;
+
+    /**
+     * What the operation comes to, or null if it is newer in no field.
+     *
+     * @param listing gives the listing as it is, or is null if there is none
+     */
+    @Nullable Operation admit(Batch.Line line, @Nullable Supplier<Listing> listing) {
+      Operation operation = line.operation();
+      Entry now = needsEntry(line) ? entryOf(line.id()) : Entry.NONE;
+      if (operation.version() == UNVERSIONED) {
+        if (!now.versions().equals(FieldVersions.NONE)) {
+          noteUnversioned(line, now, listing);
+        }
+        return operation;
+      }
+      if (operation instanceof Operation.Patch patch) {
+        Optional<Operation.Patch> admitted = now.versions().admitted(patch, schema);
+        if (admitted.isPresent() && listing != null) {
+          write(line, now.with(now.versions().after(admitted.get(), schema), NOT_DELETED));
+        }
+        return admitted.orElse(null);
+      }
+      if (!now.versions().admits(operation.version())) {
+        return null;
+      }
+      FieldVersions next = holding(now.versions().afterWhole(operation.version()), listing);
+      if (operation instanceof Operation.Put put) {
+        write(line, now.with(next.withoutValues(), NOT_DELETED));
+        return next.hasNewerFields() ? next.amended(put, schema) : put;
+      }
+      write(line, now.with(next, servedMillis));
+      return operation;
+    }
+
+    long sizeBytes() {
+      return sizeBytes;
+    }
+
+    void accept() {
+      changes.putAll(own);
+      acceptedBytes += sizeBytes;
+    }
+
+    private void noteUnversioned(Batch.Line line, Entry now, @Nullable Supplier<Listing> listing) {
+      boolean isPut = line.operation() instanceof Operation.Put;
+      if (isPut && listing == null) {
+        write(line, now.with(now.versions().withoutValues(), NOT_DELETED));
+      } else if (!isPut && listing != null) {
+        write(line, now.with(holding(now.versions(), listing), servedMillis));
+      }
+    }
+
+    /** Those of a deleted listing hold their values already. */
+    private FieldVersions holding(FieldVersions versions, @Nullable Supplier<Listing> listing) {
+      return listing != null && versions.hasNewerFields()
+          ? versions.holding(listing.get(), schema)
+          : versions;
+    }
+
+    private Entry entryOf(Id id) {
+      if (own.isEmpty() && changes.isEmpty() && inBase.isEmpty()) {
+        return Entry.NONE;
+      }
+      Written written = own.getOrDefault(id, changes.get(id));
+      return written != null
+          ? written.entry
+          : Objects.requireNonNullElse(inBase.get(id), Entry.NONE);
+    }
+
+    private void write(Batch.Line line, Entry entry) {
+      byte[] bytes = entry.versions().encode(schema);
+      // A delete is never refused: all that it adds is values, and a listing's are bounded.
+      if (entry.deletedMillis() == NOT_DELETED && bytes.length > Operations.MAX_VERSIONS_BYTES) {
+        throw Refusal.Code.TOO_LARGE.because(
+            "line %d: the names and versions of the listing's patched fields would pass %d bytes; put it whole, with a newer version"
+                .formatted(line.operation().line(), Operations.MAX_VERSIONS_BYTES));
+      }
+      Written before = own.put(line.id(), new Written(entry, bytes));
+      sizeBytes += bytes.length - (before == null ? 0 : before.bytes.length);
+    }
+  }
+}

@@ -1,0 +1,41 @@
+package tessera.verify.oracle;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The greatest {@code version} with which each field of one id has been written. They are kept for
+ * ever, so a history must be shorter than the time for which the cluster keeps deletes.
+ */
+final class Stamps {
+  private long ofEveryField = -1;
+  private final Map<String, Long> byField = new HashMap<>();
+
+  /** Those of a patch's fields in which it is newer. */
+  List<String> olderThan(long version, List<String> fields) {
+    return fields.stream()
+        .filter(field -> !field.equals("id"))
+        .filter(field -> Math.max(ofEveryField, byField.getOrDefault(field, -1L)) < version)
+        .toList();
+  }
+
+  /** The patched fields that a put of this version leaves alone. */
+  List<String> notOlderThan(long version) {
+    return byField.entrySet().stream()
+        .filter(field -> field.getValue() >= version)
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
+  void stamp(List<String> fields, long version) {
+    fields.forEach(field -> byField.put(field, version));
+  }
+
+  /** Returns whether that is newer in any field. */
+  boolean stampEveryField(long version) {
+    boolean newer = ofEveryField < version;
+    ofEveryField = Math.max(ofEveryField, version);
+    return newer;
+  }
+}
