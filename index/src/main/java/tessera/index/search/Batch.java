@@ -18,9 +18,9 @@ final class Batch {
   int count;
 
   /** For use within one step. */
-  final int[] spare = new int[2 * CAPACITY];
+  private final int[] spare = new int[CAPACITY + 1];
 
-  final long[] bits = new long[CAPACITY / Long.SIZE];
+  final long[] bits = new long[512];
 
   final IntsRefBuilder ordinals = new IntsRefBuilder();
   final BytesRefBuilder value = new BytesRefBuilder();

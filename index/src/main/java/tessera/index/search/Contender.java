@@ -48,6 +48,9 @@ final class Contender {
   /** What the walks have put on the page, which they or the scan may meet again. */
   private final Set<Integer> entered = new HashSet<>();
 
+  private int scanned;
+  private int scanWant;
+
   Contender(SortedPage page, Matches matches, long leastKey, @Nullable Place after) {
     this.page = page;
     this.matches = matches;
@@ -59,6 +62,8 @@ final class Contender {
     column = live.numbers(page.order.field());
     start = after == null ? new Hit(Long.MIN_VALUE, false, live, -1) : after.markIn(live);
     this.leastKey = Math.max(Math.max(leastKey, start.key()), firstKey());
+    scanned = plan.start();
+    scanWant = matches.isComplete() ? Batch.CAPACITY : 8 * FIRST_READ;
     onlyLowerTier = column.presentCount() == 0 || start.lowerTier();
   }
 
@@ -120,14 +125,22 @@ final class Contender {
     return false;
   }
 
-  /** With the position reached, the least key can end this early where many listings share it. */
-  void scan() {
-    int want = matches.isComplete() ? Batch.CAPACITY : 8 * FIRST_READ;
-    for (int next = plan.start(); next < plan.end() && !isClosedFrom(next); ) {
-      next = matches.read(next, plan.end(), want, keepContending(), batch);
+  /**
+   * Scans on through a leading share of the positions. With the position reached, the least key can
+   * settle the segment early where many listings share it.
+   */
+  void scan(double share) {
+    int to = (int) Math.min(plan.end(), Math.ceil(share * live.segment().size()));
+    while (scanned < to && !isClosedFrom(scanned)) {
+      scanned = matches.read(scanned, to, scanWant, keepContending(), batch);
       offerBatch(false);
-      want = Batch.nextWant(want);
+      scanWant = Batch.nextWant(scanWant);
     }
+  }
+
+  /** Whether many listings may share the least key, so that a page of them may turn up soon. */
+  boolean mayStopEarly() {
+    return column.hasJumps();
   }
 
   /** Returns whether the prefix settled its list, which may be the only one. */

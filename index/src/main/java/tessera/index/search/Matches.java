@@ -91,6 +91,24 @@ final class Matches {
     return next;
   }
 
+  /** How many matches have been found and kept so far. */
+  int knownCount() {
+    return rememberedCount;
+  }
+
+  /** The share of the segment's positions in which every match is known. */
+  double knownShare() {
+    return (double) frontier / segment().size();
+  }
+
+  /** Finds the matches in a leading share of the positions, until it knows more than so many. */
+  void survey(double share, int enough, Batch batch) {
+    int to = (int) Math.min(plan.end(), Math.ceil(share * segment().size()));
+    for (int next = frontier; next < to && rememberedCount <= enough && next == frontier; ) {
+      next = read(next, to, Batch.CAPACITY / 2, batch);
+    }
+  }
+
   /** The number of matches, or any number past the budget if there are more than that. */
   long count(long budget, Batch batch) {
     if (plan.matchesAllLive()) {

@@ -48,6 +48,9 @@ public final class Searcher {
       Runnable checkpoint,
       BytesRefBuilder json) {
     Strata strata = Strata.of(view, request.query, batch, checkpoint);
+    if (request.facets.isPresent() || !(request.order instanceof Order.ByValue)) {
+      strata.survey(request.countUpTo);
+    }
     long count = strata.count(request.countUpTo);
     List<Hit> hits = request.limit == 0 ? List.of() : page(strata, request, after, checkpoint);
 

@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
  * last, when the page is hardest to get into.
  */
 final class SortedPage {
+  private static final double FIRST_SHARE = 1.0 / 256;
+
   final Order.ByValue order;
   final Batch batch;
   final Runnable checkpoint;
@@ -40,16 +42,21 @@ final class SortedPage {
     for (Matches matches : segments) {
       Contender contender = new Contender(this, matches, leastKey, after);
       if (matches.isComplete()) {
-        contender.scan();
+        contender.scan(1);
       } else if (!contender.walkPrefixes()) {
         unsettled.add(contender);
       }
     }
-    for (Contender contender : unsettled) {
-      if (!contender.walkValueOrder()) {
-        contender.scan();
+    unsettled.removeIf(Contender::walkValueOrder);
+    // Ties go by rank, so where a scan may stop early, the segments go down it side by side.
+    if (unsettled.stream().anyMatch(Contender::mayStopEarly)) {
+      for (double share = FIRST_SHARE; share < 1; share *= 2) {
+        for (Contender contender : unsettled) {
+          contender.scan(share);
+        }
       }
     }
+    unsettled.forEach(contender -> contender.scan(1));
     return best.drain();
   }
 

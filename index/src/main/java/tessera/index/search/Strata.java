@@ -17,6 +17,9 @@ final class Strata {
   /** With {@code match: most}, words are given up until there are this many matches. */
   static final int ENOUGH = 10;
 
+  private static final int MAX_SURVEYED = 10_000;
+  private static final double SURVEY_SLACK = 1.08;
+
   /** Matches that all lack so many words, and of which none has a lesser grade than this. */
   record Near(Matches matches, Wording wording, int missing, int leastGrade) {}
 
@@ -115,6 +118,28 @@ final class Strata {
         : count + count(matchesOf(near()), budget - count);
   }
 
+  /**
+   * Finds about the first so many matches in rank order, on the guess that ranks are spread alike
+   * in every segment. The count can use any matches, so it may as well use those that a page or the
+   * facets will need.
+   */
+  void survey(long wanted) {
+    if (exact.size() < 2 || wanted > MAX_SURVEYED || exact.getFirst().plan.matchesAllLive()) {
+      return;
+    }
+    long listings = 0;
+    for (Matches part : exact) {
+      listings += part.segment().size();
+    }
+    Matches first = exact.getFirst();
+    double quota = SURVEY_SLACK * (double) wanted * first.segment().size() / (double) listings;
+    long found = first.count((long) quota, batch);
+    if (found > quota) {
+      double share = first.knownShare() * quota / (double) found;
+      exact.forEach(part -> part.survey(share, (int) wanted, batch));
+    }
+  }
+
   /** Whether some match lacks a word. */
   boolean fellBack() {
     return count(exact, ENOUGH - 1) < ENOUGH && !near().isEmpty() && fellBack;
@@ -160,7 +185,11 @@ final class Strata {
   /** The parts share one budget, so those after the one that exhausts it are not read. */
   private long count(List<Matches> parts, long budget) {
     long count = 0;
+    for (Matches part : parts) {
+      count += part.knownCount();
+    }
     for (int i = 0; i < parts.size() && count <= budget; i++) {
+      count -= parts.get(i).knownCount();
       count += parts.get(i).count(budget - count, batch);
     }
     return count;

@@ -1,8 +1,11 @@
 package tessera.index.segment;
 
 import java.io.IOException;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.Objects;
+import jdk.incubator.vector.LongVector;
+import jdk.incubator.vector.VectorSpecies;
 
 /**
  * A list of at least one position in 32: a bit for each position of the segment, in whole 64-bit
@@ -10,6 +13,7 @@ import java.util.Objects;
  */
 final class DensePostings extends ListedPostings {
   static final int MIN_SHARE = 32;
+  private static final VectorSpecies<Long> WORDS = LongVector.SPECIES_PREFERRED;
 
   DensePostings(ListContext context, Address address) {
     long bitmapBytes = (long) wordCount(context.segmentSize()) * Long.BYTES;
@@ -88,7 +92,14 @@ final class DensePostings extends ListedPostings {
   private void and(long bitmap, int firstWord, long[] words, int count) {
     Objects.checkFromIndexSize(firstWord, count, wordCount(segmentSize));
     long start = bitmap + (long) firstWord * Long.BYTES;
-    for (int i = 0; i < count; i++) {
+    int i = 0;
+    for (; i < WORDS.loopBound(count); i += WORDS.length()) {
+      long at = start + (long) i * Long.BYTES;
+      LongVector.fromMemorySegment(WORDS, bytes.memory(), at, ByteOrder.LITTLE_ENDIAN)
+          .and(LongVector.fromArray(WORDS, words, i))
+          .intoArray(words, i);
+    }
+    for (; i < count; i++) {
       words[i] &= bytes.longAt(start + (long) i * Long.BYTES);
     }
   }

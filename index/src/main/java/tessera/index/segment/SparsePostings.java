@@ -1,6 +1,7 @@
 package tessera.index.segment;
 
 import java.io.IOException;
+import java.lang.foreign.MemorySegment;
 
 /**
  * A sorted array behind a directory. Bucket {@code position >>> shift} holds a position, and the
@@ -18,6 +19,8 @@ final class SparsePostings extends ListedPostings {
 
   /** With fewer members than this to a window, directory entries cost more than wide members. */
   private static final int MIN_MEMBERS_PER_WINDOW = 4;
+
+  private static final int DOUBT = Integer.MIN_VALUE;
 
   /** A list of up to so many cache lines is prefetched whole. */
   private static final int HEAD_LINES = 4;
@@ -95,13 +98,46 @@ final class SparsePostings extends ListedPostings {
   @Override
   int filter(int[] batch, int count, int invert) {
     loadBuckets(batch, count);
+    int left = count;
+    if (!wide) {
+      left = siftNarrow(batch, count, invert);
+      if (left >= 0) {
+        return left;
+      }
+      left = ~left;
+    }
     int kept = 0;
-    for (int i = 0; i < count; i++) {
-      int position = batch[i];
+    for (int i = 0; i < left; i++) {
+      int position = batch[i] & ~DOUBT;
+      boolean decided = !wide && batch[i] >= 0;
       batch[kept] = position;
-      kept += (~indexOf(position) >>> (Integer.SIZE - 1)) ^ invert;
+      kept += decided ? 1 : (~indexOf(position) >>> (Integer.SIZE - 1)) ^ invert;
     }
     return kept;
+  }
+
+  /**
+   * The loop in which large searches spend most of their time, and so one without a call. It keeps,
+   * marked, a position whose bucket is too long for a probe, and then returns the count inverted.
+   */
+  private int siftNarrow(int[] batch, int count, int invert) {
+    MemorySegment memory = bytes.memory();
+    int kept = 0;
+    int anyDoubt = 0;
+    for (int i = 0; i < count; i++) {
+      int position = batch[i];
+      long bounds =
+          memory.get(CheckedBytes.U64, offset + (long) (position >>> shift) * Integer.BYTES);
+      int length = (int) (bounds >>> Integer.SIZE) - (int) bounds;
+      long equal =
+          VectorProbe.findShort(memory, membersOffset + 2L * (int) bounds, (short) position);
+      int found = (Long.numberOfTrailingZeros(equal) - length) >>> (Integer.SIZE - 1);
+      int doubt = (VectorProbe.SHORTS - length) & DOUBT;
+      anyDoubt |= doubt;
+      batch[kept] = position | doubt;
+      kept += (found ^ invert) | (doubt >>> (Integer.SIZE - 1));
+    }
+    return anyDoubt == 0 ? kept : ~kept;
   }
 
   @Override
@@ -175,10 +211,11 @@ final class SparsePostings extends ListedPostings {
       return index < start + length && member(index) == asMember(position) ? index : -1;
     }
     // Lanes past the bucket hold other bytes, so a match there counts for nothing.
-    int lane =
+    long equal =
         wide
             ? VectorProbe.findInt(bytes.memory(), membersOffset + 4L * start, position)
             : VectorProbe.findShort(bytes.memory(), membersOffset + 2L * start, (short) position);
+    int lane = Long.numberOfTrailingZeros(equal);
     return (start + lane) | ~((lane - length) >> (Integer.SIZE - 1));
   }
 

@@ -23,8 +23,8 @@ final class VectorProbe {
 
   private VectorProbe() {}
 
-  /** The first of the {@link #SHORTS} lanes that holds the value, or 64. */
-  static int findShort(MemorySegment memory, long offset, short value) {
+  /** A bit for each of the {@link #SHORTS} lanes that holds the value. */
+  static long findShort(MemorySegment memory, long offset, short value) {
     long equal = 0;
     for (int lane = 0; lane < SHORTS; lane += SHORT_SPECIES.length()) {
       long at = offset + (long) lane * Short.BYTES;
@@ -32,11 +32,11 @@ final class VectorProbe {
           ShortVector.fromMemorySegment(SHORT_SPECIES, memory, at, ByteOrder.LITTLE_ENDIAN);
       equal |= lanes.eq(value).toLong() << lane;
     }
-    return Long.numberOfTrailingZeros(equal);
+    return equal;
   }
 
-  /** The first of the {@link #INTS} lanes that holds the value, or 64. */
-  static int findInt(MemorySegment memory, long offset, int value) {
+  /** A bit for each of the {@link #INTS} lanes that holds the value. */
+  static long findInt(MemorySegment memory, long offset, int value) {
     long equal = 0;
     for (int lane = 0; lane < INTS; lane += INT_SPECIES.length()) {
       long at = offset + (long) lane * Integer.BYTES;
@@ -44,6 +44,6 @@ final class VectorProbe {
           IntVector.fromMemorySegment(INT_SPECIES, memory, at, ByteOrder.LITTLE_ENDIAN);
       equal |= lanes.eq(value).toLong() << lane;
     }
-    return Long.numberOfTrailingZeros(equal);
+    return equal;
   }
 }
