@@ -231,7 +231,8 @@ public final class NumericColumn {
     // A value written well inside the range is there still, so it reads slot 0, in cache, in vain.
     long innerLow = low <= min ? low : writtenUpTo(low);
     long innerHigh = high >= max ? high : writtenFrom(high);
-    int noInner = innerLow > innerHigh ? 1 : 0;
+    // They meet also when the end of the longs has cut a margin short.
+    int noInner = innerLow >= innerHigh ? 1 : 0;
     int late = 0;
     for (int i = 0; i < count; i++) {
       int position = batch[i];

@@ -92,6 +92,18 @@ class PatchesTest {
   }
 
   @Test
+  void aValuePatchedAwayFromTheEndOfTheLongsLeavesTheRangeOfThatEnd() {
+    for (long end : List.of(Long.MAX_VALUE, Long.MIN_VALUE)) {
+      LiveSegment live = segment(2, "\"stock\":" + end);
+      PatchSet.Builder set = new PatchSet.Builder();
+      live.addPatch(0, new Numeral(STOCK, end - Long.signum(end), 0), set);
+      live.patches().apply(set.build());
+
+      assertThat(live.newest().numbers(STOCK).keepInRange(new int[] {0, 1}, 2, end, end)).isOne();
+    }
+  }
+
+  @Test
   void aSetLongerThanOneRunLosesNothing() {
     State state = fresh(70_000);
     PatchSet.Builder set = new PatchSet.Builder();
