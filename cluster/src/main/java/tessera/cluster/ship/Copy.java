@@ -94,9 +94,15 @@ public final class Copy {
     }
   }
 
-  /** The peer has reclaimed a blob of this round, so another round begins. */
-  public void onMissing() {
-    if (!(stage instanceof Asking)) {
+  /**
+   * The peer has reclaimed a blob of this round. An image is useless without it, but any other
+   * round goes on: in a large catalogue some file is always retired before its turn, and starting
+   * again would use up the rounds while most is still lacking.
+   */
+  public void onMissing(Blob gone) {
+    if (stage instanceof Unpinned round) {
+      stage = new Unpinned(round.blobs().stream().filter(blob -> !blob.equals(gone)).toList());
+    } else if (stage instanceof Pinned) {
       stage = asking(false);
     }
   }

@@ -4,7 +4,9 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tessera.sim.cluster.Cluster.around;
+import static tessera.sim.cluster.Cluster.carrying;
 import static tessera.sim.cluster.Cluster.onChannel;
+import static tessera.sim.cluster.Cluster.sentBy;
 import static tessera.sim.cluster.Cluster.sentTo;
 
 import java.util.HashMap;
@@ -13,10 +15,15 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import tessera.cluster.env.Message;
 import tessera.cluster.env.Message.Append;
+import tessera.cluster.env.Message.AskChunk;
 import tessera.cluster.env.Message.Channel;
+import tessera.sim.cluster.Layout;
 import tessera.sim.cluster.Machine;
 import tessera.sim.world.SimulatedNetwork.Packet;
+import tessera.store.Blob;
+import tessera.store.Tuning;
 import tessera.store.env.Loop.Lane;
 import tessera.store.log.Edit;
 import tessera.store.log.LogId;
@@ -112,6 +119,36 @@ class FilesTest extends Scenario {
     cluster.awaitPrimaryOtherThan(p);
     assertRecoversWith("small0");
     assertThat(p.store().contains(uncommitted)).isFalse();
+  }
+
+  @Test
+  void aCopyFinishesItsRoundThoughFilesAreRetiredBeforeTheirTurn() {
+    Tuning small = Layout.of(4).tuning();
+    start(
+        Layout.of(4)
+            .with(
+                new Tuning(
+                    small.flushInterval(),
+                    small.logFileBytes() / 4,
+                    small.inlineMergeBytes(),
+                    8,
+                    small.checkpointBytes())));
+    r.kill();
+    writeFor(ofSeconds(11));
+    List<Packet> listings = watch(sentTo(r).and(carrying(Message.Listing.class)));
+    List<Packet> asked = watch(sentBy(r).and(carrying(AskChunk.class)));
+    var slow = hold(sentBy(r).and(carrying(AskChunk.class)));
+    r.start();
+    writeFor(ofSeconds(15));
+    List<Blob> round = ((Message.Listing) listings.getLast().message()).blobs();
+    assertThat(round).as("retired meanwhile").anyMatch(blob -> !p.store().blobs().holds(blob));
+
+    slow.lift();
+    awaitSent("a second round", sentBy(r).and(carrying(Message.AskListing.class)));
+
+    assertThat(asked.stream().map(packet -> ((AskChunk) packet.message()).blob()))
+        .containsAll(round.stream().filter(blob -> !r.store().blobs().holds(blob)).toList());
+    assertRecoversWith("batch1-0");
   }
 
   private LogRecord writeUntilAFileIsLogged() {
