@@ -49,7 +49,7 @@ public final class Coordination {
     if (joined) {
       coordinator.members(this::registryRead);
     } else {
-      coordinator.read(this::join);
+      coordinator.glance(this::join);
     }
   }
 

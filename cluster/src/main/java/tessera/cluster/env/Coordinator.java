@@ -20,6 +20,11 @@ public interface Coordinator {
    */
   void read(Consumer<Optional<Versioned>> done);
 
+  /** As {@link #read}, but cheap enough for every node at once, and perhaps out of date. */
+  default void glance(Consumer<Optional<Versioned>> done) {
+    read(done);
+  }
+
   /**
    * Replaces the record if it still is the expected one. {@code done} gets the new one if that
    * surely happened. Empty says nothing: the change may have landed, or may land later.

@@ -91,6 +91,12 @@ public final class RecordKeeper {
   private static Optional<Versioned> read(ZooKeeper session)
       throws KeeperException, InterruptedException {
     sync(session);
+    return glance(session);
+  }
+
+  /** What the session's server has, which may be behind the others. */
+  static Optional<Versioned> glance(ZooKeeper session)
+      throws KeeperException, InterruptedException {
     try {
       var stat = new Stat();
       byte[] frame = session.getData(PATH, false, stat);

@@ -74,7 +74,7 @@ final class Registry implements AutoCloseable {
 
   /** Lists the members, first restoring this node's entry if it has gone. */
   List<Member> refresh() throws Exception {
-    ZooKeeper session = curator.getZookeeperClient().getZooKeeper();
+    ZooKeeper session = session();
     list(session);
     if (self != null && needsEntry(self, session.getSessionId())) {
       replaceEntries(self);
@@ -82,6 +82,11 @@ final class Registry implements AutoCloseable {
       list(session);
     }
     return newestByName.values().stream().map(Entry::member).toList();
+  }
+
+  /** The session that lasts, and holds this node's entry. */
+  ZooKeeper session() throws Exception {
+    return curator.getZookeeperClient().getZooKeeper();
   }
 
   private void list(ZooKeeper session) throws Exception {

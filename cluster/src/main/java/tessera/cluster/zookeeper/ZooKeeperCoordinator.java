@@ -37,8 +37,13 @@ public final class ZooKeeperCoordinator implements Coordinator, AutoCloseable {
       new ScheduledThreadPoolExecutor(
           1, Thread.ofPlatform().name("registry").daemon().factory(), (_, _) -> {});
 
-  /** The loop's last request. Callers share it until it ends, so none queue at a frozen server. */
+  /**
+   * The loop's last requests. Callers share one until it ends, so none queue at a frozen server.
+   */
   private CompletableFuture<Optional<List<Member>>> listing =
+      CompletableFuture.completedFuture(Optional.empty());
+
+  private CompletableFuture<Optional<Versioned>> glancing =
       CompletableFuture.completedFuture(Optional.empty());
 
   private long upkeepDueNanos = System.nanoTime();
@@ -59,6 +64,24 @@ public final class ZooKeeperCoordinator implements Coordinator, AutoCloseable {
   @Override
   public void read(Consumer<Optional<Versioned>> done) {
     offload(record::read, done);
+  }
+
+  /** Fresh sessions are each a write to the quorum, so this uses the registry's. */
+  @Override
+  public void glance(Consumer<Optional<Versioned>> done) {
+    if (glancing.isDone()) {
+      glancing = CompletableFuture.supplyAsync(this::glance, registryThread);
+    }
+    answerSoon(glancing, done);
+  }
+
+  private Optional<Versioned> glance() {
+    try {
+      return RecordKeeper.glance(registry.session());
+    } catch (Exception e) {
+      LOG.debug("Could not read the record", e);
+      return Optional.empty();
+    }
   }
 
   @Override
@@ -100,11 +123,15 @@ public final class ZooKeeperCoordinator implements Coordinator, AutoCloseable {
     if (listing.isDone()) {
       listing = CompletableFuture.supplyAsync(this::refresh, registryThread);
     }
+    answerSoon(listing, done);
+  }
+
+  private <T> void answerSoon(CompletableFuture<Optional<T>> request, Consumer<Optional<T>> done) {
     var _ =
-        listing
+        request
             .copy()
             .completeOnTimeout(Optional.empty(), PATIENCE.toMillis(), MILLISECONDS)
-            .thenAccept(members -> loop.execute(() -> done.accept(members)));
+            .thenAccept(answer -> loop.execute(() -> done.accept(answer)));
   }
 
   private void keepUp() {

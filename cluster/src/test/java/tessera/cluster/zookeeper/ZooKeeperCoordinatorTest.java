@@ -16,9 +16,13 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import tessera.cluster.env.Coordinator.Versioned;
+import tessera.cluster.group.ClusterRecord;
 import tessera.cluster.group.Member;
+import tessera.cluster.group.Roster;
 import tessera.cluster.net.Address;
 import tessera.cluster.net.CuttableLink;
+import tessera.store.Config;
+import tessera.store.Limits;
 
 @Timeout(120)
 class ZooKeeperCoordinatorTest {
@@ -105,6 +109,23 @@ class ZooKeeperCoordinatorTest {
   }
 
   @Test
+  void aGlanceFindsNothingBeforeInitAndTheRecordAfter() throws Exception {
+    awaitMembers();
+    assertThat(glance()).isEmpty();
+
+    var record = new ClusterRecord(1, new Config("", Limits.DEFAULT), Roster.INITIAL);
+    var keeper = new RecordKeeper(ensemble.addresses, CoordinatorTls.NONE);
+    eventually("the record is created", () -> keeper.createIfAbsent(record).equals(record));
+    eventually("it is seen", () -> glance().equals(Optional.of(new Versioned(record, 0))));
+  }
+
+  private Optional<Versioned> glance() throws Exception {
+    var answer = new CompletableFuture<Optional<Versioned>>();
+    observer.glance(answer::complete);
+    return answer.get(3, SECONDS);
+  }
+
+  @Test
   void withNoCoordinatorsEveryCallStillAnswers() throws Exception {
     awaitMembers();
     for (int id = 1; id <= 3; id++) {
@@ -113,6 +134,7 @@ class ZooKeeperCoordinatorTest {
     var read = new CompletableFuture<Optional<Versioned>>();
     observer.read(read::complete);
     assertThat(read.get(3, SECONDS)).isEmpty();
+    assertThat(glance()).isEmpty();
     assertThat(members()).isEmpty();
     assertThat(members()).isEmpty();
   }
