@@ -7,14 +7,12 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.io.IOException;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.stream.Gatherers;
-import java.util.stream.Stream;
 import tessera.bench.http.Http;
 import tessera.bench.http.Request;
 import tessera.client.Reply;
@@ -32,9 +30,6 @@ public final class Fleet implements Engine {
   private static final int ASK_TIMEOUT_SECONDS = 1;
   private static final Executor AFTER_PAUSE =
       delayedExecutor(25, MILLISECONDS, Thread::startVirtualThread);
-
-  /** A new primary is a standby, and those come from the top of the tree: the first by name. */
-  private static final int MOST_ASKED = 32;
 
   private final Http http;
   private final Engine found;
@@ -132,21 +127,13 @@ public final class Fleet implements Engine {
   }
 
   private boolean lookForPrimary() {
-    Optional<Server> primary =
-        Stream.concat(Stream.of(primary()), replicas().stream())
-            .limit(MOST_ASKED)
-            .gather(
-                Gatherers.mapConcurrent(MOST_ASKED, node -> Optional.of(node).filter(this::leads)))
-            .flatMap(Optional::stream)
-            .findFirst();
-    primary.ifPresent(
-        node -> writer = new TesseraEngine(http, node, List.of(), true, saturatingUpdates()));
-    return primary.isPresent();
-  }
-
-  private boolean leads(Server node) {
-    Reply status = ask(node, "/v1/status");
-    return status.isOk() && status.json().path("role").asString().equals("primary");
+    Server asked = replicas().get(ThreadLocalRandom.current().nextInt(replicas().size()));
+    try {
+      writer = TesseraEngine.find(http, orStandIn(asked).http());
+      return true;
+    } catch (IllegalStateException | CompletionException noPrimaryYet) {
+      return false;
+    }
   }
 
   private void check(Server node) {

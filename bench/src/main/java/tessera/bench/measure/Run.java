@@ -31,7 +31,7 @@ public final class Run {
   private static final int RETRY_MILLIS = 50;
   private static final int MAX_TRIES = 1_200;
   private static final Duration MAX_WAIT = Duration.ofMinutes(30);
-  private static final int STATS_AT_ONCE = 64;
+  private static final int ASKED_AT_ONCE = 64;
   private static final int READS_AT_REST = 500;
   private static final int MOMENTS_PER_PROGRESS_LINE = 10;
 
@@ -163,12 +163,22 @@ public final class Run {
   }
 
   private void awaitEverywhere(Probe probe) throws InterruptedException {
-    for (Server server : engine.readers()) {
-      Await.until(
-          server.http() + " to find " + probe.word(),
-          MAX_WAIT,
-          () -> probe.isFound(engine, server, ""));
-    }
+    List<Server> lacking = new ArrayList<>(engine.readers());
+    Await.until(
+        "every replica to find " + probe.word(),
+        MAX_WAIT,
+        () -> {
+          lacking.removeAll(
+              lacking.stream()
+                  .gather(
+                      Gatherers.mapConcurrent(
+                          ASKED_AT_ONCE,
+                          server ->
+                              Optional.of(server).filter(_ -> probe.isFound(engine, server, ""))))
+                  .flatMap(Optional::stream)
+                  .toList());
+          return lacking.isEmpty();
+        });
   }
 
   /** Takes the counters once a second, until the measured window ends. */
@@ -195,7 +205,7 @@ public final class Run {
               traffic.freshness.worst(timings -> timings.takeRecent().maxMillis()),
               driverCpuSeconds(),
               Stream.concat(Stream.of(engine.primary()), engine.replicas().stream())
-                  .gather(Gatherers.mapConcurrent(STATS_AT_ONCE, this::stats))
+                  .gather(Gatherers.mapConcurrent(ASKED_AT_ONCE, this::stats))
                   .toList());
       timeline.add(moment);
       if (second % MOMENTS_PER_PROGRESS_LINE == 0) {
