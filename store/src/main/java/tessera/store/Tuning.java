@@ -16,5 +16,5 @@ public record Tuning(
     int mergeWidth,
     long checkpointBytes) {
   public static final Tuning DEFAULT =
-      new Tuning(Duration.ofMillis(20), 32 << 20, 4 << 20, 8, 64 << 20);
+      new Tuning(Duration.ofMillis(20), 32 << 20, 1 << 20, 8, 64 << 20);
 }

@@ -48,6 +48,7 @@ public final class Replica implements Post {
   private final Pace heartbeat;
   private final Deque<Optional<Position>> recentPins = new ArrayDeque<>();
   private @Nullable Uplink uplink;
+  private Report reported = Report.EMPTY;
 
   public Replica(Parts parts) {
     this.parts = parts;
@@ -97,6 +98,7 @@ public final class Replica implements Post {
         }
       }
     }
+    reportCopies();
     vigil.tick();
   }
 
@@ -132,7 +134,8 @@ public final class Replica implements Post {
   @Override
   public void fetched() {
     advance();
-    report();
+    parts.children().announceOffers();
+    reportCopies();
   }
 
   @Override
@@ -179,13 +182,29 @@ public final class Replica implements Post {
     report(uplink, pin);
   }
 
+  /** A merge waits for this news, so it does not wait for the next heartbeat. */
+  private void reportCopies() {
+    if (uplink != null) {
+      Report now = stateOf(uplink, Optional.empty());
+      if (!reported.held().containsAll(now.held())
+          || !reported.settled().containsAll(now.settled())) {
+        report(uplink, Optional.empty());
+      }
+    }
+  }
+
   private void report(Uplink to, Optional<Position> pin) {
+    reported = stateOf(to, pin);
+    probe(to.parent(), reported);
+  }
+
+  private Report stateOf(Uplink to, Optional<Position> pin) {
     List<Blob> held = offers();
     List<Blob> settled =
         parts.freshness().isServing()
             ? held.stream().filter(parts.children()::haveSettled).toList()
             : to.offers();
-    probe(to.parent(), new Report(pin.orElse(null), held, settled));
+    return new Report(pin.orElse(null), held, settled);
   }
 
   private void probe(Member node, @Nullable Report report) {

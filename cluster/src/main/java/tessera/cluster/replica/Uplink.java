@@ -138,7 +138,7 @@ final class Uplink {
 
   void onMissing(Blob blob) {
     if (copy != null) {
-      copy.onMissing();
+      copy.onMissing(blob);
     } else if (subscription.awaited().equals(Optional.of(blob))) {
       // The parent has reclaimed it since it sent the record, and will say so when asked again.
       subscription.close();
@@ -164,11 +164,9 @@ final class Uplink {
       subscription = new Subscription(self, parent, false, parts.host()::committed);
     }
     subscription.retry();
-    Stream<Blob> smallestFirst =
-        offers.stream().sorted(Comparator.comparingLong(Blob::lengthBytes));
-    parts
-        .fetcher()
-        .want(parent, Stream.concat(subscription.awaited().stream(), smallestFirst).toList());
+    List<Blob> smallestFirst =
+        offers.stream().sorted(Comparator.comparingLong(Blob::lengthBytes)).toList();
+    parts.fetcher().want(parent, subscription.awaited().stream().toList(), smallestFirst);
   }
 
   void close() {

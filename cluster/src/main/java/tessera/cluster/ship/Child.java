@@ -43,6 +43,7 @@ public final class Child {
 
   private Position durable = Position.START;
   private Report report = Report.EMPTY;
+  private OptionalLong lastProbe = OptionalLong.empty();
   private long heardAt;
   private OptionalLong copiedAt = OptionalLong.empty();
 
@@ -100,7 +101,13 @@ public final class Child {
     return follow.session();
   }
 
-  void onReport(Report latest) {
+  /** The id of the probe that brought the last report. */
+  OptionalLong lastProbe() {
+    return lastProbe;
+  }
+
+  void onReport(long probe, Report latest) {
+    lastProbe = OptionalLong.of(probe);
     if (!report.held().containsAll(latest.held())) {
       copiedAt = OptionalLong.of(self.now());
     }

@@ -38,6 +38,7 @@ public final class Children {
   private final Consumer<CorruptDataException> onDamage;
   private final Map<Member, Child> children = new LinkedHashMap<>();
   private @Nullable Position oldestReported;
+  private List<Blob> announced = List.of();
 
   public Children(
       Self self,
@@ -103,17 +104,34 @@ public final class Children {
         oldestReported = oldestReported == null ? used : oldestReported.min(used);
       }
       if (child != null) {
-        child.onReport(report);
+        child.onReport(probe.id(), report);
         feed(child, true);
       }
     }
+    answer(from, probe.id());
+  }
+
+  /**
+   * Tells the children of a new offer at once, by answering their last probes again. A late answer
+   * only understates how fresh they are.
+   */
+  public void announceOffers() {
+    List<Blob> offers = source.get().offers();
+    if (!announced.containsAll(offers)) {
+      all().forEach(child -> child.lastProbe().ifPresent(id -> answer(child.member(), id)));
+    }
+    announced = offers;
+  }
+
+  private void answer(Member from, long probe) {
+    Child child = children.get(from);
     Source above = source.get();
     long session = child == null ? 0 : child.session();
     boolean room = child != null || children.size() < MOST;
     self.send(
         from,
         new Pulse(
-            probe.id(),
+            probe,
             freshness.vouch(),
             freshness.lagNanos(),
             above.path(),
@@ -130,6 +148,7 @@ public final class Children {
   }
 
   public void tick() {
+    announceOffers();
     children
         .values()
         .removeIf(child -> !child.isHeardWithin(GONE) || self.isUnreachable(child.member()));

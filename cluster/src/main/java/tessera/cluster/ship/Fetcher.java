@@ -2,6 +2,7 @@ package tessera.cluster.ship;
 
 import java.time.Duration;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -10,6 +11,7 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import tessera.cluster.env.Message.AskChunk;
 import tessera.cluster.env.Message.Chunk;
 import tessera.cluster.env.Self;
@@ -18,12 +20,15 @@ import tessera.store.Blob;
 import tessera.store.Blobs;
 
 /**
- * Pulls blobs from a peer, a few chunks ahead, so that a copy goes at the pace of the slower end
- * and never fills the link. A copy that is interrupted goes on where it stopped, from any peer.
+ * Pulls blobs from a peer, a few chunks ahead, so that a copy goes at the pace of the slower end. A
+ * copy that is interrupted goes on where it stopped, from any peer.
  */
 public final class Fetcher {
   private static final int AT_ONCE = 3;
-  private static final long WINDOW_BYTES = 8L * FileService.CHUNK_BYTES;
+
+  /** With this many files waiting, copies are falling behind, and can no longer give way. */
+  private static final int BACKLOG = 3 * AT_ONCE;
+
   private static final Duration FIRST_TIMEOUT = Duration.ofMillis(500);
 
   private static final Duration LAST_TIMEOUT = Duration.ofSeconds(8);
@@ -43,6 +48,7 @@ public final class Fetcher {
   private final Self self;
   private final Blobs blobs;
   private final Supplier<Listener> listener;
+  private final Window window;
   private final Map<Blob, Transfer> transfers = new LinkedHashMap<>();
   private final Set<Blob> writing = new HashSet<>();
 
@@ -50,19 +56,31 @@ public final class Fetcher {
     this.self = self;
     this.blobs = blobs;
     this.listener = listener;
+    this.window = new Window(self);
   }
 
   /**
    * Works on the first few of these that are not yet held, and on no others. Call it every tick.
    */
   public void want(Member peer, List<Blob> wanted) {
-    List<Blob> active =
-        wanted.stream().filter(blob -> !blobs.holds(blob)).distinct().limit(AT_ONCE).toList();
+    want(peer, wanted, List.of());
+  }
+
+  /** The same, with further blobs that nothing waits for yet. Those give way to the log. */
+  public void want(Member peer, List<Blob> needed, List<Blob> ahead) {
+    List<Blob> lacking =
+        Stream.concat(needed.stream(), ahead.stream())
+            .filter(blob -> !blobs.holds(blob))
+            .distinct()
+            .toList();
+    List<Blob> active = lacking.subList(0, Math.min(AT_ONCE, lacking.size()));
     transfers
         .values()
         .removeIf(transfer -> !transfer.peer.equals(peer) || !active.contains(transfer.blob));
     for (Blob blob : active) {
-      transfers.computeIfAbsent(blob, _ -> new Transfer(peer, blob)).advance();
+      Transfer transfer = transfers.computeIfAbsent(blob, _ -> new Transfer(peer, blob));
+      transfer.givesWay = !needed.contains(blob) && lacking.size() < BACKLOG;
+      transfer.advance();
     }
   }
 
@@ -116,6 +134,8 @@ public final class Fetcher {
     private final Member peer;
     private final Blob blob;
     private final NavigableMap<Long, byte[]> early = new TreeMap<>();
+    private final Map<Long, Long> firstAskedAt = new HashMap<>();
+    private boolean givesWay;
     private long askedUpTo;
     private long movedAt = self.now();
     private long askedAt = movedAt;
@@ -127,6 +147,10 @@ public final class Fetcher {
     }
 
     void arrived(Chunk chunk) {
+      Long since = firstAskedAt.remove(chunk.offset());
+      if (since != null && chunk.bytes().length == FileService.CHUNK_BYTES) {
+        window.arrivedAfter(self.now() - since);
+      }
       early.put(chunk.offset(), chunk.bytes());
       movedAt = self.now();
       advance();
@@ -149,7 +173,10 @@ public final class Fetcher {
         askedUpTo = received;
       }
       askedUpTo = Math.max(askedUpTo, received);
-      while (askedUpTo < Math.min(blob.lengthBytes(), received + WINDOW_BYTES)) {
+      long chunks = givesWay ? window.chunks() : Window.MOST_CHUNKS;
+      while (askedUpTo
+          < Math.min(blob.lengthBytes(), received + chunks * FileService.CHUNK_BYTES)) {
+        firstAskedAt.putIfAbsent(askedUpTo, self.now());
         self.send(peer, new AskChunk(blob, askedUpTo));
         askedUpTo += FileService.CHUNK_BYTES;
       }

@@ -34,6 +34,9 @@ class OverloadTest extends Scenario {
   private static final Layout ALL_FILES =
       Layout.of(3).with(new Tuning(ofMillis(10), 32 << 10, 1 << 10, 4, 32 << 10));
 
+  /** Merges that wait take more inputs each, so files need less of a link once it is slow. */
+  private static final double FILES_SHARE = 0.5;
+
   @Test
   void aStandbyThatFallsBehindTheLogShedsWritesAndStaysFresh() {
     start(3);
@@ -47,7 +50,7 @@ class OverloadTest extends Scenario {
   @Test
   void aStandbyThatFallsBehindTheMergesShedsWritesAndStaysFresh() {
     start(ALL_FILES);
-    throttle(sentTo(s2).and(onChannel(Channel.BULK)), 0.7);
+    throttle(sentTo(s2).and(onChannel(Channel.BULK)), FILES_SHARE);
 
     flood(ofSeconds(20));
 
@@ -83,7 +86,7 @@ class OverloadTest extends Scenario {
   @Test
   void aStandbyThatIsCrippledWhileWritesWaitForItIsGivenUp() {
     start(3);
-    crippleOnceAwaited(logTo(s2));
+    crippleOnceAwaited(logTo(s2), 0.7);
 
     outcomes.clear();
     flood(ofSeconds(3));
@@ -93,11 +96,11 @@ class OverloadTest extends Scenario {
   @Test
   void aStandbyThatIsCrippledWhileMergesWaitForItIsGivenUp() {
     start(ALL_FILES);
-    crippleOnceAwaited(sentTo(s2).and(onChannel(Channel.BULK)));
+    crippleOnceAwaited(sentTo(s2).and(onChannel(Channel.BULK)), FILES_SHARE);
   }
 
-  private void crippleOnceAwaited(Predicate<Packet> packets) {
-    Rule slow = throttle(packets, 0.7);
+  private void crippleOnceAwaited(Predicate<Packet> packets, double share) {
+    Rule slow = throttle(packets, share);
     flood(ofSeconds(8));
     assertThat(outcomes).anyMatch(each -> !(each instanceof Saved));
     assertThat(cluster.standbys()).contains(s2);
