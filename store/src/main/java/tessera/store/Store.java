@@ -268,6 +268,11 @@ public final class Store implements AutoCloseable {
     return blobs;
   }
 
+  /** Frees the room of all other blobs that were fetched ahead, and that nothing has named yet. */
+  public void dropSparesOtherThan(List<Blob> wanted) {
+    blobs.dropSparesOtherThan(wanted);
+  }
+
   /**
    * The blobs of the newest state that have a file of their own: worth copying before taking an
    * image.

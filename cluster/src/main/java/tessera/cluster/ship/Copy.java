@@ -78,6 +78,8 @@ public final class Copy {
     if (stage instanceof Asking asking
         && asking.id() == listing.id()
         && self.canRead(listing.formats())) {
+      // Whatever the peer has retired would otherwise fill the disk for as long as the copy lasts.
+      self.store().dropSparesOtherThan(listing.blobs());
       long lackingBytes = lacking(listing.blobs()).stream().mapToLong(Blob::lengthBytes).sum();
       boolean last =
           lackingBytes <= LAST_ROUND_LOG_FILES * self.tuning().logFileBytes()

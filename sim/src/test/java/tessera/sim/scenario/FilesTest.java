@@ -151,6 +151,28 @@ class FilesTest extends Scenario {
     assertRecoversWith("batch1-0");
   }
 
+  @Test
+  void aCopyDropsTheFilesThatWereRetiredAfterItFetchedThem() {
+    start(4);
+    r.kill();
+    writeFor(ofSeconds(24));
+    List<Packet> listings = watch(sentTo(r).and(carrying(Message.Listing.class)));
+    r.start();
+    cluster.await("a listing", () -> !listings.isEmpty());
+    var later = hold(sentBy(r).and(carrying(Message.AskListing.class)));
+    List<Blob> round = ((Message.Listing) listings.getFirst().message()).blobs();
+    cluster.await("the round", () -> round.stream().allMatch(r.store().blobs()::holds));
+    writeFor(ofSeconds(15));
+    List<Blob> retired = round.stream().filter(blob -> !p.store().blobs().holds(blob)).toList();
+    drop(sentTo(r).and(carrying(Message.Imaged.class)));
+
+    later.lift();
+    cluster.runFor(ofSeconds(1));
+
+    assertThat(retired).isNotEmpty().noneMatch(r.store().blobs()::holds);
+    assertRecoversWith("batch1-0");
+  }
+
   private LogRecord writeUntilAFileIsLogged() {
     for (int batch = 0; batch < 50; batch++) {
       Position before = p.store().last().position();

@@ -180,6 +180,11 @@ public final class BlobStore implements Blobs {
     held.values().removeIf(own -> !own.claimed && own.blob.equals(blob));
   }
 
+  /** Stops holding every other blob that no record or checkpoint has named. */
+  public void dropSparesOtherThan(Collection<Blob> wanted) {
+    held.values().removeIf(own -> !own.claimed && !wanted.contains(own.blob));
+  }
+
   /** Tells it how far the log has been applied, by which it judges spare blobs. */
   public void advanceTo(LogId newlyCommitted) {
     committed = newlyCommitted;

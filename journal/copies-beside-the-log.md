@@ -1,0 +1,63 @@
+# Merge copies beside the log
+
+With 12 replicas on separate machines at 60,000 updates/s, acknowledgements took 124 ms at p99 and freshness 229 ms. On one
+machine both were about 40. The suspects were the second hop, syncs, collection pauses, the network and merge copies.
+
+## Where the time went
+
+We ruled most out with one run's counters. No pause of the JVM was over 16 ms, a synced write of 512 KiB took under 2 ms, no
+machine had more than two of its eight cores busy, and a round trip took 1 ms. But one stream from the primary carried only
+64 to 158 MiB/s, depending on the peer, and each replica needs 47 to 58 MB/s. On a link that full, whatever is queued is paid for by
+the next record, and we queued a lot:
+
+- Three copies with a window of 4 MiB each: 12 MiB, or 170 ms of such a link. Their separate connection does not help, since
+  the queue is the link's.
+- Merges of up to 4 MiB rode inside the log: 55 ms on each of two hops.
+
+## What we tried
+
+Each row is one run of 35 s, from 1M listings, on the same 13 machines with the same primary.
+
+| largest merge in the log | window of a copy | ack p99 ms | searchable p50 / p99 ms | segments |
+| --- | --- | --- | --- | --- |
+| 4 MiB | 8 chunks of 512 KiB | 69 | 64 / 193 | 28 |
+| 512 KiB | 8 | 59 | 48 / 171 | 45 |
+| 4 MiB | 2 | 75 | 55 / 199 | 33 |
+| 512 KiB | 2 | 47 | 42 / 119 | 45 |
+| 512 KiB | 1 | 43 | 36 / 106 | 44 |
+| 4 MiB | by delay, offers at once | 55 | 38 / 946 | 28 |
+| 512 KiB | by delay, offers at once | 42 | 35 / 320 | 30 |
+| **1 MiB** | **by delay, offers at once** | **35** | **33 / 99** | 35 |
+
+Neither change helps alone, because either queue is enough to make the tail. That explains an earlier trial, which shrank only
+the window and gained nothing.
+
+The last three rows also have other work on the write path, and the machines' hosts were quietest in the last. The p99 of 946
+comes from three stalls of a second, in a run during which 300 other machines were removed from the same network. We have no such
+excuse for the 320. So the choice of 1 MiB over 512 KiB is not shown by these runs; it makes fewer files.
+
+Feeding all twelve from the primary, to save the second hop, lost 60,000 updates to refusals within ten seconds. We did not
+finish that run.
+
+## Why not just a window of one
+
+It would carry 6 MB/s over an 80 ms link. `ship.Window` starts at one chunk and grows while chunks arrive within 4 ms of the
+quickest. A busy CPU looks like a queue and holds it at one, so two cases take the full window regardless: a file for which the
+log is waiting, and a backlog of nine files.
+
+## The cost, and its cure
+
+More merges became files, and each file waited for a heartbeat at every level on the way down and again on the way up. The
+inputs stay searchable meanwhile, so searches met 44 segments where they had met 28. Offers now go down at once: the
+parent answers the child's last probe a second time, which needs no new message and can only understate freshness. The news that
+a subtree holds the file goes up within a tick.
+
+## Copies of a large catalogue
+
+Two faults showed only when a copy lasts minutes.
+
+- A file that the peer retired before its turn started a new round, and the ninth round is the pinned one however much is
+  lacking. We found this by arithmetic: at 400M listings a large segment is retired about every minute and a half, and a copy takes
+  twenty. The round now goes on without that file.
+- A replica on a link slower than the stream filled a 24 GB disk with an index of 4 GB. It had fetched merge outputs ahead for
+  five minutes, and kept them all while it copied. A copy now drops whatever its peer no longer lists.
