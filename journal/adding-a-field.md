@@ -39,6 +39,11 @@ Writes are held to the type only from the snapshot on. That keeps validity a fun
   that then dies with that primary, while another try of the same batch succeeds elsewhere.
 - A repeat of a committed batch may no longer be valid. So the key is looked up before an invalid batch is refused.
 
+## What the simulator found
+
+Two seeds in the first 10,000 ended a primary. A merge that began before the change and ended after it carried over a patch of the new
+field, and looked for the field's written value in the old edition. A cluster of real processes had not met it.
+
 ## Measured
 
 Three nodes on a shared 32-core machine with a load of about 50, 1,000,000 listings, 10,000 patches and 200 sorted searches a second. Adding an

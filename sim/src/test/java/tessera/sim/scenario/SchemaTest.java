@@ -7,6 +7,7 @@ import static tessera.sim.cluster.Cluster.carrying;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import tessera.cluster.ReadTerms;
 import tessera.cluster.env.Message.Chunk;
@@ -71,6 +72,29 @@ class SchemaTest extends Scenario {
     }
     assertThat(refusalOf(write("again", "{'put':{'id':'c','weight':'light'}}")))
         .isEqualTo(Code.INVALID_REQUEST);
+  }
+
+  @Test
+  void aMergeThatSpansTheChangeCarriesPatchesOfTheNewField() {
+    start(3);
+    writeFor(ofSeconds(1));
+    cluster.runFor(A_WHILE);
+    // The field waits for a large segment's copy, while small segments begin to merge.
+    var chunks = drop(carrying(Chunk.class));
+    cluster.await(cluster.addFields(p, WEIGHT));
+    cluster.runFor(ofSeconds(1));
+    p.loop().stall(Lane.MERGE);
+    IntStream.range(0, 8)
+        .forEach(n -> write("put" + n, "{'put':{'id':'w%d','weight':7}}".formatted(n)));
+    chunks.lift();
+    cluster.await("the field comes", () -> config().schemaSince() > 0);
+    IntStream.range(0, 8)
+        .forEach(n -> write("patch" + n, "{'patch':{'id':'w%d','weight':8}}".formatted(n)));
+
+    recover();
+    cluster.runFor(A_WHILE);
+
+    assertThat(ids(s1, ReadTerms.NEWEST, "{\"filter\":{\"weight\":8}}")).hasSize(8);
   }
 
   @Test

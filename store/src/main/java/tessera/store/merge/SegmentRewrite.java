@@ -69,8 +69,9 @@ final class SegmentRewrite implements Rewrite {
       Editions.finish(out, first.bytes, next.schema());
     }
     moved = moves::moved;
-    List<LiveSegment> now = inputsIn(committed.get());
-    StoredSegment.writeTrailer(out, moves.size(), movedDeletes(now), movedPatches(now));
+    Manifest newest = committed.get();
+    List<LiveSegment> now = inputsIn(newest);
+    StoredSegment.writeTrailer(out, moves.size(), movedDeletes(now), movedPatches(newest));
     accounted = now;
   }
 
@@ -107,7 +108,7 @@ final class SegmentRewrite implements Rewrite {
 
   @Override
   public PatchSet patchedSince(Manifest staged) {
-    return movedPatches(inputsIn(staged));
+    return movedPatches(staged);
   }
 
   private boolean isEmpty() {
@@ -128,8 +129,14 @@ final class SegmentRewrite implements Rewrite {
             });
   }
 
-  private PatchSet movedPatches(List<LiveSegment> now) {
-    List<LiveSegment> asMerged = inputs.stream().map(StoredSegment::live).toList();
+  /** If the schema has widened since the merge began, patches may be of fields that are new. */
+  private PatchSet movedPatches(Manifest manifest) {
+    List<LiveSegment> now = inputsIn(manifest);
+    boolean widened = !manifest.schema().equals(schema);
+    List<LiveSegment> asMerged =
+        inputs.stream()
+            .map(input -> (widened ? input.under(manifest.schema()) : input).live())
+            .toList();
     return Reading.of(asMerged, then -> Reading.of(now, readers -> movedPatches(then, readers)));
   }
 
