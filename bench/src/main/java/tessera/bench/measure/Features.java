@@ -65,7 +65,9 @@ final class Features {
     for (String field : List.of("price", "stock", "created", "popularity")) {
       for (String order : List.of(field + ":asc", field + ":desc")) {
         sorts.add(page("word-by-" + order, d -> aWord(d) + ",'sort':'" + order + "'"));
-        sorts.add(page("all-by-" + order, d -> anyPrice(d) + ",'sort':'" + order + "'"));
+        Feature.Search all = page("all-by-" + order, d -> anyPrice(d) + ",'sort':'" + order + "'");
+        // Against its index's own order, OpenSearch reads every listing.
+        sorts.add(order.equals("popularity:asc") ? all.heavy() : all);
       }
     }
     return sorts;
