@@ -22,9 +22,19 @@ public final class ResponseStream {
 
   /** Sends a copy of the first {@code length} bytes. */
   public void send(byte[] bytes, int length) {
+    queue(bytes, length);
+    flush();
+  }
+
+  /** The first half of {@link #send}, after which the bytes may be reused. */
+  public void queue(byte[] bytes, int length) {
     if (length > 0) {
-      var _ = channel.writeAndFlush(new DefaultHttpContent(connection.copy(bytes, length)));
+      var _ = channel.write(new DefaultHttpContent(connection.copy(bytes, length)));
     }
+  }
+
+  public void flush() {
+    channel.flush();
   }
 
   /** Ends the answer as a whole one. */

@@ -7,14 +7,19 @@ package tessera.server.read;
 final class Courtesy {
   private static final long TURN_NANOS = 100_000;
 
-  private long turnStartNanos = System.nanoTime();
+  private long turnEndNanos;
+
+  /** The work keeps its core until then, in case it turns out not to be heavy. */
+  Courtesy(long fromNanos) {
+    turnEndNanos = fromNanos + TURN_NANOS;
+  }
 
   /** Call it often. */
   @SuppressWarnings("ThreadPriorityCheck") // Only latency rests on it.
   void giveWay(long nowNanos) {
-    if (nowNanos - turnStartNanos > TURN_NANOS) {
+    if (nowNanos - turnEndNanos > 0) {
       Thread.yield();
-      turnStartNanos = System.nanoTime();
+      turnEndNanos = System.nanoTime() + TURN_NANOS;
     }
   }
 }

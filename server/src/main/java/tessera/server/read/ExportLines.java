@@ -60,7 +60,7 @@ final class ExportLines {
   private long fill(Export export, long countBefore) {
     long count = countBefore;
     long startNanos = System.nanoTime();
-    var courtesy = new Courtesy();
+    var courtesy = new Courtesy(startNanos);
     for (long now = startNanos;
         !done && slice.length() < SLICE_BYTES && now - startNanos < SLICE_NANOS;
         now = System.nanoTime()) {

@@ -47,12 +47,16 @@ final class ExportStream {
   }
 
   private void proceed() {
+    proceed(stream.hasRoom());
+  }
+
+  private void proceed(boolean hasRoom) {
     if (state != State.BETWEEN_SLICES) {
       return;
     }
     try {
       read.check();
-      if (stream.hasRoom()) {
+      if (hasRoom) {
         pool.execute(this::produce);
         state = State.ON_THE_POOL;
       }
@@ -77,9 +81,10 @@ final class ExportStream {
 
   private void deliver(Answer slice) {
     state = State.BETWEEN_SLICES;
+    boolean hadRoom = stream.hasRoom();
     try {
       read.check();
-      stream.send(slice.json().bytes(), slice.length());
+      stream.queue(slice.json().bytes(), slice.length());
     } catch (Throwable failure) {
       interrupt(failure);
       return;
@@ -90,7 +95,9 @@ final class ExportStream {
       read.release();
       stream.finish();
     } else {
-      proceed();
+      // In this order, so that the next slice is made while the kernel takes this one.
+      proceed(hadRoom);
+      stream.flush();
     }
   }
 

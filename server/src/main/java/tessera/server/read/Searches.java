@@ -3,7 +3,6 @@ package tessera.server.read;
 import static tessera.index.Refusal.Code.OVERLOADED;
 
 import java.util.Optional;
-import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import tessera.cluster.ReadTerms;
 import tessera.cluster.Service;
@@ -14,9 +13,10 @@ import tessera.server.http.Exchange;
 import tools.jackson.databind.JsonNode;
 
 /**
- * Answers searches. One that looks cheap is tried on the event loop, and starts again on a pool if
- * it outlasts its slice. Those that are heavy from the start have a pool of their own: most
- * searches that overrun were only descheduled, and must not wait behind a count of the catalogue.
+ * Answers searches. One that looks cheap is tried on the event loop, or on an idle core if the loop
+ * is behind, and starts again on a pool if it outlasts its slice. Those that are heavy from the
+ * start have a pool of their own: most searches that overrun were only descheduled, and must not
+ * wait behind a count of the catalogue.
  */
 public final class Searches implements AutoCloseable {
   private record Page(SearchRequest request, @Nullable Place after) {}
@@ -32,6 +32,9 @@ public final class Searches implements AutoCloseable {
 
   /** One running and one ready, since the loop passes more only between searches of its own. */
   private static final int PASSED_PER_CORE = 2;
+
+  /** A search that looked light is heavy once it has run this long. */
+  private static final long LIGHT_NANOS = 10_000_000;
 
   private final Service service;
   private final ReadLimits limits;
@@ -64,11 +67,10 @@ public final class Searches implements AutoCloseable {
     var page = new Page(request, cursor == null ? null : request.place(cursor.place()));
     long startNanos = System.nanoTime();
     if (request.isHeavy()) {
-      var courtesy = new Courtesy();
-      heavy.execute(() -> read.run(_ -> answerOrShed(read, page, startNanos, courtesy::giveWay)));
+      heavy.execute(() -> answerOnPool(read, page, startNanos, 0));
       return;
     }
-    Runnable elsewhere = () -> read.run(_ -> answerOrShed(read, page, startNanos, _ -> {}));
+    Runnable elsewhere = () -> answerOnPool(read, page, startNanos, LIGHT_NANOS);
     if (!spare.offer(elsewhere, PASSED_PER_CORE * read.exchange().spareCores())
         && !answerOnLoop(read, page, startNanos)) {
       overrun.execute(elsewhere);
@@ -78,23 +80,25 @@ public final class Searches implements AutoCloseable {
   private boolean answerOnLoop(Read read, Page page, long startNanos) {
     Slice slice = Workspace.ofThisThread().slice();
     long sliceNanos = slice.nanos(limits.loopSlice().toNanos());
-    boolean answered = answerBy(read, page, startNanos + sliceNanos, _ -> {});
+    boolean answered = answerBy(read, page, startNanos + sliceNanos, null);
     slice.record(Math.min(sliceNanos, System.nanoTime() - startNanos));
     return answered;
   }
 
-  private void answerOrShed(Read read, Page page, long startNanos, LongConsumer meanwhile) {
-    if (!answerBy(read, page, startNanos + limits.deadline().toNanos(), meanwhile)) {
-      throw OVERLOADED.because("the search took over " + limits.deadline().toMillis() + " ms");
-    }
+  /** After its grace, the search gives way to others. */
+  private void answerOnPool(Read read, Page page, long startNanos, long graceNanos) {
+    var courtesy = new Courtesy(System.nanoTime() + graceNanos);
+    read.run(
+        _ -> {
+          if (!answerBy(read, page, startNanos + limits.deadline().toNanos(), courtesy)) {
+            throw OVERLOADED.because(
+                "the search took over " + limits.deadline().toMillis() + " ms");
+          }
+        });
   }
 
-  /**
-   * Answers the read, or returns false if the time came first.
-   *
-   * @param meanwhile is told the time between batches of work
-   */
-  private boolean answerBy(Read read, Page page, long dueNanos, LongConsumer meanwhile) {
+  /** Answers the read, or returns false if the time came first. */
+  private boolean answerBy(Read read, Page page, long dueNanos, @Nullable Courtesy courtesy) {
     try (Workspace workspace = Workspace.ofThisThread()) {
       Answer answer = workspace.answer().open(read.token()).append(",");
       Runnable checkpoint =
@@ -104,7 +108,9 @@ public final class Searches implements AutoCloseable {
             if (nowNanos - dueNanos > 0) {
               throw new OutOfTime();
             }
-            meanwhile.accept(nowNanos);
+            if (courtesy != null) {
+              courtesy.giveWay(nowNanos);
+            }
           };
       answer.watch(
           bytes -> {
