@@ -38,6 +38,8 @@ from those. At this size they were not.
 - **Checking only before use is not enough**, even for one search: the byte can change between the check and the read. Damage stays, so a
   check afterwards is exact. The check before is kept so that damaged bytes seldom send the code astray, and whatever it throws when they
   do is replaced by the checksum's failure. With the second check removed, `LateDamageTest` gets a wrong answer at byte 2,195.
+- **"Damage stays" stopped being true** when nodes learnt to mend a file in place: a long read could see the bad byte and then confirm the
+  mended one. This was found by reading the two changes side by side, not by a test. A reader now also fails if its file was mended meanwhile.
 - **An export** holds its lists open for minutes, so confirming would re-read all that it had ever read, for each slice. It plans afresh after
   each slice that had a listing. Doing so after every slice would never get past a long stretch with no match.
 - **Forgetting the guard is slow, not wrong.** A segment that is read outside a `Reading` verifies the block at every access.

@@ -4,6 +4,7 @@ import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.nio.ByteOrder;
 import java.util.Objects;
+import java.util.function.IntSupplier;
 import org.apache.lucene.search.DocIdSetIterator;
 import org.apache.lucene.util.BytesRefBuilder;
 import org.apache.lucene.util.SparseFixedBitSet;
@@ -43,6 +44,8 @@ public final class CheckedBytes {
 
   private final Blocks blocks;
   private final MemorySegment file;
+  private final IntSupplier mendings;
+  private final int mendingsAtStart;
 
   /** The blocks that a reader has used. Null unless this is one. */
   private final @Nullable SparseFixedBitSet used;
@@ -60,12 +63,15 @@ public final class CheckedBytes {
    *
    * @param name what a {@link CorruptDataException} calls it
    * @param file exactly the segment, at any alignment
+   * @param mendings how often the file has been mended in place
    */
-  public CheckedBytes(String name, MemorySegment file) {
-    this(Blocks.of(name, file), null);
+  public CheckedBytes(String name, MemorySegment file, IntSupplier mendings) {
+    this(Blocks.of(name, file), mendings, null);
   }
 
-  private CheckedBytes(Blocks blocks, @Nullable SparseFixedBitSet used) {
+  private CheckedBytes(Blocks blocks, IntSupplier mendings, @Nullable SparseFixedBitSet used) {
+    this.mendings = mendings;
+    this.mendingsAtStart = mendings.getAsInt();
     this.blocks = blocks;
     this.used = used;
     this.file = blocks.file();
@@ -97,7 +103,7 @@ public final class CheckedBytes {
 
   /** The same bytes in place, for one thread at a time. */
   CheckedBytes reader() {
-    return new CheckedBytes(blocks, new SparseFixedBitSet(blocks.count()));
+    return new CheckedBytes(blocks, mendings, new SparseFixedBitSet(blocks.count()));
   }
 
   boolean isReader() {
@@ -109,6 +115,10 @@ public final class CheckedBytes {
     for (int block = nextUsed(0); block != DocIdSetIterator.NO_MORE_DOCS; ) {
       blocks.verify(block);
       block = nextUsed(block + 1);
+    }
+    // Otherwise damage stays, which is why a check afterwards is enough.
+    if (isReader() && mendings.getAsInt() != mendingsAtStart) {
+      throw new CorruptDataException(name(), "it was mended while it was being read");
     }
   }
 

@@ -74,7 +74,7 @@ public final class Segment {
    * @throws IllegalArgumentException if it is sound, but of another schema or analysis
    */
   public static Segment open(String name, MemorySegment bytes, Schema schema) {
-    return open(new CheckedBytes(name, bytes), schema);
+    return open(new CheckedBytes(name, bytes, () -> 0), schema);
   }
 
   /** Opens bytes that may have been loaded ahead. */

@@ -2,11 +2,13 @@ package tessera.index.search;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -18,6 +20,7 @@ import tessera.index.listing.Operation;
 import tessera.index.listing.Operations;
 import tessera.index.listing.Projection;
 import tessera.index.schema.Schema;
+import tessera.index.segment.CheckedBytes;
 import tessera.index.segment.CorruptDataException;
 import tessera.index.segment.Deletes;
 import tessera.index.segment.Document;
@@ -90,6 +93,18 @@ class LateDamageTest {
     var count = RequestsTest.search("{\"q\": \"mug\", \"limit\": 0}");
     var _ = new Searcher().search(view, count, null, () -> {}, json);
     assertThat(json.get().utf8ToString()).contains("\"value\":" + 2 * SIZE);
+  }
+
+  @Test
+  void aReadInPlaceDoesNotOutliveAMending() {
+    var mendings = new AtomicInteger();
+    Segment segment = Segment.open(new CheckedBytes("segment", file, mendings::get), SCHEMA);
+    var live = new LiveSegment(segment, Deletes.allocate(SIZE, Arena.ofAuto()), 0);
+    IndexView view = new IndexView(SCHEMA, List.of(live));
+
+    assertThatThrownBy(() -> view.read(_ -> mendings.incrementAndGet()))
+        .isInstanceOf(CorruptDataException.class);
+    assertThat(view.<Integer>read(_ -> mendings.get())).isOne();
   }
 
   /** Runs a read once for each byte of the file, with the means to flip that byte. */

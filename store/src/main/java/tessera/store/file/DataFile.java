@@ -2,6 +2,7 @@ package tessera.store.file;
 
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +24,7 @@ public final class DataFile {
   private @Nullable MemorySegment mapping;
   private boolean closed;
   private final AtomicLong usedBytes;
+  private final AtomicInteger mendings = new AtomicInteger();
 
   // These two belong to the loop.
   int leases;
@@ -65,6 +67,16 @@ public final class DataFile {
 
   public void write(long offset, byte[] bytes) {
     write(offset, MemorySegment.ofArray(bytes));
+  }
+
+  /** Puts right bytes that readers may have seen wrong. */
+  public void mend(long offset, byte[] bytes) {
+    mendings.incrementAndGet();
+    write(offset, bytes);
+  }
+
+  public int mendings() {
+    return mendings.get();
   }
 
   public byte[] read(long offset, int length) {

@@ -75,7 +75,7 @@ public record StoredSegment(Part part, Extent extent, LiveSegment live, @Nullabl
     MemorySegment segment = extent.bytes().asSlice(0, trailer.offset);
     Editions editions = Editions.of(segment);
     return new Journals(
-        new CheckedBytes(name, editions == null ? segment : editions.first()),
+        checked(name, editions == null ? segment : editions.first(), extent),
         editions,
         deletes,
         patches);
@@ -89,7 +89,7 @@ public record StoredSegment(Part part, Extent extent, LiveSegment live, @Nullabl
     Editions editions = journals.editions();
     Segment segment =
         editions != null && editions.secondIsFor(schema)
-            ? Segment.open(part.id().name(), editions.second(), schema)
+            ? Segment.open(checked(part.id().name(), editions.second(), extent), schema)
             : Segment.open(journals.bytes(), schema);
     LiveSegment asWritten = new LiveSegment(segment, journals.deletes(), 0, journals.patches(), 0);
     return new StoredSegment(part, extent, asWritten.newest(), editions);
@@ -114,7 +114,7 @@ public record StoredSegment(Part part, Extent extent, LiveSegment live, @Nullabl
     if (editions == null || !editions.secondIsFor(next)) {
       throw new IllegalStateException(id().name() + " is not indexed for the next schema");
     }
-    Segment second = Segment.open(id().name(), editions.second(), next);
+    Segment second = Segment.open(checked(id().name(), editions.second(), extent), next);
     return new StoredSegment(
         part,
         extent,
@@ -141,6 +141,10 @@ public record StoredSegment(Part part, Extent extent, LiveSegment live, @Nullabl
   /** This segment, seeing all of its journals. */
   public StoredSegment newest() {
     return new StoredSegment(part, extent, live.newest(), editions);
+  }
+
+  private static CheckedBytes checked(String name, MemorySegment segment, Extent within) {
+    return new CheckedBytes(name, segment, within.file()::mendings);
   }
 
   private void requireNewest() {

@@ -89,7 +89,7 @@ record Splice(Extent piece, Extent copy) {
       long offset = piece.offset() + at;
       byte[] right = copy.file().read(copy.offset() + at, length);
       if (file.length() < offset + length || !Arrays.equals(right, file.read(offset, length))) {
-        file.write(offset, right);
+        file.mend(offset, right);
       }
     }
   }
