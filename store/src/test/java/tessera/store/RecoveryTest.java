@@ -1,6 +1,7 @@
 package tessera.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static tessera.store.Rig.delete;
 import static tessera.store.Rig.put;
 import static tessera.store.Rig.puts;
@@ -20,6 +21,8 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tessera.store.env.Loop.Lane;
+import tessera.store.file.Checksums;
+import tessera.store.file.Layouts;
 import tessera.store.log.Epoch;
 import tessera.store.log.LogId;
 import tessera.store.log.LogRecord;
@@ -168,6 +171,30 @@ class RecoveryTest {
 
     assertThat(rig.damage).isEmpty();
     assertThat(rig.stock()).containsOnlyKeys("a", "b");
+  }
+
+  @Test
+  void aSoundRecordOfAnotherReleaseStopsTheNodeAndDeletesNothing() throws IOException {
+    rig.save(put("a", 1));
+    byte[] record = rig.store.read(rig.store.last().position()).bytes().clone();
+    rig.store.close();
+    String log = rig.files("log").getLast();
+    int offset = offsetOf(record, log);
+    int checked = record.length - 2 * Integer.BYTES;
+    record[0]++;
+    Layouts.wrap(record).putInt(checked, Checksums.of(record, checked));
+    try (RandomAccessFile file = new RandomAccessFile(rig.path.resolve(log).toFile(), "rw")) {
+      file.seek(offset);
+      file.write(record);
+    }
+    List<String> files = rig.files("");
+
+    assertThatThrownBy(rig::open)
+        .hasMessage(
+            "a log record has format version %d, and this release reads version %d",
+            Formats.LOG + 1, Formats.LOG);
+
+    assertThat(rig.files("")).isEqualTo(files);
   }
 
   @Test

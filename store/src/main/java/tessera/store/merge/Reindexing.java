@@ -24,8 +24,8 @@ import tessera.store.part.StoredSegment;
  * anew, in runs that are spilled to a scratch file, so the heap holds only one run.
  */
 final class Reindexing {
-  private static final long RUN_BYTES = 8 << 20;
-  private static final int RUN_LISTINGS = 1 << 14;
+  /** The heap that building one run may take: some 8 MiB of prose at most. */
+  private static final long RUN_BYTES = Math.min(128 << 20, Runtime.getRuntime().maxMemory() / 32);
 
   private final Schema from;
   private final Schema to;
@@ -84,8 +84,8 @@ final class Reindexing {
         Listing listing =
             Listing.fromStored(Arrays.copyOf(stored.bytes(), stored.length()), from).under(to);
         run.add(Document.of(listing, to));
-        runBytes += listing.stored().length;
-        if (runBytes >= RUN_BYTES || run.size() >= RUN_LISTINGS) {
+        runBytes += run.getLast().buildBytes();
+        if (runBytes >= RUN_BYTES) {
           endRun();
         }
       }

@@ -245,7 +245,7 @@ final class Flush {
       for (int i = 0; i < batch.lines.size(); i++) {
         draft.apply(batch.lines.get(i), inBase.get(i));
       }
-      memory.take(draft.own, base.schema());
+      memory.take(draft.own, base.schema(), base.nextSchema());
     } catch (Refusal refusal) {
       return new Verdict.Refused(refusal);
     }

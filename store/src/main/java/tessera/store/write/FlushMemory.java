@@ -3,6 +3,7 @@ package tessera.store.write;
 import static tessera.index.Refusal.Code.TOO_LARGE;
 
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import tessera.index.listing.Listing;
 import tessera.index.schema.Schema;
 import tessera.index.segment.Document;
@@ -39,8 +40,11 @@ final class FlushMemory {
     return takenBytes > BATCH_BYTES / 2;
   }
 
-  /** Counts one batch's changes, analysing those that it must, or throws {@code too_large}. */
-  void take(Map<Id, Change> changes, Schema schema) {
+  /**
+   * Counts one batch's changes, analysing those that it must, or throws {@code too_large}. With a
+   * {@code next} schema each is indexed twice.
+   */
+  void take(Map<Id, Change> changes, Schema schema, @Nullable Schema next) {
     long buildBytes = 0;
     long unseen = unseenBytes;
     for (Map.Entry<Id, Change> entry : changes.entrySet()) {
@@ -55,6 +59,13 @@ final class FlushMemory {
         }
       }
       buildBytes += document == null ? 0 : document.buildBytes();
+      if (listing != null && next != null) {
+        if (unseen + listing.stored().length <= UNSEEN_BYTES) {
+          unseen += listing.stored().length;
+        } else {
+          buildBytes += Document.of(listing.under(next), next).buildBytes();
+        }
+      }
       require(buildBytes);
     }
     takenBytes += buildBytes;
