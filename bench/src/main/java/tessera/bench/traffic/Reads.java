@@ -1,9 +1,13 @@
 package tessera.bench.traffic;
 
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import tessera.bench.workload.Typist;
 import tessera.bench.workload.Workload;
 import tessera.verify.history.Answer;
 import tessera.verify.oracle.Json;
@@ -13,9 +17,16 @@ import tools.jackson.databind.node.ObjectNode;
 /**
  * The reference searches and gets. Of every twenty, one each carries a token, is fresh, names an
  * earlier snapshot, turns the page on another replica, and goes to any node, the primary included.
+ * A few more are a {@link Typist}'s.
  */
 final class Reads {
   private static final int KINDS = 20;
+
+  /** The oracle tries every word of the catalogue for each of these. */
+  private static final int TYPED_PER_SECOND = 1;
+
+  private static final List<Function<Typist, String>> TYPED =
+      List.copyOf(Typist.searches().values());
   private static final int RECENT_SNAPSHOTS = 1024;
 
   private final Driver driver;
@@ -42,14 +53,15 @@ final class Reads {
   void send(long number, long dueNanos) {
     lateness.record("driver", driver.nowNanos() - dueNanos);
     RandomGenerator random = ThreadLocalRandom.current();
-    JsonNode query = Json.parse(workload.query(number));
+    boolean typed = number % Math.max(KINDS, plan.readsPerSecond() / TYPED_PER_SECOND) == 0;
+    JsonNode query = Json.parse(typed ? typed(number) : workload.query(number));
     ObjectNode request = query.get("search") instanceof ObjectNode search ? search : Json.object();
     int kind = random.nextInt(KINDS);
     int slot = (int) (number % recentCount);
     addTerms(request, kind, recentSnapshots.getAndSet(slot, 0));
 
     String node = Driver.anyOf(kind == 3 ? driver.nodes() : replicas);
-    boolean checked = random.nextDouble() < plan.checkedShare();
+    boolean checked = typed || random.nextDouble() < plan.checkedShare();
     Answer answer =
         query.has("id")
             ? driver.get(node, query.path("id").stringValue(), request)
@@ -58,7 +70,7 @@ final class Reads {
       latencies.record(node, driver.nowNanos() - dueNanos);
       recentSnapshots.set(slot, request.has("at") ? 0 : answer.seq());
     }
-    if (kind == 4 && answer.next() != null) {
+    if ((typed || kind == 4) && answer.next() != null) {
       request.put("after", answer.next()).put("newest", random.nextBoolean());
       driver.search(Driver.anyOf(replicas), request, checked);
     }
@@ -71,6 +83,15 @@ final class Reads {
 
   Latencies lateness() {
     return lateness;
+  }
+
+  private String typed(long number) {
+    var random = new SplittableRandom(number);
+    Supplier<String> title =
+        () ->
+            Json.parse(workload.listing(random.nextLong(plan.listings()))).path("title").asString();
+    String members = Driver.anyOf(TYPED).apply(new Typist(title.get(), title.get(), random));
+    return "{\"search\":{" + members.replace('\'', '"') + "}}";
   }
 
   private void addTerms(ObjectNode request, int kind, long recentSnapshot) {

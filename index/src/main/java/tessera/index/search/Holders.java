@@ -9,6 +9,7 @@ import org.apache.lucene.util.IntsRefBuilder;
 import org.jspecify.annotations.Nullable;
 import tessera.index.segment.Lexicon;
 import tessera.index.segment.Postings;
+import tessera.index.segment.Prefetcher;
 import tessera.index.segment.Segment;
 import tessera.index.segment.Term;
 
@@ -97,6 +98,7 @@ final class Holders implements Clause {
   private final List<Source> sources;
   private final int segmentSize;
   private final int size;
+  private boolean warm;
 
   private Holders(Builder parts) {
     this.parts = parts;
@@ -156,6 +158,7 @@ final class Holders implements Clause {
     // Visiting a list has a cost of its own, so ask for a member or two of each.
     long expected = Math.min(Math.max(want, 2L * sources.size()), Batch.CAPACITY * 3 / 4);
     int horizon = (int) Math.min(to, from + expected * segmentSize / size);
+    warm();
     IntsRefBuilder found = batch.aside().gathered;
     found.clear();
     for (int i = 0; i < parts.pool.length(); i++) {
@@ -178,6 +181,14 @@ final class Holders implements Clause {
     return horizon;
   }
 
+  /** The first visit to each list is a cache miss, and these can overlap. */
+  private void warm() {
+    if (!warm) {
+      warm = true;
+      new Prefetcher().heads(sources.stream().map(Source::list).toList());
+    }
+  }
+
   private boolean isOneList() {
     return isOneSource() && sources.getFirst().others().isEmpty();
   }
@@ -193,6 +204,7 @@ final class Holders implements Clause {
     if (isOneSource()) {
       return sources.getFirst().keep(positions, count, inHeadline);
     }
+    warm();
     Candidates candidates = parts.batch.aside().candidates;
     candidates.reset(positions, count);
     for (int i = 0; i < parts.pool.length(); i++) {

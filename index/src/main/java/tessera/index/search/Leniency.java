@@ -1,5 +1,7 @@
 package tessera.index.search;
 
+import static tessera.index.Refusal.Code.TOO_LARGE;
+
 import java.util.List;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +15,9 @@ import tools.jackson.databind.JsonNode;
  * @param most listings that lack some words may match, if few have them all
  */
 record Leniency(boolean prefix, boolean typos, boolean most, boolean synonyms) {
+  private static final int MAX_NEAR_WORDS = 64;
+  private static final int MAX_WORDS_OF_TWO_EDITS = 16;
+
   static Leniency read(Body body) {
     return new Leniency(
         body.read("prefix", Body::flag).orElse(false),
@@ -24,6 +29,22 @@ record Leniency(boolean prefix, boolean typos, boolean most, boolean synonyms) {
   /** Whether there may be matches that do not have every word exactly. */
   boolean admitsNear() {
     return typos || most;
+  }
+
+  void requireFewEnough(String text, int wordCount) {
+    if (admitsNear() && wordCount > MAX_NEAR_WORDS) {
+      throw TOO_LARGE.because(
+          "q: may hold up to %d distinct words with typos or match \"most\""
+              .formatted(MAX_NEAR_WORDS));
+    }
+    if (typos
+        && wordCount > MAX_WORDS_OF_TWO_EDITS
+        && QueryWord.allOf(text).stream().distinct().filter(Typos::mayBeTwoIn).count()
+            > MAX_WORDS_OF_TWO_EDITS) {
+      throw TOO_LARGE.because(
+          "q: may hold up to %d distinct words of nine letters or more with typos"
+              .formatted(MAX_WORDS_OF_TWO_EDITS));
+    }
   }
 
   /** The word of a text that may be just the start of one, if there is such a word. */

@@ -14,7 +14,6 @@ import tools.jackson.databind.JsonNode;
 /** Which listings match: all that a search and an export have in common. Immutable. */
 final class Query {
   private static final int MAX_TEXT_CHARS = 10_000;
-  private static final int MAX_NEAR_WORDS = 64;
 
   private final String text;
   private final Leniency leniency;
@@ -34,11 +33,7 @@ final class Query {
     filter = body.read("filter", entries -> Conditions.parse(entries, schema)).orElse(List.of());
     exclude = body.read("exclude", entries -> Conditions.parse(entries, schema)).orElse(List.of());
     this.part = part;
-    if (leniency.admitsNear() && words.size() > MAX_NEAR_WORDS) {
-      throw TOO_LARGE.because(
-          "q: may hold up to %d distinct words with typos or match \"most\""
-              .formatted(MAX_NEAR_WORDS));
-    }
+    leniency.requireFewEnough(text, words.size());
   }
 
   private Query(Query other, List<Condition> filter) {

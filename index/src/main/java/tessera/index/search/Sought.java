@@ -8,7 +8,9 @@ import java.util.Map;
 import java.util.Set;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
+import tessera.index.segment.LiveSegment;
 import tessera.index.segment.Postings;
+import tessera.index.segment.Prefetcher;
 import tessera.index.segment.Segment;
 import tessera.index.segment.Term;
 import tessera.index.text.Plurals;
@@ -90,7 +92,7 @@ final class Sought {
   }
 
   /** Adds those that have it with a typo. If there are none, returns {@code exact} itself. */
-  Holders looselyIn(Segment segment, Holders exact) {
+  Holders looselyIn(LiveSegment live, Holders exact) {
     if (!mayHaveTypos) {
       return exact;
     }
@@ -98,8 +100,10 @@ final class Sought {
       typos = new Typos(word);
     }
     Holders.Builder holders = exact.toBuilder();
-    for (Term term : typos.likelyIn(segment)) {
-      Postings postings = segment.postings(term);
+    List<Term> likely = typos.likelyIn(live.segment());
+    new Prefetcher().eachTerm(List.of(live), likely);
+    for (Term term : likely) {
+      Postings postings = live.segment().postings(term);
       if (postings != null) {
         holders.add(postings);
       }

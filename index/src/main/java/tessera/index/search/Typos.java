@@ -50,7 +50,7 @@ final class Typos {
   Typos(QueryWord word) {
     exact = word.word();
     alphabet = Alphabets.of(word.typed());
-    twoEdits = word.typed().length() >= TWO_EDITS_FROM;
+    twoEdits = mayBeTwoIn(word);
     root.add(new Rest(word.typed(), twoEdits ? 2 : 1, false));
   }
 
@@ -59,6 +59,10 @@ final class Typos {
         && word.typed().length() >= ONE_EDIT_FROM
         && word.typed().length() <= MAX_LETTERS
         && !Alphabets.of(word.typed()).isEmpty();
+  }
+
+  static boolean mayBeTwoIn(QueryWord word) {
+    return word.typed().length() >= TWO_EDITS_FROM && areAllowedIn(word);
   }
 
   /** The terms of all such words that the segment has, and of a few that it lacks. */

@@ -13,8 +13,8 @@ import tessera.index.segment.LiveSegment;
  * Each word is looked up when first needed.
  *
  * <p>A listing's <i>grade</i> puts near matches in order, least first: by words missing, then by
- * whether a word needs a typo, then by whether one is outside the headline, then by letters
- * missing. Long words tend to be rare ones, and their length depends on no other listing.
+ * whether a word needs a typo, then by words outside the headline, then by letters missing. Long
+ * words tend to be rare ones, and their length depends on no other listing.
  */
 final class Wording {
   /**
@@ -24,10 +24,10 @@ final class Wording {
    */
   record Demand(List<Holders> words, List<Sieve> sieves) {}
 
-  // A grade's parts. A query's letters are fewer than the least of these.
-  private static final int OUTSIDE_HEADLINE = 1 << 14;
-  private static final int TYPO = 1 << 15;
-  private static final int MISSING_WORD = 1 << 16;
+  // A grade's parts. Each is more than all that a query can add up to in the parts before it.
+  private static final int OUTSIDE_HEADLINE = 1 << 13;
+  private static final int TYPO = 1 << 20;
+  private static final int MISSING_WORD = 1 << 21;
 
   // A score counts letters, words in the headline and exact words.
   private static final int HEADLINE_SHIFT = 16;
@@ -104,7 +104,7 @@ final class Wording {
       aside.scores[i] =
           missing * MISSING_WORD
               + (score >>> EXACT_SHIFT < held ? TYPO : 0)
-              + (((score >>> HEADLINE_SHIFT) & 0xFF) < held ? OUTSIDE_HEADLINE : 0)
+              + (held - ((score >>> HEADLINE_SHIFT) & 0xFF)) * OUTSIDE_HEADLINE
               + (letters - (score & 0xFFFF));
     }
   }
@@ -136,7 +136,8 @@ final class Wording {
   }
 
   private int headlineGrade(List<Integer> required) {
-    return required.stream().allMatch(word -> loose(word).mayHaveHeadline()) ? 0 : OUTSIDE_HEADLINE;
+    return (int) required.stream().filter(word -> !loose(word).mayHaveHeadline()).count()
+        * OUTSIDE_HEADLINE;
   }
 
   private int mostLetters(List<Integer> among, int count) {
@@ -164,7 +165,7 @@ final class Wording {
   private Holders loose(int word) {
     Holders holders = loose[word];
     if (holders == null) {
-      holders = words.get(word).looselyIn(live.segment(), exact(word));
+      holders = words.get(word).looselyIn(live, exact(word));
       loose[word] = holders;
     }
     return holders;

@@ -208,7 +208,7 @@ class SearcherTest {
     return Json.read(("{" + json.get().utf8ToString() + "}").getBytes(UTF_8));
   }
 
-  private static IndexView view(Stream<String> listings) {
+  static IndexView view(Stream<String> listings) {
     List<Document> documents =
         listings
             .map(listing -> Operations.parse(("{\"put\":" + listing + "}").getBytes(UTF_8), SCHEMA))

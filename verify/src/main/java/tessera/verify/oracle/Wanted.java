@@ -112,13 +112,17 @@ final class Wanted {
             word, spelling -> distance(typed.toCharArray(), spelling.toCharArray()) <= edits);
   }
 
-  /** Each letter that was not typed takes an edit. A plural lacks three of its form at most. */
+  /**
+   * Each letter that was not typed takes an edit, unless a plural lacks it: it is one of the last
+   * two, or a vowel of mouse, goose, foot or tooth.
+   */
   private static boolean mayBeNear(String typed, String word, int edits) {
     int strangers = 0;
-    for (int at = 0; at < word.length(); at++) {
-      strangers += typed.indexOf(word.charAt(at)) < 0 ? 1 : 0;
+    for (int at = 0; at < word.length() - 2; at++) {
+      char letter = word.charAt(at);
+      strangers += letter != 'o' && letter != 'u' && typed.indexOf(letter) < 0 ? 1 : 0;
     }
-    return strangers <= edits + 3;
+    return strangers <= edits;
   }
 
   /** Letters added, dropped, changed, or swapped with a neighbour; none is edited twice. */
