@@ -110,6 +110,16 @@ test("the configuration is read and changed", async () => {
   await ok(api.DELETE("/v1/config/adding"));
 });
 
+test("synonyms change at one snapshot", async () => {
+  const before = await ok(api.GET("/v1/config/synonyms", { params: { query: fresh } }));
+  const synonyms = [{ from: "boiler", to: "kettle" }];
+  const { token } = await ok(api.PUT("/v1/config/synonyms", { body: { synonyms, if_since: before.since } }));
+  const hits = async (terms: { token?: string; at?: number }) =>
+    (await ok(api.POST("/v1/search", { body: { q: "boilers", limit: 1, ...terms } }))).hits.length;
+  assert.equal(await hits({ token }), 1);
+  assert.equal(await hits({ at: before.snapshot }), 0);
+});
+
 test("a backup's files are read", async () => {
   const { id, files, listings } = await ok(api.POST("/v1/backup"));
   assert.equal(listings, 1500);

@@ -38,6 +38,7 @@ import tessera.cluster.net.Address;
       RestoreCommand.class,
       SetCommand.class,
       SchemaCommand.class,
+      SynonymsCommand.class,
       HandoverCommand.class,
       RecoverCommand.class
     })

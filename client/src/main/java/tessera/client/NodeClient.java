@@ -120,6 +120,16 @@ public final class NodeClient implements AutoCloseable {
     return send("PATCH", "/v1/config/schema", json);
   }
 
+  /** The synonyms in the node's newest snapshot. */
+  public Reply synonyms() throws IOException {
+    return send("GET", "/v1/config/synonyms", "");
+  }
+
+  /** Replaces the synonyms. The JSON has {@code synonyms}, and perhaps {@code if_since}. */
+  public Reply setSynonyms(String json) throws IOException {
+    return send("PUT", "/v1/config/synonyms", json);
+  }
+
   /** Gives up the fields that are being added. */
   public Reply cancelFields() throws IOException {
     return send("DELETE", "/v1/config/adding", "");

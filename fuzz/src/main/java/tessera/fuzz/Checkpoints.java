@@ -14,6 +14,7 @@ import java.util.stream.IntStream;
 import tessera.index.listing.Numeral;
 import tessera.index.segment.CorruptDataException;
 import tessera.index.segment.PatchSet;
+import tessera.index.text.Synonyms;
 import tessera.store.Config;
 import tessera.store.Limits;
 import tessera.store.file.DataFile;
@@ -70,7 +71,10 @@ final class Checkpoints implements Target, CheckpointCodec.Locator {
               new Edit.Reclaim(new Position(2), 1),
               new History(List.of(new History.Term(id, 0, false))),
               new Manifest.Settings(
-                  new Config(Shop.SCHEMA.toJson(), Limits.DEFAULT), Shop.SCHEMA, null),
+                  new Config(Shop.SCHEMA.toJson(), Limits.DEFAULT),
+                  Shop.SCHEMA,
+                  null,
+                  Synonyms.NONE),
               Optional.of(new Edit.Group(new byte[] {1})),
               List.of(segment.delete(new int[] {1, 7}).patch(patches.build())),
               List.of(),

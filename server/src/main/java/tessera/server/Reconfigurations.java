@@ -7,6 +7,8 @@ import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import tessera.cluster.Service;
 import tessera.index.Json;
+import tessera.index.Refusal;
+import tessera.index.text.Synonyms;
 import tessera.server.http.Arguments;
 import tessera.server.http.Exchange;
 import tessera.server.http.Problem;
@@ -50,6 +52,23 @@ final class Reconfigurations {
           "body: needs max_lag_ms, pin_lease_ms, max_pin_age_ms, max_pinned_bytes or keep_deletes_ms");
     }
     submit(exchange, change);
+  }
+
+  void setSynonyms(Exchange exchange) {
+    Arguments arguments = Arguments.of(exchange);
+    OptionalLong ifSince = arguments.takeNumber("if_since", Long.MAX_VALUE);
+    JsonNode rules = arguments.rest().path("synonyms");
+    arguments.rest().remove("synonyms");
+    arguments.refuseRest();
+    try {
+      var _ = Synonyms.parse(rules);
+    } catch (Refusal refusal) {
+      throw refusal.at("synonyms");
+    }
+    submit(
+        exchange,
+        new ConfigChange.SetSynonyms(
+            rules.toString(), ifSince.isPresent() ? ifSince.getAsLong() : null));
   }
 
   void addFields(Exchange exchange) {

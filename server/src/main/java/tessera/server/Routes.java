@@ -86,7 +86,10 @@ final class Routes implements Application {
     add(ADMIN, "POST", "/v1/cluster/recover", "recover", admin::recover);
 
     var changes = new Reconfigurations(service);
-    add(SEARCH, "GET", "/v1/config", "config", new Configs(service)::get);
+    var configs = new Configs(service);
+    add(SEARCH, "GET", "/v1/config", "config", configs::get);
+    add(SEARCH, "GET", "/v1/config/synonyms", "synonyms", configs::synonyms);
+    add(ADMIN, "PUT", "/v1/config/synonyms", "set_synonyms", changes::setSynonyms);
     add(ADMIN, "PATCH", "/v1/config/limits", "set_limits", changes::setLimits);
     add(ADMIN, "PATCH", "/v1/config/schema", "add_fields", changes::addFields);
     add(ADMIN, "DELETE", "/v1/config/adding", "cancel_fields", changes::cancelFields);

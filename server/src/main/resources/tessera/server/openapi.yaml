@@ -35,6 +35,8 @@ paths:
         - {name: q, in: query, schema: {type: string}}
         - {name: prefix, in: query, schema: {type: boolean}}
         - {name: typos, in: query, schema: {type: boolean}}
+        - {name: match, in: query, schema: {type: string, enum: [all, most]}}
+        - {name: synonyms, in: query, schema: {type: boolean}}
         - {name: sort, in: query, schema: {type: string}}
         - {name: limit, in: query, schema: {type: integer, minimum: 0, maximum: 1000}}
         - {name: after, in: query, schema: {type: string}}
@@ -159,6 +161,51 @@ paths:
           content:
             application/json:
               schema: {$ref: "#/components/schemas/Config"}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/config/synonyms:
+    get:
+      operationId: getSynonyms
+      tags: [configuration]
+      summary: Read a snapshot's synonyms
+      parameters:
+        - $ref: "#/components/parameters/token"
+        - $ref: "#/components/parameters/at"
+        - $ref: "#/components/parameters/fresh"
+        - $ref: "#/components/parameters/wait_ms"
+      responses:
+        "200":
+          description: The rules, and the seq that set them.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [snapshot, token, since, synonyms]
+                properties:
+                  snapshot: {$ref: "#/components/schemas/Seq"}
+                  token: {$ref: "#/components/schemas/Token"}
+                  since: {$ref: "#/components/schemas/Seq"}
+                  synonyms: {$ref: "#/components/schemas/Synonyms"}
+        default: {$ref: "#/components/responses/Problem"}
+    put:
+      operationId: setSynonyms
+      tags: [configuration]
+      summary: Replace the synonyms, at one snapshot on every node
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [synonyms]
+              properties:
+                synonyms: {$ref: "#/components/schemas/Synonyms"}
+                if_since:
+                  type: integer
+                  format: int64
+                  description: Refuse unless the rules in force were set by this seq.
+      responses:
+        "200": {$ref: "#/components/responses/Reconfigured"}
         default: {$ref: "#/components/responses/Problem"}
 
   /v1/config/limits:
@@ -606,7 +653,7 @@ components:
         total: {$ref: "#/components/schemas/Total"}
         fallback:
           type: boolean
-          description: With `typos` or `match`, whether near matches were admitted.
+          description: "With `match: most`, whether any match lacks a word."
         facets:
           type: object
           additionalProperties: {type: array, items: {$ref: "#/components/schemas/Bucket"}}
@@ -722,6 +769,25 @@ components:
           properties:
             fields: {$ref: "#/components/schemas/NewFields"}
             listings_left: {type: integer, format: int64}
+    Synonyms:
+      type: array
+      items:
+        oneOf:
+          - type: object
+            description: Each phrase finds the others.
+            required: [words]
+            properties:
+              words: {type: array, minItems: 2, items: {type: string}}
+          - type: object
+            description: Each of `from` also finds each of `to`.
+            required: [from, to]
+            properties:
+              from: {$ref: "#/components/schemas/Phrases"}
+              to: {$ref: "#/components/schemas/Phrases"}
+    Phrases:
+      oneOf:
+        - {type: string}
+        - {type: array, minItems: 1, items: {type: string}}
     NewFields:
       type: object
       description: Definitions by name, as in a schema's `fields`.

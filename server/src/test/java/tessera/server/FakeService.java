@@ -241,7 +241,7 @@ final class FakeService implements Service {
 
   @Override
   public CompletableFuture<WriteOutcome> reconfigure(ConfigChange change) {
-    config = change.applyTo(config);
+    config = change.applyTo(config, 1042);
     return completedFuture(new WriteOutcome.Saved(new Token(1, EPOCH, 1042), List.of()));
   }
 

@@ -11,31 +11,41 @@ import org.jspecify.annotations.Nullable;
  * @param nextSchema a wider schema, for which the listings are being indexed
  */
 public record Config(
-    String schema, long schemaSince, @Nullable String nextSchema, Limits limits, Formats formats) {
+    String schema,
+    long schemaSince,
+    @Nullable String nextSchema,
+    SynonymRules synonyms,
+    Limits limits,
+    Formats formats) {
   /** A new cluster's. */
   public Config(String schema, Limits limits) {
-    this(schema, 0, null, limits, Formats.Range.THIS_RELEASE.oldest());
+    this(schema, 0, null, SynonymRules.NONE, limits, Formats.Range.THIS_RELEASE.oldest());
   }
 
   public Config withFormats(Formats next) {
-    return new Config(schema, schemaSince, nextSchema, limits, next);
+    return new Config(schema, schemaSince, nextSchema, synonyms, limits, next);
   }
 
   public Config withLimits(Limits next) {
-    return new Config(schema, schemaSince, nextSchema, next, formats);
+    return new Config(schema, schemaSince, nextSchema, synonyms, next, formats);
   }
 
   public Config withNextSchema(@Nullable String next) {
-    return new Config(schema, schemaSince, next, limits, formats);
+    return new Config(schema, schemaSince, next, synonyms, limits, formats);
+  }
+
+  public Config withSynonyms(SynonymRules next) {
+    return new Config(schema, schemaSince, nextSchema, next, limits, formats);
   }
 
   /** With the next schema in force from this snapshot on. */
   public Config underNextSchema(long snapshot) {
-    return new Config(Objects.requireNonNull(nextSchema), snapshot, null, limits, formats);
+    return new Config(
+        Objects.requireNonNull(nextSchema), snapshot, null, synonyms, limits, formats);
   }
 
   /** Whether every read gets the same answer under both. If not, the change takes a seq. */
   public boolean answersAs(Config other) {
-    return schema.equals(other.schema);
+    return schema.equals(other.schema) && synonyms.equals(other.synonyms);
   }
 }

@@ -1,5 +1,7 @@
 package tessera.store;
 
+import static tessera.index.Refusal.Code.INVALID_REQUEST;
+
 import java.time.Duration;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -11,13 +13,17 @@ import tessera.index.schema.Schema;
  * does what applying it once does, which makes it safe to repeat without a key.
  */
 public sealed interface ConfigChange {
-  /** The changed configuration, or a {@link tessera.index.Refusal}. Runs on the loop. */
-  Config applyTo(Config config);
+  /**
+   * The changed configuration, or a {@link tessera.index.Refusal}. Runs on the loop.
+   *
+   * @param nextSeq the seq that the change takes if it alters answers
+   */
+  Config applyTo(Config config, long nextSeq);
 
   /** Moves on to formats that every node reads. No format ever goes back. */
   record RaiseFormats(Formats formats) implements ConfigChange {
     @Override
-    public Config applyTo(Config config) {
+    public Config applyTo(Config config, long nextSeq) {
       return config.withFormats(config.formats().max(formats));
     }
   }
@@ -30,7 +36,7 @@ public sealed interface ConfigChange {
    */
   record AddFields(String definitions) implements ConfigChange {
     @Override
-    public Config applyTo(Config config) {
+    public Config applyTo(Config config, long nextSeq) {
       String base = Objects.requireNonNullElse(config.nextSchema(), config.schema());
       String wider = Schema.parse(base).with(definitions).toJson();
       return wider.equals(base) ? config : config.withNextSchema(wider);
@@ -40,8 +46,28 @@ public sealed interface ConfigChange {
   /** Gives up the fields that are being added. */
   record CancelFields() implements ConfigChange {
     @Override
-    public Config applyTo(Config config) {
+    public Config applyTo(Config config, long nextSeq) {
       return config.withNextSchema(null);
+    }
+  }
+
+  /**
+   * Replaces the synonyms.
+   *
+   * @param json rules that {@link tessera.index.text.Synonyms#parse} has taken
+   * @param ifSince if not null, the seq that must have set the rules that these replace
+   */
+  record SetSynonyms(String json, @Nullable Long ifSince) implements ConfigChange {
+    @Override
+    public Config applyTo(Config config, long nextSeq) {
+      SynonymRules old = config.synonyms();
+      if (old.json().equals(json)) {
+        return config;
+      }
+      if (ifSince != null && ifSince != old.since()) {
+        throw INVALID_REQUEST.because("if_since: the synonyms were last set by seq " + old.since());
+      }
+      return config.withSynonyms(new SynonymRules(json, nextSeq));
     }
   }
 
@@ -54,7 +80,7 @@ public sealed interface ConfigChange {
       @Nullable Duration keepDeletes)
       implements ConfigChange {
     @Override
-    public Config applyTo(Config config) {
+    public Config applyTo(Config config, long nextSeq) {
       Limits old = config.limits();
       return config.withLimits(
           new Limits(

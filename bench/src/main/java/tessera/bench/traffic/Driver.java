@@ -15,6 +15,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Supplier;
 import tessera.bench.cluster.Address;
 import tessera.client.Export;
 import tessera.client.NodeClient;
@@ -117,16 +118,28 @@ public final class Driver implements AutoCloseable {
   /** As {@link #commit(SentBatch)}, through these nodes only. */
   public Answer commit(SentBatch batch, List<String> through) throws InterruptedException {
     byte[] body = batch.body();
+    return untilOk(batch, () -> write(anyOf(through), batch, body));
+  }
+
+  /** As {@link #commit(SentBatch)}, for a request that is safe to repeat. It is not recorded. */
+  JsonNode insist(String method, String target, String body) throws InterruptedException {
+    return untilOk(
+            method + " " + target,
+            () -> answer(() -> client(anyOf(nodes)).send(method, target, body)))
+        .json();
+  }
+
+  private Answer untilOk(Object what, Supplier<Answer> attempt) throws InterruptedException {
     long deadlineNanos = nowNanos() + RESOLVE_TIMEOUT.toNanos();
     for (long backoffMillis = FIRST_BACKOFF_MILLIS;
         ;
         backoffMillis = Math.min(2 * backoffMillis, MAX_BACKOFF_MILLIS)) {
-      Answer answer = write(anyOf(through), batch, body);
+      Answer answer = attempt.get();
       if (answer.isOk()) {
         return answer;
       }
       if (!answer.retryable() || nowNanos() > deadlineNanos) {
-        throw new IllegalStateException("gave up on " + batch + " after " + answer);
+        throw new IllegalStateException("gave up on " + what + " after " + answer);
       }
       MILLISECONDS.sleep(backoffMillis);
     }

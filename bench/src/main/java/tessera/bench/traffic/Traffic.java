@@ -11,11 +11,13 @@ public final class Traffic implements AutoCloseable {
   private static final int MAX_READS_IN_FLIGHT = 2048;
   private static final int MAX_PROBES_IN_FLIGHT = 64;
   private static final int STATUS_SAMPLES_PER_SECOND = 2;
+  private static final double SYNONYM_CHANGES_PER_SECOND = 0.2;
 
   private final Driver driver;
   private final Plan plan;
   private final Writes writes;
   private final Reads reads;
+  private final SynonymChanges synonyms;
   private final Probes probes;
   private final SlowExports exports;
   private final StatusWatch status;
@@ -29,6 +31,7 @@ public final class Traffic implements AutoCloseable {
     Workload workload = new Workload(plan.seed(), plan.listings());
     writes = new Writes(driver, plan, workload);
     reads = new Reads(driver, plan, workload, replicas, writes);
+    synonyms = new SynonymChanges(driver, plan, workload);
     probes = new Probes(driver, replicas);
     exports = new SlowExports(driver, plan, replicas);
     status = new StatusWatch(driver);
@@ -44,6 +47,7 @@ public final class Traffic implements AutoCloseable {
     pace((double) plan.updatesPerSecond() / plan.batchLines(), MAX_BATCHES_IN_FLIGHT, writes::send);
     pace(plan.readsPerSecond(), MAX_READS_IN_FLIGHT, reads::send);
     pace(plan.probesPerSecond(), MAX_PROBES_IN_FLIGHT, probes::send);
+    pace(SYNONYM_CHANGES_PER_SECOND, 1, (number, _) -> synonyms.send(number));
     double exportsPerSecond = 1000.0 * plan.exports() / (double) plan.exportTime().toMillis();
     pace(exportsPerSecond, plan.exports(), (number, _) -> exports.send(number));
     for (String node : driver.nodes()) {

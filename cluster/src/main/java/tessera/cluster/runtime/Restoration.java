@@ -12,6 +12,7 @@ import tessera.cluster.group.Roster;
 import tessera.store.Config;
 import tessera.store.Image;
 import tessera.store.Store;
+import tessera.store.SynonymRules;
 import tessera.store.Tuning;
 import tessera.store.env.FileDisk;
 import tessera.store.env.ThreadLoop;
@@ -78,6 +79,10 @@ public final class Restoration {
     store.promise(epoch);
     store.lead(config, /* forced= */ true, () -> {}).close();
     store.syncNow();
-    return new ClusterRecord(clusterId, config, Roster.restored(epoch, nodeName, store.diskId()));
+    // The log has the synonyms, which may be too many for a coordinator's record.
+    return new ClusterRecord(
+        clusterId,
+        config.withSynonyms(SynonymRules.NONE),
+        Roster.restored(epoch, nodeName, store.diskId()));
   }
 }

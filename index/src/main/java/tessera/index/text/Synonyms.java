@@ -26,13 +26,11 @@ import tools.jackson.databind.JsonNode;
  * </pre>
  */
 public final class Synonyms {
-  public static final int MAX_BYTES = 1 << 20;
   public static final int MAX_PHRASE_WORDS = 8;
   private static final int MAX_PER_PHRASE = 100;
 
   public static final Synonyms NONE = new Synonyms(Json.MAPPER.createArrayNode());
 
-  private final byte[] json;
   private final Map<List<String>, Set<List<String>>> byPhrase = new HashMap<>();
   private final Set<BytesRef> firstWords = new HashSet<>();
 
@@ -45,10 +43,6 @@ public final class Synonyms {
         throw refusal.at("rule " + (i + 1));
       }
     }
-    json = Json.MAPPER.writeValueAsBytes(rules);
-    if (json.length > MAX_BYTES) {
-      throw TOO_LARGE.because("may hold up to " + (MAX_BYTES >> 20) + " MiB of rules");
-    }
   }
 
   /**
@@ -58,11 +52,6 @@ public final class Synonyms {
    */
   public static Synonyms parse(JsonNode rules) {
     return new Synonyms(rules);
-  }
-
-  /** The rules as they were given, as UTF-8. */
-  public byte[] toJson() {
-    return json.clone();
   }
 
   /** False if no rule applies to a query of these words, in whatever order. */

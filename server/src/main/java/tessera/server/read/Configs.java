@@ -1,5 +1,6 @@
 package tessera.server.read;
 
+import java.util.function.BiConsumer;
 import tessera.cluster.ReadTerms;
 import tessera.cluster.Service;
 import tessera.index.Json;
@@ -8,8 +9,10 @@ import tessera.server.http.Exchange;
 import tessera.server.http.Response;
 import tessera.store.Config;
 import tessera.store.Limits;
+import tessera.store.SynonymRules;
 import tessera.store.Token;
 import tools.jackson.databind.node.ObjectNode;
+import tools.jackson.databind.util.RawValue;
 
 /** Answers with a snapshot's configuration, on the event loop. */
 public final class Configs {
@@ -20,20 +23,40 @@ public final class Configs {
   }
 
   public void get(Exchange exchange) {
+    answer(exchange, Configs::describe);
+  }
+
+  public void synonyms(Exchange exchange) {
+    answer(
+        exchange,
+        (read, json) -> {
+          SynonymRules rules = read.config().synonyms();
+          json.put("since", rules.since()).putRawValue("synonyms", new RawValue(rules.json()));
+        });
+  }
+
+  private void answer(Exchange exchange, BiConsumer<Read, ObjectNode> members) {
     Arguments arguments = Arguments.of(exchange);
     ReadTerms terms = Terms.take(arguments, null, /* newest= */ false);
     arguments.refuseRest();
-    Read.start(service, exchange, terms, read -> read.answer(describe(read)));
+    Read.start(
+        service,
+        exchange,
+        terms,
+        read -> {
+          Token snapshot = read.token();
+          ObjectNode json =
+              Json.MAPPER
+                  .createObjectNode()
+                  .put("snapshot", snapshot.seq())
+                  .put("token", snapshot.encode());
+          members.accept(read, json);
+          read.answer(Response.json(json));
+        });
   }
 
-  private static Response describe(Read read) {
-    Token snapshot = read.token();
+  private static void describe(Read read, ObjectNode json) {
     Config config = read.config();
-    ObjectNode json =
-        Json.MAPPER
-            .createObjectNode()
-            .put("snapshot", snapshot.seq())
-            .put("token", snapshot.encode());
     Limits limits = config.limits();
     json.putObject("limits")
         .put("max_lag_ms", limits.maxLag().toMillis())
@@ -50,6 +73,5 @@ public final class Configs {
       fields.remove(json.path("schema").path("fields").propertyNames());
       json.putObject("adding").put("listings_left", read.listingsToIndex()).set("fields", fields);
     }
-    return Response.json(json);
   }
 }

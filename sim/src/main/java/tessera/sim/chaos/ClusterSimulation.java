@@ -28,6 +28,7 @@ public final class ClusterSimulation {
                   "handovers done",
                   "changes of limits",
                   "schemas widened",
+                  "changes of synonyms",
                   "merges replayed",
                   "commits with patches in place",
                   "merges that carry patches over",

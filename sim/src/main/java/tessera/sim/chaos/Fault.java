@@ -45,7 +45,9 @@ enum Fault {
   /** An operator sets other limits. */
   NEW_LIMITS,
   /** An operator adds a field that clients have been writing all along. */
-  NEW_FIELD;
+  NEW_FIELD,
+  /** An operator sets other synonyms. */
+  NEW_SYNONYMS;
 
   String label() {
     return name().toLowerCase(Locale.ROOT).replace('_', ' ');

@@ -14,8 +14,10 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import tessera.cluster.env.Message;
@@ -38,6 +40,7 @@ import tessera.store.Limits;
 import tessera.store.env.Loop.Lane;
 import tessera.store.write.WriteOutcome;
 import tessera.verify.oracle.Json;
+import tessera.verify.random.RandomLeniency;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -74,7 +77,15 @@ final class Injector {
   Optional<Runnable> inject(Fault fault, Machine victim) {
     boolean possible =
         switch (fault) {
-          case PAUSE, SUSPEND, CLOCK_JUMP, STALL, STOP, HANDOVER, NEW_LIMITS, NEW_FIELD ->
+          case PAUSE,
+              SUSPEND,
+              CLOCK_JUMP,
+              STALL,
+              STOP,
+              HANDOVER,
+              NEW_LIMITS,
+              NEW_FIELD,
+              NEW_SYNONYMS ->
               victim.isRunning();
           case EMPTY_DISK, ROTTEN_FILE -> model.allows(victim, Loss.EMPTY);
           case OLD_DISK, FLIPPED_BYTE -> model.allows(victim, Loss.OLD);
@@ -115,6 +126,7 @@ final class Injector {
       case COORDINATOR_DOWN -> failCalls(_ -> true);
       case COORDINATOR_CUT_OFF -> failCalls(call -> call.node().equals(victim.name()));
       case COORDINATOR_UNRELIABLE -> garbleCalls();
+      case NEW_SYNONYMS -> once(() -> setSynonyms(victim));
       case NEW_FIELD -> once(() -> addField(victim));
       case NEW_LIMITS -> once(() -> setLimits(victim));
       case HANDOVER -> once(() -> handOver(victim, dice.pick(cluster.machines())));
@@ -258,6 +270,13 @@ final class Injector {
     Predicate<Call> calls =
         call -> (!changesOnly || call.kind() == Kind.COMPARE_AND_SET) && dice.chance(0.6);
     return cluster.coordinator().impose(dice.pick(List.of(Fate.values())), calls)::lift;
+  }
+
+  /** Its condition keeps two changes from committing in one step, where one would go unseen. */
+  private void setSynonyms(Machine through) {
+    long since = Objects.requireNonNullElse(cluster.synonymChanges().floorKey(Long.MAX_VALUE), 0L);
+    var random = new SplittableRandom(dice.between(0, 1 << 30));
+    var _ = cluster.setSynonyms(through, new RandomLeniency(random).synonyms().toString(), since);
   }
 
   private void addField(Machine through) {

@@ -14,6 +14,7 @@ import tessera.verify.check.Promise;
 import tessera.verify.check.Rules;
 import tessera.verify.check.Verdict;
 import tessera.verify.history.History;
+import tessera.verify.oracle.Json;
 
 /**
  * A random crowd of clients. Nothing else may write to a cluster whose clients are to be checked.
@@ -117,6 +118,10 @@ public final class Clients {
     cluster
         .schemaChanges()
         .forEach((seq, schema) -> market.history.add(new History.SchemaChange(seq, schema)));
+    cluster
+        .synonymChanges()
+        .forEach(
+            (seq, rules) -> market.history.add(new History.SynonymChange(seq, Json.parse(rules))));
     for (Machine machine : cluster.machines()) {
       machine
           .startsNanos()

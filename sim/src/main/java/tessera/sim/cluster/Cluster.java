@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -63,6 +64,7 @@ public final class Cluster {
   private final SimulatedCoordinator coordinator;
   private final OneHistory history;
   private final OneSchema schemas = new OneSchema(this);
+  private final OneThesaurus synonyms = new OneThesaurus(this);
   private final List<Machine> machines = new ArrayList<>();
   private final List<Invariant> invariants = new ArrayList<>();
   private final List<Limits> limitsAsked = new ArrayList<>();
@@ -84,6 +86,7 @@ public final class Cluster {
     history = new OneHistory(this);
     invariants.add(history);
     invariants.add(schemas);
+    invariants.add(synonyms);
     invariants.add(new CommittedIsDurable(this, history));
     invariants.add(new SyncedIsKept(this, history));
     invariants.add(new ServesWithinLag(this));
@@ -272,6 +275,16 @@ public final class Cluster {
   /** Starts to add fields, given as {@code fields} in a schema file, through this machine. */
   public CompletableFuture<WriteOutcome> addFields(Machine through, String definitions) {
     return through.call(service -> service.reconfigure(new ConfigChange.AddFields(definitions)));
+  }
+
+  public CompletableFuture<WriteOutcome> setSynonyms(Machine through, String rules, long ifSince) {
+    return through.call(
+        service -> service.reconfigure(new ConfigChange.SetSynonyms(rules, ifSince)));
+  }
+
+  /** The rules of each change of synonyms that a node has committed, under the seq that it took. */
+  public NavigableMap<Long, String> synonymChanges() {
+    return synonyms.changes();
   }
 
   /** Each later schema that a node has committed, under the seq that it took. */

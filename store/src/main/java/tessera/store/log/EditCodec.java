@@ -14,6 +14,7 @@ import tessera.index.segment.PatchSet;
 import tessera.store.Config;
 import tessera.store.Formats;
 import tessera.store.Limits;
+import tessera.store.SynonymRules;
 import tessera.store.part.Part;
 import tessera.store.part.PartId;
 
@@ -26,6 +27,7 @@ import tessera.store.part.PartId;
  * MERGE   = 2 partId... part? positions patches
  * RECLAIM = 3 position seq
  * CONFIG  = 4 schema schemaSince nextSchema                            "" for none
+ *             synonyms synonymsSince
  *             maxLag pinLease maxPinAge maxPinnedBytes nodesPerDisk keepDeletes    times in ns
  *             wire log segment analysis                                versions
  * EPOCH   = 5 forced:i8
@@ -149,6 +151,8 @@ public final class EditCodec {
     out.writeString(config.schema());
     out.writeVLong(config.schemaSince());
     out.writeString(Objects.requireNonNullElse(config.nextSchema(), ""));
+    out.writeString(config.synonyms().json());
+    out.writeVLong(config.synonyms().since());
     out.writeVLong(limits.maxLag().toNanos());
     out.writeVLong(limits.pinLease().toNanos());
     out.writeVLong(limits.maxPinAge().toNanos());
@@ -170,6 +174,7 @@ public final class EditCodec {
         schema,
         schemaSince,
         nextSchema.isEmpty() ? null : nextSchema,
+        new SynonymRules(Prefixed.text(in), in.readVLong()),
         new Limits(
             Duration.ofNanos(in.readVLong()),
             Duration.ofNanos(in.readVLong()),

@@ -1,11 +1,15 @@
 package tessera.store.manifest;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import tessera.index.Json;
 import tessera.index.schema.Schema;
+import tessera.index.text.Synonyms;
 import tessera.store.Config;
 import tessera.store.Token;
 import tessera.store.file.DataFile;
@@ -56,13 +60,18 @@ public record Manifest(
           List.of(),
           List.of());
 
-  /** A configuration, with its schema parsed. */
-  public record Settings(Config config, Schema schema, @Nullable Schema nextSchema) {
-    static Settings of(Config config) {
+  /** A configuration, with its JSON parsed. */
+  public record Settings(
+      Config config, Schema schema, @Nullable Schema nextSchema, Synonyms synonyms) {
+    /** Synonyms may be many, so those that have not changed are not parsed again. */
+    static Settings of(Config config, @Nullable Settings before) {
       return new Settings(
           config,
           Schema.parse(config.schema()),
-          config.nextSchema() == null ? null : Schema.parse(config.nextSchema()));
+          config.nextSchema() == null ? null : Schema.parse(config.nextSchema()),
+          before != null && before.config.synonyms().equals(config.synonyms())
+              ? before.synonyms
+              : Synonyms.parse(Json.read(config.synonyms().json().getBytes(UTF_8))));
     }
   }
 
@@ -83,6 +92,11 @@ public record Manifest(
   /** Of a readable manifest. */
   public Schema schema() {
     return Objects.requireNonNull(settings).schema;
+  }
+
+  /** Of a readable manifest. */
+  public Synonyms synonyms() {
+    return Objects.requireNonNull(settings).synonyms;
   }
 
   /** Of a readable manifest: the schema for which its listings are being indexed, if any. */

@@ -136,7 +136,7 @@ final class Replay {
       seq += configure.config().answersAs(settings.config()) ? 0 : 1;
       turnoverBytes += record.bytes().length;
     }
-    Manifest.Settings next = Manifest.Settings.of(configure.config());
+    Manifest.Settings next = Manifest.Settings.of(configure.config(), settings);
     if (settings != null && !next.schema().equals(settings.schema())) {
       segments.replaceAll(segment -> segment.under(next.schema()));
     }

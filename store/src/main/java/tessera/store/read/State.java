@@ -21,7 +21,9 @@ public final class State {
     this.publishedNanos = publishedNanos;
     this.index =
         new IndexView(
-            manifest.schema(), manifest.segments().stream().map(StoredSegment::live).toList());
+            manifest.schema(),
+            manifest.segments().stream().map(StoredSegment::live).toList(),
+            manifest.synonyms());
   }
 
   public Manifest manifest() {

@@ -115,7 +115,9 @@ final class Reconfigurer {
    */
   private void log(Queued next) {
     try {
-      tail.append(new Edit.Configure(next.change.applyTo(tail.staged().config())), List.of());
+      Manifest staged = tail.staged();
+      tail.append(
+          new Edit.Configure(next.change.applyTo(staged.config(), staged.seq() + 1)), List.of());
       LOG.info(
           "Record {} changes the configuration: {}",
           tail.staged().id(),

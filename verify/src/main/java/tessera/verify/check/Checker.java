@@ -27,6 +27,7 @@ public final class Checker {
     this.rules = rules;
     this.threads = threads;
     this.oracle = new Oracle(rules.schema(), history.schemaChanges());
+    history.synonymChanges().forEach(change -> oracle.setSynonyms(change.rules(), change.seq()));
   }
 
   /** Runs on the calling thread alone, and gives equal verdicts for equal histories. */
@@ -42,7 +43,7 @@ public final class Checker {
   private Verdict run() {
     List<Write> writes = history.writes();
     List<Read> reads = history.reads();
-    Commits commits = new Commits(writes, history.schemaChanges().keySet(), findings);
+    Commits commits = new Commits(writes, history.configSeqs(), findings);
     Handles handles = new Handles(writes, reads);
     commits.checkOrder(reads);
     checkTerms(writes, reads, commits, handles);

@@ -3,9 +3,12 @@ package tessera.verify.history;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import tessera.index.schema.Schema;
+import tools.jackson.databind.JsonNode;
 
 /**
  * Every write that a cluster was ever sent, any of its reads, and what was done to it.
@@ -23,6 +26,10 @@ public final class History {
   /** A wider schema came into force, and took this seq. */
   public record SchemaChange(long seq, Schema schema) {}
 
+  /** Other synonyms came into force, and took this seq. */
+  public record SynonymChange(long seq, JsonNode rules) {}
+
+  private final Queue<SynonymChange> synonymChanges = new ConcurrentLinkedQueue<>();
   private final Queue<SchemaChange> schemaChanges = new ConcurrentLinkedQueue<>();
   private final Queue<Write> writes = new ConcurrentLinkedQueue<>();
   private final Queue<Read> reads = new ConcurrentLinkedQueue<>();
@@ -50,6 +57,22 @@ public final class History {
 
   public void add(SchemaChange change) {
     schemaChanges.add(change);
+  }
+
+  public void add(SynonymChange change) {
+    synonymChanges.add(change);
+  }
+
+  public List<SynonymChange> synonymChanges() {
+    return List.copyOf(synonymChanges);
+  }
+
+  /** The seqs that went to changes of the configuration. */
+  public Set<Long> configSeqs() {
+    return Stream.concat(
+            schemaChanges.stream().map(SchemaChange::seq),
+            synonymChanges.stream().map(SynonymChange::seq))
+        .collect(Collectors.toSet());
   }
 
   /** Each later schema, under its seq. */

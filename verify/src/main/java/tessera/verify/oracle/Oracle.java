@@ -145,13 +145,9 @@ public final class Oracle {
     return true;
   }
 
-  /** Replaces the rules for synonyms, as a later seq. */
-  public void setSynonyms(JsonNode rules, long changeSeq) {
-    if (changeSeq <= seq) {
-      throw new IllegalArgumentException("seq " + changeSeq + " is not after " + seq);
-    }
-    seq = changeSeq;
-    synonymsBySeq.put(seq, rules);
+  /** Gives the rules for synonyms that hold from a seq on, which need not have been reached. */
+  public void setSynonyms(JsonNode rules, long since) {
+    synonymsBySeq.put(since, rules);
   }
 
   public Optional<ObjectNode> get(long snapshot, String id) {

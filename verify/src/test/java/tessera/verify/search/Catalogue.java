@@ -45,7 +45,8 @@ final class Catalogue {
   private Synonyms synonyms = Synonyms.NONE;
 
   void setSynonyms(JsonNode rules) {
-    oracle.setSynonyms(rules, oracle.seq() + 1);
+    oracle.skipTo(oracle.seq() + 1);
+    oracle.setSynonyms(rules, oracle.seq());
     synonyms = Synonyms.parse(rules);
   }
 
