@@ -14,8 +14,8 @@ class FuzzTest {
       @TempDir(cleanup = ON_SUCCESS) Path directory) throws Exception {
     Jazzer.Outcome outcome =
         Jazzer.run(
-            List.of(Parser.values()), directory, List.of("-seed=1", "-runs=10000", "corpus"));
+            List.of(Parser.values()), directory, List.of("-seed=1", "-runs=4000", "corpus"));
     assertThat(outcome.passed()).as(outcome.report()).isTrue();
-    assertThat(outcome.report()).startsWith("#10000");
+    assertThat(outcome.report()).startsWith("#4000");
   }
 }

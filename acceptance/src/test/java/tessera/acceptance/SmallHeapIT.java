@@ -1,0 +1,70 @@
+package tessera.acceptance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tessera.bench.cluster.Await;
+import tessera.bench.cluster.LocalCluster;
+import tessera.bench.cluster.LocalProcess;
+import tessera.client.NodeClient;
+import tessera.client.Reply;
+
+/** Batches within the limits on size, which a heap of 512 MiB cannot index. */
+class SmallHeapIT {
+  /** One character that folds into six, each of which is indexed alone and in a pair. */
+  private static final String SWELLING = "㌖".repeat(100_000);
+
+  @Test
+  void aBatchThatWouldExhaustTheHeapIsRefused(@TempDir Path directory) throws Exception {
+    try (var cluster = LocalCluster.create(directory, 1, Testbed.limits(30, 300, 0));
+        NodeClient client = cluster.addresses().getFirst().client(Duration.ofMinutes(1))) {
+      for (LocalProcess node : cluster.nodes()) {
+        node.kill();
+        node.start(List.of("env", "_JAVA_OPTIONS=-Xmx512m"));
+      }
+      Await.until("a write", Duration.ofMinutes(2), () -> isWritable(client));
+
+      assertRefused(client.write(lines("put", 30, "title", SWELLING)));
+      for (int id = 0; id < 4; id++) {
+        assertThat(client.write(line("put", id, "title", SWELLING)).status()).isEqualTo(200);
+      }
+      assertRefused(client.write(lines("patch", 4, "brand", "short")));
+
+      assertThat(client.get("3", Map.of("fresh", true, "wait_ms", 20_000)).text())
+          .contains(SWELLING)
+          .doesNotContain("short");
+      assertThat(cluster.nodes()).allMatch(LocalProcess::isAlive);
+    }
+  }
+
+  private static void assertRefused(Reply reply) {
+    assertThat(reply.code()).as(reply::toString).isEqualTo("too_large");
+    assertThat(reply.detail()).contains("primary's heap");
+  }
+
+  private static boolean isWritable(NodeClient client) {
+    try {
+      return client.write(line("put", 0, "title", "kettle")).isOk();
+    } catch (IOException starting) {
+      return false;
+    }
+  }
+
+  private static String lines(String verb, int count, String field, String value) {
+    return IntStream.range(0, count)
+        .mapToObj(id -> line(verb, id, field, value))
+        .collect(Collectors.joining());
+  }
+
+  private static String line(String verb, int id, String field, String value) {
+    return "{\"%s\": {\"id\": %d, \"%s\": \"%s\"}}\n".formatted(verb, id, field, value);
+  }
+}

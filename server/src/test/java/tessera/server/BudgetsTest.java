@@ -1,0 +1,108 @@
+package tessera.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.Collections;
+import org.junit.jupiter.api.Test;
+import tessera.client.Reply;
+import tessera.server.http.HttpLimits;
+import tessera.server.read.ReadLimits;
+
+/** What requests that are within every limit on size may hold of a node together. */
+class BudgetsTest extends ServerFixture {
+  private static final Duration AMPLE = Duration.ofMinutes(1);
+  private static final String LARGE_PAGE = "{\"limit\": 40}";
+
+  @Test
+  void headersAreCounted() throws IOException {
+    ok(call("GET /v1/search", "", Collections.nCopies(99, "a: b").toArray(String[]::new)));
+    Reply reply =
+        call("GET /v1/search", "", Collections.nCopies(100, "a: b").toArray(String[]::new));
+    assertProblem(reply, 413, "too_large", "100 headers");
+  }
+
+  @Test
+  void everyOneOfThousandsOfPipelinedRequestsIsAnswered() throws IOException {
+    try (Wire wire = connect()) {
+      wire.send(Wire.request("GET /v1/search?at=1&wait_ms=20000", ""));
+      wire.send(Wire.request("GET /health/live", "").repeat(1000));
+      stock(1, 0);
+      for (int i = 0; i <= 1000; i++) {
+        ok(wire.reply());
+      }
+    }
+  }
+
+  @Test
+  void theListsOfWaitingReadsAreCounted() throws IOException {
+    restart(new HttpLimits(10, 1 << 20, AMPLE, AMPLE, AMPLE), ReadLimits.DEFAULT);
+    String waiting = "{\"at\": 1, \"wait_ms\": 20000, \"fields\": [" + "0,".repeat(99_990) + "0]}";
+    String longList = "{\"fields\": [" + "\"id\",".repeat(200) + "\"id\"]}";
+    assertProblem(client.search("[" + "0,".repeat(100_000) + "0]"), 413, "too_large", "commas");
+    try (Wire wire = connect()) {
+      wire.send(Wire.request("POST /v1/search", waiting));
+      await("the read to wait", () -> !service.reads.isEmpty());
+      assertProblem(client.search(longList), 429, "overloaded", "long lists");
+      ok(client.search("{}"));
+      stock(1, 0);
+      assertThat(wire.reply().isOk()).isFalse();
+    }
+    ok(client.search(longList));
+  }
+
+  @Test
+  void aLargeAnswerIsCountedUntilItsClientHasTakenItOrGone() throws IOException {
+    restart(new HttpLimits(10, 1 << 20, AMPLE, AMPLE, AMPLE), ReadLimits.DEFAULT);
+    stockLargeListings();
+    try (Wire unread = connect()) {
+      assertThat(unread.send(Wire.request("POST /v1/search", LARGE_PAGE)).head().status())
+          .isEqualTo(200);
+      assertProblem(client.search(LARGE_PAGE), 429, "overloaded", "large answers");
+      ok(client.search("{\"fields\": [\"id\"]}"));
+    }
+    await("the room to come back", () -> largePage().isOk());
+    assertThat(largePage().json().path("hits")).hasSize(40);
+  }
+
+  @Test
+  void aClientThatStopsReadingALargeAnswerEarnsNoTimeByItsSize() throws IOException {
+    restart(new HttpLimits(10, 1 << 20, AMPLE, Duration.ofSeconds(2), AMPLE), ReadLimits.DEFAULT);
+    stockLargeListings();
+    try (Wire unread = connect()) {
+      assertThat(unread.send(Wire.request("POST /v1/search", LARGE_PAGE)).head().status())
+          .isEqualTo(200);
+      await("the room to come back", () -> largePage().isOk());
+    }
+  }
+
+  @Test
+  void aConnectionPastTheLimitIsToldSo() throws IOException {
+    restart(new HttpLimits(1, 1 << 20, AMPLE, AMPLE, AMPLE), ReadLimits.DEFAULT);
+    ok(client.status());
+    assertProblem(call("GET /v1/search", ""), 429, "overloaded", "limit of 1 connections");
+  }
+
+  private void stockLargeListings() {
+    String note = "x".repeat(1_000_000);
+    for (int batch = 0; batch < 2; batch++) {
+      var lines = new StringBuilder();
+      for (int n = 0; n < 20; n++) {
+        lines.append(
+            "{\"put\": {\"id\": \"%d-%d\", \"note\": \"%s\"}}\n".formatted(batch, n, note));
+      }
+      service.commit(lines.toString());
+    }
+  }
+
+  private Reply largePage() {
+    try {
+      pause(Duration.ofMillis(50));
+      return client.search(LARGE_PAGE);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}
