@@ -4,6 +4,7 @@ import java.util.Objects;
 import org.apache.lucene.util.BytesRefBuilder;
 import org.apache.lucene.util.IntsRefBuilder;
 import org.jspecify.annotations.Nullable;
+import tessera.index.listing.Operations;
 
 /**
  * One keyword field's values, as ordinals: from 0, in order of the values' unsigned bytes. The
@@ -55,8 +56,10 @@ public final class KeywordColumn {
       return;
     }
     for (int i = 0; i < count; i++) {
+      int start = (int) starts.get(batch[i]);
       int end = (int) starts.get(batch[i] + 1);
-      for (int entry = (int) starts.get(batch[i]); entry < end; entry++) {
+      Objects.checkIndex((long) end - start, Operations.MAX_KEYWORD_VALUES + 1);
+      for (int entry = start; entry < end; entry++) {
         ordinals.append((int) layout.entries().get(entry));
       }
     }
