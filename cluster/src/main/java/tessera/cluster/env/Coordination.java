@@ -114,7 +114,8 @@ public final class Coordination {
     polling = false;
     if (read.isEmpty()) {
       if (complaints.isDue()) {
-        LOG.info("Waiting for the coordinators to answer, or for `tessera init`");
+        LOG.info(
+            "Waiting for the coordinators to answer, or for `tessera init`; their secrets must match");
       }
       return;
     }
