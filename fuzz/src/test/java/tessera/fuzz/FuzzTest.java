@@ -13,8 +13,7 @@ class FuzzTest {
   void everyParserTakesItsSeedsAndSurvivesTheirNeighbours(
       @TempDir(cleanup = ON_SUCCESS) Path directory) throws Exception {
     Jazzer.Outcome outcome =
-        Jazzer.run(
-            List.of(Parser.values()), directory, List.of("-seed=1", "-runs=4000", "corpus"));
+        Jazzer.run(List.of(Parser.values()), directory, List.of("-seed=1", "-runs=4000", "corpus"));
     assertThat(outcome.passed()).as(outcome.report()).isTrue();
     assertThat(outcome.report()).startsWith("#4000");
   }
