@@ -111,6 +111,10 @@ public record StoredSegment(Part part, Extent extent, LiveSegment live, @Nullabl
    * for.
    */
   public StoredSegment under(Schema next) {
+    // Its schema is its own, whatever the listings' is.
+    if (id().kind() == PartId.Kind.VERSIONS) {
+      return this;
+    }
     if (editions == null || !editions.secondIsFor(next)) {
       throw new IllegalStateException(id().name() + " is not indexed for the next schema");
     }
