@@ -41,6 +41,13 @@ public record PatchSet(byte[] bytes) {
     out.writeBytes(bytes, bytes.length);
   }
 
+  /** These patches and then those, which may set the same values again. */
+  public PatchSet then(PatchSet later) {
+    byte[] both = Arrays.copyOf(bytes, bytes.length + later.bytes.length);
+    System.arraycopy(later.bytes, 0, both, bytes.length, later.bytes.length);
+    return new PatchSet(both);
+  }
+
   Reader reader() {
     return new Reader(bytes);
   }

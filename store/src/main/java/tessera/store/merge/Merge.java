@@ -30,6 +30,8 @@ final class Merge {
     RUNNING,
     /** Its file waits to be copied ahead. */
     OFFERED,
+    /** A job gathers what has changed in its inputs while it was copied. */
+    CATCHING_UP,
     /** It waits for a gap between flushes. */
     READY
   }
@@ -70,8 +72,26 @@ final class Merge {
     return output.filter(_ -> stage == Stage.OFFERED).map(Part::blob);
   }
 
-  void approve() {
-    stage = Stage.READY;
+  boolean hasJob() {
+    return stage == Stage.RUNNING || stage == Stage.CATCHING_UP;
+  }
+
+  /**
+   * A large file takes many seconds to copy, and so many seconds of changes would stall the loop.
+   */
+  void approve(Runnable done, Consumer<Exception> failed) {
+    stage = Stage.CATCHING_UP;
+    run(
+        List.of(),
+        () -> {
+          rewrite.catchUp();
+          return true;
+        },
+        _ -> {
+          stage = Stage.READY;
+          done.run();
+        },
+        failed);
   }
 
   /** Makes an output that will ride in the record. */

@@ -112,7 +112,11 @@ public final class Merges {
   }
 
   public void approve(Blob offer) {
-    merges.stream().filter(each -> each.offer().equals(Optional.of(offer))).forEach(Merge::approve);
+    for (Merge merge : merges) {
+      if (merge.offer().equals(Optional.of(offer))) {
+        merge.approve(() -> finished(merge, 0), failure -> failed(merge, 0, failure));
+      }
+    }
   }
 
   /** Logs the merges that are ready. No flush may be between its look-ups and its record. */
@@ -137,7 +141,7 @@ public final class Merges {
 
   public void close() {
     closed = true;
-    merges.stream().filter(merge -> merge.stage() != Stage.RUNNING).forEach(Merge::release);
+    merges.stream().filter(merge -> !merge.hasJob()).forEach(Merge::release);
     merges.clear();
   }
 

@@ -31,6 +31,9 @@ sealed interface Rewrite permits SegmentRewrite, Rewrite.OfKeys {
   /** Copies to the heap what it still needs of the scratch arena, which may then close. */
   default void leaveScratch() {}
 
+  /** Does ahead, for the committed state, the work of the next two methods. For a job. */
+  default void catchUp() {}
+
   /** The output's positions that this state has deleted and the output has not, ascending. */
   default int[] deletedSince(Manifest staged) {
     return new int[0];

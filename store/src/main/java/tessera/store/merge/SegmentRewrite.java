@@ -25,7 +25,7 @@ import tessera.store.part.StoredSegment;
 /**
  * A merge of segments. Each input's deletes and patches are consumed in three stretches: those
  * before the merge are folded in, those committed while it ran go in the output's trailer, and the
- * rest go in its record.
+ * rest go in its record. Most of those are {@linkplain #catchUp gathered} off the loop.
  */
 final class SegmentRewrite implements Rewrite {
   private final List<StoredSegment> inputs;
@@ -35,6 +35,11 @@ final class SegmentRewrite implements Rewrite {
 
   /** The state of each input that the output accounts for. */
   private List<LiveSegment> accounted;
+
+  /** What it accounts for beyond its trailer. */
+  private int[] laterDeletes = {};
+
+  private PatchSet laterPatches = PatchSet.EMPTY;
 
   private IntBinaryOperator moved = (_, _) -> -1;
 
@@ -82,7 +87,7 @@ final class SegmentRewrite implements Rewrite {
 
   @Override
   public boolean suits(Manifest staged) {
-    return inputs.getFirst().id().kind() == PartId.Kind.VERSIONS
+    return isOfVersions()
         || staged.schema().equals(schema)
         || (next != null && staged.schema().equals(next.schema()));
   }
@@ -102,13 +107,28 @@ final class SegmentRewrite implements Rewrite {
   }
 
   @Override
+  public void catchUp() {
+    Manifest now = committed.get();
+    laterDeletes = deletedSince(now);
+    laterPatches = patchedSince(now);
+    accounted = inputsIn(now);
+  }
+
+  @Override
   public int[] deletedSince(Manifest staged) {
-    return movedDeletes(inputsIn(staged)).sorted().toArray();
+    return IntStream.concat(IntStream.of(laterDeletes), movedDeletes(inputsIn(staged)))
+        .sorted()
+        .toArray();
   }
 
   @Override
   public PatchSet patchedSince(Manifest staged) {
-    return movedPatches(staged);
+    return laterPatches.then(movedPatches(staged));
+  }
+
+  /** Their schema is fixed. */
+  private boolean isOfVersions() {
+    return inputs.getFirst().id().kind() == PartId.Kind.VERSIONS;
   }
 
   private boolean isEmpty() {
@@ -132,7 +152,7 @@ final class SegmentRewrite implements Rewrite {
   /** If the schema has widened since the merge began, patches may be of fields that are new. */
   private PatchSet movedPatches(Manifest manifest) {
     List<LiveSegment> now = inputsIn(manifest);
-    boolean widened = !manifest.schema().equals(schema);
+    boolean widened = !isOfVersions() && !manifest.schema().equals(schema);
     List<LiveSegment> asMerged =
         inputs.stream()
             .map(input -> (widened ? input.under(manifest.schema()) : input).live())

@@ -132,7 +132,6 @@ public final class EpochWriter implements Writer {
   @Override
   public void logMerge(Blob offer) {
     merges.approve(offer);
-    advance();
   }
 
   @Override

@@ -38,10 +38,7 @@ public interface Writer {
   /** Merge outputs that are held here and wait to be copied ahead, oldest first. */
   List<Blob> offers();
 
-  /**
-   * Logs the merge that made this offer, now or as soon as no flush is under way. It stops being
-   * offered.
-   */
+  /** Logs the merge that made this offer, soon. It stops being offered. */
   void logMerge(Blob offer);
 
   /** Logs a new group of standbys, in the cluster's own encoding. */
