@@ -48,7 +48,7 @@ final class ImportCommand implements Callable<Integer> {
   @Spec CommandSpec spec;
 
   @Override
-  public Integer call() throws IOException {
+  public Integer call() throws IOException, InterruptedException {
     if (!Format.isStandardStream(file) && !Files.exists(file)) {
       throw new Failure(file + " does not exist");
     }
@@ -64,6 +64,9 @@ final class ImportCommand implements Callable<Integer> {
         progress.say(
             "Stopped after %s. Run it again, with --from-line %d to skip what is done."
                 .formatted(progress.tally(ledger.imported()), ledger.resumeLine()));
+      }
+      if (Thread.interrupted()) {
+        throw new InterruptedException();
       }
       throw e;
     } finally {

@@ -7,8 +7,10 @@ import java.io.ByteArrayOutputStream;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.zip.Deflater;
 import java.util.zip.GZIPOutputStream;
 import org.jspecify.annotations.Nullable;
 
@@ -86,9 +88,17 @@ final class Output implements AutoCloseable {
       return text.getBytes(UTF_8);
     }
     var packed = new ByteArrayOutputStream();
-    try (var member = new GZIPOutputStream(packed, 1 << 16)) {
+    try (var member = new QuickGzip(packed)) {
       member.write(text.getBytes(UTF_8));
     }
     return packed.toByteArray();
+  }
+
+  /** At the usual level, compressing takes several times as long as all the rest. */
+  private static final class QuickGzip extends GZIPOutputStream {
+    QuickGzip(OutputStream out) throws IOException {
+      super(out, 1 << 16);
+      def.setLevel(Deflater.BEST_SPEED);
+    }
   }
 }
