@@ -16,7 +16,6 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import tessera.bench.cluster.Await;
 import tessera.bench.cluster.LocalCluster;
 import tessera.bench.cluster.LocalProcess;
 import tessera.client.NodeClient;
@@ -71,14 +70,12 @@ class RollingRestartIT {
     }
   }
 
-  /** Paced as an operator would: by {@code can_fail_over} alone. */
+  /** Paced as the deployment guide says. */
   private static void restart(LocalProcess node) throws IOException, InterruptedException {
     node.stop();
     node.start();
-    Await.until(
-        "a cluster that can fail over",
-        PATIENCE,
-        () -> ask(node, "/v1/cluster").path("can_fail_over").asBoolean(false));
+    Launcher.tessera(
+        0, "status", "--to", node.address().http(), "--wait", PATIENCE.toSeconds() + "s");
   }
 
   /** A delete that was applied twice would find its listing missing. */

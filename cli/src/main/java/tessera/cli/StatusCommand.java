@@ -7,10 +7,12 @@ import static java.util.stream.Collectors.joining;
 
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -25,6 +27,8 @@ import tools.jackson.databind.node.JsonNodeFactory;
     sortOptions = false,
     description = "Show a node, and the cluster as it finds it.")
 final class StatusCommand implements Callable<Integer> {
+  private static final Duration POLL = Duration.ofMillis(250);
+
   @Mixin Target target;
 
   @Option(
@@ -32,10 +36,19 @@ final class StatusCommand implements Callable<Integer> {
       description = "Print the node's own answers, as \"node\" and \"cluster\".")
   boolean json;
 
+  @Option(
+      names = "--wait",
+      paramLabel = "DURATION",
+      description = "First wait up to this long until the node serves and any node could be lost.")
+  @Nullable Duration wait;
+
   @Spec CommandSpec spec;
 
   @Override
-  public Integer call() throws IOException {
+  public Integer call() throws IOException, InterruptedException {
+    if (wait != null) {
+      awaitHealth(wait);
+    }
     JsonNode node = target.ask(NodeClient::status);
     JsonNode cluster = target.ask(NodeClient::cluster);
     PrintWriter out = spec.commandLine().getOut();
@@ -47,6 +60,29 @@ final class StatusCommand implements Callable<Integer> {
       printCluster(cluster, out);
     }
     return 0;
+  }
+
+  /** Paces a rolling restart, so the node may not be listening yet. */
+  private void awaitHealth(Duration patience) throws InterruptedException {
+    long deadlineNanos = System.nanoTime() + patience.toNanos();
+    while (true) {
+      String complaint;
+      try {
+        if (!target.ask(NodeClient::status).path("serving").asBoolean()) {
+          complaint = target.address + " is not serving";
+        } else if (!target.ask(NodeClient::cluster).path("can_fail_over").asBoolean()) {
+          complaint = "the cluster cannot fail over";
+        } else {
+          return;
+        }
+      } catch (IOException silence) {
+        complaint = Failure.describe(silence);
+      }
+      if (System.nanoTime() - deadlineNanos >= 0) {
+        throw new Failure("after " + Units.format(patience) + ", " + complaint);
+      }
+      Thread.sleep(POLL);
+    }
   }
 
   private static void printNode(JsonNode node, PrintWriter out) {
