@@ -148,6 +148,30 @@ class WriterTest {
   }
 
   @Test
+  void aMergeOfKeysThatExpireWhileItIsCopiedIsGivenUp() {
+    for (int batch = 0; rig.files("keys-").isEmpty(); batch++) {
+      rig.write(Rig.puts(0, 40, batch), "key " + batch);
+      logMergesOfSegments();
+    }
+    List<Blob> offers = rig.writer.offers();
+    assertThat(offers).anyMatch(offer -> offer.name().startsWith("keys-"));
+    rig.loop.pass(Duration.ofMinutes(20));
+    for (int batch = 0; batch < 40; batch++) {
+      rig.write(Rig.puts(0, 40, batch), null);
+      logMergesOfSegments();
+      rig.writer.reclaim(rig.store.committed().position());
+      rig.loop.pass(Duration.ofSeconds(1));
+    }
+
+    offers.forEach(rig.writer::logMerge);
+    rig.rest();
+
+    assertThat(rig.writer.offers()).isEmpty();
+    assertThat(rig.files("keys-")).isEmpty();
+    assertThat(rig.stock()).hasSize(40);
+  }
+
+  @Test
   void closingRefusesWhatWasQueuedAndRollsBackWhatWasStaged() {
     rig.save(put("a", 1));
     Position committed = rig.store.committed().position();
@@ -235,5 +259,11 @@ class WriterTest {
   private static Refusal.Code code(WriteOutcome outcome) {
     assertThat(outcome).isInstanceOf(Refused.class);
     return ((Refused) outcome).code();
+  }
+
+  private void logMergesOfSegments() {
+    rig.writer.offers().stream()
+        .filter(offer -> offer.name().startsWith("segment-"))
+        .forEach(rig.writer::logMerge);
   }
 }

@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import tessera.store.Blob;
 import tessera.store.blob.BlobStore;
 import tessera.store.blob.SealedFile;
@@ -78,10 +79,12 @@ final class Merge {
 
   /**
    * A large file takes many seconds to copy, and so many seconds of changes would stall the loop.
+   * The record waits for this as a commit does for its flush, so it does not queue behind merges.
    */
   void approve(Runnable done, Consumer<Exception> failed) {
     stage = Stage.CATCHING_UP;
     run(
+        Lane.FLUSH,
         List.of(),
         () -> {
           rewrite.catchUp();
@@ -97,7 +100,8 @@ final class Merge {
   /** Makes an output that will ride in the record. */
   void runInline(Runnable done, Consumer<Exception> failed) {
     run(
-        List.of(),
+        Lane.MERGE,
+        rewrite.spills(),
         this::writeInline,
         bytes -> {
           if (bytes.length > 0) {
@@ -118,7 +122,8 @@ final class Merge {
     cleanups.add(new Lease(List.of(file))::release);
     cleanups.add(() -> host.directory().free(scratch));
     run(
-        List.of(file),
+        Lane.MERGE,
+        Stream.concat(Stream.of(file), rewrite.spills().stream()).toList(),
         () -> {
           FileOutput out = new FileOutput(file, cancelled);
           rewrite.write(out, scratch);
@@ -167,10 +172,13 @@ final class Merge {
   }
 
   private <T> void run(
-      List<DataFile> outputs, Callable<T> job, Consumer<T> done, Consumer<Exception> failed) {
+      Lane lane,
+      List<DataFile> outputs,
+      Callable<T> job,
+      Consumer<T> done,
+      Consumer<Exception> failed) {
     List<DataFile> uses = new ArrayList<>(outputs);
     rewrite.inputs().forEach(input -> uses.add(input.extent().file()));
-    uses.addAll(rewrite.spills());
-    host.jobs().run(Lane.MERGE, uses, job, done, failed);
+    host.jobs().run(lane, uses, job, done, failed);
   }
 }

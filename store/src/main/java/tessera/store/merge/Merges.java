@@ -112,8 +112,13 @@ public final class Merges {
   }
 
   public void approve(Blob offer) {
-    for (Merge merge : merges) {
-      if (merge.offer().equals(Optional.of(offer))) {
+    for (Merge merge : List.copyOf(merges)) {
+      if (!merge.offer().equals(Optional.of(offer))) {
+        continue;
+      }
+      if (isOutdated(merge)) {
+        end(merge);
+      } else {
         merge.approve(() -> finished(merge, 0), failure -> failed(merge, 0, failure));
       }
     }
@@ -126,8 +131,7 @@ public final class Merges {
         continue;
       }
       try {
-        // Keys can expire while their merge waits to be copied.
-        if (stagedIds().containsAll(merge.inputs()) && merge.suits(tail.staged())) {
+        if (!isOutdated(merge)) {
           tail.append(merge.edit(tail.staged()), merge.payload());
         }
         end(merge);
@@ -248,6 +252,11 @@ public final class Merges {
         ? null
         : new Reindexing(
             committed.schema(), next, host.directory().createScratch(), this::isCancelled);
+  }
+
+  /** While a merge waits to be copied, its keys can expire and the schema can change. */
+  private boolean isOutdated(Merge merge) {
+    return !stagedIds().containsAll(merge.inputs()) || !merge.suits(tail.staged());
   }
 
   private boolean isCancelled() {
