@@ -49,8 +49,8 @@ final class Sample {
   private final Set<String> watchedIds = ConcurrentHashMap.newKeySet();
   private final Oracle oracle = new Oracle(Schema.listings());
   private final List<Written> written = new ArrayList<>();
-  private final List<Read> reads = new ArrayList<>();
-  private final List<Export> exports = new ArrayList<>();
+  private final Reservoir<Read> reads = new Reservoir<>(MAX_READS);
+  private final Reservoir<Export> exports = new Reservoir<>(MAX_EXPORTS);
   private long events;
   private long savedBatches;
   private long lastSeq;
@@ -84,17 +84,13 @@ final class Sample {
             .anyMatch(word -> Aisles.isWatched(Aisles.categoryOf(word)));
   }
 
-  /** Keeps the answer to a covered read, to be checked later. */
+  /** Offers the answer to a covered read, to be checked later. */
   synchronized void keep(Query query, Answer answer) {
-    if (reads.size() < MAX_READS) {
-      reads.add(new Read(query, answer));
-    }
+    reads.offer(new Read(query, answer));
   }
 
   synchronized void keep(Export export) {
-    if (exports.size() < MAX_EXPORTS) {
-      exports.add(export);
-    }
+    exports.offer(export);
   }
 
   /** False if another driver has written too, or a batch was saved without our hearing of it. */
