@@ -18,7 +18,7 @@ final class Traffic implements AutoCloseable {
   // In an open loop these bounds only keep the driver within the servers' 10,000 connections.
   private static final int MAX_WRITES_IN_FLIGHT = 6_000;
   private static final int MAX_UPDATES_IN_FLIGHT = 1_000_000;
-  private static final int MAX_READS_IN_FLIGHT_PER_REPLICA = 1_000;
+  private static final int MAX_READS_IN_FLIGHT_PER_REPLICA = 3_000;
   private static final int SATURATING_READS_PER_REPLICA = 64;
 
   private static final int BACK_OFF_MILLIS = 250;
@@ -107,7 +107,8 @@ final class Traffic implements AutoCloseable {
     if (Double.isInfinite(perSecond)) {
       return new Circuit(SATURATING_READS_PER_REPLICA * replicas, this::read);
     }
-    var pace = new Flow.Pace(perSecond, MAX_READS_IN_FLIGHT_PER_REPLICA * replicas, Long.MAX_VALUE);
+    int perReplica = MAX_READS_IN_FLIGHT_PER_REPLICA / Math.min(load.slices(), 3);
+    var pace = new Flow.Pace(perSecond, perReplica * replicas, Long.MAX_VALUE);
     return new Flow(pace, (int) Math.ceil(perSecond / READS_PER_THREAD_SECOND), this::read);
   }
 
@@ -155,7 +156,7 @@ final class Traffic implements AutoCloseable {
   }
 
   private Flow.Ready heavyRead(long n) {
-    Query query = market.heavyQuery(sliced(n));
+    Query query = market.heavyQuery(n);
     // Each replica gets both kinds.
     Server replica = replica(n / 2);
     return dueNanos ->
