@@ -52,6 +52,25 @@ inputs stay searchable meanwhile, so searches met 44 segments where they had met
 parent answers the child's last probe a second time, which needs no new message and can only understate freshness. The news that
 a subtree holds the file goes up within a tick.
 
+## Smallest first starved the rest
+
+A replica fetched its three smallest offers first, so that no small merge waited behind a large one. The scenario of a standby
+whose file link carries half of what the merges make then failed after an unrelated change of timing, and under other seeds it
+turned out to fail 10 times in 16. A trace showed why: files of 3.3 KB waited five seconds while a stream of 2.8 KB files passed
+them. Their inputs kept the merge debt up, so the primary shed writes until its patience ran out, logged five merges at once, and
+the standby never recovered. Each overtaking also threw away a chunk that was already on the wire.
+
+| order of copies | seeds in which that standby fell behind |
+| --- | --- |
+| smallest first | 10 of 16 |
+| the oldest, then smallest first | 5 of 24 |
+| **the oldest, then by powers of two of whole chunks, oldest first within each** | 0 of 40 |
+
+With the last, half a link was mostly enough with no shedding at all, so the scenario that wants shedding now gets 35%. There a
+second waste showed: a chunk was asked for again after 500 ms, on a link where each took longer. A transfer now starts with twice
+the last chunk's wait, which took the failures at 35% from 5 seeds in 20 to 1. The band between needing no help and being beyond
+help is narrow, about 30% to 45%: at 35%, 2 seeds of 30 still lose the standby.
+
 ## Copies of a large catalogue
 
 Two faults showed only when a copy lasts minutes.

@@ -1,7 +1,6 @@
 package tessera.cluster.replica;
 
 import java.time.Duration;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -164,9 +163,7 @@ final class Uplink {
       subscription = new Subscription(self, parent, false, parts.host()::committed);
     }
     subscription.retry();
-    List<Blob> smallestFirst =
-        offers.stream().sorted(Comparator.comparingLong(Blob::lengthBytes)).toList();
-    parts.fetcher().want(parent, subscription.awaited().stream().toList(), smallestFirst);
+    parts.fetcher().want(parent, subscription.awaited().stream().toList(), offers);
   }
 
   void close() {

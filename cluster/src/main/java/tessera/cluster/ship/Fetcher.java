@@ -1,7 +1,7 @@
 package tessera.cluster.ship;
 
 import java.time.Duration;
-import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -52,6 +52,9 @@ public final class Fetcher {
   private final Map<Blob, Transfer> transfers = new LinkedHashMap<>();
   private final Set<Blob> writing = new HashSet<>();
 
+  /** How long the last chunk took. A slow link's next file is not asked for twice. */
+  private Duration latestWait = Duration.ZERO;
+
   public Fetcher(Self self, Blobs blobs, Supplier<Listener> listener) {
     this.self = self;
     this.blobs = blobs;
@@ -66,10 +69,13 @@ public final class Fetcher {
     want(peer, wanted, List.of());
   }
 
-  /** The same, with further blobs that nothing waits for yet. Those give way to the log. */
+  /**
+   * The same, with further blobs that nothing waits for yet. Those come oldest first, and give way
+   * to the log.
+   */
   public void want(Member peer, List<Blob> needed, List<Blob> ahead) {
     List<Blob> lacking =
-        Stream.concat(needed.stream(), ahead.stream())
+        Stream.concat(needed.stream(), byUrgency(ahead))
             .filter(blob -> !blobs.holds(blob))
             .distinct()
             .toList();
@@ -103,6 +109,26 @@ public final class Fetcher {
     } else {
       transfer.arrived(chunk);
     }
+  }
+
+  /**
+   * Small files go before far larger ones. But the oldest always has a turn, or on a full link it
+   * would wait until its record came, and then stall the log.
+   */
+  private Stream<Blob> byUrgency(List<Blob> oldestFirst) {
+    List<Blob> lacking = oldestFirst.stream().filter(blob -> !blobs.holds(blob)).toList();
+    return Stream.concat(
+        lacking.stream().limit(1),
+        lacking.stream().skip(1).sorted(Comparator.comparingLong(Fetcher::sizeClass)));
+  }
+
+  private static Duration doubled(Duration wait) {
+    return Duration.ofNanos(
+        Math.clamp(2 * wait.toNanos(), FIRST_TIMEOUT.toNanos(), LAST_TIMEOUT.toNanos()));
+  }
+
+  private static long sizeClass(Blob blob) {
+    return Long.highestOneBit(blob.lengthBytes() / FileService.CHUNK_BYTES);
   }
 
   private void write(Blob blob, byte[] bytes) {
@@ -139,7 +165,7 @@ public final class Fetcher {
     private long askedUpTo;
     private long movedAt = self.now();
     private long askedAt = movedAt;
-    private Duration timeout = FIRST_TIMEOUT;
+    private Duration timeout = doubled(latestWait);
 
     Transfer(Member peer, Blob blob) {
       this.peer = peer;
@@ -148,8 +174,11 @@ public final class Fetcher {
 
     void arrived(Chunk chunk) {
       Long since = firstAskedAt.remove(chunk.offset());
-      if (since != null && chunk.bytes().length == FileService.CHUNK_BYTES) {
-        window.arrivedAfter(self.now() - since);
+      if (since != null) {
+        latestWait = Duration.ofNanos(self.now() - since);
+        if (chunk.bytes().length == FileService.CHUNK_BYTES) {
+          window.arrivedAfter(latestWait.toNanos());
+        }
       }
       early.put(chunk.offset(), chunk.bytes());
       movedAt = self.now();
@@ -168,7 +197,7 @@ public final class Fetcher {
       early.headMap(received).clear();
       if (self.passed(timeout, Math.max(askedAt, movedAt))) {
         // Longer each time, so that repeats do not choke a link that is merely slow.
-        timeout = Collections.min(List.of(timeout.multipliedBy(2), LAST_TIMEOUT));
+        timeout = doubled(timeout);
         askedAt = self.now();
         askedUpTo = received;
       }

@@ -9,7 +9,7 @@ public final class Uptake {
   private static final Duration STALLED = Duration.ofMillis(250);
 
   private final Self self;
-  private final FadingSum bytes = new FadingSum(Duration.ofMillis(500));
+  private final FadingSum bytes = new FadingSum(Duration.ofMillis(250));
   private long movedAt;
   private long steadySince;
 

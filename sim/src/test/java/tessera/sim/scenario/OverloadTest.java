@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import tessera.cluster.env.Message.Channel;
 import tessera.index.Refusal.Code;
 import tessera.sim.cluster.Layout;
+import tessera.sim.cluster.Machine;
 import tessera.sim.world.SimulatedNetwork.Packet;
 import tessera.sim.world.SimulatedNetwork.Rule;
 import tessera.store.Tuning;
@@ -35,7 +36,7 @@ class OverloadTest extends Scenario {
       Layout.of(3).with(new Tuning(ofMillis(10), 32 << 10, 1 << 10, 4, 32 << 10));
 
   /** Merges that wait take more inputs each, so files need less of a link once it is slow. */
-  private static final double FILES_SHARE = 0.5;
+  private static final double FILES_SHARE = 0.35;
 
   @Test
   void aStandbyThatFallsBehindTheLogShedsWritesAndStaysFresh() {
@@ -50,11 +51,21 @@ class OverloadTest extends Scenario {
   @Test
   void aStandbyThatFallsBehindTheMergesShedsWritesAndStaysFresh() {
     start(ALL_FILES);
-    throttle(sentTo(s2).and(onChannel(Channel.BULK)), FILES_SHARE);
+    throttle(filesTo(s2), FILES_SHARE);
 
     flood(ofSeconds(20));
 
     assertShedsAndStaysFresh();
+  }
+
+  @Test
+  void noFileWaitsForEverOnALinkThatIsFull() {
+    start(ALL_FILES);
+    throttle(filesTo(s2), 0.5);
+
+    flood(ofSeconds(20));
+
+    assertStaysFresh();
   }
 
   @Test
@@ -86,7 +97,7 @@ class OverloadTest extends Scenario {
   @Test
   void aStandbyThatIsCrippledWhileWritesWaitForItIsGivenUp() {
     start(3);
-    crippleOnceAwaited(logTo(s2), 0.7);
+    crippleOnceAwaited(logTo(s2), 0.7, 0.2);
 
     outcomes.clear();
     flood(ofSeconds(3));
@@ -96,24 +107,32 @@ class OverloadTest extends Scenario {
   @Test
   void aStandbyThatIsCrippledWhileMergesWaitForItIsGivenUp() {
     start(ALL_FILES);
-    crippleOnceAwaited(sentTo(s2).and(onChannel(Channel.BULK)), FILES_SHARE);
+    crippleOnceAwaited(filesTo(s2), FILES_SHARE, 0.4 * FILES_SHARE);
   }
 
-  private void crippleOnceAwaited(Predicate<Packet> packets, double share) {
+  private void crippleOnceAwaited(Predicate<Packet> packets, double share, double crippledShare) {
     Rule slow = throttle(packets, share);
     flood(ofSeconds(8));
     assertThat(outcomes).anyMatch(each -> !(each instanceof Saved));
     assertThat(cluster.standbys()).contains(s2);
 
     slow.lift();
-    cluster.network().throttle(packets, bytesPerSecond / 5);
+    cluster.network().throttle(packets, (long) (crippledShare * bytesPerSecond));
     flood(ofSeconds(10));
     assertThat(cluster.standbys()).containsExactly(s1);
   }
 
-  private void assertShedsAndStaysFresh() {
+  private Predicate<Packet> filesTo(Machine machine) {
+    return sentTo(machine).and(onChannel(Channel.BULK));
+  }
+
+  private void assertStaysFresh() {
     assertThat(mostBatchesBehind).as("batches behind, at 50 a second").isLessThan(75);
     assertThat(cluster.standbys()).contains(s2);
+  }
+
+  private void assertShedsAndStaysFresh() {
+    assertStaysFresh();
     List<WriteOutcome> shed = outcomes.stream().filter(each -> !(each instanceof Saved)).toList();
     assertThat(shed).extracting(Scenario::refusalOf).containsOnly(Code.OVERLOADED);
     assertThat(shed).hasSizeLessThan(outcomes.size() / 2);
