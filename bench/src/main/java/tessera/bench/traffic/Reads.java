@@ -71,7 +71,7 @@ final class Reads {
       recentSnapshots.set(slot, request.has("at") ? 0 : answer.seq());
     }
     if ((typed || kind == 4) && answer.next() != null) {
-      request.put("after", answer.next()).put("newest", random.nextBoolean());
+      request.put("after", answer.next()).put("newest", !request.has("at") && random.nextBoolean());
       driver.search(Driver.anyOf(replicas), request, checked);
     }
   }

@@ -35,13 +35,15 @@ final class Handles {
 
   Terms terms(Read read) {
     JsonNode request = Json.parse(read.request());
+    boolean keepsSnapshot = request.has("after") && !request.path("newest").asBoolean(false);
     OptionalLong exactly = OptionalLong.empty();
     if (request.has("at")) {
       exactly = OptionalLong.of(request.path("at").asLong());
-    } else if (request.has("after") && !request.path("newest").asBoolean(false)) {
+    } else if (keepsSnapshot) {
       exactly = OptionalLong.of(origin(read, request).read().answer().seq());
     }
-    boolean fresh = request.path("fresh").asBoolean(false);
+    // Beside a cursor that keeps its snapshot, it has done its work by choosing that.
+    boolean fresh = request.path("fresh").asBoolean(false) && !keepsSnapshot;
     return new Terms(
         request.has("token") ? known(seqByToken, request.path("token")) : 0,
         exactly,
