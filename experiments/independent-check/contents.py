@@ -1,0 +1,109 @@
+"""Replays the changes in seq order, and compares each answer with the one that its snapshot should give."""
+
+from collections import defaultdict
+from itertools import zip_longest
+
+import answers
+from catalogue import Catalogue
+from history import History, Read, Verdict, operations
+from workload import ADDED_FIELDS
+
+
+def _difference(got, wanted) -> str:
+    if isinstance(got, list) and isinstance(wanted, list):
+        at, pair = next((at, pair) for at, pair in enumerate(zip_longest(got, wanted)) if pair[0] != pair[1])
+        return f"[{at}] got {pair[0]}, wanted {pair[1]}"
+    if isinstance(got, dict) and isinstance(wanted, dict):
+        name = next(name for name in got | wanted if got.get(name) != wanted.get(name))
+        return f"{name}: {_difference(got.get(name), wanted.get(name))}"
+    return f"got {got}, wanted {wanted}"
+
+
+class Replay:
+    def __init__(self, history: History):
+        self.history, self.catalogue, self.verdict = history, Catalogue(), Verdict()
+        self.cursors: dict[tuple[str, str], tuple] = {}  # A client's cursor, and the place in the order that it marks.
+
+    def run(self, reads: list[Read], judge_writes: bool) -> Verdict:
+        reads_at = defaultdict(list)
+        for read in reads:
+            reads_at[read.request.get("at") if read.snapshot is None else read.snapshot].append(read)
+        for seq in range(self.history.last_seq + 1):
+            if seq:
+                self._apply(seq, judge_writes)
+            for read in reads_at[seq]:
+                if read.snapshot is not None:
+                    getattr(self, "_" + read.route)(read)
+                elif read.exchange.code == "invalid_request" and "extra" in read.head["detail"]:
+                    self.verdict.expect("a field is added at one snapshot", not self._fields_in_force(read), read.exchange)
+        return self.verdict
+
+    def _apply(self, seq: int, judge_writes: bool) -> None:
+        change = self.history.changes[seq]
+        if change.batch:
+            wanted = self.catalogue.apply(operations(change.batch))
+            if judge_writes:
+                got = {name: value for name, value in change.batch.json().items() if name not in ("seq", "token")}
+                self._same("missing and stale are exact", got, wanted, change.batch)
+        if change.synonyms:
+            self.catalogue.synonyms, self.catalogue.synonyms_since = change.synonyms, seq
+        if change.fields:
+            self.catalogue.added_fields = change.fields
+
+    def _same(self, promise: str, got, wanted, exchange) -> None:
+        self.verdict.expect(promise, got == wanted, exchange, lambda: _difference(got, wanted))
+
+    def _fields_in_force(self, read: Read) -> bool:
+        return all(name in self.catalogue.added_fields for name in read.request.get("filter", {}) if name in ADDED_FIELDS)
+
+    def _get(self, read: Read) -> None:
+        listing_id = read.exchange.path.partition("?")[0].rpartition("/")[2]
+        self._same("a get is exact", read.exchange.json().get("listing"), self.catalogue.listings.get(listing_id), read.exchange)
+
+    def _search(self, read: Read) -> None:
+        request, client = read.request, read.exchange.client
+        if request.get("filter", {}).keys() & ADDED_FIELDS:
+            self.verdict.expect("a field is added at one snapshot", self._fields_in_force(read), read.exchange)
+        wanted, end = answers.search(self.catalogue, request, self.cursors.get((client, request.get("after"))))
+        got = {name: value for name, value in read.exchange.json().items() if name not in ("snapshot", "token")}
+        self.cursors[client, got.get("next", "")] = end
+        self._same("a search is exact", got | {"next": "next" in got}, wanted | {"next": end is not None}, read.exchange)
+        for member in request.keys() & {"prefix", "typos", "match", "facets", "sort", "after", "newest"}:
+            self.verdict.checked[f"a search is exact: with {member}"] += 1
+
+    def _export(self, read: Read) -> None:
+        exchange, request = read.exchange, read.request
+        listings = answers.export(self.catalogue, request, self.cursors.get((exchange.client, request.get("after"))))
+        lines, got, at_cursor, longest_run = exchange.lines(), [], 0, 0
+        for line in lines:
+            if "listing" in line:
+                got.append(line["listing"])
+                longest_run = max(longest_run, len(got) - at_cursor)
+            elif "cursor" in line and 0 < len(got) <= len(listings):
+                self.cursors[exchange.client, line["cursor"]], at_cursor = answers.rank(listings[len(got) - 1]), len(got)
+        done = lines[-1].get("done", False)
+        framed = longest_run <= 1000 and (lines[-1]["count"] == len(got) if done else not exchange.whole)
+        self.verdict.expect("an export has cursors, and looks whole only if it is", framed, exchange, lines[-1])
+        if done and not request.get("filter") and "q" not in request and "exclude" not in request:
+            got = self._without_doubtful_receipts(got, exchange)
+        wanted = [answers.chosen(listing, request.get("fields")) for listing in (listings if done else listings[: len(got)])]
+        if done or "exclude" in request or "filter" in request:
+            self._same("an export is exact", got, wanted, exchange)
+            self.verdict.checked["an export is exact: listings"] += len(got)
+        for member in request.keys() & {"after", "part"}:
+            self.verdict.checked[f"an export is exact: with {member}"] += 1
+
+    def _without_doubtful_receipts(self, listings: list[dict], exchange) -> list[dict]:
+        """Each seq that no answer named must be one unanswered batch, applied once."""
+        certain = [listing for listing in listings if listing["id"] not in self.history.receipts_in_doubt]
+        applied, gaps = len(listings) - len(certain), self.history.gaps
+        self.verdict.expect("every seq is one batch", applied == len(gaps), exchange, f"{applied} applied, for the seqs {gaps}")
+        return certain
+
+    def _config(self, read: Read) -> None:
+        fields = sorted(read.exchange.json()["schema"]["fields"].keys() & ADDED_FIELDS)
+        self._same("a field is added at one snapshot", fields, self.catalogue.added_fields, read.exchange)
+
+    def _synonyms(self, read: Read) -> None:
+        got = [read.head["since"], read.exchange.json()["synonyms"]]
+        self._same("synonyms change at one snapshot", got, [self.catalogue.synonyms_since, self.catalogue.synonyms], read.exchange)

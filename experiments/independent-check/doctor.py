@@ -1,0 +1,115 @@
+#!/usr/bin/env python3
+"""Plants one violation at a time in a sound record, and exits with 1 unless the checker names each."""
+
+import argparse
+import json
+import sys
+from collections import Counter
+from dataclasses import replace
+from pathlib import Path
+
+from check import judge
+from exchange import Exchange, load, pack
+from history import History, Read
+
+
+def answering(exchange: Exchange, **members) -> Exchange:
+    return replace(exchange, packed_answer=pack(json.dumps(exchange.json() | members).encode()))
+
+
+def streaming(exchange: Exchange, lines: list[dict]) -> Exchange:
+    return replace(exchange, packed_answer=pack("".join(json.dumps(line) + "\n" for line in lines).encode()))
+
+
+def refused(exchange: Exchange, status: int, code: str) -> Exchange:
+    problem = {"status": status, "code": code, "detail": "", "retryable": status in (429, 503, 504)}
+    return replace(exchange, status=status, packed_answer=pack(json.dumps(problem).encode()))
+
+
+def plants(history: History):
+    """Yields what is planted, the promise that it breaks, a true exchange, and what takes its place."""
+
+    def read(route: str, suits) -> Read:
+        return next(each for each in reversed(history.reads) if each.route == route and each.exchange.ok and suits(each))
+
+    def later(exchange: Exchange, seconds: float) -> Exchange:
+        return replace(exchange, sent=exchange.sent + seconds, ended=exchange.ended + seconds, connection="another")
+
+    early = history.last_seq // 3
+    batches = [change.batch for _, change in sorted(history.changes.items()) if change.batch]
+    tries = [each for each in history.exchanges if each.key]
+    tries_of = Counter(each.key for each in tries)
+    once = [each for each in batches[early:] if tries_of[each.key] == 1]
+
+    true = read("get", lambda each: True).exchange
+    yield "a wrong price", "a get is exact", true, answering(true, listing=true.json()["listing"] | {"price": -1})
+    true = next(each.exchange for each in history.reads if each.exchange.code == "not_found")
+    yield "a deleted listing", "a get is exact", true, replace(answering(true, listing={"id": "p1"}), status=200)
+
+    true = read("search", lambda each: "next" not in each.head and len(each.exchange.json()["hits"]) > 3).exchange
+    hits = true.json()["hits"]
+    yield "a duplicate hit", "a search is exact", true, answering(true, hits=hits + hits[-1:])
+    yield "two hits swapped", "a search is exact", true, answering(true, hits=[hits[1], hits[0], *hits[2:]])
+    true = read("search", lambda each: each.exchange.json().get("facets", {}).get("tags")).exchange
+    facets = true.json()["facets"]
+    facets["tags"][0]["count"] += 1
+    yield "a facet one too high", "a search is exact", true, answering(true, facets=facets)
+
+    true = read("export", lambda each: "q" in each.request and len(each.exchange.lines()) > 9).exchange
+    *lines, done = true.lines()
+    yield "a gap in an export", "an export is exact", true, streaming(true, [*lines[:3], *lines[4:], done | {"count": done["count"] - 1}])
+    yield "a cut export that looks whole", "an export has cursors, and looks whole only if it is", true, streaming(true, lines[:5])
+
+    true = read("get", lambda each: "token" in each.request).exchange
+    yield "a token ignored", "a token is honoured", true, answering(true, snapshot=1)
+    true = read("get", lambda each: each.request.get("fresh") and each.snapshot < early).exchange
+    yield "a fresh read 2 s old", "fresh sees every acknowledged write", true, later(true, 2)
+    plain = read("get", lambda each: not each.request and each.snapshot < early)
+    true = plain.exchange
+    yield "a read 9 s old", "lag is bounded", true, later(true, 9)
+    yield "a read before its writes", "no read sees the future", true, later(true, -2)
+    yield "a node going back", "a node never goes back", true, answering(true, snapshot=plain.snapshot // 2)
+    pinned = read("get", lambda each: each.request.get("at", 0) > history.last_seq - 500)
+    true = pinned.exchange
+    yield "another snapshot than `at`", "at and cursors keep their snapshot", true, answering(true, snapshot=pinned.snapshot - 1)
+    yield "an early expiry", "a snapshot outlasts its lease", true, refused(true, 410, "snapshot_expired")
+    yield "a lost write", "a refusal is one that is documented", true, refused(true, 410, "write_lost")
+
+    true = once[0]
+    yield "a refused batch applied", "every seq is one batch", true, refused(true, 503, "unavailable")
+    yield "a seq given twice", "a seq is used once", true, answering(true, seq=once[1].json()["seq"])
+    yield "a batch ordered before older ones", "seqs follow real time", true, later(true, 5)
+    true = next(each for each in once if each.json().get("stale"))
+    yield "a late update applied", "missing and stale are exact", true, answering(true, stale=[])
+    firsts = set(map(id, batches))
+    true = next(each for each in tries if each.ok and id(each) not in firsts)
+    yield "a repeat applied again", "a repeat gets the first answer", true, answering(true, seq=history.last_seq)
+    true = next(each for each in tries if each.code == "key_reused")
+    yield "a key reused", "a key is not reused", true, replace(true, status=200, packed_answer=once[0].packed_answer)
+    true = next(each for each in history.exchanges if each.status == 403)
+    yield "a role ignored", "a key allows only its role", true, replace(true, status=200)
+    true = read("synonyms", lambda each: True).exchange
+    yield "old synonyms", "synonyms change at one snapshot", true, answering(true, since=0, synonyms=[])
+    true = read("config", lambda each: each.head["schema_since"]).exchange
+    yield "an old schema", "a field is added at one snapshot", true, answering(true, schema_since=0, schema={"fields": {}})
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("record", type=Path, help="a short one, since it is checked once for each plant")
+    parser.add_argument("--processes", type=int, default=2)
+    options = parser.parse_args()
+    exchanges = load(options.record)
+    verdict, history = judge(exchanges, options.processes)
+    if verdict.broken:
+        sys.exit("the record is not sound")
+    missed = 0
+    for what, promise, true, false in plants(history):
+        verdict, _ = judge([false if each is true else each for each in exchanges], options.processes)
+        missed += promise not in verdict.broken
+        print("caught" if promise in verdict.broken else "MISSED", what, list(verdict.broken), sep=": ", flush=True)
+    sys.exit(1 if missed else 0)
+
+
+if __name__ == "__main__":
+    main()

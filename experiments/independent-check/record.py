@@ -1,0 +1,91 @@
+#!/usr/bin/env python3
+"""Runs clients against a new, empty cluster with secrets, and records them until RECORD/stop exists."""
+
+import argparse
+import multiprocessing
+import random
+import subprocess
+import sys
+import threading
+import time
+from functools import partial
+from pathlib import Path
+
+import clients
+from caller import Caller, Target
+from exchange import Tape
+
+BATCH = 200
+
+
+def repeat(round_of, caller: Caller, period: float, stop: Path) -> None:
+    while not stop.exists():
+        due = time.monotonic() + period * random.uniform(0.5, 1.5)
+        round_of(caller)
+        while (left := due - time.monotonic()) > 0 and not stop.exists():
+            time.sleep(min(left, 1))
+
+
+def run_process(index: int, options: argparse.Namespace, target: Target) -> None:
+    random.seed()
+    buyer = partial(clients.buyer, listings=options.listings)
+    feed = partial(clients.feed, listings=options.listings, size=BATCH)
+    # Each client's round, the seconds between rounds, and the node that it keeps to.
+    plan = 3 * [(feed, 3 * BATCH * options.processes / options.updates, None)]
+    plan += 3 * [(clients.seller, 0.1, None), (clients.shopper, 0.2, None)]
+    plan += [(buyer, 0.03, None), (clients.repeater, 0.2, None), (clients.exporter, 2, None)]
+    for node in target.nodes[index :: options.processes]:
+        plan += [(buyer, 0.02, node), (clients.seller, 0.1, node), (clients.careless_seller, 0.05, node)]
+        plan += [(clients.watcher, 1, node)]
+    if index == 0:
+        plan += [(clients.synonym_editor, 4, None), (partial(clients.schema_editor, fields=options.fields), 45, None), (clients.intruder, 0.3, None)]
+    elif index <= 2:
+        plan += [(partial(clients.slow_exporter, listings=options.listings), 30, None)]
+    tape = Tape(options.record / f"{index}.tape")
+    threads = [
+        threading.Thread(target=repeat, args=(round_of, Caller(f"{index}.{n}", target, tape, home), period, options.record / "stop"))
+        for n, (round_of, period, home) in enumerate(plan)
+    ]
+    for thread in threads:
+        thread.start()
+    for thread in threads:
+        thread.join()
+
+
+def read_target(options: argparse.Namespace) -> Target:
+    def secrets(verb: str, *rest: str) -> str:
+        return subprocess.check_output([options.tessera, "secrets", verb, options.secrets, *rest], text=True).strip()
+
+    ca = options.record / "ca.pem"
+    ca.write_text(secrets("ca"))
+    return Target(options.nodes.split(","), str(ca), {role: secrets("key", role) for role in ("search", "export", "write", "admin")})
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("record", type=Path, help="a new directory")
+    parser.add_argument("--nodes", required=True, help="HOST:PORT,...")
+    parser.add_argument("--secrets", required=True)
+    parser.add_argument("--tessera", required=True, help="the path of bin/tessera")
+    parser.add_argument("--listings", type=int, default=60_000)
+    parser.add_argument("--updates", type=int, default=4_000, help="a second")
+    parser.add_argument("--fields", type=int, default=8, help="how many to add to the schema, up to 8")
+    parser.add_argument("--processes", type=int, default=3)
+    options = parser.parse_args()
+    options.record.mkdir(parents=True)
+    sys.setswitchinterval(0.001)
+    target = read_target(options)
+    caller = Caller("main", target, Tape(options.record / "main.tape"))
+    for first in range(0, options.listings, 2_000):
+        clients.load(caller, range(first, min(first + 2_000, options.listings)))
+    (options.record / "loaded").touch()
+    processes = [multiprocessing.Process(target=run_process, args=(n, options, target)) for n in range(options.processes)]
+    for process in processes:
+        process.start()
+    for process in processes:
+        process.join()
+    clients.auditor(caller)
+
+
+if __name__ == "__main__":
+    main()

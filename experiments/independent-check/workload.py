@@ -1,0 +1,139 @@
+"""Invents listings, operations, synonyms and queries.
+
+No word has an `s` or an `e`, so that folding plurals plays no part, and many are an edit or two apart.
+"""
+
+import random
+import time
+
+ADDED_FIELDS = [f"extra{n}" for n in range(8)]
+HOT_IDS = 400  # Of each kind: plain, versioned, and mixed.
+
+
+def misspelt(word: str, rng=random) -> str:
+    at, letter = rng.randrange(len(word) - 1), rng.choice("bdgklmnprtaiou")
+    before, after = word[:at], word[at + 1 :]
+    return rng.choice([before + after, before + letter + after, before + letter + word[at:],
+                       before + after[0] + word[at] + after[1:]])
+
+
+def _vocabulary() -> list[str]:
+    rng, words = random.Random(1), {}
+    while len(words) < 4000:
+        word = "".join(rng.choice("bdgklmnprt") + rng.choice("aiou") for _ in range(rng.randint(2, 5)))
+        for stem in (word, misspelt(word, rng)):
+            words[stem + "k"] = None
+    return list(words)
+
+
+WORDS = _vocabulary()
+
+
+def word() -> str:
+    return WORDS[int(len(WORDS) * random.random() ** 1.7)]
+
+
+def text(least: int, most: int) -> str:
+    return " ".join(word() for _ in range(random.randint(least, most)))
+
+
+VALUES = {
+    "title": lambda: text(2, 5).title(),
+    "description": lambda: text(3, 14),
+    "brand": lambda: random.choice(WORDS[500:540]),
+    "category": lambda: f"c{random.randrange(25)}",
+    "seller": lambda: f"s{random.randrange(200)}",
+    "tags": lambda: [f"t{random.randrange(30)}" for _ in range(random.randrange(4))],
+    "price": lambda: random.randrange(1, 20000) / 100,
+    "stock": lambda: random.randrange(12),
+    "popularity": lambda: random.randrange(-20, 3000) / 4,
+    "note": lambda: {"serial": random.getrandbits(70)},
+}
+
+
+def listing(listing_id: str) -> dict:
+    fields = {name: make() for name, make in VALUES.items() if random.random() < 0.93}
+    return {"id": listing_id, **fields, random.choice(ADDED_FIELDS): word()}
+
+
+def changes(listing_id: str) -> dict:
+    pool = ["price", "stock"] if random.random() < 0.75 else list(VALUES)
+    names = random.sample(pool, random.randint(1, 2))
+    return {"id": listing_id, **{name: VALUES[name]() if random.random() < 0.95 else None for name in names}}
+
+
+def hot_id() -> str:
+    return random.choice("pvm") + str(int(HOT_IDS * random.random() ** 2))
+
+
+def cold_id(listings: int) -> str:
+    return f"b{random.randrange(listings)}"
+
+
+def operation(listing_id: str) -> dict:
+    """Ids in `v` always have a version, up to 20 s late; ids in `m` have one half of the time."""
+    draw = random.random()
+    if draw < 0.27:
+        result = {"put": listing(listing_id)}
+    elif draw < 0.92:
+        result = {"patch": changes(listing_id)}
+    else:
+        result = {"delete": {"id": listing_id}}
+    if listing_id[0] == "v" or listing_id[0] == "m" and random.random() < 0.5:
+        result["version"] = int(time.time() * 2) - random.randrange(40)
+    return result
+
+
+def synonyms() -> list[dict]:
+    """Among the commonest words, which queries often have. No word is in two rules."""
+    pool = random.sample(WORDS[:60], 60)
+    rules = [{"words": [pool.pop(), pool.pop()]} for _ in range(8)]
+    rules += [{"from": pool.pop(), "to": pool.pop()} for _ in range(8)]
+    return rules + [{"from": pool.pop(), "to": pool.pop() + " " + pool.pop()} for _ in range(4)]
+
+
+def _entries(most: int) -> dict:
+    low = random.randrange(15000) / 100
+    entries = {
+        "category": [VALUES["category"]() for _ in range(8)],
+        "tags": [f"t{n}" for n in random.sample(range(30), 10)],
+        "brand": random.sample(WORDS[500:540], 12),
+        "price": {"gte": low, "lt": low + 80},
+        "stock": random.choice([{"gt": 0}, {"lte": 5}, [0, 3], {}]),
+        "popularity": {"gte": 0, "lte": 400},
+    }
+    return dict(random.sample(list(entries.items()), random.randint(0, most)))
+
+
+def query() -> dict:
+    """The members that searches and exports share."""
+    request = {"filter": _entries(2), "exclude": _entries(1) if random.random() < 0.3 else {}}
+    if random.random() < 0.2:
+        request["filter"] |= random.choice([{"seller": VALUES["seller"]()}, {"id": [hot_id() for _ in range(60)]}])
+        return request
+    words = list({word(): None for _ in range(random.choice([1, 1, 1, 2, 2, 3]))})
+    if random.random() < 0.3:
+        request["typos"] = True
+        words = [misspelt(each) if random.random() < 0.5 else each for each in words]
+    if random.random() < 0.3:
+        request["prefix"] = True
+        words[-1] = words[-1][: random.randint(3, 7)]
+    if len(words) > 1 and random.random() < 0.6:
+        request["match"] = "most"
+    if random.random() < 0.1:
+        request["synonyms"] = False
+    return request | {"q": " ".join(dict.fromkeys(words))}
+
+
+def search() -> dict:
+    request = query() | {"limit": random.choice([0, 5, 20, 20, 50, 250]), "count_up_to": random.choice([30, 1000, "all"])}
+    if random.random() < 0.4:
+        request["sort"] = random.choice(["price", "stock", "popularity"]) + random.choice([":asc", ":desc"])
+    if random.random() < 0.7:
+        request["fields"] = random.sample(list(VALUES), 2)
+    if random.random() < 0.35:
+        ranges = [{"lt": 50}, {"gte": 25, "lte": 120.5}, {"gt": 120.5}]
+        request["facets"] = random.sample(
+            ["tags", {"field": "brand", "ignore_own_filter": True}, {"field": "category"},
+             {"field": "price", "ranges": ranges, "ignore_own_filter": random.random() < 0.5}], 2)
+    return request
