@@ -155,6 +155,23 @@ class ExportTest extends ServerFixture {
   }
 
   @Test
+  void damageToWhatAnExportHasAlreadyVerifiedEndsItToo() throws IOException {
+    stock(10, 15_000);
+    var slices = new AtomicInteger();
+    service.onIndexUse =
+        () -> {
+          if (Thread.currentThread().getName().startsWith("exports")
+              && slices.incrementAndGet() == 2) {
+            service.damageNewestIndex();
+          }
+        };
+    List<JsonNode> lines = exportCut();
+    assertThat(lines.getLast().at("/error/code").stringValue()).isEqualTo("lagging");
+    assertThat(listed(lines)).isEqualTo(ids(0, listed(lines).size()));
+    assertThat(service.damage).hasSize(1);
+  }
+
+  @Test
   void exportsAreBoundedAndALeavingClientFreesItsPlace() throws IOException {
     stock(5000, 2000);
     restart(HttpLimits.DEFAULT, new ReadLimits(AMPLE, AMPLE, 1, 1, 1));

@@ -127,9 +127,18 @@ final class FakeService implements Service {
   /** Flips a bit in every 512 bytes of the newest segment's middle half. */
   synchronized void damageNewest() {
     for (long at = newestBytes.byteSize() / 4; at < newestBytes.byteSize() * 3 / 4; at += 512) {
-      newestBytes.set(
-          ValueLayout.JAVA_BYTE, at, (byte) (newestBytes.get(ValueLayout.JAVA_BYTE, at) ^ 1));
+      flip(at);
     }
+  }
+
+  /** Flips a bit near the end: past the stored listings, which have checksums of their own. */
+  synchronized void damageNewestIndex() {
+    flip(newestBytes.byteSize() - 500);
+  }
+
+  private void flip(long at) {
+    newestBytes.set(
+        ValueLayout.JAVA_BYTE, at, (byte) (newestBytes.get(ValueLayout.JAVA_BYTE, at) ^ 1));
   }
 
   void reclaimBefore(long seq) {
