@@ -72,6 +72,8 @@ class Cluster:
         tessera("cluster", "down", "--dir", directory)
         (directory / "old").mkdir()
         described = json.loads((directory / "cluster.json").read_text())
+        for entry in described["nodes"][::2]:  # These search most segments in their files, where a flipped bit is read.
+            entry["command"][entry["command"].index("--index-memory") + 1] = "8MiB"
         self.coordinators = [Server(entry, directory) for entry in described["coordinators"]]
         self.nodes = [Server(entry, directory) for entry in described["nodes"]]
 
@@ -143,6 +145,7 @@ def faults(cluster: Cluster, ranked: list[Server], node: Server) -> dict:
         "flip while running": lambda: node.flip_bits(random.choice(["segment-*", "keys-*", "log-*"])),
         "flip while down": lambda: restart([node], lambda _: node.flip_bits(random.choice(["segment-*", "log-*", "[cik]*"]))),
         "flip, then kill the primary": lambda: (ranked[1].flip_bits("[slk]*-*"), restart(ranked[:1])),
+        "flip on all nodes but one": lambda: [other.flip_bits("segment-*") for other in ranked if other is not node],
         "drain": lambda: drain(node),
         "handover": lambda: cluster.ask(node, "/v1/cluster/handover", b"{}"),
         "kill the primary and a standby": lambda: restart(ranked[:2]),
