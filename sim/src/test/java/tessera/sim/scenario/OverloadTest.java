@@ -97,7 +97,7 @@ class OverloadTest extends Scenario {
   @Test
   void aStandbyThatIsCrippledWhileWritesWaitForItIsGivenUp() {
     start(3);
-    crippleOnceAwaited(logTo(s2), 0.7, 0.2);
+    crippleOnceAwaited(logTo(s2), 0.7);
 
     outcomes.clear();
     flood(ofSeconds(3));
@@ -107,17 +107,17 @@ class OverloadTest extends Scenario {
   @Test
   void aStandbyThatIsCrippledWhileMergesWaitForItIsGivenUp() {
     start(ALL_FILES);
-    crippleOnceAwaited(filesTo(s2), FILES_SHARE, 0.4 * FILES_SHARE);
+    crippleOnceAwaited(filesTo(s2), FILES_SHARE);
   }
 
-  private void crippleOnceAwaited(Predicate<Packet> packets, double share, double crippledShare) {
+  private void crippleOnceAwaited(Predicate<Packet> packets, double share) {
     Rule slow = throttle(packets, share);
     flood(ofSeconds(8));
     assertThat(outcomes).anyMatch(each -> !(each instanceof Saved));
     assertThat(cluster.standbys()).contains(s2);
 
     slow.lift();
-    cluster.network().throttle(packets, (long) (crippledShare * bytesPerSecond));
+    cluster.network().throttle(packets, bytesPerSecond / 5);
     flood(ofSeconds(10));
     assertThat(cluster.standbys()).containsExactly(s1);
   }
@@ -129,13 +129,15 @@ class OverloadTest extends Scenario {
   private void assertStaysFresh() {
     assertThat(mostBatchesBehind).as("batches behind, at 50 a second").isLessThan(75);
     assertThat(cluster.standbys()).contains(s2);
+    assertThat(outcomes)
+        .filteredOn(each -> !(each instanceof Saved))
+        .hasSizeLessThan(outcomes.size() / 2)
+        .allMatch(each -> refusalOf(each) == Code.OVERLOADED);
   }
 
   private void assertShedsAndStaysFresh() {
     assertStaysFresh();
-    List<WriteOutcome> shed = outcomes.stream().filter(each -> !(each instanceof Saved)).toList();
-    assertThat(shed).extracting(Scenario::refusalOf).containsOnly(Code.OVERLOADED);
-    assertThat(shed).hasSizeLessThan(outcomes.size() / 2);
+    assertThat(outcomes).anyMatch(each -> !(each instanceof Saved));
   }
 
   /** Gives these packets a share of the bytes a second that the flood needs. */
