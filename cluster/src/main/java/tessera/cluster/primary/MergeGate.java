@@ -21,6 +21,14 @@ final class MergeGate {
    */
   private static final int GRACE_FACTOR = 8;
 
+  /**
+   * The first standby says nothing of another's link, so the largest offers also get the time that
+   * they take at this rate. Only a few do, or one slow replica could make merges pile up.
+   */
+  private static final long SLOW_BYTES_PER_SECOND = 8 << 20;
+
+  private static final int MOST_AWAITED_SLOWLY = 3;
+
   private static final Duration BUSY = Duration.ofSeconds(2);
 
   private final Self self;
@@ -46,7 +54,9 @@ final class MergeGate {
     waitsOvertime = false;
     offeredAt.keySet().retainAll(offers);
     deadlines.keySet().retainAll(offers);
-    return offers.stream().filter(offer -> passes(offer, patient)).toList();
+    return offers.stream()
+        .filter(offer -> passes(offer, patient) && !isAwaitedSlowly(offer, offers))
+        .toList();
   }
 
   /** Whether, at the last call, a busy standby lacked an offer whose grace was over. */
@@ -69,6 +79,14 @@ final class MergeGate {
     boolean overtime = !settled && now >= deadline && isAwaitedByBusyStandby(offer);
     waitsOvertime |= overtime;
     return !(overtime && patient) && (now >= deadline || settled);
+  }
+
+  private boolean isAwaitedSlowly(Blob offer, List<Blob> offers) {
+    long larger = offers.stream().filter(other -> other.lengthBytes() > offer.lengthBytes()).count();
+    Duration allowed = Duration.ofSeconds(offer.lengthBytes() / SLOW_BYTES_PER_SECOND);
+    return larger < MOST_AWAITED_SLOWLY
+        && !children.haveSettled(offer)
+        && !self.passed(allowed, offeredAt.getOrDefault(offer, 0L));
   }
 
   private boolean isAwaitedByBusyStandby(Blob offer) {
