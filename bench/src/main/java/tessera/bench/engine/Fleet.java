@@ -25,9 +25,10 @@ import tessera.client.Reply;
  * that node serves again, as they would behind a load balancer.
  */
 public final class Fleet implements Engine {
-  private static final int WRITE_TIMEOUT_SECONDS = 5;
+  private static final int WRITE_TIMEOUT_SECONDS = 2;
   private static final int WRITE_PATIENCE_SECONDS = 60;
   private static final int ASK_TIMEOUT_SECONDS = 1;
+  private static final int STATS_TIMEOUT_MILLIS = 900;
   private static final Executor AFTER_PAUSE =
       delayedExecutor(25, MILLISECONDS, Thread::startVirtualThread);
 
@@ -95,9 +96,15 @@ public final class Fleet implements Engine {
     return found.export(orStandIn(server), request);
   }
 
+  /** A silent node must not leave a hole in the run's seconds, just when they matter most. */
   @Override
   public Stats stats(Server server) {
-    return gone.contains(server) ? Stats.UNKNOWN : found.stats(server);
+    if (gone.contains(server)) {
+      return Stats.UNKNOWN;
+    }
+    return CompletableFuture.supplyAsync(() -> found.stats(server), Thread::startVirtualThread)
+        .completeOnTimeout(Stats.UNKNOWN, STATS_TIMEOUT_MILLIS, MILLISECONDS)
+        .join();
   }
 
   private CompletableFuture<Ack> attempt(List<Update> updates, String key) {
