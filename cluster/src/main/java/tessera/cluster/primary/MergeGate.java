@@ -82,7 +82,8 @@ final class MergeGate {
   }
 
   private boolean isAwaitedSlowly(Blob offer, List<Blob> offers) {
-    long larger = offers.stream().filter(other -> other.lengthBytes() > offer.lengthBytes()).count();
+    long larger =
+        offers.stream().filter(other -> other.lengthBytes() > offer.lengthBytes()).count();
     Duration allowed = Duration.ofSeconds(offer.lengthBytes() / SLOW_BYTES_PER_SECOND);
     return larger < MOST_AWAITED_SLOWLY
         && !children.haveSettled(offer)

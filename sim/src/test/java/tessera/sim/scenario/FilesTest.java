@@ -1,7 +1,9 @@
 package tessera.sim.scenario;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tessera.sim.cluster.Cluster.around;
 import static tessera.sim.cluster.Cluster.carrying;
@@ -10,9 +12,13 @@ import static tessera.sim.cluster.Cluster.sentBy;
 import static tessera.sim.cluster.Cluster.sentTo;
 
 import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Random;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import tessera.cluster.env.Message;
@@ -23,12 +29,15 @@ import tessera.sim.cluster.Layout;
 import tessera.sim.cluster.Machine;
 import tessera.sim.world.SimulatedNetwork.Packet;
 import tessera.store.Blob;
+import tessera.store.Limits;
 import tessera.store.Tuning;
 import tessera.store.env.Loop.Lane;
 import tessera.store.log.Edit;
 import tessera.store.log.LogId;
 import tessera.store.log.LogRecord;
 import tessera.store.log.Position;
+import tessera.store.write.WriteOutcome;
+import tessera.store.write.WriteOutcome.Saved;
 
 /** A merge's file travels ahead of its record, and no log names a file that its node lacks. */
 class FilesTest extends Scenario {
@@ -61,6 +70,29 @@ class FilesTest extends Scenario {
     p.cutPower();
     takeOver(s1);
     assertRecoversWith("batch1-0");
+  }
+
+  @Test
+  void aLargeMergeWaitsAwhileForAReplicaOnASlowLink() {
+    start(Layout.of(4).with(Limits.DEFAULT));
+    Predicate<Packet> askingForALargeFile =
+        packet -> packet.message() instanceof AskChunk ask && ask.blob().lengthBytes() > 24 << 20;
+    List<Packet> asked = watch(sentBy(r).and(askingForALargeFile));
+    drop(sentBy(r).and(askingForALargeFile));
+    Position before = p.store().last().position();
+    for (int batch = 0; asked.isEmpty(); batch++) {
+      saveLongListings(batch);
+    }
+    Optional<Blob> large = Optional.of(((AskChunk) asked.getFirst().message()).blob());
+    BooleanSupplier isLogged =
+        () -> recordsAfter(p, before).anyMatch(record -> record.needs().equals(large));
+
+    // Past the usual grace, but before r gives up on its parent.
+    cluster.runFor(ofMillis(1600));
+    assertThat(s1.store().blobs().holds(large.orElseThrow())).isTrue();
+    assertThat(isLogged.getAsBoolean()).isFalse();
+    cluster.runFor(ofSeconds(5));
+    assertThat(isLogged.getAsBoolean()).isTrue();
   }
 
   @Test
@@ -184,5 +216,26 @@ class FilesTest extends Scenario {
       }
     }
     throw cluster.stuck("no merge with a file was logged");
+  }
+
+  /** About 7 MB, once compressed. */
+  private void saveLongListings(int batch) {
+    var random = new Random(batch);
+    String body =
+        IntStream.range(0, 500)
+            .mapToObj(
+                i ->
+                    "{\"put\":{\"id\":\"long%d-%d\",\"picture\":\"%s\"}}"
+                        .formatted(batch, i, HexFormat.of().formatHex(noise(random))))
+            .collect(joining("\n"));
+    WriteOutcome outcome = cluster.await(p.call(node -> node.write(body.getBytes(UTF_8), null)));
+    assertThat(outcome).isInstanceOf(Saved.class);
+    cluster.runFor(ofMillis(200));
+  }
+
+  private static byte[] noise(Random random) {
+    byte[] bytes = new byte[14_000];
+    random.nextBytes(bytes);
+    return bytes;
   }
 }
