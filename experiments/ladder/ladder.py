@@ -1,0 +1,249 @@
+#!/usr/bin/env python3
+"""One machine's part in a run of a large cluster. Start it on every machine, with one --start.
+
+Machine 0 has the coordinators, the driver and the last leaf. Machine i has node i - 1. Nothing but
+the clock keeps them in step. report.py reads what they leave in --out.
+"""
+import argparse
+import hashlib
+import http.client
+import itertools
+import json
+import multiprocessing
+import os
+import shutil
+import signal
+import socket
+import subprocess
+import threading
+import time
+from pathlib import Path
+
+from timetable import END, FAILOVER, FLAT_OUT, LEAF_JOINS, QUIET, RESTART, STEADY, TENTH
+
+LISTINGS, UPDATES, LOAD_SECONDS = 50_000, 1_000, 12
+STEADY_SEARCHES = 200
+
+parser = argparse.ArgumentParser(description=__doc__)
+for flag in "machine", "nodes", "start", "port":
+    parser.add_argument("--" + flag, type=int, required=True)
+for flag in "home", "data", "out", "queries":
+    parser.add_argument("--" + flag, type=Path, required=True)
+parser.add_argument("--hosts", required=True, help="such as host%%d")
+parser.add_argument("--steady-only", action="store_true", help="no flat-out searches, and no faults")
+args = parser.parse_args()
+
+host = args.hosts % args.machine
+number = (args.machine - 1) % args.nodes
+coordinators = ",".join(f"{args.hosts % 0}:{args.port + 10 * i}" for i in (1, 2, 3))
+last_second = FLAT_OUT if args.steady_only else END
+running = {}
+
+
+def wait_until(second):
+    time.sleep(max(0, args.start + second - time.time()))
+
+
+def note(event, **facts):
+    with open(args.out / "events.jsonl", "a") as events:
+        print(json.dumps({"event": event, "at": round(time.time() - args.start, 2), **facts}), file=events)
+
+
+def launch(name, *command, core=None):
+    pinned = ["taskset", "-c", str(core)] if core is not None else []
+    with open(args.out / f"{name}.log", "a") as log:
+        running[name] = subprocess.Popen(
+            [*pinned, args.home / "bin/tessera", *map(str, command), "--insecure"], stdout=log, stderr=log)
+
+
+def kill(name):
+    if process := running.pop(name, None):
+        process.kill()
+        process.wait()
+
+
+def start_node():
+    launch("node", "node", "--name", f"n{number:03}", "--data", args.data / "node", "--coordinators", coordinators,
+           "--http", f"{host}:{args.port}", "--peer", f"{host}:{args.port + 1}")
+
+
+def request(machine, path, body=None, timeout=5):
+    connection = http.client.HTTPConnection(args.hosts % machine, args.port, timeout=timeout)
+    connection.request("POST" if body else "GET", path, body, {"Content-Type": "application/json"})
+    return connection.getresponse()
+
+
+def ask(machine, path, body=None, timeout=5):
+    try:
+        return json.load(request(machine, path, body, timeout))
+    except (OSError, http.client.HTTPException):
+        return {}
+
+
+def status():
+    return ask(args.machine, "/v1/status", timeout=0.8)
+
+
+def cpu_ticks(process):
+    try:
+        return sum(map(int, Path(f"/proc/{process.pid}/stat").read_text().rsplit(")")[-1].split()[11:13]))
+    except OSError:
+        return 0
+
+
+def watch(searches):
+    with open(args.out / "seconds.csv", "w", buffering=1) as seconds:
+        while True:
+            time.sleep(1 - time.time() % 1)
+            second = round(time.time() - args.start)
+            links = [line.split(":") for line in Path("/proc/net/dev").read_text().splitlines()[2:]]
+            sent = next((int(c.split()[8]) for name, c in links if name.strip().startswith(("mesh", "tun"))), 0)
+            sockets = Path("/proc/net/sockstat").read_text().split("alloc ")[1].split()[0]
+            processes = dict(running)
+            ticks = [cpu_ticks(processes[name]) if name in processes else 0 for name in ("node", "c1", "c2", "c3")]
+            node = status()
+            print(second, *ticks, sent // 1000, sockets, *searches, node.get("role", "-")[0],
+                  int(node.get("serving", 0)), node.get("lag_ms") or 0, node.get("oldest_snapshot", 0),
+                  sep=",", file=seconds)
+
+
+def shop(counts):
+    """Searches this machine's node, at a steady rate and then with four requests in flight."""
+    template = "POST /v1/search HTTP/1.1\r\nHost: %s\r\nContent-Type: application/json\r\nContent-Length: %d\r\n\r\n%s"
+    lines = args.queries.read_text().splitlines()
+    queries = itertools.cycle((template % (host, len(line), line)).encode() for line in lines)
+    wait_until(LEAF_JOINS)
+    streams = []
+    while (second := time.time() - args.start) < min(QUIET, last_second):
+        try:
+            streams = streams or [socket.create_connection((host, args.port)).makefile("rwb") for _ in range(4)]
+            for stream in streams:
+                stream.write(next(queries))
+                stream.flush()
+            for stream in streams:
+                served, length = b" 200 " in stream.readline(), 0
+                while header := stream.readline().strip().lower():
+                    length = int(header[15:]) if header.startswith(b"content-length:") else length
+                stream.read(length)
+                counts[0 if served else 1] += 1
+        except OSError:
+            return
+        if not FLAT_OUT <= second < FAILOVER - 5:
+            time.sleep(-time.time() % (len(streams) / STEADY_SEARCHES))
+
+
+def note_contents(event):
+    """An export and 200 searches, which must be the same on every node."""
+    digest = hashlib.sha256()
+    try:
+        for line in request(args.machine, "/v1/export", "{}", timeout=20):
+            digest.update(line if line.startswith((b'{"listing"', b'{"done"')) else b"")
+    except (OSError, http.client.HTTPException) as failure:
+        return note(event, failure=repr(failure))
+    for query in args.queries.read_text().splitlines()[:200]:
+        answer = ask(args.machine, "/v1/search", query)
+        digest.update(json.dumps([answer.get(member) for member in ("hits", "total", "facets")]).encode())
+    node = status()
+    note(event, digest=digest.hexdigest()[:16], snapshot=node.get("snapshot"), listings=node.get("listings"))
+
+
+def drive():
+    while time.time() < args.start + LEAF_JOINS + 20:
+        nodes = ask(1, "/v1/cluster", timeout=10).get("nodes", [])
+        if sum(node["serving"] for node in nodes) == args.nodes - 1:
+            break
+        time.sleep(1)
+    wait_until(20)
+    seconds = int(args.start + min(QUIET, last_second) - time.time()) - LOAD_SECONDS
+    with subprocess.Popen(
+            [args.home / "bin/tessera-bench", "run", f"--to={args.hosts % 1}:{args.port}", f"--out={args.out}",
+             f"--listings={LISTINGS}", f"--updates={UPDATES}", "--batch=20", "--searches=500", "--warm-up=0s",
+             f"--duration={seconds}s"], stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True) as driver:
+        running["driver"] = driver
+        for line in driver.stdout:
+            note("driver", line=line.rstrip())
+
+
+def pause_leaf():
+    """The driver does not know of this node, which joins late."""
+    wait_until(LEAF_JOINS + 5)
+    start_node()
+    wait_until(STEADY + 5)
+    while not status().get("serving"):
+        time.sleep(0.2)
+    export = request(0, "/v1/export", "{}", timeout=20)
+    note("export", first=export.readline().decode()[:200])
+    time.sleep(2)
+    running["node"].send_signal(signal.SIGSTOP)
+    note("paused")
+    time.sleep(25)
+    running["node"].send_signal(signal.SIGCONT)
+    time.sleep(2)
+    try:
+        note("export ended", last=export.read().splitlines()[-1].decode()[:300])
+    except (OSError, http.client.HTTPException) as failure:
+        note("export ended", failure=repr(failure), last=repr(getattr(failure, "partial", b"")[-300:]))
+
+
+def host_the_rest():
+    for i in 1, 2, 3:
+        launch(f"c{i}", "coordinator", "--id", i, "--ensemble", coordinators, "--data", args.data / f"c{i}", "--new",
+               core=i)
+    launch("init", "init", "--coordinators", coordinators)
+    wait_until(5)
+    threading.Thread(target=drive, daemon=True).start()
+    if not args.steady_only:
+        threading.Thread(target=pause_leaf, daemon=True).start()
+
+
+def host_a_node():
+    if number >= 2:
+        wait_until(0)
+    start_node()
+    while number == 0 and status().get("role") != "primary" and time.time() < args.start + 20:
+        ask(args.machine, "/v1/cluster/handover", '{"successor": "n000"}')
+        time.sleep(0.5)
+    if args.steady_only:
+        return
+    wait_until(FAILOVER - 2)
+    leads = status().get("role") == "primary"
+    if leads or number % 10 == 4:
+        wait_until(FAILOVER if leads else TENTH)
+        kill("node")
+        note("killed")
+
+
+def restart():
+    wait_until(RESTART - 6)
+    if "node" in running and number % 10 == 5:
+        note_contents("before")
+    wait_until(RESTART)
+    kill("node")
+    start_node()
+    while not status().get("serving") and time.time() < args.start + RESTART + 90:
+        time.sleep(0.5)
+    note("serving again")
+    wait_until(END - 10)
+    note_contents("after")
+
+
+def main():
+    shutil.rmtree(args.data, ignore_errors=True)
+    args.out.mkdir(parents=True)
+    (args.out / "start").write_text(str(args.start))
+    searches = multiprocessing.RawArray("q", 2)
+    if 0 < number < args.nodes - 1:
+        multiprocessing.Process(target=shop, args=[searches], daemon=True).start()
+    threading.Thread(target=watch, args=[searches], daemon=True).start()
+    try:
+        host_the_rest() if args.machine == 0 else host_a_node()
+        if not args.steady_only:
+            restart()
+        wait_until(last_second + (15 if args.steady_only else 0))
+    finally:
+        for name in list(running):
+            kill(name)
+
+
+if args.machine < args.nodes:
+    main()
