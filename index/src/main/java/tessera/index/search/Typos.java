@@ -1,13 +1,14 @@
 package tessera.index.search;
 
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
+import tessera.index.segment.KnownWords;
 import tessera.index.segment.Lexicon;
 import tessera.index.segment.Segment;
 import tessera.index.segment.Term;
@@ -23,11 +24,17 @@ import tessera.index.text.QueryWord;
  * <p>It makes every possible last edit and looks the result up by its hash, where a miss costs a
  * hundredth of a seek in the sorted words. One edit gives a few hundred results. Two would give a
  * hundred thousand, so there it goes on only from starts that the segment has.
+ *
+ * <p>That is done once for all the segments that {@link KnownWords} covers, and once for each
+ * other.
  */
 final class Typos {
   private static final int ONE_EDIT_FROM = 5;
   private static final int TWO_EDITS_FROM = 9;
   private static final int MAX_LETTERS = 40;
+
+  /** What is true of a segment's words is true for every search, so the process has one. */
+  private static final KnownWords KNOWN = new KnownWords();
 
   /**
    * What is left of the typed word.
@@ -42,10 +49,8 @@ final class Typos {
   private final Start root = new Start("");
   private final TermSieve sieve = new TermSieve();
 
-  /** Several edits may lead to one word, which then has one term. */
-  private final Map<String, Term> guessed = new HashMap<>();
-
-  private final List<Term> guesses = new ArrayList<>();
+  private final KnownWords.View known = KNOWN.view();
+  private @Nullable List<Term> knownGuesses;
 
   Typos(QueryWord word) {
     exact = word.word();
@@ -67,11 +72,23 @@ final class Typos {
 
   /** The terms of all such words that the segment has, and of a few that it lacks. */
   List<Term> likelyIn(Segment segment) {
-    if (twoEdits || guesses.isEmpty()) {
-      guesses.clear();
-      root.visit(twoEdits ? new Lexicon(segment) : null, 0);
+    if (known.covers(segment)) {
+      if (knownGuesses == null) {
+        knownGuesses = known.sift(guesses(known::mayHaveStart)).stream().distinct().toList();
+      }
+      return sieve.sift(segment, knownGuesses);
     }
+    List<Term> guesses = guesses(twoEdits ? new Lexicon(segment)::skipToStart : _ -> true);
+    // Learning a word costs about as much as sifting a guess.
+    KNOWN.learn(segment, guesses.size());
     return sieve.sift(segment, guesses).stream().distinct().toList();
+  }
+
+  /** The test is asked in order of the starts' UTF-8, and may pass starts that no word has. */
+  private List<Term> guesses(Predicate<BytesRef> isStart) {
+    List<Term> guesses = new ArrayList<>();
+    root.visit(isStart, 0, guesses);
+    return guesses;
   }
 
   /** A node in the trie of what the intended word may start with. It grows as it is visited. */
@@ -101,13 +118,10 @@ final class Typos {
       }
     }
 
-    /**
-     * @param words not yet past this start; null to try every guess
-     * @param known how much of the start before this one some word has
-     */
-    void visit(@Nullable Lexicon words, int known) {
-      boolean exists = words == null || (known >= text.length() - 1 && words.skipToStart(utf8));
-      if (!exists && known < settledLength) {
+    /** Some word has {@code found} letters of the start before this one. */
+    void visit(Predicate<BytesRef> isStart, int found, List<Term> guesses) {
+      boolean exists = found >= text.length() - 1 && isStart.test(utf8);
+      if (!exists && found < settledLength) {
         return;
       }
       if (longer == null) {
@@ -116,7 +130,7 @@ final class Typos {
       }
       guesses.addAll(lastEdits);
       for (Start start : longer) {
-        start.visit(words, exists ? text.length() : known);
+        start.visit(isStart, exists ? text.length() : found, guesses);
       }
     }
 
@@ -148,7 +162,7 @@ final class Typos {
           ending -> {
             String word = Plurals.fold(text.concat(ending));
             if (!word.equals(exact)) {
-              made.add(guessed.computeIfAbsent(word, _ -> Term.word(new BytesRef(word))));
+              made.add(Term.word(new BytesRef(word)));
             }
           };
       for (Rest rest : rests) {

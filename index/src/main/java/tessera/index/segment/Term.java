@@ -2,6 +2,7 @@ package tessera.index.segment;
 
 import java.util.Arrays;
 import org.apache.lucene.util.BytesRef;
+import org.jspecify.annotations.Nullable;
 import tessera.index.schema.Field;
 import tessera.index.schema.FieldType;
 
@@ -57,6 +58,16 @@ public final class Term {
 
   static boolean isStart(BytesRef key) {
     return key.bytes[key.offset + key.length - 1] == AND_MORE;
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof Term term && Arrays.equals(key, term.key);
+  }
+
+  @Override
+  public int hashCode() {
+    return hash;
   }
 
   byte[] key() {
