@@ -16,7 +16,7 @@ import tessera.index.segment.Term;
 /**
  * The positions of one segment that have a {@link Sought} word: a union of any number of lists.
  * Most completions have tiny ones, which are read once into a pool. The others are read only where
- * asked.
+ * asked. Completions are not even looked for until a position is, or until {@link #gather}.
  */
 final class Holders implements Clause {
   /** Reading a member costs about this much less than probing for one. */
@@ -47,6 +47,9 @@ final class Holders implements Clause {
     /** As {@link Lexicon#gather} fills it. */
     private final IntsRefBuilder pool = new IntsRefBuilder();
 
+    /** A start whose words are yet to be added. */
+    private @Nullable BytesRef ungathered;
+
     private long listed;
     private boolean hasHeadline;
     private boolean hasStartList;
@@ -64,8 +67,7 @@ final class Holders implements Clause {
     void addCompletions(BytesRef start) {
       Postings all = segment.postings(Term.start(start));
       if (all == null) {
-        new Lexicon(segment).gather(start, pool, this::add);
-        hasHeadline |= pool.length() > 0;
+        ungathered = start;
       } else {
         add(all);
         hasStartList = true;
@@ -87,6 +89,14 @@ final class Holders implements Clause {
       return new Holders(this);
     }
 
+    private void gather() {
+      if (ungathered != null) {
+        new Lexicon(segment).gather(ungathered, pool, this::add);
+        hasHeadline |= pool.length() > 0;
+        ungathered = null;
+      }
+    }
+
     private void add(Source source) {
       sources.add(source);
       listed += source.list().size();
@@ -97,14 +107,25 @@ final class Holders implements Clause {
   private final Builder parts;
   private final List<Source> sources;
   private final int segmentSize;
-  private final int size;
   private boolean warm;
 
   private Holders(Builder parts) {
     this.parts = parts;
     sources = parts.sources;
     segmentSize = parts.segment.size();
-    size = (int) Math.min(segmentSize, parts.listed + parts.pool.length());
+  }
+
+  /** Finds the completions now, after which {@link #size} is a fair guide for a plan. */
+  void gather() {
+    parts.gather();
+  }
+
+  static boolean areGathered(List<Holders> words) {
+    return words.isEmpty() || words.stream().allMatch(Holders::isGathered);
+  }
+
+  private boolean isGathered() {
+    return parts.ungathered == null;
   }
 
   Builder toBuilder() {
@@ -113,6 +134,7 @@ final class Holders implements Clause {
     copy.pool.copyInts(parts.pool.get());
     copy.hasHeadline = parts.hasHeadline;
     copy.hasStartList = parts.hasStartList;
+    copy.ungathered = parts.ungathered;
     return copy;
   }
 
@@ -126,17 +148,19 @@ final class Holders implements Clause {
   }
 
   boolean isEmpty() {
-    return size == 0;
+    return size() == 0;
   }
 
   /** False if no member has the word in a headline field. */
   boolean mayHaveHeadline() {
-    return parts.hasHeadline;
+    return parts.hasHeadline || !isGathered();
   }
 
   @Override
   public int size() {
-    return size;
+    return isGathered()
+        ? (int) Math.min(segmentSize, parts.listed + parts.pool.length())
+        : segmentSize;
   }
 
   @Override
@@ -152,12 +176,17 @@ final class Holders implements Clause {
   /** Reads every list up to one horizon, which is drawn in whenever more turn up than fit. */
   @Override
   public int read(int from, int to, int want, Batch batch) {
+    gather();
+    if (isEmpty()) {
+      batch.count = 0;
+      return to;
+    }
     if (isOneList()) {
       return new Listed(sources.getFirst().list()).read(from, to, want, batch);
     }
     // Visiting a list has a cost of its own, so ask for a member or two of each.
     long expected = Math.min(Math.max(want, 2L * sources.size()), Batch.CAPACITY * 3 / 4);
-    int horizon = (int) Math.min(to, from + expected * segmentSize / size);
+    int horizon = (int) Math.min(to, from + expected * segmentSize / size());
     warm();
     IntsRefBuilder found = batch.aside().gathered;
     found.clear();
@@ -194,11 +223,15 @@ final class Holders implements Clause {
   }
 
   private boolean isOneSource() {
-    return sources.size() == 1 && parts.pool.length() == 0;
+    return sources.size() == 1 && parts.pool.length() == 0 && isGathered();
   }
 
   private int keep(int[] positions, int count, boolean inHeadline) {
-    if (count == 0 || size == 0) {
+    if (count == 0) {
+      return 0;
+    }
+    gather();
+    if (isEmpty()) {
       return 0;
     }
     if (isOneSource()) {

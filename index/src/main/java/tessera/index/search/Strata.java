@@ -136,7 +136,12 @@ final class Strata {
     long found = first.count((long) quota, batch);
     if (found > quota) {
       double share = first.knownShare() * quota / (double) found;
-      exact.forEach(part -> part.survey(share, (int) wanted, batch));
+      for (Matches part : exact) {
+        // One that has yet to look for its completions may never have to.
+        if (Holders.areGathered(part.plan.unions())) {
+          part.survey(share, (int) wanted, batch);
+        }
+      }
     }
   }
 

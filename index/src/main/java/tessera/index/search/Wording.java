@@ -24,6 +24,11 @@ final class Wording {
    */
   record Demand(List<Holders> words, List<Sieve> sieves) {}
 
+  /**
+   * The words that the segment may have, rarest first: their places in the query, and who has them.
+   */
+  private record Present(List<Integer> numbers, List<Holders> holders) {}
+
   // A grade's parts. Each is more than all that a query can add up to in the parts before it.
   private static final int OUTSIDE_HEADLINE = 1 << 13;
   private static final int TYPO = 1 << 20;
@@ -33,11 +38,19 @@ final class Wording {
   private static final int HEADLINE_SHIFT = 16;
   private static final int EXACT_SHIFT = 24;
 
+  /**
+   * With no more candidates than this, a plan need not know how many listings have a start. Often
+   * none is left to try for it, or the page is full before the segment's turn comes.
+   */
+  private static final int MAX_TRIED_BLINDLY = 16_384;
+
   final LiveSegment live;
   private final List<Sought> words;
   private final Batch batch;
   private final @Nullable Holders[] exact;
   private final @Nullable Holders[] loose;
+  private final int allLetters;
+  private @Nullable Present present;
 
   Wording(LiveSegment live, List<Sought> words, Batch batch) {
     this.live = live;
@@ -45,15 +58,25 @@ final class Wording {
     this.batch = batch;
     exact = new Holders[words.size()];
     loose = new Holders[words.size()];
+    int letters = 0;
+    for (Sought word : words) {
+      letters += word.letters();
+    }
+    allLetters = letters;
   }
 
   /** Every word, with no typo; null if a word is not here. An unfinished word comes last. */
   @Nullable Demand allExactly() {
     List<Holders> all = new ArrayList<>(words.size());
+    int fewest = live.segment().size();
     for (int word = 0; word < words.size(); word++) {
+      if (fewest > MAX_TRIED_BLINDLY) {
+        exact(word).gather();
+      }
       if (exact(word).isEmpty()) {
         return null;
       }
+      fewest = Math.min(fewest, exact(word).size());
       all.add(exact(word));
     }
     return new Demand(all, List.of());
@@ -64,21 +87,15 @@ final class Wording {
    * just so many words. With none lacking, those that {@link #allExactly} finds are left out.
    */
   void near(int missing, BiConsumer<Demand, Integer> demands) {
-    List<Integer> present = new ArrayList<>(words.size());
-    for (int word = 0; word < words.size(); word++) {
-      if (!loose(word).isEmpty()) {
-        present.add(word);
-      } else if (word + 1 - present.size() > missing) {
-        return;
-      }
+    if (!lacksAtMost(missing)) {
+      return;
     }
-    present.sort(Comparator.comparingInt(word -> loose(word).size()));
     if (missing > 0) {
-      lacking(missing, present, demands);
+      lacking(missing, demands);
     } else if (!Arrays.equals(exact, loose)) {
       Demand exactly = allExactly();
       List<Sieve> inexact = exactly == null ? List.of() : List.of(notAll(exactly.words()));
-      demands.accept(new Demand(holders(present), inexact), TYPO | headlineGrade(present));
+      demands.accept(new Demand(present().holders, inexact), TYPO | leastGrade(0, words.size()));
     }
   }
 
@@ -98,7 +115,7 @@ final class Wording {
       }
     }
     int held = words.size() - missing;
-    int letters = missing > 0 ? allLetters() : 0;
+    int letters = missing > 0 ? allLetters : 0;
     for (int i = 0; i < batch.count; i++) {
       int score = aside.scores[i];
       aside.scores[i] =
@@ -110,24 +127,46 @@ final class Wording {
   }
 
   /** One demand for each word that may be a listing's rarest, so that each is led by one word. */
-  private void lacking(int missing, List<Integer> present, BiConsumer<Demand, Integer> demands) {
+  private void lacking(int missing, BiConsumer<Demand, Integer> demands) {
+    List<Holders> all = present().holders;
     int held = words.size() - missing;
-    for (int lead = 0; lead + held <= present.size(); lead++) {
-      List<Integer> later = present.subList(lead + 1, present.size());
-      boolean needsAll = later.size() == held - 1;
-      List<Integer> required = present.subList(lead, needsAll ? present.size() : lead + 1);
+    for (int lead = 0; lead + held <= all.size(); lead++) {
+      boolean needsAll = lead + held == all.size();
+      int endOfRequired = needsAll ? all.size() : lead + 1;
       List<Sieve> sieves = new ArrayList<>(2);
       if (!needsAll) {
-        sieves.add(new Quorum(holders(later), held - 1, batch.aside()));
+        sieves.add(new Quorum(all.subList(lead + 1, all.size()), held - 1, batch.aside()));
       }
       if (lead > 0) {
-        sieves.add(new Quorum(holders(present.subList(0, lead)), 0, batch.aside()));
+        sieves.add(new Quorum(all.subList(0, lead), 0, batch.aside()));
       }
-      int letters = words.get(present.get(lead)).letters() + mostLetters(later, held - 1);
-      int grade = missing * MISSING_WORD + headlineGrade(required) + allLetters() - letters;
-      boolean needsTypo = required.stream().anyMatch(word -> exact(word).isEmpty());
-      demands.accept(new Demand(holders(required), sieves), grade + (needsTypo ? TYPO : 0));
+      int lettersMissing = allLetters - mostLetters(lead, held);
+      demands.accept(
+          new Demand(all.subList(lead, endOfRequired), sieves),
+          missing * MISSING_WORD + leastGrade(lead, endOfRequired) + lettersMissing);
     }
+  }
+
+  private boolean lacksAtMost(int missing) {
+    int absent = 0;
+    for (int word = 0; word < words.size() && absent <= missing; word++) {
+      absent += loose(word).isEmpty() ? 1 : 0;
+    }
+    return absent <= missing;
+  }
+
+  private Present present() {
+    if (present == null) {
+      List<Integer> numbers = new ArrayList<>(words.size());
+      for (int word = 0; word < words.size(); word++) {
+        if (!loose(word).isEmpty()) {
+          numbers.add(word);
+        }
+      }
+      numbers.sort(Comparator.comparingInt(word -> loose(word).size()));
+      present = new Present(numbers, numbers.stream().map(this::loose).toList());
+    }
+    return present;
   }
 
   private Sieve notAll(List<Holders> all) {
@@ -135,22 +174,28 @@ final class Wording {
     return (positions, count) -> batch.keepRejected(hasAll, positions, count);
   }
 
-  private int headlineGrade(List<Integer> required) {
-    return (int) required.stream().filter(word -> !loose(word).mayHaveHeadline()).count()
-        * OUTSIDE_HEADLINE;
+  /** What having a range of the present words is sure to add to a grade. */
+  private int leastGrade(int from, int to) {
+    int typo = 0;
+    int outside = 0;
+    for (int i = from; i < to; i++) {
+      int word = present().numbers.get(i);
+      typo |= exact(word).isEmpty() ? TYPO : 0;
+      outside += loose(word).mayHaveHeadline() ? 0 : OUTSIDE_HEADLINE;
+    }
+    return typo + outside;
   }
 
-  private int mostLetters(List<Integer> among, int count) {
-    int[] letters = among.stream().mapToInt(word -> words.get(word).letters()).sorted().toArray();
-    return Arrays.stream(letters, letters.length - count, letters.length).sum();
-  }
-
-  private int allLetters() {
-    return words.stream().mapToInt(Sought::letters).sum();
-  }
-
-  private List<Holders> holders(List<Integer> chosen) {
-    return chosen.stream().map(this::loose).toList();
+  /** In so many of the present words: one, and others that follow it. */
+  private int mostLetters(int first, int count) {
+    int[] letters = new int[present().numbers.size() - first];
+    Arrays.setAll(letters, i -> words.get(present().numbers.get(first + i)).letters());
+    Arrays.sort(letters, 1, letters.length);
+    int sum = letters[0];
+    for (int i = 1; i < count; i++) {
+      sum += letters[letters.length - i];
+    }
+    return sum;
   }
 
   private Holders exact(int word) {

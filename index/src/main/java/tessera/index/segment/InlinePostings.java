@@ -33,12 +33,17 @@ final class InlinePostings extends Postings {
 
   static InlinePostings open(Varints.Reader reader, long endOffset) {
     int[] postings = new int[MAX_SIZE];
-    int size = 0;
-    for (int base = 0; reader.offset() < endOffset; size++) {
-      postings[size] = base + reader.nextInt();
-      base = PostingList.posting(PostingList.positionOf(postings[size]), 0);
+    return new InlinePostings(postings, read(reader, endOffset, postings, 0));
+  }
+
+  /** Writes the postings from one index of an array on, and returns the index after the last. */
+  static int read(Varints.Reader reader, long endOffset, int[] postings, int first) {
+    int next = first;
+    for (int base = 0; reader.offset() < endOffset; next++) {
+      postings[next] = base + reader.nextInt();
+      base = PostingList.posting(PostingList.positionOf(postings[next]), 0);
     }
-    return new InlinePostings(postings, size);
+    return next;
   }
 
   @Override

@@ -46,18 +46,24 @@ public final class Lexicon {
   /**
    * Takes the lists of all the words with a start, as {@link #skipToStart} finds them. Most are so
    * short that just their members are added to a pool, each as its position times two, plus one if
-   * the word is in a headline field there.
+   * the word is in a headline field there. This ends the walk.
    */
   public void gather(BytesRef start, IntsRefBuilder pool, Consumer<Postings> longer) {
-    for (skipToStart(start); hasSoughtStart(); next()) {
-      Postings list = cursor.postings();
-      if (list.size() > MAX_POOLED) {
-        longer.accept(list);
-      } else {
-        int count = list.decodePostings(0, postings);
-        for (int i = 0; i < count; i++) {
-          pool.append(postings[i]);
-        }
+    for (boolean more = skipToStart(start); more; more = cursor.nextWithStart(sought)) {
+      if (!cursor.appendIfInline(pool)) {
+        take(cursor.postings(), pool, longer);
+      }
+    }
+    ended = true;
+  }
+
+  private void take(Postings list, IntsRefBuilder pool, Consumer<Postings> longer) {
+    if (list.size() > MAX_POOLED) {
+      longer.accept(list);
+    } else {
+      int count = list.decodePostings(0, postings);
+      for (int i = 0; i < count; i++) {
+        pool.append(postings[i]);
       }
     }
   }

@@ -3,6 +3,7 @@ package tessera.index.segment;
 import java.util.Objects;
 import org.apache.lucene.util.BitUtil;
 import org.apache.lucene.util.BytesRefBuilder;
+import org.apache.lucene.util.IntsRefBuilder;
 import org.jspecify.annotations.Nullable;
 
 /** The sorted terms of a segment, as {@link TermDictionaryWriter} lays them out. */
@@ -126,6 +127,34 @@ final class TermDictionary {
       payloadOffset = reader.offset();
       if ((tag & TermDictionaryWriter.SINGLE) == 0) {
         reader.seek(payloadOffset + (tag >>> TermDictionaryWriter.LENGTH_SHIFT));
+      }
+      return true;
+    }
+
+    /** From a key that has this start, moves on if there is a next, and says whether it has too. */
+    boolean nextWithStart(BytesRefBuilder start) {
+      if (!next()) {
+        return false;
+      }
+      // Only a block's first key is written whole where it could have shared.
+      int length = start.length();
+      return sharedLength >= length
+          || (sharedLength == 0
+              && restLength >= length
+              && context.bytes().commonPrefix(restOffset, start.bytes(), 0, length) == length);
+    }
+
+    /** Appends the term's postings and returns true, if they stand in its entry. */
+    boolean appendIfInline(IntsRefBuilder postings) {
+      if ((tag & TermDictionaryWriter.SINGLE) != 0) {
+        postings.append((int) (tag >>> 1));
+      } else if ((tag & TermDictionaryWriter.EXTERNAL) == 0) {
+        long end = reader.offset();
+        reader.seek(payloadOffset);
+        postings.grow(postings.length() + InlinePostings.MAX_SIZE);
+        postings.setLength(InlinePostings.read(reader, end, postings.ints(), postings.length()));
+      } else {
+        return false;
       }
       return true;
     }
