@@ -39,6 +39,17 @@ public final class CompareCommand implements Callable<Integer> {
   @Option(names = "--against-java-options", description = "For the peer's servers.")
   String peerJavaOptions = "";
 
+  @Option(
+      names = "--against-prefixes",
+      paramLabel = "LETTERS",
+      description = "Have OpenSearch index the starts of words, up to so long.")
+  int prefixLetters;
+
+  @Option(
+      names = "--against-alone",
+      description = "Give OpenSearch no replica, to save disk. Its primary takes the searches.")
+  boolean alone;
+
   @Option(names = "--runs", description = "Of each.")
   int rounds = 3;
 
@@ -67,7 +78,8 @@ public final class CompareCommand implements Callable<Integer> {
     return (http, site) ->
         switch (peer) {
           case OPENSEARCH ->
-              OpenSearchEngine.start(http, site, Rig.HOME, rig.replicas, peerJavaOptions);
+              OpenSearchEngine.start(
+                  http, site, Rig.HOME, alone ? 0 : rig.replicas, prefixLetters, peerJavaOptions);
           case LUCENE -> LuceneEngine.start(http, site, Rig.HOME, peerJavaOptions);
         };
   }

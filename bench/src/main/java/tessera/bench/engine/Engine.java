@@ -4,6 +4,7 @@ import static java.lang.Double.NaN;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -79,6 +80,11 @@ public interface Engine {
   Scan export(Server server, String request) throws IOException;
 
   Stats stats(Server server);
+
+  /** Puts rules in force. An engine that has them from its start gives no acknowledgement. */
+  default Optional<Ack> setSynonyms(JsonNode rules) {
+    return Optional.empty();
+  }
 
   /** Called once the catalogue is in, for engines that load it under other settings. */
   default void loaded() {}

@@ -13,15 +13,23 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import tessera.bench.http.Http;
 import tessera.bench.http.Request;
+import tessera.bench.workload.Workload;
 import tessera.client.Reply;
 import tessera.verify.oracle.Json;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ArrayNode;
 
 /** OpenSearch with one shard and segment replication, a node for each copy. */
 public record OpenSearchEngine(Http http, Server primary, List<Server> replicas) implements Engine {
   static final String INDEX = "/listings";
 
-  public static Engine start(Http http, Site site, Path checkout, int replicas, String javaOptions)
+  /**
+   * Starts a new cluster.
+   *
+   * @param prefixLetters starts of words up to so long are indexed as terms; 0 for none
+   */
+  public static Engine start(
+      Http http, Site site, Path checkout, int replicas, int prefixLetters, String javaOptions)
       throws IOException, InterruptedException {
     int firstPort = site.ports(2 * (replicas + 1));
     List<Server> nodes = new ArrayList<>();
@@ -44,15 +52,31 @@ public record OpenSearchEngine(Http http, Server primary, List<Server> replicas)
     var engine = new OpenSearchEngine(http, nodes.getFirst(), nodes.subList(1, nodes.size()));
     site.await("the nodes to join", () -> engine.isHealthy("wait_for_nodes=" + nodes.size()));
     // The primary is placed by making it alone, on the node that the index names.
-    try (InputStream index = OpenSearchEngine.class.getResourceAsStream("opensearch-index.json")) {
-      engine.put(INDEX, new String(requireNonNull(index).readAllBytes(), UTF_8));
-    }
+    engine.put(INDEX, index(prefixLetters).toString());
     engine.put(
         INDEX + "/_settings",
         "{\"index.routing.allocation.require._name\":null,\"index.number_of_replicas\":%d}"
             .formatted(replicas));
     site.await("the replicas to start", () -> engine.isHealthy("wait_for_status=green"));
     return engine;
+  }
+
+  private static JsonNode index(int prefixLetters) throws IOException {
+    JsonNode index;
+    try (InputStream file = OpenSearchEngine.class.getResourceAsStream("opensearch-index.json")) {
+      index = Json.parse(new String(requireNonNull(file).readAllBytes(), UTF_8));
+    }
+    ArrayNode rules = index.withArray("/settings/analysis/filter/rules/synonyms");
+    Workload.synonyms().forEach(words -> rules.add(String.join(",", words)));
+    if (prefixLetters > 0) {
+      for (String field : List.of("head", "all")) {
+        index
+            .withObject("/mappings/properties/" + field + "/index_prefixes")
+            .put("min_chars", 1)
+            .put("max_chars", prefixLetters);
+      }
+    }
+    return index;
   }
 
   private boolean isHealthy(String condition) {

@@ -55,6 +55,9 @@ record OpenSearchQuery(JsonNode search) {
     ObjectNode match =
         clause.putObject(search.has("prefix") ? "match_bool_prefix" : "match").putObject(field);
     match.put("operator", isScored() ? "or" : "and").set("query", search.get("q"));
+    if (search.has("synonyms")) {
+      match.put("analyzer", "synonyms");
+    }
     if (search.has("typos")) {
       match.put("fuzziness", "AUTO:5,9");
       if (!isScored()) {

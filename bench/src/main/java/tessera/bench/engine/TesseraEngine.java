@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import tessera.bench.cluster.Security;
@@ -130,6 +131,12 @@ public record TesseraEngine(
       request = new Request("POST", "/v1/writes", body, idempotencyKey);
     }
     return http.send(primary.http(), request).thenApply(TesseraEngine::ack);
+  }
+
+  @Override
+  public Optional<Ack> setSynonyms(JsonNode rules) {
+    Request change = new Request("PUT", "/v1/config/synonyms", "{\"synonyms\":" + rules + "}");
+    return Optional.of(ack(http.call(primary.http(), change)));
   }
 
   private static Ack ack(Reply reply) {

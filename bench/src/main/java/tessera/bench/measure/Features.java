@@ -13,6 +13,8 @@ import tessera.bench.workload.Workload;
  * OpenSearchQuery} any member that is new to it. In these bodies, ' stands for ".
  */
 final class Features {
+  static final String SYNONYMS = "synonyms";
+
   private static final int IN_FLIGHT = 64;
   private static final String SHOWN = "'fields':['id','title','price','stock']";
 
@@ -33,6 +35,8 @@ final class Features {
     Typist.searches().forEach((name, members) -> all.add(typed(name, members)));
     all.add(new Feature.Export("export", "{}"));
     all.add(new Feature.Export("export-filtered", json("'q':'gada','filter':{'stock':{'gt':0}}")));
+    // The rules stay once they are set, so this comes last.
+    all.add(typed(SYNONYMS, Typist::withSynonyms));
     return all;
   }
 
@@ -85,7 +89,10 @@ final class Features {
         page("facets-of-all", d -> aWord(d) + facets + ",'count_up_to':'all'").heavy());
   }
 
-  /** OpenSearch has its own order for near matches, and counts other matches for a facet. */
+  /**
+   * OpenSearch has its own order for near matches, and counts other matches for a facet. Answers
+   * are compared before there are synonyms.
+   */
   private static Feature typed(String name, Function<Typist, String> members) {
     Feature.Search search =
         page(
@@ -93,7 +100,7 @@ final class Features {
             d ->
                 members.apply(
                     new Typist(d.text("title"), d.another().get().text("title"), d.random())));
-    return name.matches(".*(typos|most|sidebar).*") ? search.uncompared() : search;
+    return name.matches(".*(typos|most|sidebar|synonyms).*") ? search.uncompared() : search;
   }
 
   /** A search that returns what a page of results shows. */

@@ -82,7 +82,7 @@ public final class Run {
     try (var traffic = new Traffic(engine, load, market, sample, window)) {
       timeline = watch(traffic, startNanos);
       traffic.finishReads();
-      Map<String, Double> featureRates = tour.time();
+      Map<String, Double> featureFigures = tour.time();
       Map<String, Double> more =
           encore.perform(
               update -> insist(List.of(update), "encore-" + update.id(), MAX_TRIES).join());
@@ -95,7 +95,7 @@ public final class Run {
         figures.addSearches(traffic);
       }
       figures.addBesides(load.besides(), traffic);
-      featureRates.forEach((name, rate) -> figures.put(name + "/s", rate));
+      featureFigures.forEach(figures::put);
       figures.addProcesses(traffic);
       more.forEach(figures::put);
     }

@@ -26,6 +26,7 @@ import tessera.index.schema.Schema;
 import tessera.verify.oracle.Json;
 import tessera.verify.oracle.Oracle;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.MissingNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -70,6 +71,19 @@ final class Sample {
             ack -> {
               answered(watched, ack, sentAt);
               return ack;
+            });
+  }
+
+  /** Each list of words is a mutual rule. */
+  void setSynonyms(List<List<String>> words) {
+    ArrayNode rules = Json.object().arrayNode();
+    words.forEach(rule -> rule.forEach(rules.addObject().putArray("words")::add));
+    engine
+        .setSynonyms(rules)
+        .ifPresent(
+            ack -> {
+              oracle.setSynonyms(rules, ack.seq());
+              answered(List.of(), ack, tick());
             });
   }
 

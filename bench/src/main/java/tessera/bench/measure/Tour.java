@@ -18,15 +18,18 @@ import java.util.stream.LongStream;
 import tessera.bench.engine.Engine;
 import tessera.bench.engine.Engine.Answer;
 import tessera.bench.engine.Engine.Server;
+import tessera.bench.engine.Proc;
 import tessera.bench.engine.Query;
 import tessera.bench.engine.Scan;
+import tessera.bench.workload.Workload;
 import tessera.verify.oracle.Json;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
- * Times features one after another, flat out, on the first replica.
+ * Times features one after another, on the first replica: flat out, and then searches at half that
+ * rate.
  *
  * <p>The oracle holds too few listings to judge a search for a common word. So each feature is
  * checked twice: as it is timed, by comparing the engines' answers before any update; and at the
@@ -39,6 +42,12 @@ final class Tour {
 
   /** Beyond any query of the mix that a run can reach. */
   private static final long FIRST_TIMED = 1L << 59;
+
+  private static final long FIRST_PACED = 1L << 58;
+  private static final int MAX_PACED_IN_FLIGHT = 256;
+
+  /** The CPU time is all of the replica's, its replay included. */
+  private record Rate(double perSecond, double perCpuSecond) {}
 
   private final Engine engine;
   private final Server replica;
@@ -75,12 +84,15 @@ final class Tour {
     return digests;
   }
 
-  /** By feature, its searches or its exported listings a second. */
+  /** Figures by name: each feature's searches or exported listings a second, and more. */
   Map<String, Double> time() throws InterruptedException {
-    Map<String, Double> rates = new LinkedHashMap<>();
+    Map<String, Double> figures = new LinkedHashMap<>();
     for (Feature feature : features) {
+      if (feature.name().equals(Features.SYNONYMS)) {
+        sample.setSynonyms(Workload.synonyms());
+      }
       var served = new LongAdder();
-      double perSecond =
+      Rate rate =
           switch (feature) {
             case Feature.OfMix(String kind) ->
                 rate(IN_FLIGHT_OF_MIX, served, n -> read(market.query(n, kind), served::increment));
@@ -94,9 +106,13 @@ final class Tour {
               yield rate(exporter, exporter::listings);
             }
           };
-      rates.put(feature.name(), perSecond);
+      figures.put(feature.name() + "/s", rate.perSecond);
+      figures.put(feature.name() + "/CPU-s", rate.perCpuSecond);
+      if (feature instanceof Feature.Search search && search.pages() == 1) {
+        figures.put(search.name() + " p99 ms", p99Millis(search, rate.perSecond / 2));
+      }
     }
-    return rates;
+    return figures;
   }
 
   /** What is wrong with each answer checked, if anything. The writes must have stopped. */
@@ -120,23 +136,51 @@ final class Tour {
     return checks;
   }
 
-  private double rate(int inFlight, LongAdder served, LongFunction<CompletableFuture<?>> send)
+  private Rate rate(int inFlight, LongAdder served, LongFunction<CompletableFuture<?>> send)
       throws InterruptedException {
     return rate(new Circuit(inFlight, n -> _ -> send.apply(FIRST_TIMED + n)), served::sum);
   }
 
   /** Half as long again goes first, to warm what the feature alone uses. */
-  private double rate(Sender sender, LongSupplier count) throws InterruptedException {
-    double perSecond;
+  private Rate rate(Sender sender, LongSupplier count) throws InterruptedException {
+    Rate rate;
     try (sender) {
       NANOSECONDS.sleep(each.toNanos() / 2);
       long startNanos = System.nanoTime();
       long before = count.getAsLong();
+      double startCpuSeconds = cpuSeconds();
       NANOSECONDS.sleep(each.toNanos());
-      perSecond = (double) (count.getAsLong() - before) * 1e9 / (System.nanoTime() - startNanos);
+      double done = (double) (count.getAsLong() - before);
+      rate =
+          new Rate(
+              done * 1e9 / (System.nanoTime() - startNanos),
+              done / (cpuSeconds() - startCpuSeconds));
     }
     sender.join();
-    return perSecond;
+    return rate;
+  }
+
+  private double cpuSeconds() {
+    return replica.pid().isPresent() ? Proc.cpuSeconds(replica.pid().getAsLong()) : Double.NaN;
+  }
+
+  /** In an open loop, from each search's due time. */
+  private double p99Millis(Feature.Search search, double perSecond) throws InterruptedException {
+    long startNanos = System.nanoTime();
+    var timings = new Timings(new Timings.Window(startNanos, Long.MAX_VALUE + startNanos));
+    long count = (long) Math.ceil(perSecond * (double) each.toNanos() / 1e9);
+    LongFunction<Flow.Ready> maker =
+        n -> {
+          var query = new Query(search.name(), search.body().apply(market.draw(FIRST_PACED + n)));
+          return dueNanos ->
+              engine
+                  .read(replica, query)
+                  .thenAccept(answer -> timings.record(dueNanos, answer.served()));
+        };
+    try (var flow = new Flow(new Flow.Pace(perSecond, MAX_PACED_IN_FLIGHT, count), maker)) {
+      flow.join();
+    }
+    return timings.millisAt(99);
   }
 
   private CompletableFuture<Answer> read(Query query, Runnable onServed) {

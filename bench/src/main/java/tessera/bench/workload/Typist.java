@@ -1,6 +1,7 @@
 package tessera.bench.workload;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -39,6 +40,13 @@ public record Typist(String title, String otherTitle, SplittableRandom random) {
     kinds.put("price-ranges", typist -> q(typist.few()) + ",'facets':[{" + PRICE_RANGES + "}]");
     kinds.put("sidebar", Typist::sidebar);
     return kinds;
+  }
+
+  /** The title's shortest word, which nearly always has {@link Workload#synonyms}, and others. */
+  public String withSynonyms() {
+    List<String> words = few();
+    words.set(0, Collections.min(someOf(title, 30), Comparator.comparingInt(String::length)));
+    return q(words) + ",'synonyms':true";
   }
 
   /** There are few such starts, so a filter that hardly any listing fails defeats caches. */

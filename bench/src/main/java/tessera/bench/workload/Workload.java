@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Function;
+import java.util.stream.LongStream;
 
 /** The reference marketplace workload. Every line is a pure function of the seed and its number. */
 public final class Workload {
@@ -137,6 +138,15 @@ public final class Workload {
   public String query(long n, String kind) {
     SplittableRandom draw = random(4, n, 0);
     return kind.equals("get") ? get(draw) : search(draw, _ -> kind);
+  }
+
+  /** Rules of three words each. Every word of four letters is in one, with two rarer words. */
+  public static List<List<String>> synonyms() {
+    return LongStream.iterate(0, n -> n + 1)
+        .mapToObj(Workload::word)
+        .takeWhile(word -> word.length() == 4)
+        .map(word -> List.of(word, word + "da", word + "fa"))
+        .toList();
   }
 
   private String get(SplittableRandom draw) {
