@@ -52,7 +52,8 @@ the same write races itself through three servers, and at most one of them can w
 
 **Local sessions were tempting.** Every call opens three sessions, and each opening is a logged write. Local sessions would save
 those fsyncs. But ZooKeeper's `sync` is not a quorum operation, so a leader that has been deposed without knowing it can answer
-a sync and a read with old data. It cannot open a session. The waste is what makes the read current. (Reasoned, not tested.)
+a sync and a read with old data. It cannot open a session. The waste is what made the read current. That rested on a setting which
+an operator's own ensemble may have changed, so a read now begins with [a transaction of its own](assumptions.md).
 
 **Cold code cost more than the network.** In a fresh JVM the first read took 67 to 136 ms, and the first read and write after that
 60 to 95 ms, against 13 ms later. The first encoding, decoding and comparing of a record took 195 to 310 ms on a busy machine,

@@ -20,9 +20,6 @@ import tessera.cluster.net.Address;
 /**
  * Runs a call on every server at once, each in a new session, and takes the first answer. A lasting
  * session would wait out its timeout on a frozen server before it tried another.
- *
- * <p>Opening a session is itself a write that a quorum must log, so a leader that has been deposed
- * without knowing it cannot answer.
  */
 final class FreshSessions {
   private static final Logger LOG = LoggerFactory.getLogger(FreshSessions.class);

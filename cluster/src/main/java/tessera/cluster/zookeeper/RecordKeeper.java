@@ -5,10 +5,8 @@ import static org.apache.zookeeper.CreateMode.PERSISTENT;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.ArrayBlockingQueue;
-import java.util.concurrent.BlockingQueue;
 import org.apache.zookeeper.KeeperException;
-import org.apache.zookeeper.KeeperException.Code;
+import org.apache.zookeeper.Op;
 import org.apache.zookeeper.ZooKeeper;
 import org.apache.zookeeper.data.ACL;
 import org.apache.zookeeper.data.Stat;
@@ -30,6 +28,7 @@ public final class RecordKeeper {
   static final String ROOT = "/tessera";
 
   private static final String PATH = ROOT + "/record";
+  private static final int ANY_VERSION = -1;
   private static final Codec<ClusterRecord> CODEC = new Codec<>(ClusterRecord.class);
 
   private final FreshSessions sessions;
@@ -52,7 +51,7 @@ public final class RecordKeeper {
 
   /** Empty before {@link #createIfAbsent}. */
   public Optional<Versioned> read() throws IOException {
-    return sessions.race(RecordKeeper::read);
+    return sessions.race(RecordKeeper::readIn);
   }
 
   /** Returns the record that then stands, which is an earlier one if there was any. */
@@ -62,7 +61,7 @@ public final class RecordKeeper {
         session -> {
           create(session, ROOT, new byte[0]);
           create(session, PATH, frame);
-          return read(session).orElseThrow().record();
+          return readIn(session).orElseThrow().record();
         });
   }
 
@@ -74,23 +73,23 @@ public final class RecordKeeper {
     return sessions.race(
         session -> {
           // Versions repeat after an ensemble is rolled back, so the content must agree as well.
-          Optional<Versioned> found = read(session);
+          Optional<Versioned> found = readIn(session);
           if (found.equals(Optional.of(expected))) {
             try {
               session.setData(PATH, frame, expected.version());
               return Optional.of(written);
             } catch (KeeperException.BadVersionException e) {
               // Most likely this same write, through another server, came first.
-              found = read(session);
+              found = readIn(session);
             }
           }
           return found.filter(written::equals);
         });
   }
 
-  private static Optional<Versioned> read(ZooKeeper session)
+  static Optional<Versioned> readIn(ZooKeeper session)
       throws KeeperException, InterruptedException {
-    sync(session);
+    catchUp(session);
     return glance(session);
   }
 
@@ -106,13 +105,16 @@ public final class RecordKeeper {
     }
   }
 
-  /** Brings the session's server up to date with the leader. */
-  private static void sync(ZooKeeper session) throws KeeperException, InterruptedException {
-    BlockingQueue<Code> outcome = new ArrayBlockingQueue<>(1);
-    session.sync(PATH, (code, _, _) -> outcome.add(Code.get(code)), null);
-    Code code = outcome.take();
-    if (code != Code.OK) {
-      throw KeeperException.create(code);
+  /**
+   * Brings the session's server up to date, by a transaction that changes nothing. A quorum must
+   * log it, even if it fails. ZooKeeper's own {@code sync} asks only the leader, which may have
+   * been deposed without knowing it.
+   */
+  private static void catchUp(ZooKeeper session) throws KeeperException, InterruptedException {
+    try {
+      session.multi(List.of(Op.check(PATH, ANY_VERSION)));
+    } catch (KeeperException.NoNodeException e) {
+      // The cluster has not been created.
     }
   }
 

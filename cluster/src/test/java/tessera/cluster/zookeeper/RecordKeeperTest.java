@@ -92,6 +92,23 @@ class RecordKeeperTest {
   }
 
   @Test
+  void aReadGoesThroughTheQuorumsLog() throws Exception {
+    var sessions = new FreshSessions(ensemble.addresses.subList(0, 1), CoordinatorTls.NONE);
+    long transactions =
+        answered(
+            () ->
+                sessions.race(
+                    session -> {
+                      long before = session.setData(RecordKeeper.ROOT, null, -1).getMzxid();
+                      for (int read = 0; read < 3; read++) {
+                        assertThat(RecordKeeper.readIn(session)).contains(CREATED);
+                      }
+                      return session.setData(RecordKeeper.ROOT, null, -1).getMzxid() - before;
+                    }));
+    assertThat(transactions).isGreaterThan(3);
+  }
+
+  @Test
   void aFrozenServerIsNotWaitedFor() throws Exception {
     try (var frozen = new CuttableLink(ensemble.addresses.get(0))) {
       frozen.cut();
