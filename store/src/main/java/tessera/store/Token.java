@@ -13,8 +13,11 @@ import tessera.store.log.Epoch;
  * URL-safe Base64.
  */
 public record Token(long clusterId, Epoch epoch, long seq) {
+  /** What {@link #writeTo} takes. */
+  public static final int FIELD_BYTES = 3 * Long.BYTES;
+
   private static final byte VERSION = 1;
-  private static final int CHECKED_BYTES = 1 + 3 * Long.BYTES;
+  private static final int CHECKED_BYTES = 1 + FIELD_BYTES;
   private static final int BYTES = CHECKED_BYTES + Integer.BYTES;
 
   /** Reads what {@link #encode} gave, or throws {@code invalid_request}. */
@@ -28,8 +31,7 @@ public record Token(long clusterId, Epoch epoch, long seq) {
     if (bytes.length != BYTES) {
       throw malformed();
     }
-    ByteBuffer in = ByteBuffer.wrap(bytes, 1, BYTES - 1);
-    Token token = new Token(in.getLong(), new Epoch(in.getLong()), in.getLong());
+    Token token = readFrom(ByteBuffer.wrap(bytes, 1, FIELD_BYTES));
     if (token.seq < 0 || token.epoch.value() < 0 || !token.encode().equals(text)) {
       throw malformed();
     }
@@ -40,9 +42,18 @@ public record Token(long clusterId, Epoch epoch, long seq) {
   public String encode() {
     byte[] bytes = new byte[BYTES];
     ByteBuffer out = ByteBuffer.wrap(bytes);
-    out.put(VERSION).putLong(clusterId).putLong(epoch.value()).putLong(seq);
+    writeTo(out.put(VERSION));
     out.putInt(Checksums.of(bytes, CHECKED_BYTES));
     return Base64.getUrlEncoder().withoutPadding().encodeToString(bytes);
+  }
+
+  public static Token readFrom(ByteBuffer in) {
+    return new Token(in.getLong(), new Epoch(in.getLong()), in.getLong());
+  }
+
+  /** Writes its fields alone, with no version or checksum. */
+  public void writeTo(ByteBuffer out) {
+    out.putLong(clusterId).putLong(epoch.value()).putLong(seq);
   }
 
   private static Refusal malformed() {

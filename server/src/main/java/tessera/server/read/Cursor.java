@@ -7,7 +7,6 @@ import java.util.Base64;
 import java.util.zip.CRC32C;
 import tessera.index.Refusal;
 import tessera.store.Token;
-import tessera.store.log.Epoch;
 
 /**
  * Where a page or an export stopped, and in which snapshot. It is URL-safe Base64, unpadded, of:
@@ -23,7 +22,7 @@ import tessera.store.log.Epoch;
 record Cursor(Token snapshot, byte[] place) {
   private static final byte MAGIC = 'C';
   private static final byte VERSION = 1;
-  private static final int FIXED_BYTES = 2 + 3 * Long.BYTES + Integer.BYTES;
+  private static final int FIXED_BYTES = 2 + Token.FIELD_BYTES + Integer.BYTES;
 
   /** Reads what {@link #encode} gave, or throws {@code invalid_request}. */
   static Cursor parse(String text) {
@@ -36,7 +35,7 @@ record Cursor(Token snapshot, byte[] place) {
     if (in.remaining() < FIXED_BYTES || in.get() != MAGIC || in.get() != VERSION) {
       throw damaged();
     }
-    var token = new Token(in.getLong(), new Epoch(in.getLong()), in.getLong());
+    Token token = Token.readFrom(in);
     byte[] place = new byte[in.capacity() - FIXED_BYTES];
     in.get(place);
     var cursor = new Cursor(token, place);
@@ -49,7 +48,7 @@ record Cursor(Token snapshot, byte[] place) {
 
   String encode() {
     ByteBuffer out = ByteBuffer.allocate(FIXED_BYTES + place.length).put(MAGIC).put(VERSION);
-    out.putLong(snapshot.clusterId()).putLong(snapshot.epoch().value()).putLong(snapshot.seq());
+    snapshot.writeTo(out);
     out.put(place);
     var checksum = new CRC32C();
     checksum.update(out.array(), 0, out.position());

@@ -7,8 +7,6 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import java.lang.management.CompilationMXBean;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
-import java.util.List;
-import java.util.OptionalLong;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
@@ -29,8 +27,6 @@ import tessera.store.read.Snapshot;
  */
 public final class Warming implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Warming.class);
-  private static final ReadTerms NEWEST =
-      new ReadTerms(List.of(), OptionalLong.empty(), false, Duration.ZERO);
 
   private static final long POLL_NANOS = MILLISECONDS.toNanos(50);
   private static final long ACT_NANOS = SECONDS.toNanos(1);
@@ -136,7 +132,7 @@ public final class Warming implements AutoCloseable {
   /** These terms never wait. */
   private Snapshot newest() {
     try {
-      return service.read(NEWEST).join();
+      return service.read(ReadTerms.NEWEST).join();
     } catch (CompletionException failure) {
       throw failure.getCause() instanceof Refusal refusal ? refusal : failure;
     }
