@@ -56,6 +56,8 @@
         <version>3.6.1</version>
         <configuration>
           <argLine>${test.jvm}</argLine>
+          <!-- One cluster for every ten cores. -->
+          <forkCount>0.1C</forkCount>
           <systemPropertyVariables>
             <tessera.home>${project.basedir}/..</tessera.home>
             <tessera.version>${project.version}</tessera.version>
