@@ -15,10 +15,16 @@ final class Cells {
   private static final String LIST = "\\[\\s*[\"\\]]";
   private static final String FORMULA = "[=+\\-@＝＋－＠]";
   private static final String NUMBER_OR_DATE = "[(\\p{Sc}.]*\\d[\\d\\p{Sc} .,:/%)eE+-]*$";
-  private static final String WORD = "(?i:true|false|(grand |sub)?total:?)$";
+  private static final String MONTH =
+      "jan(uary)?|feb(ruary)?|mar(ch)?|apr(il)?|may|june?|july?|aug(ust)?|sep(t|tember)?"
+          + "|oct(ober)?|nov(ember)?|dec(ember)?";
+  private static final String WORDED_DATE =
+      "(?=.{0,10}\\d)(?i:[\\d .,:/-]*+(" + MONTH + ")?[\\d .,:/-]*+([ap]m?)?)$";
+  private static final String WORD = "(?i:true|false|#n/a|(grand |sub)?total:?)$";
   private static final Pattern STARTS_LIST = Pattern.compile(LIST);
   private static final Pattern NEEDS_GUARD =
-      Pattern.compile("'*+(" + String.join("|", "$", FORMULA, LIST, NUMBER_OR_DATE, WORD) + ")");
+      Pattern.compile(
+          "'*+(" + String.join("|", "$", FORMULA, LIST, NUMBER_OR_DATE, WORDED_DATE, WORD) + ")");
 
   private Cells() {}
 

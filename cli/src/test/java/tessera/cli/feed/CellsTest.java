@@ -24,8 +24,31 @@ class CellsTest {
 
   @ParameterizedTest
   @ValueSource(
-      strings = {"=A1", "+1", "-x", "@x", "\t=A1", "007", "4006381333931", "1e5", "3/4", "TRUE"})
+      strings = {
+        "=A1",
+        "+1",
+        "-x",
+        "@x",
+        "\t=A1",
+        "007",
+        "4006381333931",
+        "1e5",
+        "3/4",
+        "TRUE",
+        "Jan 5",
+        "Sept-2",
+        "MARCH1",
+        "1 January 2026",
+        "10:30 AM",
+        "#N/A"
+      })
   void whatASpreadsheetWouldConvertIsGuarded(String text) {
     assertThat(Cells.write(StringNode.valueOf(text))).isEqualTo("'" + text);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"May", "Marble 5", "iPhone 12", "5 amp fuse", "it's"})
+  void otherTextIsLeftAlone(String text) {
+    assertThat(Cells.write(StringNode.valueOf(text))).isEqualTo(text);
   }
 }
