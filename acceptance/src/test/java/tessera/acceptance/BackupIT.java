@@ -55,6 +55,10 @@ class BackupIT {
         commit(bed, lines(from, 1000).mapToObj(n -> "{\"put\":" + workload.listing(n) + "}"));
       }
       change(bed);
+      // More than a node gives at a time, so each must have been ended.
+      for (int i = 0; i < 3; i++) {
+        interruptBackup(address, directory.resolve("interrupted-" + i));
+      }
       Process slow =
           Launcher.start("backup", "take", "--to", address, "--dir", shelf, "--max-rate=1MiB");
       long oldestMeanwhile = 0;
@@ -82,8 +86,7 @@ class BackupIT {
     try {
       tessera(
           0, "cluster", "up", "--dir", restored, "--from", shelf, "--snapshot", backup.snapshot());
-      JsonNode file = Json.parse(Files.readAllBytes(restored.resolve("cluster.json")));
-      for (String address : file.path("nodes").findValuesAsString("http")) {
+      for (String address : addresses(restored)) {
         try (var client = new NodeClient(address)) {
           assertThat(export(client)).isEqualTo(expectedAt(backup.snapshot()));
           assertThat(client.get("x", Map.of("token", backup.token())).code())
@@ -118,6 +121,60 @@ class BackupIT {
                 "--snapshot",
                 backup.snapshot()))
         .contains("fails its checksum");
+  }
+
+  @Test
+  void aCloneHasTheVersionsSynonymsAndKeys() throws Exception {
+    Path shelf = directory.resolve("backups");
+    byte[] batch =
+        """
+        {"put": {"id": "kept", "title": "Red sofa"}, "version": 10}
+        {"delete": {"id": "gone"}, "version": 10}"""
+            .getBytes(UTF_8);
+    JsonNode first;
+    try (Testbed bed = new Testbed(directory.resolve("old"), 1, Testbed.limits(5, 300, 0));
+        var client = new NodeClient(bed.cluster.nodes().getFirst().address().http())) {
+      first = client.write(batch, "key").json();
+      client.setSynonyms("{\"synonyms\": [{\"words\": [\"sofa\", \"couch\"]}]}");
+      takeAgain(client.address(), shelf);
+    }
+
+    Path clone = directory.resolve("clone");
+    try {
+      tessera(0, "cluster", "up", "--dir", clone, "--replicas=1", "--from", shelf, "--clone");
+      try (var client = new NodeClient(addresses(clone).getFirst())) {
+        assertThat(client.search("{\"q\": \"couch\"}").json().path("hits")).hasSize(1);
+        assertThat(client.write(batch, "key").json().path("seq")).isEqualTo(first.path("seq"));
+        String late =
+            """
+            {"patch": {"id": "kept", "title": "Blue sofa"}, "version": 9}
+            {"put": {"id": "gone"}, "version": 9}""";
+        assertThat(client.write(late).json().path("stale")).hasToString("[\"kept\",\"gone\"]");
+        assertThat(client.get("kept", Map.of("token", first.path("token").asString())).code())
+            .isEqualTo("invalid_request");
+      }
+    } finally {
+      tessera(0, "cluster", "down", "--dir", clone);
+    }
+  }
+
+  private static List<String> addresses(Path cluster) throws IOException {
+    JsonNode file = Json.parse(Files.readAllBytes(cluster.resolve("cluster.json")));
+    return file.path("nodes").findValuesAsString("http");
+  }
+
+  private static void interruptBackup(String address, Path shelf) throws Exception {
+    Process backup =
+        Launcher.start("backup", "take", "--to", address, "--dir", shelf, "--max-rate=1KiB");
+    Await.until("a partial file", PATIENCE, () -> hasPartialFile(shelf));
+    backup.toHandle().destroy();
+    assertThat(new String(backup.getInputStream().readAllBytes(), UTF_8))
+        .contains("tessera: interrupted");
+  }
+
+  private static boolean hasPartialFile(Path shelf) {
+    String[] names = shelf.toFile().list((_, name) -> name.endsWith(".part"));
+    return names != null && names.length > 0;
   }
 
   private Answer change(Testbed bed) throws InterruptedException {

@@ -1,13 +1,16 @@
 package tessera.cli;
 
+import java.io.InterruptedIOException;
 import java.net.ConnectException;
 import java.net.UnknownHostException;
+import java.nio.channels.ClosedByInterruptException;
 import java.nio.charset.CharacterCodingException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.NoSuchFileException;
 import java.util.Objects;
 import java.util.StringJoiner;
+import java.util.stream.Stream;
 
 /** Ends a command, for a reason that is the whole message. */
 final class Failure extends RuntimeException {
@@ -30,6 +33,17 @@ final class Failure extends RuntimeException {
       cause = cause instanceof ConnectException ? null : cause.getCause();
     }
     return line.toString();
+  }
+
+  /** Whether a signal caused it. Libraries wrap that in exceptions of their own. */
+  static boolean isInterruption(Throwable failure) {
+    return Stream.iterate(failure, Objects::nonNull, Throwable::getCause)
+        .limit(MAX_CAUSES)
+        .anyMatch(
+            cause ->
+                cause instanceof InterruptedException
+                    || cause instanceof InterruptedIOException
+                    || cause instanceof ClosedByInterruptException);
   }
 
   /** Several of the JDK's exceptions say what happened only by their class. */

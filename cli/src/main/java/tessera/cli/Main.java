@@ -2,7 +2,6 @@ package tessera.cli;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import java.io.InterruptedIOException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -112,7 +111,7 @@ public final class Main {
   }
 
   private static int failed(Exception failure, CommandLine command, ParseResult parsed) {
-    if (failure instanceof InterruptedException || failure instanceof InterruptedIOException) {
+    if (Failure.isInterruption(failure)) {
       command.getErr().println("tessera: interrupted");
       return INTERRUPTED;
     }

@@ -65,7 +65,10 @@ final class HeldBackups implements Backups {
     } else if (held.size() == MOST) {
       made.get().release();
       result.completeExceptionally(
-          Code.OVERLOADED.because("this node is already sending " + MOST + " backups"));
+          Code.OVERLOADED.because(
+              "this node is already sending "
+                  + MOST
+                  + " backups; one whose client has died lapses in a minute"));
     } else {
       long id = self.nextId();
       held.put(id, new Held(made.get(), self.now()));

@@ -6,9 +6,11 @@ import java.lang.foreign.MemorySegment;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
 import org.apache.lucene.store.RateLimiter;
@@ -49,33 +51,36 @@ public final class Download implements AutoCloseable {
     this.chunkBytes = Math.min(CHUNK_BYTES, bytesPerSecond);
   }
 
+  /** Checks files before and after the node holds them, since it lets go when left unread. */
   public Description take() throws IOException {
-    List<Description> earlier = shelf.backups();
-    // Before the node starts to hold files for this, since it may take long.
+    Optional<Description> last = shelf.backups().reversed().stream().findFirst();
     Set<Description.File> sound = new HashSet<>();
-    for (Description.File file :
-        earlier.isEmpty() ? Set.<Description.File>of() : earlier.getLast().files()) {
+    for (Description.File file : last.map(Description::files).orElse(List.of())) {
       if (shelf.isSound(file)) {
         sound.add(file);
       }
     }
     ObjectNode started = (ObjectNode) node.post("/v1/backup", "").json();
     String id = started.remove("id").stringValue();
-    try (Ending _ = () -> node.post("/v1/backup/end", json(Map.of("id", id)))) {
-      started.put("format", Description.FORMAT);
-      started.put("taken", Instant.now().truncatedTo(ChronoUnit.SECONDS).toString());
-      Description backup = Shelf.JSON.treeToValue(started, Description.class);
-      if (!earlier.isEmpty() && earlier.getLast().clusterId() != backup.clusterId()) {
+    Description backup;
+    List<Description.File> fetched = new ArrayList<>();
+    try (Ending _ = () -> end(id)) {
+      backup = describe(started);
+      if (last.isPresent() && last.get().clusterId() != backup.clusterId()) {
         throw new IOException(shelf.directory() + " holds the backups of another cluster");
       }
       for (Description.File file : backup.files()) {
         if (!sound.contains(file) && !shelf.isSound(file)) {
           fetch(id, file);
+          fetched.add(file);
         }
       }
-      publish(backup);
-      return backup;
     }
+    for (Description.File file : fetched) {
+      shelve(file);
+    }
+    publish(backup);
+    return backup;
   }
 
   public long fetchedBytes() {
@@ -105,6 +110,12 @@ public final class Download implements AutoCloseable {
     files.close();
   }
 
+  private static Description describe(ObjectNode started) {
+    started.put("format", Description.FORMAT);
+    started.put("taken", Instant.now().truncatedTo(ChronoUnit.SECONDS).toString());
+    return Shelf.JSON.treeToValue(started, Description.class);
+  }
+
   private void fetch(String id, Description.File file) throws IOException {
     String partial = file.nameOnShelf() + PARTIAL;
     try (Disk.File to = files.open(partial).orElseGet(() -> files.create(partial))) {
@@ -115,7 +126,25 @@ public final class Download implements AutoCloseable {
         fetchedBytes += chunk.length;
         pace.pause(chunk.length);
       }
-      to.sync();
+    }
+  }
+
+  /** An interrupted backup must be ended too, or it takes one of the node's few places. */
+  private void end(String id) throws IOException {
+    boolean interrupted = Thread.interrupted();
+    try {
+      node.post("/v1/backup/end", json(Map.of("id", id)));
+    } finally {
+      if (interrupted) {
+        Thread.currentThread().interrupt();
+      }
+    }
+  }
+
+  private void shelve(Description.File file) throws IOException {
+    String partial = file.nameOnShelf() + PARTIAL;
+    try (Disk.File whole = files.open(partial).orElseThrow()) {
+      whole.sync();
     }
     if (!Shelf.copy(shelf.directory().resolve(partial), file, OutputStream.nullOutputStream())) {
       files.delete(partial);
