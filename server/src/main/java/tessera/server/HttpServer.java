@@ -14,6 +14,7 @@ import tessera.cluster.Service;
 import tessera.server.http.HttpLimits;
 import tessera.server.http.Listener;
 import tessera.server.read.Exports;
+import tessera.server.read.HeavyShare;
 import tessera.server.read.ReadLimits;
 import tessera.server.read.Searches;
 import tessera.server.read.Warming;
@@ -36,8 +37,9 @@ public final class HttpServer implements AutoCloseable {
   HttpServer(
       Entrance entrance, Service service, Supplier<IoTotals> io, HttpLimits http, ReadLimits reads)
       throws IOException {
-    this.searches = new Searches(service, reads);
-    this.exports = new Exports(service, reads);
+    var share = new HeavyShare(Runtime.getRuntime().availableProcessors(), System.nanoTime());
+    this.searches = new Searches(service, reads, share);
+    this.exports = new Exports(service, reads, share);
     this.service = service;
     this.warming = new Warming(service);
     this.routes = new Routes(service, searches, exports, warming, new Metrics(io), entrance.gate());

@@ -19,13 +19,15 @@ final class ExportLines {
 
   private final ExportRequest request;
   private final Token snapshot;
+  private final HeavyShare share;
   private final Answer slice = new Answer();
   private Progress sent;
   private Progress produced;
   private @Nullable Export export;
   private boolean done;
 
-  ExportLines(ExportRequest request, @Nullable Place after, Token snapshot) {
+  ExportLines(ExportRequest request, @Nullable Place after, Token snapshot, HeavyShare share) {
+    this.share = share;
     this.request = request;
     this.snapshot = snapshot;
     this.sent = new Progress(after, 0);
@@ -44,8 +46,8 @@ final class ExportLines {
     }
     slice.clear();
     long count;
-    try {
-      count = fill(export, sent.count());
+    try (var turns = new Turns(share, System.nanoTime())) {
+      count = fill(export, sent.count(), turns);
     } catch (RuntimeException failure) {
       export.confirm();
       throw failure;
@@ -57,14 +59,14 @@ final class ExportLines {
     return slice;
   }
 
-  private long fill(Export export, long countBefore) {
+  private long fill(Export export, long countBefore, Turns turns) {
     long count = countBefore;
+    turns.giveWay(System.nanoTime());
     long startNanos = System.nanoTime();
-    var courtesy = new Courtesy(startNanos);
     for (long now = startNanos;
         !done && slice.length() < SLICE_BYTES && now - startNanos < SLICE_NANOS;
         now = System.nanoTime()) {
-      courtesy.giveWay(now);
+      turns.giveWay(now);
       switch (export.advance()) {
         case LISTING -> appendListing(export, ++count);
         case WORKING -> {}

@@ -18,8 +18,10 @@ public final class Exports implements AutoCloseable {
   private final int maxExports;
   private final Semaphore slots;
   private final Pool pool;
+  private final HeavyShare share;
 
-  public Exports(Service service, ReadLimits limits) {
+  public Exports(Service service, ReadLimits limits, HeavyShare share) {
+    this.share = share;
     this.service = service;
     this.maxExports = limits.exports();
     this.slots = new Semaphore(maxExports);
@@ -37,7 +39,7 @@ public final class Exports implements AutoCloseable {
   private void admit(Read read, JsonNode members, @Nullable Cursor cursor) {
     ExportRequest request = ExportRequest.parse(members, read.index().schema());
     Place after = cursor == null ? null : request.place(cursor.place());
-    var lines = new ExportLines(request, after, read.token());
+    var lines = new ExportLines(request, after, read.token(), share);
     if (!slots.tryAcquire()) {
       throw OVERLOADED.because("this node is running its limit of " + maxExports + " exports");
     }

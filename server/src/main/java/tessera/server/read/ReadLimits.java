@@ -17,9 +17,11 @@ public record ReadLimits(
   public static final ReadLimits DEFAULT =
       new ReadLimits(Duration.ofMillis(2), Duration.ofSeconds(10), threadsThatFit(), 256, 64);
 
-  /** One for four cores, and for each GiB of heap: a facet of many values takes 150 MiB. */
+  /** As many as may run, but one for each GiB of heap: a facet of many values takes 150 MiB. */
   private static int threadsThatFit() {
     Runtime jvm = Runtime.getRuntime();
-    return (int) Math.max(2, Math.min(jvm.availableProcessors() / 4, jvm.maxMemory() >> 30));
+    return (int)
+        Math.max(
+            2, Math.min(HeavyShare.mostThreads(jvm.availableProcessors()), jvm.maxMemory() >> 30));
   }
 }

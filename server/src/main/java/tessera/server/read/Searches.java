@@ -38,11 +38,13 @@ public final class Searches implements AutoCloseable {
 
   private final Service service;
   private final ReadLimits limits;
+  private final HeavyShare share;
   private final Pool spare;
   private final Pool overrun;
   private final Pool heavy;
 
-  public Searches(Service service, ReadLimits limits) {
+  public Searches(Service service, ReadLimits limits, HeavyShare share) {
+    this.share = share;
     this.service = service;
     this.limits = limits;
     int cores = Runtime.getRuntime().availableProcessors();
@@ -81,24 +83,27 @@ public final class Searches implements AutoCloseable {
     Slice slice = Workspace.ofThisThread().slice();
     long sliceNanos = slice.nanos(limits.loopSlice().toNanos());
     boolean answered = answerBy(read, page, startNanos + sliceNanos, null);
-    slice.record(Math.min(sliceNanos, System.nanoTime() - startNanos));
+    long heldNanos = Math.min(sliceNanos, System.nanoTime() - startNanos);
+    slice.record(heldNanos);
+    share.recordShopper(heldNanos);
     return answered;
   }
 
-  /** After its grace, the search gives way to others. */
+  /** After its grace, the search takes turns with other heavy work. */
   private void answerOnPool(Read read, Page page, long startNanos, long graceNanos) {
-    var courtesy = new Courtesy(System.nanoTime() + graceNanos);
     read.run(
         _ -> {
-          if (!answerBy(read, page, startNanos + limits.deadline().toNanos(), courtesy)) {
-            throw OVERLOADED.because(
-                "the search took over " + limits.deadline().toMillis() + " ms");
+          try (var turns = new Turns(share, System.nanoTime() + graceNanos)) {
+            if (!answerBy(read, page, startNanos + limits.deadline().toNanos(), turns)) {
+              throw OVERLOADED.because(
+                  "the search took over " + limits.deadline().toMillis() + " ms");
+            }
           }
         });
   }
 
   /** Answers the read, or returns false if the time came first. */
-  private boolean answerBy(Read read, Page page, long dueNanos, @Nullable Courtesy courtesy) {
+  private boolean answerBy(Read read, Page page, long dueNanos, @Nullable Turns turns) {
     try (Workspace workspace = Workspace.ofThisThread()) {
       Answer answer = workspace.answer().open(read.token()).append(",");
       Runnable checkpoint =
@@ -108,8 +113,8 @@ public final class Searches implements AutoCloseable {
             if (nowNanos - dueNanos > 0) {
               throw new OutOfTime();
             }
-            if (courtesy != null) {
-              courtesy.giveWay(nowNanos);
+            if (turns != null) {
+              turns.giveWay(nowNanos);
             }
           };
       answer.watch(

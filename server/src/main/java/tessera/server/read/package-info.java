@@ -5,7 +5,8 @@
  * sends nothing that it has not checked, after computing it, to be from an unrevoked snapshot.
  *
  * <p>Gets and shoppers' searches run on the event loop, since they cost about as much as a hand-off
- * would. Anything longer runs on a bounded pool. A read belongs to one thread at a time.
+ * would. Anything longer runs on a bounded pool, and within the {@link
+ * tessera.server.read.HeavyShare}. A read belongs to one thread at a time.
  */
 @NullMarked
 package tessera.server.read;

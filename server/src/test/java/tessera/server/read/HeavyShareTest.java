@@ -1,0 +1,70 @@
+package tessera.server.read;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+@Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class HeavyShareTest {
+  private static final long SECOND = SECONDS.toNanos(1);
+
+  @ParameterizedTest
+  @CsvSource({"1, 1, 1", "2, 1, 1", "4, 3, 1", "8, 6, 2", "32, 24, 8"})
+  void shrinksWhileThereAreShoppers(int cores, int alone, int beside) throws InterruptedException {
+    var share = new HeavyShare(cores, 0);
+    assertRoomForJust(alone, share, SECOND);
+
+    share.recordShopper(cores * SECOND / 10);
+    assertRoomForJust(beside, share, 2 * SECOND);
+
+    share.recordShopper(cores * SECOND / 1_000);
+    assertRoomForJust(alone, share, 3 * SECOND);
+  }
+
+  @Test
+  void workWithinItsGraceNeedsNoTurn() throws InterruptedException {
+    var share = new HeavyShare(1, 0);
+    try (var turns = new Turns(share, SECOND)) {
+      turns.giveWay(SECOND - 1);
+      assertRoomForJust(1, share, SECOND);
+    }
+  }
+
+  @Test
+  void longWorkLetsOthersIn() throws InterruptedException {
+    var share = new HeavyShare(1, System.nanoTime());
+    try (var turns = new Turns(share, System.nanoTime())) {
+      turns.giveWay(System.nanoTime());
+      Thread other = waiterFor(share, System.nanoTime());
+      while (other.isAlive()) {
+        turns.giveWay(System.nanoTime());
+      }
+    }
+    assertRoomForJust(1, share, System.nanoTime());
+  }
+
+  private static void assertRoomForJust(int threads, HeavyShare share, long nowNanos)
+      throws InterruptedException {
+    int held = 0;
+    for (int i = 0; i < threads; i++) {
+      held += share.acquire(nowNanos);
+    }
+    Thread oneMore = waiterFor(share, nowNanos);
+    share.release(held);
+    oneMore.join();
+  }
+
+  /** A thread that has asked for a core and is waiting for it. */
+  private static Thread waiterFor(HeavyShare share, long nowNanos) {
+    Thread thread = Thread.ofPlatform().start(() -> share.release(share.acquire(nowNanos)));
+    while (thread.isAlive() && thread.getState() != Thread.State.WAITING) {
+      Thread.onSpinWait();
+    }
+    assertThat(thread.getState()).isEqualTo(Thread.State.WAITING);
+    return thread;
+  }
+}
