@@ -45,15 +45,7 @@ final class SteppedLoop implements Loop {
   @Override
   public <T> void offload(
       Lane lane, Callable<T> job, Consumer<T> done, Consumer<Exception> failed) {
-    Runnable work =
-        () -> {
-          try {
-            T result = job.call();
-            execute(() -> done.accept(result));
-          } catch (Exception failure) {
-            execute(() -> failed.accept(failure));
-          }
-        };
+    Runnable work = () -> execute(Loop.callbackAfter(job, done, failed));
     if (heldUp.containsKey(lane)) {
       heldUp.get(lane).add(work);
     } else {

@@ -82,7 +82,7 @@ public final class SimulatedLoop implements Loop {
     long usualNanos = lane == Lane.MERGE || lane == Lane.UPKEEP ? 20 * jobNanos : jobNanos;
     Runnable work =
         () -> {
-          Runnable callback = outcome(job, done, failed);
+          Runnable callback = Loop.callbackAfter(job, done, failed);
           world.afterNanos(dice.latencyNanos(usualNanos), () -> execute(() -> finish(callback)));
         };
     world.afterNanos(dice.latencyNanos(usualNanos), () -> work(lane, work));
@@ -242,16 +242,6 @@ public final class SimulatedLoop implements Loop {
       waiting.add(() -> work(lane, work));
     } else {
       runNow(work);
-    }
-  }
-
-  private static <T> Runnable outcome(
-      Callable<T> job, Consumer<T> done, Consumer<Exception> failed) {
-    try {
-      T result = job.call();
-      return () -> done.accept(result);
-    } catch (Exception e) {
-      return () -> failed.accept(e);
     }
   }
 

@@ -1,14 +1,12 @@
 package tessera.store.blob;
 
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -22,7 +20,6 @@ import tessera.store.env.DiskFullException;
 import tessera.store.env.Loop.Lane;
 import tessera.store.file.DataFile;
 import tessera.store.file.Extent;
-import tessera.store.file.FileOutput;
 import tessera.store.file.Host;
 import tessera.store.log.LogId;
 import tessera.store.part.Journals;
@@ -41,7 +38,7 @@ public final class BlobStore implements Blobs {
 
   private final Host host;
   private final Map<String, Held> held = new TreeMap<>();
-  private final Map<String, Arrival> arriving = new TreeMap<>();
+  private final Map<String, Incoming> arriving = new TreeMap<>();
 
   /** Files that are being checked, with the writes that wait for the verdict. */
   private final Map<String, List<Runnable>> surveying = new HashMap<>();
@@ -96,8 +93,8 @@ public final class BlobStore implements Blobs {
 
   @Override
   public long received(Blob blob) {
-    Arrival arrival = arriving.get(blob.name());
-    return arrival != null && arrival.blob.equals(blob) ? arrival.acceptedBytes : 0;
+    Incoming copy = arriving.get(blob.name());
+    return copy != null && copy.isOf(blob) ? copy.arrival.acceptedBytes() : 0;
   }
 
   @Override
@@ -107,17 +104,13 @@ public final class BlobStore implements Blobs {
       waiting.add(() -> write(blob, bytes, done));
       return;
     }
-    Arrival arrival = arrivalOf(blob);
-    if (arrival == null) {
+    Incoming copy = copyOf(blob);
+    if (copy == null) {
       host.jobs().later(done);
       return;
     }
-    arrival.chunks.add(new Chunk(arrival.acceptedBytes, bytes, done));
-    arrival.acceptedBytes += bytes.length;
-    arrival.since = now();
-    if (arrival.chunks.size() == 1) {
-      writeNext(arrival);
-    }
+    copy.since = now();
+    copy.arrival.accept(bytes, done);
   }
 
   /** Holds a file that was made here. */
@@ -234,9 +227,10 @@ public final class BlobStore implements Blobs {
                         || (!own.extent.file().isLeased() && isAbandoned(own.blob, own.since))));
     arriving
         .values()
-        .removeIf(arrival -> arrival.chunks.isEmpty() && isAbandoned(arrival.blob, arrival.since));
+        .removeIf(
+            copy -> !copy.arrival.isWriting() && isAbandoned(copy.arrival.blob(), copy.since));
     held.values().forEach(own -> needed.add(own.extent.file()));
-    arriving.values().forEach(arrival -> needed.add(arrival.file));
+    arriving.values().forEach(copy -> needed.add(copy.arrival.file()));
   }
 
   /**
@@ -253,14 +247,14 @@ public final class BlobStore implements Blobs {
   }
 
   /** The copy that is under way or now begins, or null if the blob is not to be written. */
-  private @Nullable Arrival arrivalOf(Blob blob) {
-    Arrival arrival = arriving.get(blob.name());
-    if (arrival != null && arrival.blob.equals(blob)) {
-      return arrival;
+  private @Nullable Incoming copyOf(Blob blob) {
+    Incoming copy = arriving.get(blob.name());
+    if (copy != null && copy.isOf(blob)) {
+      return copy;
     }
     Held namesake = held.get(blob.name());
     if (PartId.parse(blob.name()).isEmpty()
-        || (arrival != null && !arrival.chunks.isEmpty())
+        || (copy != null && copy.arrival.isWriting())
         || (namesake != null && (namesake.claimed || namesake.blob.equals(blob)))) {
       return null;
     }
@@ -268,56 +262,13 @@ public final class BlobStore implements Blobs {
       host.room().requireBallast(blob.name());
       held.remove(blob.name());
       arriving.remove(blob.name());
-      arrival = new Arrival(blob, host.directory().create(blob.name()), now());
+      copy = new Incoming(blob, host.directory().create(blob.name()));
     } catch (DiskFullException full) {
       host.absorb(full);
       return null;
     }
-    arriving.put(blob.name(), arrival);
-    return arrival;
-  }
-
-  private void writeNext(Arrival arrival) {
-    Chunk chunk = arrival.chunks.element();
-    host.jobs()
-        .run(
-            Lane.COPY,
-            List.of(arrival.file),
-            () -> writeOffLoop(arrival, chunk),
-            finished -> {
-              progressNanos = host.jobs().nanos();
-              if (finished.isPresent()) {
-                adopt(finished.get());
-                end(arrival);
-                return;
-              }
-              arrival.chunks.remove();
-              if (!arrival.chunks.isEmpty()) {
-                writeNext(arrival);
-              }
-              chunk.done.run();
-            },
-            failure -> {
-              discard(arrival.blob.name(), failure);
-              end(arrival);
-            });
-  }
-
-  private Optional<SealedFile> writeOffLoop(Arrival arrival, Chunk chunk) {
-    long end = chunk.offset + chunk.bytes.length;
-    arrival.file.write(chunk.offset, chunk.bytes);
-    if (end < arrival.blob.lengthBytes()) {
-      if (end / FileOutput.SYNC_STEP_BYTES > chunk.offset / FileOutput.SYNC_STEP_BYTES) {
-        arrival.file.sync();
-      }
-      return Optional.empty();
-    }
-    return Optional.of(SealedFile.seal(arrival.file, host.directory()).expect(arrival.blob));
-  }
-
-  private void end(Arrival arrival) {
-    arriving.remove(arrival.blob.name());
-    arrival.chunks.forEach(chunk -> chunk.done.run());
+    arriving.put(blob.name(), copy);
+    return copy;
   }
 
   /** A bad file that nothing names is no damage to this store. */
@@ -355,8 +306,6 @@ public final class BlobStore implements Blobs {
 
   private record Moment(long nanos, LogId committed) {}
 
-  private record Chunk(long offset, byte[] bytes, Runnable done) {}
-
   private static final class Held {
     final Blob blob;
     final Extent extent;
@@ -372,20 +321,34 @@ public final class BlobStore implements Blobs {
     }
   }
 
-  private static final class Arrival {
-    final Blob blob;
-    final DataFile file;
+  /** An arrival, and when it was last fed. */
+  private final class Incoming implements Arrival.Listener {
+    final Arrival arrival;
+    Moment since = now();
 
-    /** The first is being written. A second is there only when a new connection overtakes it. */
-    final Queue<Chunk> chunks = new ArrayDeque<>();
+    Incoming(Blob blob, DataFile file) {
+      arrival = new Arrival(host, blob, file, this);
+    }
 
-    long acceptedBytes;
-    Moment since;
+    boolean isOf(Blob blob) {
+      return arrival.blob().equals(blob);
+    }
 
-    Arrival(Blob blob, DataFile file, Moment since) {
-      this.blob = blob;
-      this.file = file;
-      this.since = since;
+    @Override
+    public void progressed() {
+      progressNanos = host.jobs().nanos();
+    }
+
+    @Override
+    public void sealed(SealedFile file) {
+      adopt(file);
+      arriving.remove(arrival.blob().name());
+    }
+
+    @Override
+    public void failed(Exception failure) {
+      discard(arrival.blob().name(), failure);
+      arriving.remove(arrival.blob().name());
     }
   }
 }

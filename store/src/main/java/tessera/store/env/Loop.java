@@ -34,6 +34,16 @@ public interface Loop {
    */
   <T> void offload(Lane lane, Callable<T> job, Consumer<T> done, Consumer<Exception> failed);
 
+  /** For {@link #offload}: runs the job on this thread, and gives the callback that is then due. */
+  static <T> Runnable callbackAfter(Callable<T> job, Consumer<T> done, Consumer<Exception> failed) {
+    try {
+      T result = job.call();
+      return () -> done.accept(result);
+    } catch (Exception failure) {
+      return () -> failed.accept(failure);
+    }
+  }
+
   /** Off-heap memory that the loop, its workers and readers may all use. Any thread. */
   default Arena newArena() {
     return Arena.ofShared();

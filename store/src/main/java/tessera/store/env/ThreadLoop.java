@@ -139,15 +139,7 @@ public final class ThreadLoop implements Loop, AutoCloseable {
   @Override
   public <T> void offload(
       Lane lane, Callable<T> job, Consumer<T> done, Consumer<Exception> failed) {
-    Runnable work =
-        () -> {
-          try {
-            T result = job.call();
-            execute(() -> done.accept(result));
-          } catch (Exception e) {
-            execute(() -> failed.accept(e));
-          }
-        };
+    Runnable work = () -> execute(Loop.callbackAfter(job, done, failed));
     Objects.requireNonNull(lanes.get(lane)).execute(guarded(work));
   }
 

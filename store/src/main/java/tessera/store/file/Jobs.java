@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.Executors;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Consumer;
@@ -59,19 +60,21 @@ public final class Jobs {
         failure -> finish(lease, () -> fail(failure, failed)));
   }
 
-  /** As {@link #run}, for a job that gives nothing and whose failure ends the process. */
-  public void runOrDie(Lane lane, List<DataFile> uses, Runnable job, Runnable done) {
+  /** As {@link #run}, for a job whose failure ends the process. */
+  public <T> void runOrDie(Lane lane, List<DataFile> uses, Callable<T> job, Consumer<T> done) {
     run(
         lane,
         uses,
-        () -> {
-          job.run();
-          return true;
-        },
-        _ -> done.run(),
+        job,
+        done,
         failure -> {
           throw fatal(failure);
         });
+  }
+
+  /** The same, for a job that gives nothing. */
+  public void runOrDie(Lane lane, List<DataFile> uses, Runnable job, Runnable done) {
+    runOrDie(lane, uses, Executors.callable(job), _ -> done.run());
   }
 
   /** What to throw on the loop for a failure that cannot be handled. */

@@ -30,7 +30,7 @@ public final class KeyRun implements Stored {
 
   static final Stamp FOOTER = new Stamp(0x594b5354, 1, 3); // "TSKY"
   static final int ENTRY_BYTES = 40;
-  static final int NONE_MISSING = -1;
+  static final int NO_LIST = -1;
 
   /** Hashes are even, so guessing ends in a few probes. Halving bounds the rare case. */
   private static final int MAX_GUESSES = 8;
@@ -102,7 +102,7 @@ public final class KeyRun implements Stored {
       Entry entry = entry(at);
       int order = entry.key().compareTo(key);
       if (order == 0) {
-        return Optional.of(Receipt.of(entry.digest, entry.seq, missing(entry.missingOffset)));
+        return Optional.of(Receipt.of(entry.digest, entry.seq, listAt(entry.listOffset)));
       } else if (order < 0) {
         from = at + 1;
         fromHash = (double) entry.high;
@@ -130,14 +130,14 @@ public final class KeyRun implements Stored {
     return entry;
   }
 
-  /** The lists of missing ids, which entries point into. */
+  /** The lists of missing and stale ids, which entries point into. */
   MemorySegment lists() {
     long from = size * ENTRY_BYTES + KeyFilter.sizeBytes(size);
     return bytes.asSlice(from, bytes.byteSize() - FOOTER.sizeBytes() - from);
   }
 
-  private List<String> missing(int offset) {
-    if (offset == NONE_MISSING) {
+  private List<String> listAt(int offset) {
+    if (offset == NO_LIST) {
       return List.of();
     }
     MemorySegment rest = lists().asSlice(offset + 2L * Integer.BYTES);
@@ -145,7 +145,7 @@ public final class KeyRun implements Stored {
     if (length <= 0
         || length > rest.byteSize()
         || Checksums.of(rest.asSlice(0, length)) != lists().get(INT, offset + 4L)) {
-      throw damaged("a list of missing ids has changed");
+      throw damaged("a list of ids has changed");
     }
     ByteArrayDataInput in = new ByteArrayDataInput(rest.asSlice(0, length).toArray(JAVA_BYTE));
     List<String> ids = new ArrayList<>();
@@ -163,7 +163,7 @@ public final class KeyRun implements Stored {
     return new CorruptDataException(part.id().name(), problem);
   }
 
-  record Entry(long high, long low, long digest, long seq, int missingOffset) {
+  record Entry(long high, long low, long digest, long seq, int listOffset) {
     private static final long ODD = 0x9e3779b97f4a7c15L;
 
     RequestKey key() {
@@ -171,7 +171,7 @@ public final class KeyRun implements Stored {
     }
 
     int check(long index) {
-      long hash = mix(mix(mix(mix(mix(mix(ODD, index), high), low), digest), seq), missingOffset);
+      long hash = mix(mix(mix(mix(mix(mix(ODD, index), high), low), digest), seq), listOffset);
       return (int) hash;
     }
 

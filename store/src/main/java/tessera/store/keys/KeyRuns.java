@@ -44,7 +44,7 @@ public final class KeyRuns {
     for (Map.Entry<RequestKey, Receipt> each : receipts.entrySet()) {
       RequestKey key = each.getKey();
       Receipt receipt = each.getValue();
-      int list = receipt.ids().isEmpty() ? KeyRun.NONE_MISSING : add(lists, receipt.ids());
+      int list = receipt.ids().isEmpty() ? KeyRun.NO_LIST : add(lists, receipt.ids());
       write(out, index++, new Entry(key.high(), key.low(), receipt.digest(), receipt.seq(), list));
       filter.add(key);
     }
@@ -109,17 +109,17 @@ public final class KeyRuns {
         .putLong(entry.low())
         .putLong(entry.digest())
         .putLong(entry.seq())
-        .putInt(entry.missingOffset())
+        .putInt(entry.listOffset())
         .putInt(entry.check(index));
     out.write(bytes);
   }
 
   private record Cursor(KeyRun run, int listsBase, long index, Entry entry) {
     Entry movedEntry() {
-      if (entry.missingOffset() == KeyRun.NONE_MISSING) {
+      if (entry.listOffset() == KeyRun.NO_LIST) {
         return entry;
       }
-      int offset = Math.addExact(listsBase, entry.missingOffset());
+      int offset = Math.addExact(listsBase, entry.listOffset());
       return new Entry(entry.high(), entry.low(), entry.digest(), entry.seq(), offset);
     }
   }

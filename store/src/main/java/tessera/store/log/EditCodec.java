@@ -196,7 +196,8 @@ public final class EditCodec {
     return in.readByte() == 0 ? Optional.empty() : Optional.of(Part.read(in));
   }
 
-  private static void writePositions(DataOutput out, int[] positions) throws IOException {
+  /** They must ascend. */
+  public static void writePositions(DataOutput out, int[] positions) throws IOException {
     out.writeVInt(positions.length);
     int previous = 0;
     for (int position : positions) {
@@ -205,7 +206,7 @@ public final class EditCodec {
     }
   }
 
-  private static int[] readPositions(DataInput in) throws IOException {
+  public static int[] readPositions(DataInput in) throws IOException {
     int count = Prefixed.length(in);
     int[] positions = {};
     int position = 0;

@@ -164,7 +164,7 @@ public final class CheckpointCodec {
         group,
         ofKind(PartId.Kind.SEGMENT, segments),
         ofKind(PartId.Kind.VERSIONS, segments),
-        List.copyOf(keyRuns));
+        keyRuns);
   }
 
   private static List<StoredSegment> ofKind(PartId.Kind kind, List<StoredSegment> segments) {
@@ -222,12 +222,7 @@ public final class CheckpointCodec {
     for (int n = 0; n < live.deleted(); n++) {
       deleted.set(live.deletes().get(n));
     }
-    out.writeVInt(live.deleted());
-    int previous = 0;
-    for (int at = deleted.nextSetBit(0); at >= 0; at = deleted.nextSetBit(at + 1)) {
-      out.writeVInt(at - previous);
-      previous = at;
-    }
+    EditCodec.writePositions(out, deleted.stream().toArray());
   }
 
   private static StoredSegment readSegment(DataInput in, Locator locator, Schema schema)
@@ -235,14 +230,13 @@ public final class CheckpointCodec {
     Part part = Part.read(in);
     StoredSegment opened = StoredSegment.open(part, readPlace(in, part, locator), null, schema);
     Deletes deletes = opened.live().deletes();
-    int count = in.readVInt();
-    for (int n = 0, position = 0; n < count; n++) {
-      position += in.readVInt();
+    int[] deleted = EditCodec.readPositions(in);
+    for (int position : deleted) {
       if (opened.live().isLive(position)) {
         deletes.add(position);
       }
     }
-    if (deletes.count() != count) {
+    if (deletes.count() != deleted.length) {
       throw new IOException(part.id().name() + " has deletes that the checkpoint lacks");
     }
     return opened.newest().patch(PatchSet.read(in));

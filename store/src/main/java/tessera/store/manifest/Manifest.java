@@ -75,6 +75,12 @@ public record Manifest(
     }
   }
 
+  public Manifest {
+    segments = List.copyOf(segments);
+    versions = List.copyOf(versions);
+    keyRuns = List.copyOf(keyRuns);
+  }
+
   public Position position() {
     return id.position();
   }
@@ -118,6 +124,10 @@ public record Manifest(
   }
 
   public long listings() {
+    return liveCount(segments);
+  }
+
+  static long liveCount(List<StoredSegment> segments) {
     return segments.stream().mapToLong(segment -> segment.live().liveCount()).sum();
   }
 
@@ -148,5 +158,10 @@ public record Manifest(
   /** The files in which its parts lie, with repeats. */
   public List<DataFile> files() {
     return parts().stream().map(part -> part.extent().file()).toList();
+  }
+
+  /** The files that a job uses which writes this state to {@code output}. */
+  public List<DataFile> filesAnd(DataFile output) {
+    return Stream.concat(files().stream(), Stream.of(output)).toList();
   }
 }

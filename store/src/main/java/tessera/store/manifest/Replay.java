@@ -90,9 +90,9 @@ final class Replay {
         history,
         settings,
         group,
-        List.copyOf(segments),
-        List.copyOf(versions),
-        List.copyOf(keyRuns));
+        segments,
+        versions,
+        keyRuns);
   }
 
   private void commit(Edit.Commit commit) {
@@ -115,13 +115,13 @@ final class Replay {
     Predicate<Stored> isInput = part -> merge.inputs().contains(part.id());
     if (merge.kind().isSegment()) {
       List<StoredSegment> family = segmentsOf(merge.kind());
-      long liveCount = liveCount(family);
+      long liveCount = Manifest.liveCount(family);
       require(retire(family, isInput) == merge.inputs().size(), "merges an unknown segment");
       merge
           .output()
           .ifPresent(
               part -> family.add(openSegment(part).delete(merge.deleted()).patch(merge.patches())));
-      require(liveCount(family) == liveCount, "changes the number of listings");
+      require(Manifest.liveCount(family) == liveCount, "changes the number of listings");
     } else {
       require(retire(keyRuns, isInput) == merge.inputs().size(), "merges unknown keys");
       keyRuns.add(openKeys(merge.output().orElseThrow()));
@@ -185,10 +185,6 @@ final class Replay {
       }
     }
     throw new IllegalStateException("record " + record.id() + " names " + segment.name());
-  }
-
-  private static long liveCount(List<StoredSegment> family) {
-    return family.stream().mapToLong(segment -> segment.live().liveCount()).sum();
   }
 
   private void require(boolean holds, String otherwise) {

@@ -7,7 +7,10 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import tessera.index.segment.LiveSegment;
 import tessera.store.part.PartId;
+import tessera.store.part.Stored;
+import tessera.store.part.StoredSegment;
 
 /**
  * Chooses what to merge, as a pure function. Parts fall into tiers by their live bytes, each {@code
@@ -34,6 +37,21 @@ record MergePolicy(int width, int dueAt, long floorBytes, long maxInputBytes) {
    * @param excessPatches how many more patches it has than its size allows for
    */
   record Candidate(PartId id, long sizeBytes, long liveBytes, long excessPatches, boolean busy) {
+    /** A journal of twice as many patches as listings is worth a rewrite of its segment. */
+    private static final long PATCHES_PER_LISTING = 2;
+
+    static Candidate of(Stored part, boolean busy) {
+      long sizeBytes = part.part().lengthBytes();
+      long liveBytes = sizeBytes;
+      long excessPatches = 0;
+      if (part instanceof StoredSegment segment) {
+        LiveSegment live = segment.live();
+        liveBytes = Math.ceilDiv(sizeBytes * live.liveCount(), live.segment().size());
+        excessPatches = live.patched() - PATCHES_PER_LISTING * live.segment().size();
+      }
+      return new Candidate(part.id(), sizeBytes, liveBytes, excessPatches, busy);
+    }
+
     double deadShare() {
       return 1 - (double) liveBytes / (double) sizeBytes;
     }

@@ -13,7 +13,6 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import tessera.index.schema.Schema;
 import tessera.index.segment.CorruptDataException;
-import tessera.index.segment.LiveSegment;
 import tessera.index.segment.Rows;
 import tessera.store.Blob;
 import tessera.store.blob.BlobStore;
@@ -39,9 +38,6 @@ public final class Merges {
 
   /** Each tier has its own allowance, so that a small merge never waits behind a large one. */
   private static final int MAX_RUNNING_PER_TIER = 2;
-
-  /** A journal of twice as many patches as listings is worth a rewrite of its segment. */
-  private static final long PATCHES_PER_LISTING = 2;
 
   /** Rewrites for a change of schema take no more than this many cores from writes. */
   private static final int MAX_RUNNING_ALONE = 2;
@@ -153,7 +149,7 @@ public final class Merges {
   private int plan(MergePolicy policy, List<? extends Stored> parts, boolean idle) {
     Set<PartId> free = freeIds();
     List<Candidate> candidates =
-        parts.stream().map(part -> candidate(part, !free.contains(part.id()))).toList();
+        parts.stream().map(part -> Candidate.of(part, !free.contains(part.id()))).toList();
     if (host.jobs().nanos() - resumeNanos >= 0) {
       List<List<Candidate>> chosen = policy.choose(candidates);
       if (chosen.isEmpty() && idle && merges.isEmpty()) {
@@ -182,7 +178,7 @@ public final class Merges {
     for (StoredSegment segment : due) {
       if (free.contains(segment.id())
           && merges.stream().filter(Merge::isRunningAlone).count() < MAX_RUNNING_ALONE) {
-        start(policy, List.of(candidate(segment, false)));
+        start(policy, List.of(Candidate.of(segment, false)));
       }
     }
   }
@@ -296,17 +292,5 @@ public final class Merges {
     Set<PartId> ids = new HashSet<>();
     tail.staged().parts().forEach(part -> ids.add(part.id()));
     return ids;
-  }
-
-  private static Candidate candidate(Stored part, boolean busy) {
-    long sizeBytes = part.part().lengthBytes();
-    long liveBytes = sizeBytes;
-    long excessPatches = 0;
-    if (part instanceof StoredSegment segment) {
-      LiveSegment live = segment.live();
-      liveBytes = Math.ceilDiv(sizeBytes * live.liveCount(), live.segment().size());
-      excessPatches = live.patched() - PATCHES_PER_LISTING * live.segment().size();
-    }
-    return new Candidate(part.id(), sizeBytes, liveBytes, excessPatches, busy);
   }
 }

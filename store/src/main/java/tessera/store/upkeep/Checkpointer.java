@@ -2,8 +2,6 @@ package tessera.store.upkeep;
 
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Optional;
 import tessera.store.env.DiskFullException;
 import tessera.store.env.Loop.Lane;
@@ -98,12 +96,10 @@ final class Checkpointer {
       failed(manifest, firstTry, full);
       return;
     }
-    List<DataFile> uses = new ArrayList<>(manifest.files());
-    uses.add(file);
     host.jobs()
         .run(
             Lane.UPKEEP,
-            uses,
+            manifest.filesAnd(file),
             () -> writeDurably(manifest, file),
             written -> finished(new Checkpoint(manifest, Optional.of(written))),
             failure -> failed(manifest, firstTry, failure));

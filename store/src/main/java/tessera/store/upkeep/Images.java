@@ -85,12 +85,10 @@ final class Images {
     PartId id = idOf(manifest.id());
     host.room().requireBallast(id.name());
     DataFile file = host.directory().create(id.name());
-    List<DataFile> uses = new ArrayList<>(manifest.files());
-    uses.add(file);
     host.jobs()
         .run(
             Lane.UPKEEP,
-            uses,
+            manifest.filesAnd(file),
             () -> {
               Extent written =
                   CheckpointCodec.write(

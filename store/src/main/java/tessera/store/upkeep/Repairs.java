@@ -20,7 +20,6 @@ import tessera.store.env.Loop.Lane;
 import tessera.store.file.DataFile;
 import tessera.store.file.Extent;
 import tessera.store.file.Host;
-import tessera.store.file.Jobs;
 import tessera.store.file.Lease;
 import tessera.store.part.Piece;
 
@@ -69,16 +68,13 @@ public final class Repairs implements Blobs {
     if (examining.add(source)) {
       List<Piece> suspects = suspects(source);
       host.jobs()
-          .run(
+          .runOrDie(
               Lane.COPY,
               filesOf(suspects),
               () -> unsound(suspects),
               found -> {
                 examining.remove(source);
                 damaged.addAll(found);
-              },
-              failure -> {
-                throw Jobs.fatal(failure);
               });
     }
   }

@@ -9,7 +9,6 @@ import java.util.function.Consumer;
 import tessera.index.schema.Schema;
 import tessera.store.env.Loop.Lane;
 import tessera.store.file.Host;
-import tessera.store.file.Jobs;
 import tessera.store.manifest.Tail;
 
 /**
@@ -46,16 +45,13 @@ final class Rereading {
     for (Request request : waiting) {
       running++;
       host.jobs()
-          .run(
+          .runOrDie(
               Lane.PARSE,
               List.of(),
               () -> request.batch().under(schema),
               batch -> {
                 running--;
                 submit.accept(batch, request.done());
-              },
-              failure -> {
-                throw Jobs.fatal(failure);
               });
     }
     waiting.clear();
