@@ -120,6 +120,21 @@ class SnapshotsTest {
   }
 
   @Test
+  void restartsDoNotKeepAStateYoung() {
+    rig.lead().save(put("a", 1));
+    for (int minute = 0; minute < 6; minute++) {
+      assertThat(rig.stockAt(1)).isEqualTo(Map.of("a", 1L));
+      rig.loop.pass(Duration.ofSeconds(61));
+      rig.save(put("a", 2));
+      rig.restart();
+      rig.lead().writer.reclaim(Position.START);
+      rig.loop.settle();
+    }
+
+    assertRefused(SNAPSHOT_EXPIRED, () -> rig.store.snapshots().at(1));
+  }
+
+  @Test
   void ageCountsFromWhenAStateStoppedBeingTheNewest() {
     rig.lead().save(put("a", 1));
     rig.loop.pass(Duration.ofMinutes(10));

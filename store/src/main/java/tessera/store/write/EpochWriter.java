@@ -147,7 +147,7 @@ public final class EpochWriter implements Writer {
     }
     ReclaimPolicy policy = reclaimPolicy();
     policy
-        .choose(kept.states(), tail.committed(), unused, host.jobs().nanos())
+        .choose(kept.states(), tail.committed(), unused, host.jobs().nanos(), servedMillis)
         .filter(point -> point.position().isAfter(tail.staged().reclaimed().position()))
         .ifPresent(
             point -> {

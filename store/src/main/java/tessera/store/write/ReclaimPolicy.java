@@ -9,6 +9,8 @@ import tessera.store.read.State;
 
 /** Chooses the reclaim point: as late as readers allow, or later if a limit demands it. */
 record ReclaimPolicy(Duration maxAge, long maxPinnedBytes) {
+  private static final Duration SERVED_TIME_ERROR = Duration.ofSeconds(1);
+
   /** The limits in force. Pinned bytes count as room, or the limit would shrink as they grew. */
   static ReclaimPolicy of(Limits limits, long freeBytes, long pinnedBytes) {
     long maxPinnedBytes =
@@ -24,13 +26,17 @@ record ReclaimPolicy(Duration maxAge, long maxPinnedBytes) {
    *
    * @param kept oldest first, ending with {@code newest}
    */
-  Optional<Manifest> choose(Iterable<State> kept, Manifest newest, Position unused, long nowNanos) {
+  Optional<Manifest> choose(
+      Iterable<State> kept, Manifest newest, Position unused, long nowNanos, long servedMillis) {
+    Position aged = agedByTheLog(kept, servedMillis);
     Manifest chosen = null;
     boolean overLimit = false;
     for (State state : kept) {
       Manifest manifest = state.manifest();
       boolean olderAreUnused = !manifest.position().isAfter(unused);
-      boolean olderAreTooOld = nowNanos - state.publishedNanos() >= maxAge.toNanos();
+      boolean olderAreTooOld =
+          nowNanos - state.publishedNanos() >= maxAge.toNanos()
+              || !manifest.position().isAfter(aged);
       boolean olderAreTooLarge = overLimit;
       overLimit = newest.turnoverBytes() - manifest.turnoverBytes() > maxPinnedBytes;
       if (!olderAreUnused && !olderAreTooOld && !olderAreTooLarge && !overLimit) {
@@ -43,5 +49,27 @@ record ReclaimPolicy(Duration maxAge, long maxPinnedBytes) {
       }
     }
     return Optional.ofNullable(chosen);
+  }
+
+  /**
+   * The last commit whose own time shows it to be past the age limit. A restart publishes every
+   * state anew, so going by that alone, a run of takeovers would keep them all young.
+   */
+  private Position agedByTheLog(Iterable<State> kept, long servedMillis) {
+    long limitMillis = servedMillis - maxAge.plus(SERVED_TIME_ERROR).toMillis();
+    Position aged = Position.START;
+    long beforeMillis = Long.MAX_VALUE;
+    for (State state : kept) {
+      Manifest manifest = state.manifest();
+      if (manifest.servedMillis() > limitMillis) {
+        break;
+      }
+      // Any other record repeats the time of the commit before it.
+      if (manifest.servedMillis() > beforeMillis) {
+        aged = manifest.position();
+      }
+      beforeMillis = manifest.servedMillis();
+    }
+    return aged;
   }
 }
