@@ -301,6 +301,9 @@ public final class Node implements Network.Listener, AutoCloseable {
     store.repairs().examine(damage);
     if (!(post instanceof Mender)) {
       LOG.error("Standing aside for a repair: {}", damage.getMessage());
+      if (post instanceof Primary primary) {
+        primary.abdicate();
+      }
       parts.freshness().forget();
       moveTo(new Mender(parts));
     }

@@ -1,6 +1,7 @@
 package tessera.cluster.primary;
 
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -138,6 +139,13 @@ public final class Primary implements Post {
    */
   public boolean isOutrunningAStandby() {
     return stragglers.holdUpWrites();
+  }
+
+  /** Asks a standby to take over now, which spares writes the wait for this node's silence. */
+  public void abdicate() {
+    countedStandbys()
+        .max(Comparator.comparing(Child::durable))
+        .ifPresent(successor -> self.send(successor.member(), new Succeed()));
   }
 
   @Override

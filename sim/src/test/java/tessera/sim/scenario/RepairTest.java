@@ -52,6 +52,18 @@ class RepairTest extends Scenario {
   }
 
   @Test
+  void aPrimaryThatFindsDamageIsSucceededAtOnce() {
+    start(3);
+    Blob file = largeFile();
+    drop(carrying(Chunk.class));
+    damage(p, file);
+
+    cluster.runFor(ofMillis(500));
+
+    assertThat(cluster.primary()).isIn(s1, s2);
+  }
+
+  @Test
   void aCopyThatIsDamagedElsewhereIsNotWrittenOverTheFile() {
     start(2);
     Blob file = largeFile();
