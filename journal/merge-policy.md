@@ -21,7 +21,7 @@ It is a pure function of sizes, and merges runs of idempotency keys too. Around 
 - No merge retires more than a quarter of the limit on pinned bytes, or 5 GiB. Otherwise one merge could expire every export.
   The exception is a segment with no live listing, which is always dropped: else it could never go. Under a very low limit the
   segments stay small, and their number grows with the catalogue.
-- A segment is rewritten alone only when deleted listings are over a quarter of the *whole* index. Half of all updates go to hot
+- A segment is rewritten alone only when deleted listings are over 15% (at first a quarter) of the *whole* index. Half of all updates go to hot
   listings, so young segments lose theirs fast, and a rule for each segment would rewrite them just before their tier did.
 - After two idle seconds the segments of up to 4 MiB are merged into one. That also frees the log files in which they lay.
 
@@ -103,3 +103,22 @@ this skips a rewrite just when the processors are short. It was not measured by 
 
 Not built: small segments are the cheap ones to search, and every tier costs about the same to ship. So wide merges at the bottom and
 narrow ones at the top should beat any single width.
+
+## A bulk load
+
+A listing of a first load was merged three times. Since `1e97385`, while the catalogue grows by 30,000 listings a second, a tier waits for 32 parts, and each is
+merged once. The rate is ten times the reference mix's new listings. It is measured, so there is no mode for an operator to set and forget.
+
+| 4M listings | merges of each listing | segments when the load ends |
+| --- | --- | --- |
+| Before | 3 | not recorded |
+| After, fourteen loads | 1 | 77 to 129 |
+
+Searches during a load therefore meet a hundred segments, and so do the load's own look-ups, which grow to 12% of its CPU. The merges that were put off run when
+it ends, and rewrite the whole index once. We first read that as a fault: with 15 s of warm-up and 40 s measured, a replica received 1,600 bytes an update while the primary wrote
+1,030. The large merge had been written mostly before the window and shipped inside it, as far as those two counters can tell. Bytes an update need a longer run.
+
+## Ten minutes
+
+At `34aa2a7`, flat out at 224,000 updates a second, the first third of ten minutes averaged 39.4 segments and the last 40.8, and 761 bytes an update were shipped. A listing took
+532 bytes when loaded, and 633 in the last third with its share of the dead. So the model's finding stands: the aim for size is met by a loaded index, and 530 bytes is not held under the full stream.

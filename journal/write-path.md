@@ -50,7 +50,7 @@ cleared, 250 ms of the whole flood came in. Offered 500,000 a second, a primary 
 - **Allocation** was 15 KB an update, but no site had more than 6% of it, and the collector takes 2% of the CPU.
 - **A lower priority for merges** was not tried: on a machine so busy it could not have been judged.
 
-## Where it ended
+## After the first round
 
 On a machine at a load of about 20. The primary was held to six cores, except in the first row and the last. The flash sale and the two after it were the driver's
 own imitations of the benchmark's, and ran for 6 to 12 s each.
@@ -117,3 +117,57 @@ of the machine and then swapped: 274,000 and 205,000 before, 306,000 and 170,000
 
 Not tried: capping the requests in a flush, answering a commit's waiters in one task, and parsing short batches without a hop. By the table the last can save
 3 ms at most. The flush, and the wait for the one before, are now most of the time.
+
+## The first load, again
+
+Two changes followed from the profile above. `1e97385` writes each listing fewer times: a large flush makes segments of 2 MiB, and while the catalogue
+grows fast [only the widest merges run](merge-policy.md#a-bulk-load). `9166b0a` made analysis, flushes and merges cheaper. Against them, nodes came to copy and verify every
+segment, and segments gained indexes for prefixes, numbers and facets. Together they left the load where it was, at about 110,000 a second.
+
+We then guessed that the load waited, on the flush's serial steps or on the driver's 32,000 listings in flight. A probe timed each flush, and
+eight loads of 4M ran in pairs on an otherwise idle machine, one run each. The primary had six cores. Stages are means over 5 s in mid-load.
+
+| variant | load, s | lines a flush | look up, resolve, build, log, ms | cores in use |
+| --- | --- | --- | --- | --- |
+| As it is, on disk | 36.3 | 13,700 | 20, 7, 73, 9 | 4.8 |
+| As it is, files in memory | 38.2 | 15,300 | 16, 7, 88, 12 | 4.8 |
+| 96,000 in flight and no shedding, on disk | 42.1 | 17,000 | 21, 9, 109, 13 | 5.2 |
+| The same in memory, as are those below | 41.4 | 17,000 | 22, 10, 109, 15 | 5.0 |
+| and the heap touched beforehand | 35.9 | 17,000 | 19, 7, 99, 13 | 5.2 |
+| and flushes twice as large, in segments of 3 MB | 35.8 | 33,000 | 32, 17, 182, 23 | 5.2 |
+| and segments of 1.3 MB, so more builders | 35.7 | 17,000 | 28, 10, 82, 16 | 5.4 |
+| and the parallel collector | 33.6 | 17,000 | 18, 7, 92, 12 | 5.0 |
+
+**The guess was wrong.** The disk does not matter, nor does the queue, and more builders used more of the cores for no more listings. (The host
+took time from the second pair.) The load costs 45 µs of CPU a listing, and five times OpenSearch's rate would allow 26. With no idle time at all it would reach 133,000 a second.
+
+| share of the primary's CPU | first 10 s | next 10 s | last 10 s |
+| --- | --- | --- | --- |
+| Parsing, analysing, compressing | 17% | 33% | 22% |
+| Looking up ids and building segments | 18% | 25% | 35% |
+| Merging | 5% | 21% | 27% |
+| The JIT's optimising compiler | 32% | 7% | 4% |
+
+That is a load of 3M on a crowded machine. No function has 4% to itself. Look-ups grow to 12%, since each id is sought in a hundred segments.
+
+`experiments/LoadCost.java` does the same work on one warm thread, with no log or network, and takes each step's best round:
+
+| µs a listing, with flushed segments of | parse | analyse | look up | build | merge to 128,000 | all |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1,000 | 1.9 | 2.2 | 0.9 | 4.2 | 5.5 | 14.6 |
+| 4,000 | 2.0 | 2.3 | 0.4 | 4.8 | 4.5 | 13.9 |
+| 8,000 | 2.1 | 2.2 | 0.2 | 4.9 | 4.3 | 13.7 |
+
+So larger segments have nothing more to give. A branch-free comparison in the heap of sorted prefixes, the hottest loop of a merge, gave 4.39 against 4.45 and was dropped.
+A server in mid-load takes 37 µs for those 14. Some of that is the log, the network, colder caches and more segments to look in. We suspect that the rest is virtual cores that
+share a physical one, but the machine does not show its topology.
+
+What is left would change the product: acknowledging listings before they are indexed, which the log's design rules out, or putting off all merges until the load has
+ended, which would only move the cost out of the measurement. We did neither, and the aim is missed by half.
+
+## Overload with two standbys
+
+A commit needs only the faster standby. Flat out on separate machines, the other missed a merge's copy, had nothing to spare for catching up, and fell over 30 s behind.
+Since `5ce75d3`, writes are shed for a standby that works steadily and is nearly keeping up, for at most half of the time. On one machine at `34aa2a7`,
+offered 480,000 a second, the worse of two standbys had every accepted write within 388 ms. The primary took 168,000 a second there, where flat out with one standby it took 224,000.
+We did not apportion that between reading the refused requests, the second standby, and the merges left over from the load.
