@@ -39,7 +39,7 @@ class GrowthIT {
     assertThat(size.path("checked").asInt()).isGreaterThan(500);
     assertThat(directory.resolve("growth.svg"))
         .content()
-        .contains("replica heap MiB", "start-up s", "copy s", "failover s");
+        .contains("heap MiB", "start-up s", "copy s", "failover s");
   }
 
   /** Below the ports that the kernel gives to outgoing connections. */

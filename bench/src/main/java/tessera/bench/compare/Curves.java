@@ -29,15 +29,18 @@ record Curves(Path file) {
           "faceted CPU µs",
           "browse CPU µs",
           "get CPU µs",
+          "mix CPU µs",
           "primary cores",
-          "replay cores",
+          "cores without searches",
           "written B/update",
           "shipped B/update",
-          "replica heap MiB",
+          "heap MiB",
           "primary heap MiB",
+          "private MiB",
           "index MiB at end",
           "largest segment MiB",
           "start-up s",
+          "start to ready s",
           "failover s",
           "copy s",
           "searchable max ms");
@@ -97,6 +100,6 @@ record Curves(Path file) {
   private static String row(String name, List<Size> sizes, Function<Size, String> cell) {
     return sizes.stream()
         .map(size -> "%10s".formatted(cell.apply(size)))
-        .collect(joining("", "%-20s".formatted(name), "\n"));
+        .collect(joining("", "%-24s".formatted(name), "\n"));
   }
 }

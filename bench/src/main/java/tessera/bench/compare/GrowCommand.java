@@ -56,11 +56,14 @@ public final class GrowCommand implements Callable<Integer> {
   @Option(names = "--port", description = "For its clients. Its peers get the next.")
   int port = 7390;
 
-  @Option(
-      names = "--wrapper",
-      split = " ",
-      description = "A command that runs the measured node, such as one that caps its memory.")
+  @Option(names = "--wrapper", split = " ", description = "A command that runs the measured node.")
   List<String> wrapper = new ArrayList<>();
+
+  @Option(
+      names = "--cap",
+      split = " ",
+      description = "A command that runs it in less memory, for a last round of searches.")
+  List<String> cap = new ArrayList<>();
 
   @Option(names = "--label", description = "Names the curve.")
   String label = "tessera";
@@ -136,12 +139,12 @@ public final class GrowCommand implements Callable<Integer> {
     try (var http = new Http();
         var subject = new Subject(http, new LocalProcess(address, data, command, log))) {
       subject.start();
-      subject.awaitServing();
+      subject.awaitReady();
       var fleet = new Fleet(http, TesseraEngine.find(http, node));
       var trials =
           new Trials(
               fleet, subject, new Workload(seed, load.listings()), classTime, System.err::println);
-      return new Run(fleet, load, seed, System.err::println).run(trials::perform);
+      return new Run(fleet, load, seed, System.err::println).run(save -> trials.perform(save, cap));
     }
   }
 }

@@ -7,7 +7,10 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.OptionalLong;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.MissingNode;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -15,6 +18,7 @@ import org.apache.lucene.util.IOUtils;
 import tessera.bench.cluster.Await;
 import tessera.bench.cluster.LocalProcess;
 import tessera.bench.engine.Engine.Server;
+import tessera.bench.engine.Engine.Stats;
 import tessera.bench.engine.Proc;
 import tessera.bench.http.Http;
 import tessera.bench.http.Request;
@@ -39,8 +43,19 @@ public final class Subject implements AutoCloseable {
     process.start();
   }
 
-  public void awaitServing() throws InterruptedException {
-    await("serve", () -> get("/health/ready").isOk());
+  /** Behind a command that replaces itself with the node's. */
+  void start(List<String> wrapper) throws IOException {
+    process.start(wrapper);
+  }
+
+  /** It is ready once its segments are in memory and its code is warm. */
+  public void awaitReady() throws InterruptedException {
+    await("be ready", () -> get("/health/ready").isOk());
+  }
+
+  /** It answers reads, and can be a standby, once it has caught up with the log. */
+  void awaitServing() throws InterruptedException {
+    await("serve", () -> status().path("serving").asBoolean());
   }
 
   Server server() {
@@ -80,6 +95,11 @@ public final class Subject implements AutoCloseable {
     return Proc.cpuSeconds(process.pid());
   }
 
+  /** Private memory: the heap, the loaded segments and their journals. */
+  double memoryBytes() {
+    return Proc.refine(Stats.UNKNOWN, process.pid()).memoryBytes();
+  }
+
   /** What is left after a full collection, which this causes. */
   long liveHeapBytes() throws IOException {
     Path jcmd = Path.of(System.getProperty("java.home"), "bin", "jcmd");
@@ -117,8 +137,12 @@ public final class Subject implements AutoCloseable {
   }
 
   private boolean hasRole(String role) {
+    return status().path("role").asString("").equals(role);
+  }
+
+  private JsonNode status() {
     Reply status = get("/v1/status");
-    return status.isOk() && status.json().path("role").asString().equals(role);
+    return status.isOk() ? status.json() : MissingNode.getInstance();
   }
 
   private Reply get(String path) {

@@ -14,6 +14,7 @@ import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.stream.Gatherers;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import tessera.bench.engine.Engine;
 import tessera.bench.engine.Query;
 import tessera.bench.engine.Update;
@@ -21,8 +22,9 @@ import tessera.bench.workload.Workload;
 
 /** Puts the subject through everything whose cost might grow with the catalogue. */
 public final class Trials {
-  private static final List<String> CLASSES =
-      List.of("keywords", "filtered", "sorted", "faceted", "browse", "get");
+  private static final String MIX = "mix";
+  private static final List<String> KINDS =
+      Stream.concat(Workload.CLASSES.stream(), Stream.of(MIX)).toList();
   private static final int SEARCHES_AT_ONCE = 16;
   private static final double MIB = 1 << 20;
 
@@ -51,35 +53,45 @@ public final class Trials {
     this.progress = progress;
   }
 
-  /** Call it while the write stream runs. It leaves the subject serving. */
-  public Map<String, Double> perform(Consumer<Update> save) throws InterruptedException {
+  /**
+   * Call it while the write stream runs. It leaves the subject serving.
+   *
+   * @param cap a command that runs a node in less memory, or nothing
+   */
+  public Map<String, Double> perform(Consumer<Update> save, List<String> cap)
+      throws InterruptedException {
     try {
       put("largest segment MiB", (double) subject.largestFileBytes() / MIB);
-      search();
-      put("replica heap MiB", (double) subject.liveHeapBytes() / MIB);
-      restart();
-      copy();
-      failOver(save);
+      search("");
+      put("private MiB", subject.memoryBytes() / MIB);
+      put("heap MiB", (double) subject.liveHeapBytes() / MIB);
+      restart("", List.of());
+      if (!engine.replicas().isEmpty()) {
+        copy();
+        failOver(save);
+      }
+      if (!cap.isEmpty()) {
+        restart("capped ", cap);
+        search("capped ");
+      }
       return figures;
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
   }
 
-  /** A search's cost is the whole process's, HTTP included, less what replay takes anyway. */
-  private void search() {
-    CLASSES.forEach(kind -> searchFor(classTime.dividedBy(2), kind));
-    List<Spell> spells =
-        CLASSES.stream().map(kind -> time(() -> searchFor(classTime, kind))).toList();
+  /** A search's cost is the whole process's, HTTP included, less what the writes take anyway. */
+  private void search(String prefix) {
+    searchFor(classTime.multipliedBy(3), MIX);
+    List<Spell> spells = KINDS.stream().map(kind -> time(() -> searchFor(classTime, kind))).toList();
     // Last, when the compiler has finished with the searches.
-    double replayCores = time(this::rest).cores();
-    put("replay cores", replayCores);
-    for (int i = 0; i < CLASSES.size(); i++) {
+    double restingCores = time(this::rest).cores();
+    put(prefix + "cores without searches", restingCores);
+    for (int i = 0; i < KINDS.size(); i++) {
       Spell spell = spells.get(i);
-      put(
-          CLASSES.get(i) + " CPU µs",
-          1e6 * (spell.cores() - replayCores) / spell.servedPerSecond());
-      put(CLASSES.get(i) + " served/s", spell.servedPerSecond());
+      String name = prefix + KINDS.get(i);
+      put(name + " CPU µs", 1e6 * (spell.cores() - restingCores) / spell.servedPerSecond());
+      put(name + " served/s", spell.servedPerSecond());
     }
   }
 
@@ -108,22 +120,26 @@ public final class Trials {
   private long searchUntil(long endNanos, String kind) {
     long served = 0;
     while (System.nanoTime() - endNanos < 0) {
-      Query query = Query.of(workload.query(nextQuery.getAndIncrement()));
-      if (query.kind().equals(kind) && engine.read(subject.server(), query).join().served()) {
+      long n = nextQuery.getAndIncrement();
+      Query query = Query.of(kind.equals(MIX) ? workload.query(n) : workload.query(n, kind));
+      if (engine.read(subject.server(), query).join().served()) {
         served++;
       }
     }
     return served;
   }
 
-  private void restart() throws IOException, InterruptedException {
+  private void restart(String prefix, List<String> wrapper)
+      throws IOException, InterruptedException {
     subject.kill();
     long startNanos = System.nanoTime();
-    subject.start();
+    subject.start(wrapper);
     subject.awaitListening();
-    put("start-up s", secondsSince(startNanos));
+    put(prefix + "start-up s", secondsSince(startNanos));
     subject.awaitServing();
-    put("restart to serving s", secondsSince(startNanos));
+    put(prefix + "start to serving s", secondsSince(startNanos));
+    subject.awaitReady();
+    put(prefix + "start to ready s", secondsSince(startNanos));
   }
 
   private void copy() throws IOException, InterruptedException {
@@ -133,6 +149,8 @@ public final class Trials {
     subject.start();
     subject.awaitServing();
     put("copy s", secondsSince(startNanos));
+    subject.awaitReady();
+    put("copy to ready s", secondsSince(startNanos));
   }
 
   /** From the kill of a primary that has been at work until a new write is acknowledged. */

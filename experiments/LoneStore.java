@@ -1,0 +1,176 @@
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import tessera.cluster.Backups;
+import tessera.cluster.ClusterStatus;
+import tessera.cluster.IoTotals;
+import tessera.cluster.NodeStatus;
+import tessera.cluster.ReadTerms;
+import tessera.cluster.Role;
+import tessera.cluster.Service;
+import tessera.index.schema.Schema;
+import tessera.index.segment.CorruptDataException;
+import tessera.server.Entrance;
+import tessera.server.HttpServer;
+import tessera.store.Config;
+import tessera.store.ConfigChange;
+import tessera.store.Limits;
+import tessera.store.Store;
+import tessera.store.Tuning;
+import tessera.store.env.FileDisk;
+import tessera.store.env.ThreadLoop;
+import tessera.store.log.Epoch;
+import tessera.store.read.Snapshot;
+import tessera.store.write.Batch;
+import tessera.store.write.WriteOutcome;
+import tessera.store.write.Writer;
+
+/**
+ * One store behind the real HTTP server, with no standby: a record is committed once it is synced.
+ * It lets one disk hold a catalogue three times as large as a cluster's. It takes a node's command
+ * line, of which it reads {@code --data=} and {@code --http=}, so that it can be the {@code
+ * --wrapper} of {@code tessera-bench grow}; see docs/growth.md. Old snapshots go at once unless
+ * they are being read, and a read waits for no token.
+ */
+public final class LoneStore implements Service {
+  private static final Schema SCHEMA = Schema.listings();
+  private static final Duration TICK = Duration.ofMillis(100);
+
+  private final Executor parsers = Executors.newFixedThreadPool(4);
+  private final String http;
+  private final ThreadLoop loop;
+  private final Store store;
+  private final Writer writer;
+  private volatile boolean serving;
+
+  private LoneStore(String http, FileDisk disk, ThreadLoop loop) {
+    this.http = http;
+    this.loop = loop;
+    store = Store.open(disk, loop, new SecureRandom(), Tuning.DEFAULT, ThreadLoop::halt);
+    store.join(1);
+    store.promise(new Epoch(store.promised().value() + 1));
+    Duration lease = Limits.DEFAULT.pinLease();
+    long pinnedBytes = Long.getLong("pinned", 0);
+    var limits = new Limits(Duration.ofSeconds(5), lease, Duration.ofMinutes(5), pinnedBytes, 1);
+    writer = store.lead(new Config(SCHEMA.toJson(), limits), false, this::commit);
+    writer.start();
+    commit();
+    loop.schedule(TICK, this::tend);
+  }
+
+  public static void main(String[] args) throws Exception {
+    String http = flag(args, "--http=");
+    FileDisk disk = FileDisk.open(Path.of(flag(args, "--data=")));
+    long memoryBytes = Long.getLong("memory", ThreadLoop.usualIndexMemoryBytes());
+    var loop = new ThreadLoop("store", memoryBytes, ThreadLoop::halt);
+    LoneStore lone =
+        CompletableFuture.supplyAsync(() -> new LoneStore(http, disk, loop), loop::execute).join();
+    String[] parts = http.split(":");
+    var entrance = Entrance.open(new InetSocketAddress(parts[0], Integer.parseInt(parts[1])));
+    HttpServer.start(entrance, lone, () -> new IoTotals(disk.writtenBytes(), 0));
+    Thread.currentThread().join();
+  }
+
+  private static String flag(String[] args, String name) {
+    String found = Arrays.stream(args).filter(arg -> arg.startsWith(name)).findAny().orElseThrow();
+    return found.substring(name.length());
+  }
+
+  private void commit() {
+    store.sync(
+        () -> {
+          store.commit(store.durable());
+          serving = true;
+        });
+  }
+
+  private void tend() {
+    writer.offers().forEach(writer::logMerge);
+    writer.reclaim(store.snapshots().takeOldestUsed());
+    loop.schedule(TICK, this::tend);
+  }
+
+  @Override
+  public CompletableFuture<Snapshot> read(ReadTerms terms) {
+    return CompletableFuture.supplyAsync(store.snapshots()::newest, Runnable::run);
+  }
+
+  @Override
+  public CompletableFuture<WriteOutcome> write(byte[] ndjson, String key) {
+    var outcome = new CompletableFuture<WriteOutcome>();
+    return CompletableFuture.supplyAsync(() -> Batch.parse(ndjson, key, SCHEMA), parsers)
+        .thenAcceptAsync(batch -> writer.submit(batch, outcome::complete), loop::execute)
+        .thenCompose(_ -> outcome);
+  }
+
+  @Override
+  public boolean isServing() {
+    return serving;
+  }
+
+  @Override
+  public boolean isLoading() {
+    return store.isLoading();
+  }
+
+  @Override
+  public CompletableFuture<NodeStatus> status() {
+    return CompletableFuture.supplyAsync(
+        () ->
+            new NodeStatus(
+                "lone",
+                Role.PRIMARY,
+                store.promised(),
+                serving,
+                OptionalLong.of(0),
+                store.stats(),
+                store.inventory()),
+        loop::execute);
+  }
+
+  @Override
+  public CompletableFuture<ClusterStatus> cluster() {
+    var self = new ClusterStatus.Entry("lone", Role.PRIMARY, http, serving, 0, null, null, null);
+    return completedFuture(
+        new ClusterStatus(new Epoch(1), "lone", false, List.of(), null, List.of(self)));
+  }
+
+  @Override
+  public void reportDamage(CorruptDataException damage) {
+    ThreadLoop.halt(damage);
+  }
+
+  @Override
+  public CompletableFuture<WriteOutcome> reconfigure(ConfigChange change) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public Backups backups() {
+    return null;
+  }
+
+  @Override
+  public CompletableFuture<String> handOver(String successor) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public CompletableFuture<String> forceRecovery() {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public CompletableFuture<Boolean> leave() {
+    return completedFuture(true);
+  }
+}
