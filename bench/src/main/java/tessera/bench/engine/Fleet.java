@@ -134,7 +134,7 @@ public final class Fleet implements Engine {
   }
 
   private boolean lookForPrimary() {
-    Server asked = replicas().get(ThreadLocalRandom.current().nextInt(replicas().size()));
+    Server asked = readers().get(ThreadLocalRandom.current().nextInt(readers().size()));
     try {
       writer = TesseraEngine.find(http, orStandIn(asked).http());
       return true;

@@ -40,7 +40,7 @@ final class Features {
   private final Catalogue catalogue;
   private final TesseraIndex index;
   private final SplittableRandom random = new SplittableRandom(1);
-  private final Map<String, Supplier<Search>> kinds = new LinkedHashMap<>();
+  final Map<String, Supplier<Search>> kinds = new LinkedHashMap<>();
 
   Features(Catalogue catalogue, TesseraIndex index) {
     this.catalogue = catalogue;

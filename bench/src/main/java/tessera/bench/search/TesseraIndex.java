@@ -13,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.apache.lucene.util.BytesRefBuilder;
 import tessera.bench.workload.Workload;
@@ -47,6 +48,11 @@ final class TesseraIndex implements Contestant {
   final Searcher searcher = new Searcher();
 
   TesseraIndex(Catalogue catalogue, Path directory) throws IOException {
+    this(catalogue, directory, segment -> segment.load(Arena.ofShared()));
+  }
+
+  TesseraIndex(Catalogue catalogue, Path directory, Consumer<Segment> putInMemory)
+      throws IOException {
     Files.createDirectories(directory);
     List<Path> files = new ArrayList<>();
     for (int i = 0; i < catalogue.segments(); i++) {
@@ -56,7 +62,7 @@ final class TesseraIndex implements Contestant {
       }
       files.add(file);
     }
-    view = new IndexView(SCHEMA, files.parallelStream().map(file -> aged(open(file))).toList());
+    view = new IndexView(SCHEMA, files.parallelStream().map(file -> aged(open(file, putInMemory))).toList());
   }
 
   @Override
@@ -93,12 +99,14 @@ final class TesseraIndex implements Contestant {
     return new LiveSegment(segment, Deletes.allocate(segment.size(), arena), 0);
   }
 
-  private static Segment open(Path file) {
+  private static Segment open(Path file, Consumer<Segment> putInMemory) {
     try (FileChannel channel = FileChannel.open(file)) {
       MemorySegment bytes =
           channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), Arena.ofShared());
       bytes.load();
-      return Segment.open(file.toString(), bytes, SCHEMA).load(Arena.ofShared());
+      Segment segment = Segment.open(file.toString(), bytes, SCHEMA);
+      putInMemory.accept(segment);
+      return segment;
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

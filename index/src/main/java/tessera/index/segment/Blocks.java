@@ -12,7 +12,7 @@ import java.util.zip.CRC32C;
  * @param indexOffset where the stored listings end and all that is searched begins
  */
 record Blocks(
-    String name, MemorySegment file, long indexOffset, long contentsOffset, long checksumsOffset) {
+    String name, MemorySegment file, Paging paging, long indexOffset, long contentsOffset, long checksumsOffset) {
   private static final int OFFSETS_BYTES = SegmentOutput.TRAILER_BYTES - Integer.BYTES;
 
   /** Checks the header and the trailer, and no block. */
@@ -27,6 +27,7 @@ record Blocks(
         new Blocks(
             name,
             file,
+            new Paging(file),
             file.get(U64, at),
             file.get(U64, at + Long.BYTES),
             file.get(U64, at + 2 * Long.BYTES));
@@ -61,12 +62,29 @@ record Blocks(
     verifyIn(to, block);
   }
 
+  /** Readies a block for a read that is not part of a scan. */
+  void expect(int block) {
+    if (paging.isDue()) {
+      paging.fetch(offsetOf(block), lengthOf(block));
+      paging.fetch(checksumOffsetOf(block), Integer.BYTES);
+    }
+  }
+
+  /** The block, in memory that is laid out as the file is. */
+  MemorySegment sliceOf(MemorySegment memory, int block) {
+    return memory.asSlice(offsetOf(block), lengthOf(block));
+  }
+
   private void verifyIn(MemorySegment memory, int block) {
-    int expected = file.get(U32, checksumsOffset + (long) block * Integer.BYTES);
-    if (checksum(memory.asSlice(offsetOf(block), lengthOf(block))) != expected) {
+    int expected = file.get(U32, checksumOffsetOf(block));
+    if (checksum(sliceOf(memory, block)) != expected) {
       throw new CorruptDataException(
           name, "the block at byte " + offsetOf(block) + " fails its checksum");
     }
+  }
+
+  private long checksumOffsetOf(int block) {
+    return checksumsOffset + (long) block * Integer.BYTES;
   }
 
   private long lengthOf(int block) {

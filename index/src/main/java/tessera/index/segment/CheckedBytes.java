@@ -1,5 +1,6 @@
 package tessera.index.segment;
 
+import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.nio.ByteOrder;
@@ -15,11 +16,13 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A mapped page can change at any moment: it is evicted and read back from a disk that has
  * rotted, or something writes to the file. So a checksum speaks only for the moment it was taken,
- * and there are two safe ways to read:
+ * and there are three safe ways to read:
  *
  * <ul>
  *   <li>{@linkplain #load Loaded}: from a verified copy in the process's own memory, with no more
  *       checks. The copy leaves out the stored listings, which have checksums of their own.
+ *   <li>{@linkplain #cacheIn Cached}: the same, but a block is copied when it is required, and may
+ *       be evicted later. Only for a brief reader.
  *   <li>In place: through a {@linkplain #reader reader}, which verifies each block before its first
  *       use and {@linkplain #confirm again} after its last.
  * </ul>
@@ -49,6 +52,11 @@ public final class CheckedBytes {
 
   /** The blocks that a reader has used. Null unless this is one. */
   private final @Nullable SparseFixedBitSet used;
+
+  private volatile BlockCache.@Nullable Copy cached;
+
+  /** Null unless this is a reader of cached blocks that has not ended. */
+  private BlockCache.@Nullable Visit visit;
 
   private MemorySegment memory;
 
@@ -91,6 +99,13 @@ public final class CheckedBytes {
     }
   }
 
+  /** Lets brief readers use a cache for as long as this is not loaded. */
+  public void cacheIn(BlockCache cache, Arena arena) {
+    if (!loaded && BlockCache.suits(blocks)) {
+      cached = cache.add(blocks, arena);
+    }
+  }
+
   public boolean isLoaded() {
     return loaded;
   }
@@ -106,8 +121,29 @@ public final class CheckedBytes {
     return new CheckedBytes(blocks, mendings, new SparseFixedBitSet(blocks.count()));
   }
 
+  /** As {@link #reader}, but from the cache if there is one, and to be {@linkplain #end ended}. */
+  CheckedBytes briefReader() {
+    BlockCache.Copy copy = cached;
+    if (copy == null || !copy.admitsVisits()) {
+      return reader();
+    }
+    CheckedBytes reader = new CheckedBytes(blocks, mendings, null);
+    reader.visit = copy.visit();
+    reader.memory = copy.memory;
+    return reader;
+  }
+
+  /** Lets the cache evict what this has read. Any later read is of the file. */
+  void end() {
+    if (visit != null) {
+      visit.end();
+      visit = null;
+      memory = file;
+    }
+  }
+
   boolean isReader() {
-    return used != null;
+    return used != null || visit != null;
   }
 
   /** Throws unless every block that this reader has used is still sound. */
@@ -117,7 +153,7 @@ public final class CheckedBytes {
       block = nextUsed(block + 1);
     }
     // Otherwise damage stays, which is why a check afterwards is enough.
-    if (isReader() && mendings.getAsInt() != mendingsAtStart) {
+    if (used != null && mendings.getAsInt() != mendingsAtStart) {
       throw new CorruptDataException(name(), "it was mended while it was being read");
     }
   }
@@ -134,6 +170,10 @@ public final class CheckedBytes {
   /** The file itself, for data that has a checksum of its own. */
   MemorySegment file() {
     return file;
+  }
+
+  Paging paging() {
+    return blocks.paging();
   }
 
   Varints.Reader contents() {
@@ -194,7 +234,9 @@ public final class CheckedBytes {
 
   private void requireBlocks(int first, int last) {
     for (int block = first; block <= last; block++) {
-      if (used == null || !used.getAndSet(block)) {
+      if (visit != null) {
+        visit.copy().require(block);
+      } else if (used == null || !used.getAndSet(block)) {
         blocks.verify(block);
       }
     }

@@ -34,14 +34,40 @@ public final class HugePages {
 
   /** Zeroed memory, aligned for a long, that lasts as long as the arena. */
   public static MemorySegment allocate(long sizeBytes, Arena arena) {
-    return isLazy(sizeBytes) ? Linux.map(sizeBytes, arena) : arena.allocate(sizeBytes, Long.BYTES);
+    if (!isLazy(sizeBytes)) {
+      return arena.allocate(sizeBytes, Long.BYTES);
+    }
+    MemorySegment memory = Linux.map(sizeBytes, arena);
+    if (sizeBytes >= MIN_HUGE_BYTES) {
+      Linux.advise(memory, Linux.HUGE_PAGES);
+    }
+    return memory;
+  }
+
+  /** Whether such memory can be filled and {@linkplain #discard emptied} in pieces of this size. */
+  static boolean canBeSparse(long sizeBytes, long pieceBytes) {
+    return isLazy(sizeBytes) && pieceBytes % Linux.PAGE_BYTES == 0;
+  }
+
+  /** As {@link #allocate}, but in small pages, so that it takes just the room that is written. */
+  static MemorySegment allocateSparse(long sizeBytes, Arena arena) {
+    MemorySegment memory = Linux.map(sizeBytes, arena);
+    Linux.advise(memory, Linux.NO_HUGE_PAGES);
+    return memory;
+  }
+
+  /** Gives a piece of sparse memory back to the system. */
+  static void discard(MemorySegment piece) {
+    Linux.advise(piece, Linux.NOT_NEEDED);
   }
 
   /** Linked on first use, which a small index never comes to. */
   private static final class Linux {
     private static final int READ_AND_WRITE = 0x1 | 0x2;
     private static final int PRIVATE_ANONYMOUS_UNRESERVED = 0x2 | 0x20 | 0x4000;
-    private static final int ADVISE_HUGE_PAGES = 14;
+    private static final int NOT_NEEDED = 4;
+    private static final int HUGE_PAGES = 14;
+    private static final int NO_HUGE_PAGES = 15;
     private static final long FAILED = -1;
 
     private static final MethodHandle MMAP =
@@ -49,6 +75,7 @@ public final class HugePages {
     private static final MethodHandle MADVISE =
         link("madvise", JAVA_INT, ADDRESS, JAVA_LONG, JAVA_INT);
     private static final MethodHandle MUNMAP = link("munmap", JAVA_INT, ADDRESS, JAVA_LONG);
+    private static final int PAGE_BYTES = (int) call(link("getpagesize", JAVA_INT));
 
     static MemorySegment map(long sizeBytes, Arena arena) {
       var start =
@@ -64,11 +91,12 @@ public final class HugePages {
       if (start.address() == FAILED) {
         throw new OutOfMemoryError("cannot map " + sizeBytes + " bytes");
       }
-      if (sizeBytes >= MIN_HUGE_BYTES) {
-        // A kernel without huge pages refuses the advice, and the memory is as good.
-        var _ = call(MADVISE, start, sizeBytes, ADVISE_HUGE_PAGES);
-      }
       return start.reinterpret(sizeBytes, arena, _ -> call(MUNMAP, start, sizeBytes));
+    }
+
+    /** A kernel may refuse advice, and the memory is then as good. */
+    static void advise(MemorySegment memory, int advice) {
+      var _ = call(MADVISE, memory, memory.byteSize(), advice);
     }
 
     private static MethodHandle link(String name, MemoryLayout result, MemoryLayout... arguments) {

@@ -16,8 +16,8 @@ public record IndexView(Schema schema, List<LiveSegment> segments, Synonyms syno
     return new IndexView(schema, readers, synonyms);
   }
 
-  /** Does some work within a {@link Reading} of this snapshot. */
+  /** Does some brief work within a {@link Reading} of this snapshot. */
   public <T> T read(Function<IndexView, T> work) {
-    return Reading.of(segments, readers -> work.apply(with(readers)));
+    return Reading.briefly(segments, readers -> work.apply(with(readers)));
   }
 }

@@ -1,5 +1,6 @@
 package tessera.index.segment;
 
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -33,6 +34,20 @@ public final class Reading {
     }
   }
 
+  /** As {@link #of}, for work that is short enough to use the {@link BlockCache}. */
+  public static <T, E extends Exception> T briefly(List<LiveSegment> segments, Work<T, E> work)
+      throws E {
+    if (areLoaded(segments)) {
+      return work.apply(segments);
+    }
+    List<CheckedBytes> begun = new ArrayList<>();
+    try {
+      return of(segments.stream().map(live -> briefReader(live, begun)).toList(), work);
+    } finally {
+      begun.forEach(CheckedBytes::end);
+    }
+  }
+
   /** The segments to read, in the order given. */
   public List<LiveSegment> segments() {
     return segments;
@@ -48,6 +63,16 @@ public final class Reading {
     if (inPlace) {
       segments.forEach(live -> live.segment().bytes().confirm());
     }
+  }
+
+  private static LiveSegment briefReader(LiveSegment live, List<CheckedBytes> begun) {
+    CheckedBytes bytes = live.segment().bytes();
+    if (bytes.isLoaded() || bytes.isReader()) {
+      return live;
+    }
+    begun.add(bytes.briefReader());
+    Segment reader = Segment.open(begun.getLast(), live.segment().schema());
+    return new LiveSegment(reader, live.deletes(), live.deleted(), live.patches(), live.patched());
   }
 
   private static boolean areLoaded(List<LiveSegment> segments) {

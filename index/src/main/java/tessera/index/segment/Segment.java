@@ -116,6 +116,11 @@ public final class Segment {
     stored.get(Objects.checkIndex(position, size), into);
   }
 
+  /** Call it before reading a stored listing, unless as part of a scan. See {@link Paging}. */
+  public void expectStored(int position) {
+    stored.expect(Objects.checkIndex(position, size));
+  }
+
   /** Replaces the builder's content with a listing's id, as UTF-8. */
   public void id(int position, BytesRefBuilder into) {
     ids.get(Objects.checkIndex(position, size), into);

@@ -43,12 +43,7 @@ final class StoredListings {
 
   void get(int position, BytesRefBuilder into) {
     long start = starts.get(position);
-    long end = starts.get(position + 1);
-    int length = (int) (end - start) - Integer.BYTES;
-    // A reader in place learns only afterwards that the starts were damaged.
-    if (start < 0 || length < 0 || end > file.byteSize()) {
-      throw new CorruptDataException(bytes.name(), "listing " + position + " is out of bounds");
-    }
+    int length = lengthOf(position, start);
     into.growNoCopy(length + Integer.BYTES);
     MemorySegment.copy(file, ValueLayout.JAVA_BYTE, start, into.bytes(), 0, length + Integer.BYTES);
     if (checksum(into.bytes(), 0, length) != (int) BitUtil.VH_LE_INT.get(into.bytes(), length)) {
@@ -57,12 +52,29 @@ final class StoredListings {
     into.setLength(length);
   }
 
+  void expect(int position) {
+    if (bytes.paging().isDue()) {
+      long start = starts.get(position);
+      bytes.paging().fetch(start, lengthOf(position, start) + Integer.BYTES);
+    }
+  }
+
   void addStart(int position, Loads loads) {
     starts.addTo(loads, position);
   }
 
   long offsetOf(int position) {
     return starts.get(position);
+  }
+
+  private int lengthOf(int position, long start) {
+    long end = starts.get(position + 1);
+    int length = (int) (end - start) - Integer.BYTES;
+    // A reader in place learns only afterwards that the starts were damaged.
+    if (start < 0 || length < 0 || end > file.byteSize()) {
+      throw new CorruptDataException(bytes.name(), "listing " + position + " is out of bounds");
+    }
+    return length;
   }
 
   private static int checksum(byte[] bytes, int from, int length) {

@@ -114,6 +114,11 @@ public final class DataFile {
     return HugePages.allocate(sizeBytes, arena());
   }
 
+  /** Has the blocks of a segment in this file cached, for as long as the mapping lasts. */
+  public void cache(CheckedBytes segment) {
+    segment.cacheIn(budget.cache(), arena());
+  }
+
   public boolean isLeased() {
     return leases > 0;
   }
@@ -131,6 +136,7 @@ public final class DataFile {
     closed = true;
     file.close();
     if (arena != null) {
+      budget.cache().forget(arena);
       arena.close();
     }
     budget.giveBack(copiedBytes);

@@ -91,6 +91,7 @@ public record StoredSegment(Part part, Extent extent, LiveSegment live, @Nullabl
         editions != null && editions.secondIsFor(schema)
             ? Segment.open(checked(part.id().name(), editions.second(), extent), schema)
             : Segment.open(journals.bytes(), schema);
+    extent.file().cache(segment.bytes());
     LiveSegment asWritten = new LiveSegment(segment, journals.deletes(), 0, journals.patches(), 0);
     return new StoredSegment(part, extent, asWritten.newest(), editions);
   }
@@ -119,6 +120,7 @@ public record StoredSegment(Part part, Extent extent, LiveSegment live, @Nullabl
       throw new IllegalStateException(id().name() + " is not indexed for the next schema");
     }
     Segment second = Segment.open(checked(id().name(), editions.second(), extent), next);
+    extent.file().cache(second.bytes());
     return new StoredSegment(
         part,
         extent,

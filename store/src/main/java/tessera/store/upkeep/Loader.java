@@ -9,7 +9,8 @@ import tessera.store.part.StoredSegment;
 
 /**
  * Loads the segments that were not loaded as they arrived: those that the node started with, and
- * those for which there was no memory at the time. Until then they are read in place.
+ * those for which there was no memory at the time. Until then they are read through the block
+ * cache.
  */
 final class Loader {
   private final Host host;
@@ -23,7 +24,11 @@ final class Loader {
 
   /** Starts on those of a manifest that there is room for, unless it is still at work. */
   void consider(Manifest manifest) {
-    List<StoredSegment> wanted = manifest.allSegments().stream().filter(this::isWanted).toList();
+    List<StoredSegment> all = manifest.allSegments();
+    host.directory()
+        .copyBudget()
+        .expect(all.stream().mapToLong(segment -> bytesOf(segment).loadedBytes()).sum());
+    List<StoredSegment> wanted = all.stream().filter(this::isWanted).toList();
     if (!loading && wanted.isEmpty()) {
       caughtUp = true;
     }
@@ -59,7 +64,11 @@ final class Loader {
   }
 
   private boolean isWanted(StoredSegment segment) {
-    CheckedBytes bytes = segment.live().segment().bytes();
-    return !bytes.isLoaded() && bytes.loadedBytes() <= host.directory().copyBudget().freeBytes();
+    CheckedBytes bytes = bytesOf(segment);
+    return !bytes.isLoaded() && host.directory().copyBudget().allows(bytes.loadedBytes());
+  }
+
+  private static CheckedBytes bytesOf(StoredSegment segment) {
+    return segment.live().segment().bytes();
   }
 }

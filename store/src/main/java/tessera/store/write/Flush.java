@@ -136,7 +136,7 @@ final class Flush {
    * @param found what {@link #lookUps} made, in their order
    */
   Flush resolve(List<Found> found) {
-    return Reading.of(liveSegments(), readers -> resolve(found, readers));
+    return Reading.briefly(liveSegments(), readers -> resolve(found, readers));
   }
 
   private Flush resolve(List<Found> found, List<LiveSegment> readers) {
@@ -215,7 +215,7 @@ final class Flush {
 
   private List<Change> lookUp(List<Batch.Line> share) {
     List<byte[]> ids = share.stream().map(line -> line.id().bytes()).toList();
-    IdFinder found = Reading.of(liveSegments(), readers -> new IdFinder(readers, ids));
+    IdFinder found = Reading.briefly(liveSegments(), readers -> new IdFinder(readers, ids));
     return IntStream.range(0, share.size())
         .mapToObj(i -> Change.untouched(found.segment(i), found.position(i)))
         .toList();
@@ -380,6 +380,7 @@ final class Flush {
       if (change.listing() != null) {
         return change.listing();
       }
+      segmentOf(change).segment().expectStored(change.position());
       segmentOf(change).stored(change.position(), stored);
       change.numerals().forEach(numeral -> numeral.writeInto(stored));
       return Listing.fromStored(Arrays.copyOf(stored.bytes(), stored.length()), base.schema());

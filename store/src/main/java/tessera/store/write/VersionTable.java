@@ -57,7 +57,7 @@ final class VersionTable {
 
   /** The entries of those ids that have a row. */
   Map<Id, Entry> find(List<Id> ids) {
-    return Reading.of(segments, readers -> find(ids, readers));
+    return Reading.briefly(segments, readers -> find(ids, readers));
   }
 
   /**
@@ -78,6 +78,7 @@ final class VersionTable {
         Entry entry = forgotten(found.segment(i), found.position(i));
         long deletedMillis = segment.rank(found.position(i));
         if (deletedMillis == NOT_DELETED || deletedMillis >= keptFromMillis) {
+          segment.expectStored(found.position(i));
           segment.stored(found.position(i), row);
           entry = entry.with(FieldVersions.decode(row.get(), schema), deletedMillis);
         }

@@ -1,0 +1,108 @@
+package tessera.bench.search;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.foreign.Arena;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
+import org.apache.lucene.util.BytesRefBuilder;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.io.TempDir;
+import tessera.bench.search.Contestant.Search;
+import tessera.index.Json;
+import tessera.index.search.SearchRequest;
+import tessera.index.search.Searcher;
+import tessera.index.segment.BlockCache;
+
+/**
+ * A block that is not in the cache reads as zeros. So with the cache emptied before each search, a
+ * byte that is used without having been required changes an answer here.
+ */
+@EnabledOnOs(OS.LINUX)
+class CachedSearchTest {
+  private static final Catalogue CATALOGUE = new Catalogue(Integer.getInteger("n", 120_000), 2);
+  private static final int ROUNDS = Integer.getInteger("rounds", 1);
+
+  @TempDir static Path home;
+  private static TesseraIndex loaded;
+
+  private final AtomicLong limitBytes = new AtomicLong();
+  private final BlockCache cache = new BlockCache(limitBytes::get);
+  private final TesseraIndex cached =
+      new TesseraIndex(CATALOGUE, home, segment -> segment.bytes().cacheIn(cache, Arena.global()));
+
+  CachedSearchTest() throws IOException {}
+
+  @BeforeAll
+  static void build() throws IOException {
+    loaded = new TesseraIndex(CATALOGUE, home);
+  }
+
+  @Test
+  void everyFeatureRequiresAllThatItReads() throws IOException {
+    Features actual = new Features(CATALOGUE, cached);
+    for (var kind : new Features(CATALOGUE, loaded).kinds.entrySet()) {
+      for (int n = 0; n < 5 * ROUNDS && !kind.getKey().startsWith("export"); n++) {
+        Search search = actual.kinds.getOrDefault(kind.getKey(), kind.getValue()).get();
+        empty();
+        assertThat(answer(search)).as(kind.getKey()).isEqualTo(answer(kind.getValue().get()));
+      }
+    }
+  }
+
+  @Test
+  void theMixRequiresAllThatItReads() {
+    for (SearchRequest request : mix()) {
+      empty();
+      assertThat(answer(cached, request)).isEqualTo(answer(loaded, request));
+      assertThat(cache.usedBytes()).isPositive();
+    }
+  }
+
+  @Test
+  void evictionSparesWhatOtherThreadsAreReading() {
+    limitBytes.set(4 << 20);
+    mix().parallelStream()
+        .forEach(request -> assertThat(answer(cached, request)).isEqualTo(answer(loaded, request)));
+    cache.trim();
+    assertThat(cache.usedBytes()).isBetween(1L, limitBytes.get());
+  }
+
+  private void empty() {
+    limitBytes.set(0);
+    cache.trim();
+    cache.trim();
+    assertThat(cache.usedBytes()).isZero();
+    limitBytes.set(1 << 30);
+  }
+
+  private static List<SearchRequest> mix() {
+    return IntStream.range(0, 2_000 * ROUNDS)
+        .mapToObj(n -> Json.read(CATALOGUE.workload().query(n).getBytes(UTF_8)))
+        .filter(query -> query.has("search"))
+        .map(query -> SearchRequest.parse(query.path("search"), TesseraIndex.SCHEMA))
+        .toList();
+  }
+
+  private static String answer(TesseraIndex index, SearchRequest request) {
+    return answer(json -> new Searcher().search(index.view, request, null, () -> {}, json));
+  }
+
+  private static String answer(Search search) {
+    BytesRefBuilder json = new BytesRefBuilder();
+    try {
+      search.answer(json);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return json.get().utf8ToString();
+  }
+}
