@@ -64,7 +64,7 @@ groups:
         for: 10m
         labels: {severity: ticket}
         annotations:
-          summary: "{{ $labels.instance }} searches some segments on disk, slowly. Raise its --index-memory."
+          summary: "{{ $labels.instance }} cannot hold all its segments in memory, so searches are slower. Raise its --index-memory."
 
       - alert: TesseraPinsHoldDisk
         expr: tessera_pinned_bytes > 10 * 2^30 and tessera_pinned_bytes / tessera_disk_bytes > 0.5

@@ -79,7 +79,7 @@ final class NodeCommand implements Callable<Integer> {
       names = "--index-memory",
       paramLabel = "SIZE",
       description =
-          "For the searched parts of segments; any that do not fit are read more slowly from disk."
+          "For the searched parts of segments; any that do not fit are cached block by block."
               + " Default: half of the memory that the heap leaves.")
   Units.Size indexMemory = new Units.Size(ThreadLoop.usualIndexMemoryBytes());
 

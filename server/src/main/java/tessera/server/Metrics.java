@@ -81,10 +81,10 @@ final class Metrics {
                 inventory.segments().stream().mapToLong(Inventory.Segment::bytes).sum()),
             gauge("disk_bytes", "Segments and log on disk", store.diskBytes()),
             gauge("pinned_bytes", "What only older snapshots need", store.pinnedBytes()),
-            gauge("index_memory_bytes", "Taken by loaded segments", inventory.indexMemoryBytes()),
+            gauge("index_memory_bytes", "Taken by verified copies", inventory.indexMemoryBytes()),
             gauge(
                 "unloaded_segments",
-                "Segments that are searched on disk, for lack of index memory",
+                "Segments that are not held whole in memory",
                 inventory.segments().stream().filter(segment -> !segment.loaded()).count()),
             counter("merges", "Merges installed since the process started", store.merges()),
             counter("written_bytes", "Bytes written to the node's files", moved.writtenBytes()),

@@ -10,7 +10,7 @@ import tessera.store.part.StoredSegment;
  *
  * @param segments those of the newest snapshot, largest first
  * @param pins the oldest kept state, and any others before the newest that are being read
- * @param indexMemoryBytes taken by loaded segments, of old snapshots too
+ * @param indexMemoryBytes taken by loaded segments and cached blocks, of old snapshots too
  */
 public record Inventory(List<Segment> segments, List<Pin> pins, long indexMemoryBytes) {
   public static final Inventory EMPTY = new Inventory(List.of(), List.of(), 0);

@@ -9,8 +9,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
-import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.node.MissingNode;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -23,6 +21,8 @@ import tessera.bench.engine.Proc;
 import tessera.bench.http.Http;
 import tessera.bench.http.Request;
 import tessera.client.Reply;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.MissingNode;
 
 /** The node that is measured. Closing it kills it. */
 public final class Subject implements AutoCloseable {

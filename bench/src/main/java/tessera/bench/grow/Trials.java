@@ -83,7 +83,8 @@ public final class Trials {
   /** A search's cost is the whole process's, HTTP included, less what the writes take anyway. */
   private void search(String prefix) {
     searchFor(classTime.multipliedBy(3), MIX);
-    List<Spell> spells = KINDS.stream().map(kind -> time(() -> searchFor(classTime, kind))).toList();
+    List<Spell> spells =
+        KINDS.stream().map(kind -> time(() -> searchFor(classTime, kind))).toList();
     // Last, when the compiler has finished with the searches.
     double restingCores = time(this::rest).cores();
     put(prefix + "cores without searches", restingCores);

@@ -62,7 +62,9 @@ final class TesseraIndex implements Contestant {
       }
       files.add(file);
     }
-    view = new IndexView(SCHEMA, files.parallelStream().map(file -> aged(open(file, putInMemory))).toList());
+    view =
+        new IndexView(
+            SCHEMA, files.parallelStream().map(file -> aged(open(file, putInMemory))).toList());
   }
 
   @Override

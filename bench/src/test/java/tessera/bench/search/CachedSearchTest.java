@@ -28,8 +28,7 @@ import tessera.index.segment.BlockCache;
  */
 @EnabledOnOs(OS.LINUX)
 class CachedSearchTest {
-  private static final Catalogue CATALOGUE = new Catalogue(Integer.getInteger("n", 120_000), 2);
-  private static final int ROUNDS = Integer.getInteger("rounds", 1);
+  private static final Catalogue CATALOGUE = new Catalogue(120_000, 2);
 
   @TempDir static Path home;
   private static TesseraIndex loaded;
@@ -50,7 +49,7 @@ class CachedSearchTest {
   void everyFeatureRequiresAllThatItReads() throws IOException {
     Features actual = new Features(CATALOGUE, cached);
     for (var kind : new Features(CATALOGUE, loaded).kinds.entrySet()) {
-      for (int n = 0; n < 5 * ROUNDS && !kind.getKey().startsWith("export"); n++) {
+      for (int n = 0; n < 5 && !kind.getKey().startsWith("export"); n++) {
         Search search = actual.kinds.getOrDefault(kind.getKey(), kind.getValue()).get();
         empty();
         assertThat(answer(search)).as(kind.getKey()).isEqualTo(answer(kind.getValue().get()));
@@ -85,7 +84,7 @@ class CachedSearchTest {
   }
 
   private static List<SearchRequest> mix() {
-    return IntStream.range(0, 2_000 * ROUNDS)
+    return IntStream.range(0, 2_000)
         .mapToObj(n -> Json.read(CATALOGUE.workload().query(n).getBytes(UTF_8)))
         .filter(query -> query.has("search"))
         .map(query -> SearchRequest.parse(query.path("search"), TesseraIndex.SCHEMA))

@@ -48,7 +48,7 @@ public final class BlockCache {
   private final Deque<Copy> unswept = new ArrayDeque<>();
   private AtomicInteger earlierVisitors = new AtomicInteger();
 
-  /** The limit may change. Visits under way can take it a little past that. */
+  /** The limit may change. Visits under way can take it past that, by about a quarter. */
   public BlockCache(LongSupplier limitBytes) {
     this.limitBytes = limitBytes;
   }
@@ -129,6 +129,11 @@ public final class BlockCache {
     return usedBytes() > limit - limit / 256;
   }
 
+  private boolean isOverfull() {
+    long limit = limitBytes.getAsLong();
+    return usedBytes() >= limit + limit / 4;
+  }
+
   private void coolAll() {
     copies.forEach(Copy::cool);
     unswept.addAll(copies);
@@ -161,9 +166,10 @@ public final class BlockCache {
 
     /** False while the cache has no room, or a long visit has kept it from making any. */
     boolean admitsVisits() {
-      makeRoom();
-      long limit = limitBytes.getAsLong();
-      return BlockCache.this.usedBytes() < limit + limit / 4;
+      if (isOverfull()) {
+        makeRoom();
+      }
+      return !isOverfull();
     }
 
     Visit visit() {

@@ -12,7 +12,12 @@ import java.util.zip.CRC32C;
  * @param indexOffset where the stored listings end and all that is searched begins
  */
 record Blocks(
-    String name, MemorySegment file, Paging paging, long indexOffset, long contentsOffset, long checksumsOffset) {
+    String name,
+    MemorySegment file,
+    Paging paging,
+    long indexOffset,
+    long contentsOffset,
+    long checksumsOffset) {
   private static final int OFFSETS_BYTES = SegmentOutput.TRAILER_BYTES - Integer.BYTES;
 
   /** Checks the header and the trailer, and no block. */
