@@ -17,7 +17,7 @@ import java.util.function.LongSupplier;
  */
 final class Pressure {
   private static final long BEHIND_NANOS = MICROSECONDS.toNanos(250);
-  private static final long ROUND_NANOS = MILLISECONDS.toNanos(8);
+  private static final long ROUND_NANOS = MILLISECONDS.toNanos(5);
   private static final long STANDING_NANOS = MILLISECONDS.toNanos(250);
 
   /** A round of fewer is long because the machine is slow, and refusing would not mend that. */

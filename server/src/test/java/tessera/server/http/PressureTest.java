@@ -26,8 +26,8 @@ class PressureTest {
   @Test
   void aStandingQueueIsCutToWhatFitsARoundUntilItHasGone() {
     assertThat(IntStream.range(0, 10).map(_ -> admittedOf(500, MILLI / 10)))
-        .containsExactly(500, 500, 500, 500, 500, 80, 80, 80, 80, 80);
-    assertThat(admittedOf(50, MILLI / 10)).isEqualTo(50);
+        .containsExactly(500, 500, 500, 500, 500, 50, 50, 50, 50, 50);
+    assertThat(admittedOf(40, MILLI / 10)).isEqualTo(40);
     assertThat(admittedOf(500, MILLI / 10)).isEqualTo(500);
   }
 
