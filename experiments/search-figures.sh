@@ -1,0 +1,32 @@
+#!/usr/bin/env bash
+# One round of the runs in docs/search-benchmarks.md, on 32 cores: the comparison with OpenSearch on
+# the first half, and the rest in turn on the second. Run it three times with the same OUT.
+#
+#   experiments/search-figures.sh OUT BASELINE_CHECKOUT [OPTION FOR EVERY RUN]...
+set -u
+out=$1 baseline=$2 common=("${@:3}")
+bin=$(dirname "$0")/../bin
+mkdir -p "$out"
+[[ -f $out/secrets ]] || "$bin/tessera" secrets create "$out/secrets"
+
+# measure CORES NAME COMMAND OPTION...
+measure() {
+  taskset -c "$1" "$bin/tessera-bench" "${@:3}" --runs 1 --out "$out/$2" "${common[@]}" >>"$out/$2.log" 2>&1 ||
+    echo "$2 failed: see $out/$2.log"
+}
+
+beside() {
+  measure "${SECOND_HALF:-16-31}" "$@" --warm-up "${WARM_UP:-25s}" --duration "${DURATION:-30s}"
+}
+
+flat_out=(--updates 10000 --searches max)
+measure "${FIRST_HALF:-0-15}" opensearch compare --against opensearch "${flat_out[@]}" --features '.*' \
+  --each "${EACH:-2s}" --warm-up "${WARM_UP:-60s}" --duration "${DURATION:-30s}" &
+
+beside full run --updates 60000 --searches 32000 --exports 2
+beside half run --updates 60000 --searches 16000 --exports 2
+beside heavy run --updates 60000 --searches 16000 --exports 2 --heavy 8
+beside baseline compare --against-checkout "$baseline" "${flat_out[@]}"
+beside secrets run "${flat_out[@]}" --secrets "$out/secrets"
+beside overload run --updates 10000 --searches "${TWICE_CAPACITY:-130000}"
+wait
