@@ -4,9 +4,11 @@ import java.lang.foreign.Arena;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
+import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +24,7 @@ public final class Patches {
   private final int segmentSize;
   private final Arena arena;
   private final UndoJournal journal;
+  private final Map<Integer, PatchIndex> indexes = new ConcurrentHashMap<>();
 
   /** In order of field ordinal. */
   private volatile PatchedColumn[] columns = {};
@@ -77,6 +80,14 @@ public final class Patches {
       }
     }
     return null;
+  }
+
+  /** Null if the field has no patches. */
+  @Nullable PatchIndex index(int ordinal) {
+    PatchedColumn column = column(ordinal);
+    return column == null
+        ? null
+        : indexes.computeIfAbsent(ordinal, _ -> new PatchIndex(column, journal, arena));
   }
 
   /** How many times a snapshot has seen one value patched. */

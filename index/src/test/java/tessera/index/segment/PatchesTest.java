@@ -5,12 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import tessera.index.listing.Numeral;
 import tessera.index.listing.Operation;
@@ -53,6 +55,37 @@ class PatchesTest {
       assertThat(new State(restored.newest(), state.stock).read()).isEqualTo(state.stock);
       assertThat(restored.newest().allPatches().bytes()).isEqualTo(state.live.allPatches().bytes());
     }
+  }
+
+  @Test
+  void theIndexListsEverySnapshotsPatchesByValue() {
+    List<State> states = new ArrayList<>(List.of(fresh(400)));
+    State first = states.getFirst();
+    states.add(next(first));
+    assertThat(indexed(states.getLast(), 0)).as("from bytes that may be damaged").isNull();
+    first.live.segment().bytes().load((size, _) -> HugePages.allocate(size, Arena.ofAuto()));
+    int unready = 0;
+    for (int step = 0; step < 30_000; step++) {
+      if (random.nextInt(10) == 0) {
+        next(next(states.getLast()));
+        states.getLast().live.truncate();
+      }
+      states.add(next(states.getLast()));
+      // The first look-ups have several pieces to catch up with, while patches go on arriving.
+      if (step > 20_000 && random.nextInt(20) == 0) {
+        for (State state : List.of(states.getLast(), states.get(random.nextInt(states.size())))) {
+          for (int at = 0; at < state.stock.length; at += 7) {
+            List<Integer> listed = state.stock[at] == 0 ? List.of(at) : indexed(state, at);
+            if (listed == null) {
+              unready++;
+              break;
+            }
+            assertThat(listed).contains(at);
+          }
+        }
+      }
+    }
+    assertThat(unready).isBetween(1, 20);
   }
 
   @Test
@@ -150,6 +183,18 @@ class PatchesTest {
     live.patches().apply(carried.build());
 
     assertThat(allows(live.newest(), PRICE, 8_000)).isFalse();
+  }
+
+  /** What the index has under the stock that a position shows. */
+  private static @Nullable List<Integer> indexed(State state, int position) {
+    long[] value = {state.stock[position]};
+    List<MemorySegment> blocks = PatchIndex.find(state.live, STOCK, value, value);
+    return blocks == null
+        ? null
+        : blocks.stream()
+            .flatMapToInt(block -> IntStream.of(block.toArray(ValueLayout.JAVA_INT)))
+            .boxed()
+            .toList();
   }
 
   private static boolean allows(LiveSegment live, Field field, long value) {
