@@ -4,6 +4,10 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -49,18 +53,22 @@ public final class SearchCommand implements Callable<Integer> {
   @Nullable Pattern features;
 
   @Override
-  public Integer call() throws IOException {
+  public Integer call() throws IOException, InterruptedException, ExecutionException {
     if (segments < 1 || listings < segments || searches < 1) {
       throw new ParameterException(
           spec.commandLine(), "there must be a search, a segment, and a listing for each segment");
     }
     Catalogue catalogue = new Catalogue(listings, segments);
     Path home = directory.resolve(listings + "-in-" + segments);
-    TesseraIndex tessera = new TesseraIndex(catalogue, home.resolve("tessera"));
-    List<Contestant> contestants =
-        alone
-            ? List.of(tessera)
-            : List.of(tessera, TunedLucene.open(catalogue, home.resolve("lucene")));
+    TesseraIndex tessera;
+    List<Contestant> contestants;
+    // Building is mostly one thread's merge, so the two are built side by side.
+    try (ExecutorService beside = Executors.newSingleThreadExecutor()) {
+      Future<TunedLucene> lucene =
+          alone ? null : beside.submit(() -> TunedLucene.open(catalogue, home.resolve("lucene")));
+      tessera = new TesseraIndex(catalogue, home.resolve("tessera"));
+      contestants = lucene == null ? List.of(tessera) : List.of(tessera, lucene.get());
+    }
     Race race = new Race(catalogue.workload(), contestants);
     race.run(searches);
     print(race.run(searches));

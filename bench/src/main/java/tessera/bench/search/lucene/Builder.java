@@ -10,6 +10,9 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.stream.IntStream;
 import org.apache.lucene.analysis.core.WhitespaceAnalyzer;
 import org.apache.lucene.document.BinaryDocValuesField;
@@ -26,6 +29,7 @@ import org.apache.lucene.index.Term;
 import org.apache.lucene.index.TieredMergePolicy;
 import org.apache.lucene.search.Sort;
 import org.apache.lucene.search.SortField;
+import org.apache.lucene.search.TaskExecutor;
 import org.apache.lucene.store.Directory;
 import org.apache.lucene.store.FSDirectory;
 import org.apache.lucene.util.BytesRef;
@@ -43,6 +47,7 @@ final class Builder {
   private static final Term DELETED = new Term("flag", "deleted");
   private static final FieldType TEXT = new FieldType();
   private static final int CHUNK = 10_000;
+  private static final int BUILT_AT_ONCE = 3;
 
   static {
     TEXT.setIndexOptions(IndexOptions.DOCS);
@@ -52,11 +57,24 @@ final class Builder {
 
   private Builder() {}
 
-  static void buildIfAbsent(Catalogue catalogue, int segment, Path path) throws IOException {
-    if (Files.exists(path)) {
-      return;
+  /** Returns the directory of each segment. A few are built at a time, as a merge is one thread. */
+  static List<Path> buildAbsent(Catalogue catalogue, Path home) throws IOException {
+    List<Callable<Path>> builds = new ArrayList<>();
+    for (int i = 0; i < catalogue.segments(); i++) {
+      int segment = i;
+      builds.add(() -> buildIfAbsent(catalogue, segment, home.resolve("segment-" + segment)));
     }
-    Path unfinished = path.resolveSibling("unfinished");
+    try (ExecutorService builders = Executors.newFixedThreadPool(BUILT_AT_ONCE)) {
+      return new TaskExecutor(builders).invokeAll(builds);
+    }
+  }
+
+  private static Path buildIfAbsent(Catalogue catalogue, int segment, Path path)
+      throws IOException {
+    if (Files.exists(path)) {
+      return path;
+    }
+    Path unfinished = path.resolveSibling(path.getFileName() + "-unfinished");
     IOUtils.rm(unfinished);
     int from = catalogue.first(segment);
     int to = catalogue.first(segment + 1);
@@ -69,7 +87,7 @@ final class Builder {
       writer.forceMerge(1);
       writer.deleteDocuments(DELETED);
     }
-    Files.move(unfinished, path);
+    return Files.move(unfinished, path);
   }
 
   private static IndexWriterConfig config() {

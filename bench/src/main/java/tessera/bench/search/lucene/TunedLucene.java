@@ -33,9 +33,7 @@ public final class TunedLucene implements Contestant {
   /** Builds whichever segments the directory lacks. */
   public static TunedLucene open(Catalogue catalogue, Path home) throws IOException {
     List<LeafReader> readers = new ArrayList<>();
-    for (int i = 0; i < catalogue.segments(); i++) {
-      Path path = Files.createDirectories(home).resolve("segment-" + i);
-      Builder.buildIfAbsent(catalogue, i, path);
+    for (Path path : Builder.buildAbsent(catalogue, Files.createDirectories(home))) {
       MMapDirectory directory = new MMapDirectory(path);
       directory.setPreload(MMapDirectory.ALL_FILES);
       DirectoryReader.open(directory).leaves().forEach(leaf -> readers.add(leaf.reader()));
