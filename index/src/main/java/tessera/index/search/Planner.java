@@ -1,7 +1,7 @@
 package tessera.index.search;
 
 import java.util.ArrayList;
-import java.util.Comparator;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
@@ -13,7 +13,6 @@ import tessera.index.segment.IndexView;
 import tessera.index.segment.LiveSegment;
 import tessera.index.segment.NumericColumn;
 import tessera.index.segment.Postings;
-import tessera.index.segment.Prefetcher;
 import tessera.index.segment.Segment;
 import tessera.index.segment.Term;
 import tessera.index.segment.ValueOrder;
@@ -22,21 +21,11 @@ import tessera.index.segment.ValueOrder;
  * Turns a query into one segment's plan, giving up at the first sign that nothing there matches.
  */
 final class Planner {
-  private static final Comparator<Postings> RAREST_LIST = Comparator.comparingInt(Postings::size);
-  private static final Comparator<Clause> RAREST_CLAUSE = Comparator.comparingInt(Clause::size);
-
-  /** Most segments are ruled out before a long query's later terms are asked for. */
-  private static final int MAX_PREFETCHED_TERMS = 12;
-
-  /** Few candidates are left for a segment's later lists. */
-  private static final int PREFETCHED_LISTS = 2;
-
   private final LiveSegment live;
   private final Segment segment;
   private final Field rank;
   private final Batch batch;
 
-  private final List<Postings> lists = new ArrayList<>();
   private final List<Clause> clauses = new ArrayList<>();
   private final List<Sieve> sieves = new ArrayList<>();
   private final List<Shortcut> shortcuts = new ArrayList<>();
@@ -61,20 +50,16 @@ final class Planner {
     if (query.isWordless()) {
       return plans;
     }
-    Prefetcher prefetcher = new Prefetcher();
-    List<Postings> opened = new ArrayList<>(2 * view.segments().size());
-    for (LiveSegment live : prefetcher.terms(view.segments(), firstTerms(query))) {
-      checkpoint.run();
-      Planner planner = new Planner(live, view.schema().rank(), batch);
-      Plan plan = planner.lookUpAndPlan(query);
-      if (plan != null) {
-        plans.add(plan);
-        for (int i = 0; i < planner.lists.size() && i < PREFETCHED_LISTS; i++) {
-          opened.add(planner.lists.get(i));
+    List<Term> terms = requiredTerms(query);
+    for (Opened opened : Opened.inEach(view.segments(), terms, query.words().size(), checkpoint)) {
+      if (!opened.isSurelyEmpty(batch)) {
+        Planner planner = new Planner(opened.live(), view.schema().rank(), batch);
+        Plan plan = planner.plan(query, opened, List.of(), List.of());
+        if (plan != null) {
+          plans.add(plan);
         }
       }
     }
-    prefetcher.heads(opened);
     return plans;
   }
 
@@ -83,58 +68,70 @@ final class Planner {
       LiveSegment live, Field rank, Query query, Wording.Demand demand, Batch batch) {
     Planner planner = new Planner(live, rank, batch);
     List<Holders> unions = new ArrayList<>(1);
+    List<Postings> lists = new ArrayList<>();
     for (Holders holders : demand.words()) {
       Postings word = holders.asWord();
       if (word == null) {
         unions.add(holders);
       } else {
-        planner.lists.add(word);
+        lists.add(word);
       }
     }
-    return planner.plan(query, unions, demand.sieves());
+    int wordCount = lists.size();
+    for (Term keyword : requiredKeywords(query)) {
+      Postings list = live.segment().postings(keyword);
+      if (list == null) {
+        return null;
+      }
+      lists.add(list);
+    }
+    Opened opened = Opened.of(live, lists.toArray(new Postings[0]), wordCount);
+    return planner.plan(query, opened, unions, demand.sieves());
   }
 
   /** Some of the terms that every match has. Looking them up is nearly all cache misses. */
   static List<Term> firstTerms(Query query) {
+    return Opened.foundTogether(requiredTerms(query));
+  }
+
+  private static List<Term> requiredTerms(Query query) {
     List<Term> terms = new ArrayList<>(query.words());
+    terms.addAll(requiredKeywords(query));
+    return terms;
+  }
+
+  private static List<Term> requiredKeywords(Query query) {
+    List<Term> terms = new ArrayList<>();
     for (Condition condition : query.filter()) {
       if (condition instanceof Condition.Keywords keywords && keywords.valueCount() == 1) {
         terms.add(keywords.terms().getFirst());
       }
     }
-    return terms.size() > MAX_PREFETCHED_TERMS ? terms.subList(0, MAX_PREFETCHED_TERMS) : terms;
+    return terms;
   }
 
-  private @Nullable Plan lookUpAndPlan(Query query) {
-    for (Term word : query.words()) {
-      Postings postings = segment.postings(word);
-      if (postings == null) {
-        return null;
-      }
-      lists.add(postings);
-    }
-    return plan(query, List.of(), List.of());
-  }
-
-  /** Goes on from the lists of the words that have just one. */
-  private @Nullable Plan plan(Query query, List<Holders> unions, List<Sieve> last) {
-    lists.sort(RAREST_LIST);
-    List<Postings> words = List.copyOf(lists);
+  /** Goes on from the lists of the words and keywords that have just one. */
+  private @Nullable Plan plan(Query query, Opened opened, List<Holders> unions, List<Sieve> last) {
+    List<Postings> lists = opened.lists();
     for (Condition condition : query.filter()) {
       if (!require(condition)) {
         return null;
       }
     }
     query.exclude().forEach(this::exclude);
-    clauses.addAll(unions);
-    sieves.addAll(mildSieves);
-    sieves.addAll(last);
-
-    lists.sort(RAREST_LIST);
-    addListClauses();
-    clauses.sort(RAREST_CLAUSE);
-    Clause lead = clauses.isEmpty() ? new Clause.Everything(segment.size()) : clauses.removeFirst();
-    sieves.addAll(0, clauses);
+    for (int i = 0; i < unions.size(); i++) {
+      addClause(unions.get(i));
+    }
+    addListClauses(lists);
+    Clause lead = clauses.isEmpty() ? new Clause.Everything(segment.size()) : clauses.getFirst();
+    Sieve[] all =
+        new Sieve
+            [Math.max(0, clauses.size() - 1) + sieves.size() + mildSieves.size() + last.size()];
+    int count = 0;
+    for (int i = 1; i < clauses.size(); i++) {
+      all[count++] = clauses.get(i);
+    }
+    append(last, all, append(mildSieves, all, append(sieves, all, count)));
     for (Shortcut shortcut : shortcuts) {
       if (shortcut.surveyCost() < lead.size()) {
         lead = new Impatient(lead, shortcuts);
@@ -142,16 +139,41 @@ final class Planner {
       }
     }
     return new Plan(
-        live, start, end, lead, sieves, words, unions, lists.isEmpty() ? null : lists.getFirst());
+        live,
+        start,
+        end,
+        lead,
+        Arrays.asList(all),
+        opened.words(),
+        unions,
+        lists.isEmpty() ? null : lists.getFirst());
   }
 
-  private void addListClauses() {
+  private static int append(List<Sieve> some, Sieve[] to, int at) {
+    for (int i = 0; i < some.size(); i++) {
+      to[at + i] = some.get(i);
+    }
+    return at + some.size();
+  }
+
+  private void addListClauses(List<Postings> lists) {
     if (!lists.isEmpty() && lists.getFirst().isDense()) {
       // Density goes by size, so if the rarest list is a bitmap then they all are.
-      clauses.add(new Bitmaps(lists, List.of(), segment.size()));
-    } else {
-      lists.forEach(list -> clauses.add(new Clause.Listed(list)));
+      addClause(new Bitmaps(lists, List.of(), segment.size()));
+      return;
     }
+    for (int i = 0; i < lists.size(); i++) {
+      addClause(new Clause.Listed(lists.get(i)));
+    }
+  }
+
+  /** Keeps the clauses in order of size. */
+  private void addClause(Clause clause) {
+    int at = clauses.size();
+    while (at > 0 && clauses.get(at - 1).size() > clause.size()) {
+      at--;
+    }
+    clauses.add(at, clause);
   }
 
   /** Returns false if the condition holds for no listing here. */
@@ -159,7 +181,7 @@ final class Planner {
     return switch (condition) {
       case Condition.Ids ids -> {
         Clause chosen = find(ids);
-        clauses.add(chosen);
+        addClause(chosen);
         yield chosen.size() > 0;
       }
       case Condition.Keywords keywords -> requireKeywords(keywords);
@@ -171,13 +193,8 @@ final class Planner {
     if (keywords.valueCount() > 1) {
       sieves.add(new KeywordSieve(keywords, segment.keywords(keywords.field()), true, batch));
       shortcuts.add(new Shortcut.Lists(keywords, live, batch));
-      return true;
     }
-    Postings list = onlyList(keywords);
-    if (list != null) {
-      lists.add(list);
-    }
-    return list != null;
+    return keywords.valueCount() > 0; // The list of a single value is among those given.
   }
 
   private @Nullable Postings onlyList(Condition.Keywords keywords) {

@@ -46,9 +46,9 @@ final class HashIndex {
 
   /** The next slot that may hold the key, or {@link #NONE}. Start after {@link #NONE}. */
   int nextSlot(int hash, int after) {
-    int bucket = bucketOf(hash, bucketCount);
-    int start = Math.max(after + 1, (int) starts.get(bucket));
-    int end = (int) starts.get(bucket + 1);
+    long bucket = bucket(hash);
+    int start = Math.max(after + 1, (int) bucket);
+    int end = (int) (bucket >>> Integer.SIZE);
     bytes.require(fingerprintsOffset + start, end - start);
     for (int slot = start; slot < end; slot += Long.BYTES) {
       int match = firstMatch(hash, slot);
@@ -67,24 +67,35 @@ final class HashIndex {
    */
   int sift(int[] hashes, int count, long[] bounds, int[] passed) {
     for (int i = 0; i < count; i++) {
-      int bucket = bucketOf(hashes[i], bucketCount);
-      bounds[i] = (starts.get(bucket + 1) << Integer.SIZE) | starts.get(bucket);
+      bounds[i] = bucket(hashes[i]);
     }
     for (int i = 0; i < count; i++) {
-      int start = (int) bounds[i];
-      int length = (int) (bounds[i] >>> Integer.SIZE) - start;
-      bytes.require(fingerprintsOffset + start, 2 * Long.BYTES);
-      int inFirst = firstMatch(hashes[i], start);
-      // If the first word has no match, that is 8, and the second's is added to it.
-      int match = inFirst + (firstMatch(hashes[i], start + Long.BYTES) & -(inFirst / Long.BYTES));
-      bounds[i] = (long) match - length;
+      bounds[i] = likelySlot(hashes[i], bounds[i]);
     }
     int kept = 0;
     for (int i = 0; i < count; i++) {
       passed[kept] = i;
-      kept += (int) (bounds[i] >>> (Long.SIZE - 1));
+      kept += (int) (~bounds[i] >>> (Long.SIZE - 1));
     }
     return kept;
+  }
+
+  /** The first slot of a hash's bucket, with the end of its last in the high half. */
+  long bucket(int hash) {
+    return starts.pair(bucketOf(hash, bucketCount));
+  }
+
+  /**
+   * {@link #NONE} if no slot of the {@link #bucket} can hold the key. Otherwise one of its slots,
+   * which is nearly always the first that may.
+   */
+  int likelySlot(int hash, long bucket) {
+    int start = (int) bucket;
+    bytes.require(fingerprintsOffset + start, 2 * Long.BYTES);
+    int inFirst = firstMatch(hash, start);
+    // If the first word has no match, that is 8, and the second's is added to it.
+    int slot = start + inFirst + (firstMatch(hash, start + Long.BYTES) & -(inFirst >>> 3));
+    return slot | ~((slot - (int) (bucket >>> Integer.SIZE)) >> (Integer.SIZE - 1));
   }
 
   int place(int slot) {
@@ -98,12 +109,19 @@ final class HashIndex {
     return Long.numberOfTrailingZeros((difference - LOW_BITS) & ~difference & HIGH_BITS) >>> 3;
   }
 
-  void addBucket(int hash, Loads loads) {
-    starts.addTo(loads, bucketOf(hash, bucketCount));
+  /** Where {@link #bucket} reads. */
+  long bucketOffset(int hash) {
+    return starts.offsetOf(bucketOf(hash, bucketCount));
   }
 
-  void addFingerprints(int hash, Loads loads) {
-    loads.add(bytes, fingerprintsOffset + starts.get(bucketOf(hash, bucketCount)));
+  /** Where {@link #likelySlot} reads. */
+  long fingerprintsOffset(long bucket) {
+    return fingerprintsOffset + (int) bucket;
+  }
+
+  /** Where {@link #place} reads. */
+  long placeOffset(int slot) {
+    return places.offsetOf(slot);
   }
 
   void addPlace(int slot, Loads loads) {

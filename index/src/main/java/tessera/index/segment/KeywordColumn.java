@@ -96,7 +96,7 @@ public final class KeywordColumn {
 
   private void gatherSingle(int[] batch, int count, IntsRefBuilder ordinals) {
     Packed entries = layout.entries();
-    entries.require(batch, count);
+    entries.fetch(batch, count);
     ordinals.grow(count);
     int[] into = ordinals.ints();
     int found = 0;

@@ -1,5 +1,8 @@
 package tessera.index.segment;
 
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+
 /**
  * Cache lines that are wanted soon, fetched together. One thread uses it, briefly.
  *
@@ -12,21 +15,32 @@ final class Loads {
 
   private static final int CAPACITY = 128;
 
-  /** Of a final class, since storing into an array of an interface takes a slow check. */
-  private final CheckedBytes[] segments = new CheckedBytes[CAPACITY];
+  /** Written all but never, so that threads do not contend for it. */
+  static int sink;
+
+  /** Of {@code Object}, since storing into an array of an interface takes a slow check. */
+  private final Object[] memories = new Object[CAPACITY];
 
   private final long[] offsets = new long[CAPACITY];
   private int count;
 
-  /** The sum of what was loaded, kept so that the compiler cannot drop the loads. */
-  int sum;
+  /** Takes the sum of what was loaded, so that the compiler cannot drop the loads. */
+  static void keep(long sum) {
+    if (sum == Integer.MIN_VALUE) {
+      sink++;
+    }
+  }
 
-  void add(CheckedBytes bytes, long offset) {
+  void add(MemorySegment memory, long offset) {
     if (count == CAPACITY) {
       fetch();
     }
-    segments[count] = bytes;
+    memories[count] = memory;
     offsets[count++] = offset;
+  }
+
+  void add(CheckedBytes bytes, long offset) {
+    add(bytes.memory(), offset);
   }
 
   /** Adds the lines of a range, or its first so many. */
@@ -38,11 +52,11 @@ final class Loads {
   }
 
   void fetch() {
-    int loaded = 0;
+    int sum = 0;
     for (int i = 0; i < count; i++) {
-      loaded += segments[i].byteAt(offsets[i]);
+      sum += ((MemorySegment) memories[i]).get(ValueLayout.JAVA_BYTE, offsets[i]);
     }
-    sum += loaded;
+    keep(sum);
     count = 0;
   }
 }

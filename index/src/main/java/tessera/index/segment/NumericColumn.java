@@ -134,7 +134,7 @@ public final class NumericColumn {
 
   /** Sets {@code values[i]} to the value of {@code batch[i]}, or to {@code ifAbsent}. */
   public void gather(int[] batch, int count, long[] values, long ifAbsent) {
-    codes.require(batch, count);
+    codes.fetch(batch, count);
     int late = 0;
     for (int i = 0; i < count; i++) {
       long slot = newestSlot(batch[i]);
@@ -171,7 +171,7 @@ public final class NumericColumn {
       return filterBySign(batch, count, low == 1 ? 1 - invert : invert);
     }
     int left = invert == 0 && patches != null ? keepWithinReach(batch, count, low, high) : count;
-    codes.require(batch, left);
+    codes.fetch(batch, left);
     if (!complete) {
       absent.require(batch, left);
     }
@@ -213,7 +213,7 @@ public final class NumericColumn {
     if (from <= origin && writtenUpTo(high) >= max) {
       return count;
     }
-    codes.require(batch, count);
+    codes.fetch(batch, count);
     int kept = 0;
     for (int i = 0; i < count; i++) {
       int position = batch[i];

@@ -58,6 +58,12 @@ final class Packed {
     return getRequired(index);
   }
 
+  /** Two numbers that fit in an int: this one, and the next in the high half. */
+  long pair(int index) {
+    bytes.require(offsetOf(index), Long.BYTES + Integer.BYTES);
+    return getRequired(index) | (getRequired(index + 1) << Integer.SIZE);
+  }
+
   /** Verifies a batch ahead, so that the loop over it need make no calls. */
   void require(int[] indexes, int count) {
     if (!bytes.isLoaded()) {
@@ -65,6 +71,16 @@ final class Packed {
         require(indexes[i]);
       }
     }
+  }
+
+  /** As {@link #require}, and also brings the numbers into the cache, as {@link Loads} would. */
+  void fetch(int[] indexes, int count) {
+    require(indexes, count);
+    int sum = 0;
+    for (int i = 0; i < count; i++) {
+      sum += bytes.byteAt(offsetOf(indexes[i]));
+    }
+    Loads.keep(sum);
   }
 
   long getRequired(int index) {
@@ -79,7 +95,7 @@ final class Packed {
 
   /** Sets {@code into[i]} to the number at {@code indexes[i]}. */
   void gather(int[] indexes, int count, long[] into) {
-    require(indexes, count);
+    fetch(indexes, count);
     for (int i = 0; i < count; i++) {
       into[i] = getRequired(indexes[i]);
     }
@@ -94,11 +110,16 @@ final class Packed {
     }
   }
 
+  /** The offset of the byte in which a number starts. */
+  long offsetOf(int index) {
+    return offset + (((long) index * width) >>> 3);
+  }
+
   void addTo(Loads loads, int index) {
-    loads.add(bytes, offset + (((long) index * width) >>> 3));
+    loads.add(bytes, offsetOf(index));
   }
 
   private void require(int index) {
-    bytes.require(offset + (((long) index * width) >>> 3), Long.BYTES);
+    bytes.require(offsetOf(index), Long.BYTES);
   }
 }

@@ -46,6 +46,10 @@ final class PatchedColumn {
     return slots.get(position);
   }
 
+  void addSlot(int position, Loads loads) {
+    loads.add(slots.memory(), (long) position * Long.BYTES);
+  }
+
   /** Each slot's {@linkplain Slot#crossed bit}, where a filter can read it without a cache miss. */
   StampedBits crossed() {
     return crossed;

@@ -16,7 +16,8 @@ public abstract sealed class Postings permits InlinePostings, ListedPostings {
 
   /**
    * Writes the first members of [from, to), ascending, to the start of the batch. If it returns
-   * {@code limit} there may be more, after the last one written.
+   * {@code limit} there may be more, after the last one written. What the batch holds past those is
+   * lost.
    *
    * @param limit at least 1, and at most the batch's length
    */
@@ -58,8 +59,12 @@ public abstract sealed class Postings permits InlinePostings, ListedPostings {
    */
   public abstract @Nullable SortedPrefix best(Field field, boolean descending);
 
-  /** Asks for the cache lines that its first use will read. */
-  void addHead(Loads loads) {}
+  /**
+   * Loads the cache lines that its first use will read, and returns a sum to {@link Loads#keep}.
+   */
+  int loadHead() {
+    return 0;
+  }
 
   /** Keeps the members if {@code invert} is 0, and the others if it is 1. */
   abstract int filter(int[] batch, int count, int invert);

@@ -5,8 +5,8 @@ import java.lang.foreign.MemorySegment;
 
 /**
  * A sorted array behind a directory. Bucket {@code position >>> shift} holds a position, and the
- * shift is such that a bucket nearly always fits one {@link VectorProbe}. So a probe is two loads
- * and no unpredictable branch, and the cache misses of a batch overlap.
+ * shift is such that a bucket nearly always fits one {@link VectorProbe}. So a probe is two loads,
+ * and the cache misses of a batch overlap.
  *
  * <pre>
  * directory      u32 index of the first member of each bucket, and the size
@@ -25,8 +25,8 @@ final class SparsePostings extends ListedPostings {
   /** A list of up to so many cache lines is prefetched whole. */
   private static final int HEAD_LINES = 4;
 
-  /** The sum of what was loaded ahead, kept so that the compiler cannot drop the loads. */
-  int loaded;
+  /** Probes that lie no more buckets apart than this, on average, read the list through. */
+  private static final int BUCKETS_READ_THROUGH = 2;
 
   private final boolean wide;
   private final int shift;
@@ -91,36 +91,40 @@ final class SparsePostings extends ListedPostings {
   }
 
   @Override
-  void addHead(Loads loads) {
-    loads.add(bytes, offset, prefixesOffset, HEAD_LINES);
+  int loadHead() {
+    int sum = 0;
+    for (int line = 0; line < HEAD_LINES; line++) {
+      sum += bytes.byteAt(Math.min(offset + (long) line * Loads.LINE_BYTES, prefixesOffset - 1));
+    }
+    return sum;
   }
 
   @Override
   int filter(int[] batch, int count, int invert) {
     loadBuckets(batch, count);
-    int left = count;
-    if (!wide) {
-      left = siftNarrow(batch, count, invert);
-      if (left >= 0) {
-        return left;
-      }
-      left = ~left;
+    if (wide || invert == 1) {
+      return filterExactly(batch, count, invert);
     }
+    int kept = siftNarrow(batch, count);
+    return kept >= 0 ? kept : settle(batch, ~kept);
+  }
+
+  private int filterExactly(int[] batch, int count, int invert) {
     int kept = 0;
-    for (int i = 0; i < left; i++) {
-      int position = batch[i] & ~DOUBT;
-      boolean decided = !wide && batch[i] >= 0;
+    for (int i = 0; i < count; i++) {
+      int position = batch[i];
       batch[kept] = position;
-      kept += decided ? 1 : (~indexOf(position) >>> (Integer.SIZE - 1)) ^ invert;
+      kept += (~indexOf(position) >>> (Integer.SIZE - 1)) ^ invert;
     }
     return kept;
   }
 
   /**
-   * The loop in which large searches spend most of their time, and so one without a call. It keeps,
+   * The loop in which large searches spend most of their time, and so one without a call. The
+   * searches that run it for long are those that find little, so it branches on a find. It keeps,
    * marked, a position whose bucket is too long for a probe, and then returns the count inverted.
    */
-  private int siftNarrow(int[] batch, int count, int invert) {
+  private int siftNarrow(int[] batch, int count) {
     MemorySegment memory = bytes.memory();
     int kept = 0;
     int anyDoubt = 0;
@@ -129,15 +133,28 @@ final class SparsePostings extends ListedPostings {
       long bounds =
           memory.get(CheckedBytes.U64, offset + (long) (position >>> shift) * Integer.BYTES);
       int length = (int) (bounds >>> Integer.SIZE) - (int) bounds;
-      long equal =
-          VectorProbe.findShort(memory, membersOffset + 2L * (int) bounds, (short) position);
-      int found = (Long.numberOfTrailingZeros(equal) - length) >>> (Integer.SIZE - 1);
-      int doubt = (VectorProbe.SHORTS - length) & DOUBT;
-      anyDoubt |= doubt;
-      batch[kept] = position | doubt;
-      kept += (found ^ invert) | (doubt >>> (Integer.SIZE - 1));
+      long bucket = membersOffset + 2L * (int) bounds;
+      if (length > VectorProbe.SHORTS) {
+        batch[kept++] = position | DOUBT;
+        anyDoubt = DOUBT;
+      } else if (VectorProbe.hasShort(memory, bucket, (short) position)) {
+        long equal = VectorProbe.findShort(memory, bucket, (short) position);
+        batch[kept] = position;
+        kept += (Long.numberOfTrailingZeros(equal) - length) >>> (Integer.SIZE - 1);
+      }
     }
     return anyDoubt == 0 ? kept : ~kept;
+  }
+
+  private int settle(int[] batch, int count) {
+    int kept = 0;
+    for (int i = 0; i < count; i++) {
+      int position = batch[i] & ~DOUBT;
+      if (batch[i] >= 0 || indexOf(position) >= 0) {
+        batch[kept++] = position;
+      }
+    }
+    return kept;
   }
 
   @Override
@@ -178,9 +195,8 @@ final class SparsePostings extends ListedPostings {
       int base = window << WINDOW_SHIFT;
       int next = base + (1 << WINDOW_SHIFT);
       int end = next >= segmentSize ? count : Math.min(count, bucketStart(next >>> shift) - first);
-      for (; i < end; i++) {
-        batch[i] = base | bytes.shortAt(start + (long) i * Short.BYTES);
-      }
+      VectorProbe.widen(bytes.memory(), start, base, batch, i, end);
+      i = end;
     }
   }
 
@@ -189,8 +205,8 @@ final class SparsePostings extends ListedPostings {
    * Loads}.
    */
   private void loadBuckets(int[] batch, int count) {
-    if (size < count * 4L) {
-      return; // Every line is read, in order, and the processor fetches those ahead by itself.
+    if (count < 2 || isReadThrough(batch[0], batch[count - 1], count)) {
+      return;
     }
     int memberShift = wide ? 2 : 1;
     int sum = 0;
@@ -198,7 +214,12 @@ final class SparsePostings extends ListedPostings {
       long start = membersOffset + ((long) bucketStart(batch[i] >>> shift) << memberShift);
       sum += bytes.byteAt(start) + bytes.byteAt(start + VectorProbe.BYTES - 1);
     }
-    loaded = sum;
+    Loads.keep(sum);
+  }
+
+  /** Whether so many probes read most lines in order, which the processor fetches by itself. */
+  private boolean isReadThrough(int first, int last, int count) {
+    return first < last && ((last - first) >>> shift) < BUCKETS_READ_THROUGH * count;
   }
 
   /** The index of a member, or -1. */

@@ -1,5 +1,6 @@
 package tessera.index.segment;
 
+import java.util.Arrays;
 import java.util.Objects;
 import org.apache.lucene.util.BitUtil;
 import org.apache.lucene.util.BytesRefBuilder;
@@ -27,6 +28,12 @@ final class TermDictionary {
     return cursor == null ? null : cursor.postings();
   }
 
+  /** The same, given the block that most likely holds the term. */
+  @Nullable Postings postings(Term term, int likelyBlock) {
+    Cursor cursor = new Cursor(likelyBlock);
+    return cursor.seekInBlock(term.key()) ? cursor.postings() : postings(term);
+  }
+
   /** The term's index in sorted order, or -1. */
   int number(Term term) {
     Cursor cursor = find(term);
@@ -45,8 +52,13 @@ final class TermDictionary {
     return index;
   }
 
-  void addBlockStart(int block, Loads loads) {
-    blockStarts.addTo(loads, block);
+  long blockOffset(int block) {
+    return blocksOffset + blockStarts.get(block);
+  }
+
+  /** Where {@link #blockOffset} reads. */
+  long blockStartOffset(int block) {
+    return blockStarts.offsetOf(block);
   }
 
   void addBlock(int block, int maxLines, Loads loads) {
@@ -125,9 +137,8 @@ final class TermDictionary {
       reader.seek(restOffset + restLength);
       tag = reader.nextLong();
       payloadOffset = reader.offset();
-      if ((tag & TermDictionaryWriter.SINGLE) == 0) {
-        reader.seek(payloadOffset + (tag >>> TermDictionaryWriter.LENGTH_SHIFT));
-      }
+      long unlessSingle = (tag & TermDictionaryWriter.SINGLE) - 1;
+      reader.seek(payloadOffset + ((tag >>> TermDictionaryWriter.LENGTH_SHIFT) & unlessSingle));
       return true;
     }
 
@@ -180,22 +191,34 @@ final class TermDictionary {
           : InlinePostings.open(payload, reader.offset());
     }
 
-    /** Finds a key in the block ahead without rebuilding the keys before it. */
+    /**
+     * Finds a key in the block ahead without rebuilding the keys before it, and with no branch that
+     * depends on them.
+     */
     private boolean seekInBlock(byte[] key) {
-      int matched = 0;
+      byte[] padded = Arrays.copyOf(key, key.length + Long.BYTES);
+      int matched = 0; // How many bytes the entry before has in common with the key.
       for (int i = 0; i < TermDictionaryWriter.BLOCK_TERMS && next(); i++) {
-        if (sharedLength < matched) {
-          return false; // Keys from here on differ within the part that matched.
-        }
-        if (sharedLength == matched) {
-          int limit = Math.min(restLength, key.length - matched);
-          matched += context.bytes().commonPrefix(restOffset, key, matched, limit);
-          if (matched == key.length) {
-            return matched == sharedLength + restLength;
-          }
+        int same = sharedLength + commonWithRest(padded, key.length);
+        // If the shared part is longer than the match, it holds the byte that differed.
+        matched = sharedLength > matched ? matched : same;
+        if (((matched ^ key.length) | (matched ^ (sharedLength + restLength))) == 0) {
+          return true;
         }
       }
       return false;
+    }
+
+    /** How many bytes of this entry's rest are also in those places of a padded key. */
+    private int commonWithRest(byte[] padded, int keyLength) {
+      int from = Math.min(sharedLength, keyLength);
+      int limit = Math.min(restLength, keyLength - from);
+      if (limit > Long.BYTES) {
+        return context.bytes().commonPrefix(restOffset, padded, from, limit);
+      }
+      long differs =
+          context.bytes().longAt(restOffset) ^ (long) BitUtil.VH_LE_LONG.get(padded, from);
+      return Math.min(limit, Long.numberOfTrailingZeros(differs) >>> 3);
     }
 
     private void enterBlock(int block) {

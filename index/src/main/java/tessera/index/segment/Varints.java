@@ -41,6 +41,19 @@ final class Varints {
     }
 
     long nextLong() {
+      long word = bytes.longAt(offset);
+      long ends = ~word & 0x8080_8080L;
+      if (ends == 0) {
+        return nextLongByBytes();
+      }
+      // Up to four bytes, with no branch on how many.
+      offset += (Long.numberOfTrailingZeros(ends) >>> 3) + 1;
+      long own = word & (ends ^ (ends - 1));
+      long pairs = (own & 0x007F_007F) | ((own & 0x7F00_7F00) >>> 1);
+      return (pairs & 0x3FFF) | ((pairs >>> 16) << 14);
+    }
+
+    private long nextLongByBytes() {
       long value = 0;
       for (int shift = 0; shift < Long.SIZE; shift += 7) {
         int next = nextByte();
