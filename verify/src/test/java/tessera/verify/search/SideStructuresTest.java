@@ -13,6 +13,7 @@ import java.util.SplittableRandom;
 import java.util.function.Supplier;
 import org.apache.lucene.util.BytesRef;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import tessera.index.segment.ValueCode;
@@ -27,6 +28,7 @@ import tools.jackson.databind.node.ObjectNode;
  * an older one, for which those bits are in doubt.
  */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
+@Tag("vectors")
 class SideStructuresTest {
   private static final int LISTINGS = 30_000;
   private static final int REQUESTS = Integer.getInteger("requests", 150);
