@@ -26,8 +26,11 @@ final class VectorProbe {
           : ShortVector.SPECIES_PREFERRED;
   private static final VectorSpecies<Integer> INT_SPECIES = SHORT_SPECIES.withLanes(int.class);
 
+  /** As many lanes as there are of ints, or more if that would be below the narrowest vector. */
   private static final VectorSpecies<Short> HALF_SPECIES =
-      SHORT_SPECIES.withShape(VectorShape.forBitSize(SHORT_SPECIES.vectorBitSize() / 2));
+      SHORT_SPECIES.withShape(
+          VectorShape.forBitSize(Math.max(Long.SIZE, SHORT_SPECIES.vectorBitSize() / 2)));
+
   private static final ValueLayout.OfChar U16 =
       ValueLayout.JAVA_CHAR_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
 
