@@ -21,12 +21,12 @@ beside() {
 
 flat_out=(--updates 10000 --searches max)
 measure "${FIRST_HALF:-0-15}" opensearch compare --against opensearch "${flat_out[@]}" --features '.*' \
-  --each "${EACH:-2s}" --warm-up "${WARM_UP:-60s}" --duration "${DURATION:-30s}" &
+  --each "${EACH:-1s}" --warm-up "${WARM_UP:-60s}" --duration "${DURATION:-30s}" &
 
 beside full run --updates 60000 --searches 32000 --exports 2
 beside half run --updates 60000 --searches 16000 --exports 2
 beside heavy run --updates 60000 --searches 16000 --exports 2 --heavy 8
 beside baseline compare --against-checkout "$baseline" "${flat_out[@]}"
-beside secrets run "${flat_out[@]}" --secrets "$out/secrets"
+beside tls run "${flat_out[@]}" --secrets "$out/secrets"
 beside overload run --updates 10000 --searches "${TWICE_CAPACITY:-130000}"
 wait

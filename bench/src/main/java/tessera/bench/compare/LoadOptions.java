@@ -74,7 +74,9 @@ final class LoadOptions {
       description = "Afterwards, time each feature whose name matches, by itself. '.*' for all.")
   Pattern features = Pattern.compile("");
 
-  @Option(names = "--each", description = "How long each of those is measured.")
+  @Option(
+      names = "--each",
+      description = "How long each is measured; classes and exports get three times that.")
   Duration each = Duration.ofSeconds(4);
 
   @Option(names = "--warm-up", description = "How long the traffic runs before it is measured.")

@@ -86,6 +86,8 @@ final class Tour {
 
   /** Figures by name: each feature's searches or exported listings a second, and more. */
   Map<String, Double> time() throws InterruptedException {
+    // The classes of the mix and the exports have targets of their own.
+    Duration longer = each.multipliedBy(3);
     Map<String, Double> figures = new LinkedHashMap<>();
     for (Feature feature : features) {
       if (feature.name().equals(Features.SYNONYMS)) {
@@ -95,15 +97,20 @@ final class Tour {
       Rate rate =
           switch (feature) {
             case Feature.OfMix(String kind) ->
-                rate(IN_FLIGHT_OF_MIX, served, n -> read(market.query(n, kind), served::increment));
+                rate(
+                    longer,
+                    IN_FLIGHT_OF_MIX,
+                    served,
+                    n -> read(market.query(n, kind), served::increment));
             case Feature.Search search ->
                 rate(
+                    each,
                     search.inFlight(),
                     served,
                     n -> walk(search, search.body().apply(market.draw(n)), served::increment));
             case Feature.Export(String _, String request) -> {
               var exporter = new Exporters(engine, sample, request, 1, Double.POSITIVE_INFINITY);
-              yield rate(exporter, exporter::listings);
+              yield rate(longer, exporter, exporter::listings);
             }
           };
       figures.put(feature.name() + "/s", rate.perSecond);
@@ -136,20 +143,21 @@ final class Tour {
     return checks;
   }
 
-  private Rate rate(int inFlight, LongAdder served, LongFunction<CompletableFuture<?>> send)
+  private Rate rate(
+      Duration time, int inFlight, LongAdder served, LongFunction<CompletableFuture<?>> send)
       throws InterruptedException {
-    return rate(new Circuit(inFlight, n -> _ -> send.apply(FIRST_TIMED + n)), served::sum);
+    return rate(time, new Circuit(inFlight, n -> _ -> send.apply(FIRST_TIMED + n)), served::sum);
   }
 
   /** Half as long again goes first, to warm what the feature alone uses. */
-  private Rate rate(Sender sender, LongSupplier count) throws InterruptedException {
+  private Rate rate(Duration time, Sender sender, LongSupplier count) throws InterruptedException {
     Rate rate;
     try (sender) {
-      NANOSECONDS.sleep(each.toNanos() / 2);
+      NANOSECONDS.sleep(time.toNanos() / 2);
       long startNanos = System.nanoTime();
       long before = count.getAsLong();
       double startCpuSeconds = cpuSeconds();
-      NANOSECONDS.sleep(each.toNanos());
+      NANOSECONDS.sleep(time.toNanos());
       double done = (double) (count.getAsLong() - before);
       rate =
           new Rate(
