@@ -16,7 +16,7 @@ import tessera.index.segment.Term;
 /**
  * The positions of one segment that have a {@link Sought} word: a union of any number of lists.
  * Most completions have tiny ones, which are read once into a pool. The others are read only where
- * asked. Completions are not even looked for until a position is, or until {@link #gather}.
+ * asked. Completions are not even looked for until a position needs them, or until {@link #gauge}.
  */
 final class Holders implements Clause {
   /** Reading a member costs about this much less than probing for one. */
@@ -50,6 +50,9 @@ final class Holders implements Clause {
     /** A start whose words are yet to be added. */
     private @Nullable BytesRef ungathered;
 
+    /** That start's list for the top of the segment, if it has one. It is among the sources. */
+    private @Nullable Postings top;
+
     private long listed;
     private boolean hasHeadline;
     private boolean hasStartList;
@@ -68,8 +71,11 @@ final class Holders implements Clause {
       Postings all = segment.postings(Term.start(start));
       if (all == null) {
         ungathered = start;
-      } else {
-        add(all);
+        top = segment.postings(Term.startAtTop(start));
+      }
+      Postings list = all == null ? top : all;
+      if (list != null) {
+        add(list);
         hasStartList = true;
       }
     }
@@ -115,17 +121,30 @@ final class Holders implements Clause {
     segmentSize = parts.segment.size();
   }
 
-  /** Finds the completions now, after which {@link #size} is a fair guide for a plan. */
-  void gather() {
-    parts.gather();
+  /** Makes {@link #size} a fair guide for a plan, if need be by finding the completions. */
+  void gauge() {
+    gatherFor(0);
   }
 
+  /** Whether the first positions of each can be read without looking for completions. */
   static boolean areGathered(List<Holders> words) {
-    return words.isEmpty() || words.stream().allMatch(Holders::isGathered);
+    return words.isEmpty() || words.stream().allMatch(word -> word.knownEnd() > 0);
   }
 
   private boolean isGathered() {
     return parts.ungathered == null;
+  }
+
+  /** The sources and the pool have every member before this position. */
+  private int knownEnd() {
+    return isGathered() ? segmentSize : parts.top == null ? 0 : segmentSize / Term.TOP_SHARE;
+  }
+
+  private void gatherFor(int position) {
+    if (position >= knownEnd()) {
+      parts.gather();
+      warm = false;
+    }
   }
 
   Builder toBuilder() {
@@ -135,6 +154,7 @@ final class Holders implements Clause {
     copy.hasHeadline = parts.hasHeadline;
     copy.hasStartList = parts.hasStartList;
     copy.ungathered = parts.ungathered;
+    copy.top = parts.top;
     return copy;
   }
 
@@ -144,7 +164,7 @@ final class Holders implements Clause {
 
   /** The list of one word, if that is all there is to this. */
   @Nullable Postings asWord() {
-    return isOneList() && !parts.hasStartList ? sources.getFirst().list() : null;
+    return isOneList() && isGathered() && !parts.hasStartList ? sources.getFirst().list() : null;
   }
 
   boolean isEmpty() {
@@ -156,11 +176,14 @@ final class Holders implements Clause {
     return parts.hasHeadline || !isGathered();
   }
 
+  /** A guess, until the completions have been gathered. */
   @Override
   public int size() {
-    return isGathered()
-        ? (int) Math.min(segmentSize, parts.listed + parts.pool.length())
-        : segmentSize;
+    long size = parts.listed + parts.pool.length();
+    if (!isGathered()) {
+      size += parts.top == null ? segmentSize : (long) parts.top.size() * (Term.TOP_SHARE - 1);
+    }
+    return (int) Math.min(segmentSize, size);
   }
 
   @Override
@@ -175,8 +198,9 @@ final class Holders implements Clause {
 
   /** Reads every list up to one horizon, which is drawn in whenever more turn up than fit. */
   @Override
-  public int read(int from, int to, int want, Batch batch) {
-    gather();
+  public int read(int from, int end, int want, Batch batch) {
+    gatherFor(from);
+    int to = Math.min(end, knownEnd());
     if (isEmpty()) {
       batch.count = 0;
       return to;
@@ -223,14 +247,16 @@ final class Holders implements Clause {
   }
 
   private boolean isOneSource() {
-    return sources.size() == 1 && parts.pool.length() == 0 && isGathered();
+    return sources.size() == 1 && parts.pool.length() == 0;
   }
 
   private int keep(int[] positions, int count, boolean inHeadline) {
     if (count == 0) {
       return 0;
     }
-    gather();
+    for (int i = 0; i < count && !isGathered(); i++) {
+      gatherFor(positions[i]);
+    }
     if (isEmpty()) {
       return 0;
     }

@@ -71,7 +71,7 @@ final class Wording {
     int fewest = live.segment().size();
     for (int word = 0; word < words.size(); word++) {
       if (fewest > MAX_TRIED_BLINDLY) {
-        exact(word).gather();
+        exact(word).gauge();
       }
       if (exact(word).isEmpty()) {
         return null;

@@ -9,7 +9,8 @@ import tessera.index.text.Analysis;
 
 /**
  * Adds to a dictionary the union of the lists of all words with one start, wherever so many words
- * share it that a search should not visit them one by one. See {@link Term#start}.
+ * share it that a search should not visit them one by one. See {@link Term#start} and {@link
+ * Term#startAtTop}.
  *
  * <p>Such a term sorts just after the last of its words, so one pass suffices: the postings under
  * the current first letter are kept end to end, and those of each open start are a tail of them.
@@ -18,6 +19,9 @@ import tessera.index.text.Analysis;
 final class StartLists {
   /** A search for any other start reads fewer lists than this in a segment. */
   static final int MIN_WORDS = 2_048;
+
+  /** From this many words on, a start has a list for the top of the segment. */
+  static final int MIN_WORDS_FOR_TOP = 256;
 
   /** A smaller segment has few enough words, and is merged away too soon to repay the work. */
   static final int MIN_SEGMENT_SIZE = 16_384;
@@ -75,10 +79,14 @@ final class StartLists {
 
   private void closeLongerThan(int kept) throws IOException {
     for (int length = previous.length(); length > kept; length--) {
-      if (wordCount - firstWord[length] >= MIN_WORDS && endsOnLetter(length)) {
+      int words = wordCount - firstWord[length];
+      if (words >= MIN_WORDS_FOR_TOP && endsOnLetter(length)) {
         BytesRef start = new BytesRef(previous.bytes(), Term.KIND_BYTES, length - Term.KIND_BYTES);
-        dictionary.addListed(
-            new BytesRef(Term.start(start).key()), writeUnion(firstPosting[length]));
+        if (words >= MIN_WORDS) {
+          addUnion(Term.start(start), firstPosting[length], segmentSize);
+        } else {
+          addUnion(Term.startAtTop(start), firstPosting[length], segmentSize / Term.TOP_SHARE);
+        }
       }
     }
     if (kept == Term.KIND_BYTES) {
@@ -90,14 +98,21 @@ final class StartLists {
     return length == previous.length() || (previous.byteAt(length) & 0xC0) != 0x80;
   }
 
-  /** Writes the union of the pending postings from here on, and returns its address. */
-  private BytesRef writeUnion(long first) throws IOException {
+  /** Adds the union of the pending postings from {@code first} on that lie before a position. */
+  private void addUnion(Term term, long first, int end) throws IOException {
     for (long i = first; i < pendingCount; i++) {
-      union.setBit(pending.get(i));
+      int posting = pending.get(i);
+      if (PostingList.positionOf(posting) < end) {
+        union.setBit(posting);
+      }
     }
+    int wordsInUse = Math.ceilDiv(end, Long.SIZE);
     int size = 0;
-    for (int word = 0; word < Math.ceilDiv(segmentSize, Long.SIZE); word++) {
+    for (int word = 0; word < wordsInUse; word++) {
       size += Long.bitCount(members(word));
+    }
+    if (size == 0) {
+      return;
     }
     address.clear();
     if (DensePostings.suits(size, segmentSize)) {
@@ -105,8 +120,8 @@ final class StartLists {
     } else {
       lists.writeWithoutPrefixes(listed(size), address);
     }
-    union.memory().fill((byte) 0);
-    return address.get();
+    union.memory().asSlice(0, 2L * wordsInUse * Long.BYTES).fill((byte) 0);
+    dictionary.addListed(new BytesRef(term.key()), address.get());
   }
 
   private PostingList listed(int size) {

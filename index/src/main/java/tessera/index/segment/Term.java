@@ -16,8 +16,12 @@ public final class Term {
   static final int KIND_BYTES = 1;
   static final int WORD = 0;
 
-  /** Ends the key of a start. UTF-8 has no such byte, and none that sorts after it. */
+  // These end the keys of starts. UTF-8 has no such bytes, and none that sorts after them.
   private static final byte AND_MORE = (byte) 0xFF;
+  private static final byte AND_MORE_AT_TOP = (byte) 0xFE;
+
+  /** The top of a segment is one of this many equal parts of its positions. */
+  public static final int TOP_SHARE = 32;
 
   private final byte[] key;
   private final int hash;
@@ -39,8 +43,20 @@ public final class Term {
    * they are found through a {@link Lexicon}. Its list must not be asked for {@link Postings#best}.
    */
   public static Term start(BytesRef start) {
+    return ended(start, AND_MORE);
+  }
+
+  /**
+   * As {@link #start}, for a start that fewer words share. Its list has only the positions before
+   * {@code size / TOP_SHARE}, which settle most searches.
+   */
+  public static Term startAtTop(BytesRef start) {
+    return ended(start, AND_MORE_AT_TOP);
+  }
+
+  private static Term ended(BytesRef start, byte last) {
     byte[] text = Arrays.copyOfRange(start.bytes, start.offset, start.offset + start.length + 1);
-    text[start.length] = AND_MORE;
+    text[start.length] = last;
     return new Term(WORD, new BytesRef(text));
   }
 
@@ -57,7 +73,8 @@ public final class Term {
   }
 
   static boolean isStart(BytesRef key) {
-    return key.bytes[key.offset + key.length - 1] == AND_MORE;
+    byte last = key.bytes[key.offset + key.length - 1];
+    return last == AND_MORE || last == AND_MORE_AT_TOP;
   }
 
   @Override

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
 import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.BytesRefBuilder;
 import org.apache.lucene.util.IntsRefBuilder;
 import org.junit.jupiter.api.Test;
 import tessera.index.listing.Listing;
@@ -47,6 +48,26 @@ class StartListsTest {
     }
     assertThat(segment.postings(Term.start(new BytesRef("q"))).isDense()).isFalse();
     assertThat(segment.postings(Term.start(new BytesRef("abx7")))).isNull();
+  }
+
+  @Test
+  void aStartOfFewerWordsHasAListForTheTopAlone() {
+    Segment segment = RandomListings.open(build(0, SIZE), arena);
+    BytesRef start = new BytesRef("qqa1");
+    BytesRefBuilder id = new BytesRefBuilder();
+    List<Integer> expected = new ArrayList<>();
+    for (int position = 0; position < SIZE / Term.TOP_SHARE; position++) {
+      segment.id(position, id);
+      String number = id.get().utf8ToString();
+      if (number.startsWith("1") && Integer.parseInt(number) % 64 == 0) {
+        expected.add(position);
+      }
+    }
+
+    assertThat(segment.postings(Term.start(start))).isNull();
+    assertThat(members(segment.postings(Term.startAtTop(start)), false))
+        .isEqualTo(expected)
+        .isNotEmpty();
   }
 
   @Test
