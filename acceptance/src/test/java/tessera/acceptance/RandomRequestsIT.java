@@ -6,6 +6,7 @@ import static tessera.bench.traffic.Driver.anyOf;
 
 import java.nio.file.Path;
 import java.util.List;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tessera.bench.traffic.Driver;
@@ -13,6 +14,7 @@ import tessera.verify.history.Answer;
 import tessera.verify.history.SentBatch;
 import tessera.verify.oracle.Json;
 import tessera.verify.random.RandomBatches;
+import tessera.verify.random.RandomLeniency;
 import tessera.verify.random.RandomRequests;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -20,9 +22,11 @@ import tools.jackson.databind.node.ObjectNode;
 class RandomRequestsIT {
   private static final int IDS = 300;
   private static final int ROUNDS = 150;
+  private static final int ROUNDS_PER_THESAURUS = 20;
 
   private final RandomBatches batches = new RandomBatches(1, IDS);
   private final RandomRequests requests = new RandomRequests(2, IDS);
+  private final RandomLeniency leniency = new RandomLeniency(new SplittableRandom(3));
 
   @Test
   void everyNodeGivesTheOraclesAnswers(@TempDir(cleanup = ON_SUCCESS) Path directory)
@@ -31,6 +35,9 @@ class RandomRequestsIT {
       Driver driver = bed.driver;
       List<String> nodes = driver.nodes();
       for (int round = 0; round < ROUNDS; round++) {
+        if (round % ROUNDS_PER_THESAURUS == ROUNDS_PER_THESAURUS - 1) {
+          driver.setSynonyms(leniency.synonyms());
+        }
         String token = write(driver, "key-" + round).token();
         ObjectNode terms = Json.object().put("token", token).put("wait_ms", 5000);
         assertThat(driver.get(anyOf(nodes), requests.id(), terms).isServed()).isTrue();

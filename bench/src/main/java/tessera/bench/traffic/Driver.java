@@ -27,7 +27,9 @@ import tessera.verify.history.History;
 import tessera.verify.history.Read;
 import tessera.verify.history.SentBatch;
 import tessera.verify.history.Write;
+import tessera.verify.oracle.Json;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /** Makes requests of named nodes, and records each in a history on its own clock. Thread-safe. */
 public final class Driver implements AutoCloseable {
@@ -121,8 +123,18 @@ public final class Driver implements AutoCloseable {
     return untilOk(batch, () -> write(anyOf(through), batch, body));
   }
 
+  /** A try that timed out may still arrive after the next change, which its condition stops. */
+  public void setSynonyms(JsonNode rules) throws InterruptedException {
+    String target = "/v1/config/synonyms";
+    ObjectNode change = Json.object().set("synonyms", rules);
+    change.set("if_since", insist("GET", target + "?fresh=true", "").path("since"));
+    String token = insist("PUT", target, change.toString()).path("token").stringValue();
+    JsonNode after = insist("GET", target + "?token=" + token, "");
+    history.add(new History.SynonymChange(after.path("since").longValue(), rules));
+  }
+
   /** As {@link #commit(SentBatch)}, for a request that is safe to repeat. It is not recorded. */
-  JsonNode insist(String method, String target, String body) throws InterruptedException {
+  private JsonNode insist(String method, String target, String body) throws InterruptedException {
     return untilOk(
             method + " " + target,
             () -> answer(() -> client(anyOf(nodes)).send(method, target, body)))

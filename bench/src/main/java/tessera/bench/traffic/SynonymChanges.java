@@ -2,15 +2,11 @@ package tessera.bench.traffic;
 
 import java.util.List;
 import tessera.bench.workload.Workload;
-import tessera.verify.history.History;
 import tessera.verify.oracle.Json;
-import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
-import tools.jackson.databind.node.ObjectNode;
 
 /** Replaces the synonyms with rules over words that the searches use, one change at a time. */
 final class SynonymChanges {
-  private static final String TARGET = "/v1/config/synonyms";
   private static final int RULES = 20;
 
   private final Driver driver;
@@ -23,14 +19,8 @@ final class SynonymChanges {
     this.workload = workload;
   }
 
-  /** A try that timed out may still arrive after the next change, which its condition stops. */
   void send(long number) throws InterruptedException {
-    ArrayNode rules = rules(number);
-    ObjectNode change = Json.object().set("synonyms", rules);
-    change.set("if_since", driver.insist("GET", TARGET + "?fresh=true", "").path("since"));
-    String token = driver.insist("PUT", TARGET, change.toString()).path("token").stringValue();
-    JsonNode after = driver.insist("GET", TARGET + "?token=" + token, "");
-    driver.history().add(new History.SynonymChange(after.path("since").longValue(), rules));
+    driver.setSynonyms(rules(number));
   }
 
   private ArrayNode rules(long number) {
