@@ -36,7 +36,7 @@ class DashboardIT {
   private static final String LISTINGS =
       """
       {"put": {"id": "k1", "title": "Red steel kettle", "brand": "Acme", "price": 19.99}}
-      {"put": {"id": "k2", "title": "Blue glass kettle", "brand": "Borel", "price": 75}}
+      {"put": {"id": "k2", "title": "Blue glass kettle", "brand": "Borel", "price": 75.50}}
       {"put": {"id": "m1", "title": "%s", "brand": "<i id=planted>", "price": 3}}
       """
           .formatted(MARKUP);
@@ -100,6 +100,8 @@ class DashboardIT {
       await("#hits summary span", titles -> titles.size() == 2);
       browser.findElement(By.xpath("//label[span='50 to 200']")).click();
       await("#hits summary span", List.of("Blue glass kettle")::equals);
+      await("#hits summary b", List.of("75.50")::equals);
+      await("#sort option", sorts -> sorts.contains("popularity:desc"));
       await("#traffic small", notes -> notes.getFirst().contains("p99"));
       assertThat(browser.manage().logs().get(LogType.BROWSER).getAll())
           .noneMatch(entry -> entry.getLevel().equals(Level.SEVERE));

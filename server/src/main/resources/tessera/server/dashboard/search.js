@@ -17,6 +17,11 @@ const headlines = () => namesOf((field) => field.headline);
 const price = () => namesOf((field) => field.type === "decimal")[0];
 const same = (a, b) => JSON.stringify(a) === JSON.stringify(b);
 
+// Where the browser allows, 17.50 and a 20-digit integer keep their digits.
+const parse = (text) =>
+  JSON.parse(text, (_, value, { source } = {}) =>
+    typeof value === "number" && source && source !== String(value) ? JSON.rawJSON(source) : value);
+
 function request() {
   const keywords = namesOf((field) => field.type === "keyword").slice(0, FACET_FIELDS);
   const facets = keywords.map((field) => ({ field }));
@@ -67,7 +72,7 @@ function hit(listing) {
       html("summary", {},
         html("span", {}, String(title ?? listing.id)),
         html("small", {}, rest.join(" · ")),
-        html("b", {}, String(listing[price()] ?? ""))),
+        html("b", {}, JSON.stringify(listing[price()]) ?? "")),
       html("pre", {}, JSON.stringify(listing, null, 2))));
 }
 
@@ -79,7 +84,7 @@ function summary({ total, fallback, snapshot }, millis) {
 async function search() {
   const turn = ++searches;
   const started = performance.now();
-  const answer = await api.json("/v1/search", request()).catch((failure) => ({ failure }));
+  const answer = await api.text("/v1/search", request()).then(parse).catch((failure) => ({ failure }));
   if (turn === searches) {
     byId("found").textContent = answer.failure?.message ?? summary(answer, performance.now() - started);
     byId("hits").replaceChildren(...(answer.hits ?? []).map(hit));
@@ -95,7 +100,7 @@ export async function startSearch() {
     return;
   }
   fields = (await api.json("/v1/config")).schema.fields;
-  const sorts = namesOf((field) => ["decimal", "integer", "float", "time"].includes(field.type))
+  const sorts = namesOf((field) => ["decimal", "integer", "number", "time"].includes(field.type))
     .flatMap((name) => [`${name}:asc`, `${name}:desc`]);
   byId("sort").replaceChildren(...["best_match", ...sorts].map((sort) => html("option", {}, sort)));
   byId("search").addEventListener("submit", (event) => event.preventDefault());
