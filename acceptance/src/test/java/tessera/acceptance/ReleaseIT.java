@@ -49,7 +49,9 @@ class ReleaseIT {
 
   @Test
   void theArchiveRunsTheDemo() throws Exception {
-    assertRunsTheDemo(unpack());
+    String command = unpack();
+    assertThat(run(command, "--version")).contains(RELEASE.replaceFirst("-", " "));
+    assertRunsTheDemo(command);
   }
 
   @Test

@@ -82,7 +82,7 @@ final class ClusterCommand {
         }
         options.requireAgreement(
             asked.config(), cluster.startCoordinators(first, timeout).config());
-        StatusCommand.printCluster(cluster.startNodes(timeout), out);
+        Overview.printCluster(cluster.startNodes(timeout), out);
         cluster.leaveRunning();
         out.println("Stop it with: tessera cluster down --dir " + directory);
         return 0;

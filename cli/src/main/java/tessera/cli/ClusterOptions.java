@@ -1,22 +1,19 @@
 package tessera.cli;
 
-import static java.util.Objects.requireNonNullElse;
-
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import tessera.cluster.group.ClusterRecord;
 import tessera.cluster.group.Roster;
 import tessera.index.Refusal;
 import tessera.index.schema.Schema;
 import tessera.store.Config;
-import tessera.store.Limits;
 
 /** What a cluster is created with. An option that is left out has no say about an existing one. */
 final class ClusterOptions {
@@ -26,36 +23,7 @@ final class ClusterOptions {
       description = "The fields to index. Default: the listing schema.")
   @Nullable Path schemaFile;
 
-  @Option(
-      names = "--max-lag",
-      paramLabel = "DURATION",
-      description = "A node that is further behind refuses reads. Default: 5s.")
-  @Nullable Duration maxLag;
-
-  @Option(
-      names = "--pin-lease",
-      paramLabel = "DURATION",
-      description = "How long a snapshot stays readable after its last use. Default: 15s.")
-  @Nullable Duration pinLease;
-
-  @Option(
-      names = "--max-pin-age",
-      paramLabel = "DURATION",
-      description = "The longest that a reader may hold an old snapshot. Default: 5m.")
-  @Nullable Duration maxPinAge;
-
-  @Option(
-      names = "--max-pinned-bytes",
-      paramLabel = "SIZE",
-      description =
-          "The most disk that old snapshots may hold on a node. Default: half the free space.")
-  Units.@Nullable Size maxPinnedBytes;
-
-  @Option(
-      names = "--keep-deletes",
-      paramLabel = "DURATION",
-      description = "How long a deleted listing keeps its versions. Default: 24h.")
-  @Nullable Duration keepDeletes;
+  @Mixin LimitOptions limits = new LimitOptions();
 
   /** The first record of a new cluster. */
   ClusterRecord newCluster(int nodesPerDisk) throws IOException {
@@ -67,17 +35,8 @@ final class ClusterOptions {
   }
 
   ClusterRecord firstRecord(long clusterId, int nodesPerDisk) throws IOException {
-    Limits usual = Limits.DEFAULT;
-    var limits =
-        new Limits(
-            requireNonNullElse(maxLag, usual.maxLag()),
-            requireNonNullElse(pinLease, usual.pinLease()),
-            requireNonNullElse(maxPinAge, usual.maxPinAge()),
-            maxPinnedBytes == null ? usual.maxPinnedBytes() : maxPinnedBytes.bytes(),
-            nodesPerDisk,
-            requireNonNullElse(keepDeletes, usual.keepDeletes()));
-
-    return new ClusterRecord(clusterId, new Config(schema().toJson(), limits), Roster.INITIAL);
+    var config = new Config(schema().toJson(), limits.orDefaults(nodesPerDisk));
+    return new ClusterRecord(clusterId, config, Roster.INITIAL);
   }
 
   private Schema schema() throws IOException {
@@ -97,29 +56,12 @@ final class ClusterOptions {
     if (schemaFile != null && !asked.schema().equals(actual.schema())) {
       differences.add("another schema");
     }
-    Limits limits = actual.limits();
-    compare("--max-lag", maxLag, limits.maxLag(), differences);
-    compare("--pin-lease", pinLease, limits.pinLease(), differences);
-    compare("--max-pin-age", maxPinAge, limits.maxPinAge(), differences);
-    compare("--keep-deletes", keepDeletes, limits.keepDeletes(), differences);
-    if (maxPinnedBytes != null && maxPinnedBytes.bytes() != limits.maxPinnedBytes()) {
-      differences.add(
-          limits.maxPinnedBytes() == 0
-              ? "the default --max-pinned-bytes"
-              : "--max-pinned-bytes " + Units.format(new Units.Size(limits.maxPinnedBytes())));
-    }
+    differences.addAll(limits.differencesFrom(actual.limits()));
     if (!differences.isEmpty()) {
       throw new Failure(
           "the cluster already exists with "
               + String.join(" and ", differences)
               + "; nothing was changed");
-    }
-  }
-
-  private static void compare(
-      String option, @Nullable Duration given, Duration actual, List<String> differences) {
-    if (given != null && !given.equals(actual)) {
-      differences.add(option + " " + Units.format(actual));
     }
   }
 }

@@ -6,6 +6,7 @@ import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
+import org.apache.commons.io.file.PathUtils;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
@@ -47,14 +48,14 @@ final class DemoCommand implements Callable<Integer> {
 
       cluster.startCoordinators(
           new ClusterOptions().newCluster(REPLICAS + 1), LocalCluster.DEFAULT_TIMEOUT);
-      StatusCommand.printCluster(cluster.startNodes(LocalCluster.DEFAULT_TIMEOUT), out);
+      Overview.printCluster(cluster.startNodes(LocalCluster.DEFAULT_TIMEOUT), out);
       try (var shop = new Shop(cluster.httpAddresses(), listings, out)) {
         shop.run();
       }
     } catch (InterruptedException | InterruptedIOException signal) {
       out.println();
     } finally {
-      LocalCluster.delete(directory);
+      PathUtils.deleteDirectory(directory);
     }
     out.println("Stopped the demo and removed its data.");
     return 0;

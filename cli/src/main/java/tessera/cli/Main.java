@@ -9,17 +9,19 @@ import org.slf4j.LoggerFactory;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ITypeConverter;
+import picocli.CommandLine.IVersionProvider;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.ParseResult;
 import picocli.CommandLine.ScopeType;
 import picocli.CommandLine.TypeConversionException;
-import tessera.cli.local.LocalCluster;
+import tessera.cli.local.Owner;
 import tessera.cluster.net.Address;
 
 /** The {@code tessera} command. */
 @Command(
     name = "tessera",
+    versionProvider = Main.Version.class,
     description = "A replicated search index for marketplaces.",
     synopsisSubcommandLabel = "COMMAND",
     subcommands = {
@@ -54,6 +56,16 @@ public final class Main {
       description = "Show this help.")
   boolean help;
 
+  @Option(names = "--version", versionHelp = true, description = "Show the release.")
+  boolean version;
+
+  static final class Version implements IVersionProvider {
+    @Override
+    public String[] getVersion() {
+      return new String[] {"tessera " + Main.class.getPackage().getImplementationVersion()};
+    }
+  }
+
   private Main() {}
 
   public static void main(String[] arguments) {
@@ -67,7 +79,7 @@ public final class Main {
         };
 
     Runtime.getRuntime().addShutdownHook(new Thread(onSignal, "stop"));
-    LocalCluster.whenOwnerEnds(command::interrupt);
+    Owner.whenGone(command::interrupt);
     try {
       status.complete(commandLine().execute(arguments));
     } finally {

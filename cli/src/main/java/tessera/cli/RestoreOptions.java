@@ -4,12 +4,11 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.stream.Stream;
+import org.apache.commons.io.file.PathUtils;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 import tessera.cli.backup.Description;
 import tessera.cli.backup.Shelf;
-import tessera.cli.local.LocalCluster;
 import tessera.cluster.group.ClusterRecord;
 import tessera.cluster.runtime.Restoration;
 
@@ -38,10 +37,8 @@ final class RestoreOptions {
       throws IOException, InterruptedException {
     var shelf = new Shelf(from);
     Description backup = shelf.find(snapshot);
-    try (Stream<Path> entries = Files.list(Files.createDirectories(data))) {
-      if (entries.findAny().isPresent()) {
-        throw new Failure(data + " is not empty; a backup is restored only into a new node");
-      }
+    if (!PathUtils.isEmptyDirectory(Files.createDirectories(data))) {
+      throw new Failure(data + " is not empty; a backup is restored only into a new node");
     }
     out.println("Restoring " + BackupCommand.describe(backup));
     try {
@@ -49,7 +46,7 @@ final class RestoreOptions {
       long clusterId = clone ? ClusterOptions.newClusterId() : backup.clusterId();
       return Restoration.install(data, backup.image(), clusterId, nodeName);
     } catch (IOException | InterruptedException | RuntimeException e) {
-      LocalCluster.delete(data);
+      PathUtils.deleteDirectory(data);
       throw e;
     }
   }

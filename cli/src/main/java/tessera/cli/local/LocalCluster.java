@@ -7,13 +7,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
+import org.apache.commons.io.file.PathUtils;
 import org.jspecify.annotations.Nullable;
 import tessera.cli.local.Layout.Server;
 import tessera.cluster.env.Coordinator.Versioned;
@@ -34,7 +32,6 @@ public final class LocalCluster implements AutoCloseable {
 
   private static final int DEFAULT_REPLICAS = 2;
   private static final Duration POLL = Duration.ofMillis(100);
-  private static final String OWNER_PROPERTY = "tessera.owner";
 
   /** A file that stands in for cluster.json until the cluster has been created. */
   private static final String UNFINISHED = "unfinished";
@@ -117,7 +114,9 @@ public final class LocalCluster implements AutoCloseable {
     if (files.list().contains(UNFINISHED)) {
       stopAll(layout.directory());
       for (Server coordinator : layout.coordinators()) {
-        delete(coordinator.data());
+        if (Files.exists(coordinator.data())) {
+          PathUtils.deleteDirectory(coordinator.data());
+        }
       }
     }
     for (Server server : layout.servers()) {
@@ -149,18 +148,6 @@ public final class LocalCluster implements AutoCloseable {
 
   public List<Address> httpAddresses() {
     return layout.nodes().stream().map(Server::address).toList();
-  }
-
-  /** In a temporary cluster's server, runs the action when the process that started it ends. */
-  public static void whenOwnerEnds(Runnable action) {
-    Long owner = Long.getLong(OWNER_PROPERTY);
-    if (owner != null) {
-      var _ =
-          ProcessHandle.of(owner)
-              .<CompletableFuture<?>>map(ProcessHandle::onExit)
-              .orElse(CompletableFuture.completedFuture(owner))
-              .thenRun(action);
-    }
   }
 
   /** Returns the cluster's record, which is {@code first} if the cluster is new. */
@@ -227,7 +214,7 @@ public final class LocalCluster implements AutoCloseable {
     List<String> command = new ArrayList<>(saved);
     command.addAll(thisTimeOnly);
     if (tied) {
-      command.add(1, "-D" + OWNER_PROPERTY + "=" + ProcessHandle.current().pid());
+      command.add(1, Owner.option());
     }
     Path log = Files.createDirectories(logs(layout.directory())).resolve(server.name() + ".log");
     Child child = Child.start(server.name(), command, log);
@@ -308,16 +295,5 @@ public final class LocalCluster implements AutoCloseable {
     var processes = Processes.under(directory).values();
     Processes.stop(processes);
     return processes.size();
-  }
-
-  /** Removes a directory and all in it, if it is there. */
-  public static void delete(Path directory) throws IOException {
-    if (Files.exists(directory)) {
-      try (Stream<Path> paths = Files.walk(directory)) {
-        for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
-          Files.delete(path);
-        }
-      }
-    }
   }
 }

@@ -1,0 +1,109 @@
+package tessera.cli;
+
+import static java.util.Objects.requireNonNullElse;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ITypeConverter;
+import picocli.CommandLine.Option;
+import tessera.store.Limits;
+import tools.jackson.databind.node.JsonNodeFactory;
+import tools.jackson.databind.node.ObjectNode;
+
+/** The limits that hold for a whole cluster, as far as the command line gives them. */
+final class LimitOptions {
+  private static final String AUTO = "auto";
+
+  @Option(
+      names = "--max-lag",
+      paramLabel = "DURATION",
+      description = "A node that is further behind refuses reads. A new cluster has 5s.")
+  @Nullable Duration maxLag;
+
+  @Option(
+      names = "--pin-lease",
+      paramLabel = "DURATION",
+      description = "How long a snapshot stays readable after its last use. A new cluster has 15s.")
+  @Nullable Duration pinLease;
+
+  @Option(
+      names = "--max-pin-age",
+      paramLabel = "DURATION",
+      description = "The longest that a reader may hold an old snapshot. A new cluster has 5m.")
+  @Nullable Duration maxPinAge;
+
+  @Option(
+      names = "--max-pinned-bytes",
+      paramLabel = "SIZE",
+      converter = SizeOrAuto.class,
+      description =
+          "The most disk that old snapshots may hold on a node. A new cluster has 'auto', which is half the free space.")
+  @Nullable Long maxPinnedBytes;
+
+  @Option(
+      names = "--keep-deletes",
+      paramLabel = "DURATION",
+      description = "How long a deleted listing keeps its versions. A new cluster has 24h.")
+  @Nullable Duration keepDeletes;
+
+  static final class SizeOrAuto implements ITypeConverter<Long> {
+    @Override
+    public Long convert(String text) throws Exception {
+      return text.equals(AUTO) ? 0 : Main.converter(Units::parseSize).convert(text).bytes();
+    }
+  }
+
+  /** Those that were given, and the defaults for the rest. */
+  Limits orDefaults(int nodesPerDisk) {
+    Limits usual = Limits.DEFAULT;
+    return new Limits(
+        requireNonNullElse(maxLag, usual.maxLag()),
+        requireNonNullElse(pinLease, usual.pinLease()),
+        requireNonNullElse(maxPinAge, usual.maxPinAge()),
+        requireNonNullElse(maxPinnedBytes, usual.maxPinnedBytes()),
+        nodesPerDisk,
+        requireNonNullElse(keepDeletes, usual.keepDeletes()));
+  }
+
+  /** Those that were given, as the HTTP API names them. */
+  ObjectNode toJson() {
+    ObjectNode given = JsonNodeFactory.instance.objectNode();
+    put(given, "max_lag_ms", maxLag);
+    put(given, "pin_lease_ms", pinLease);
+    put(given, "max_pin_age_ms", maxPinAge);
+    put(given, "keep_deletes_ms", keepDeletes);
+    return maxPinnedBytes == null ? given : given.put("max_pinned_bytes", maxPinnedBytes);
+  }
+
+  /** What a cluster has, as options, wherever another value was given. */
+  List<String> differencesFrom(Limits actual) {
+    List<String> differences = new ArrayList<>();
+    compare("--max-lag", maxLag, actual.maxLag(), differences);
+    compare("--pin-lease", pinLease, actual.pinLease(), differences);
+    compare("--max-pin-age", maxPinAge, actual.maxPinAge(), differences);
+    compare("--keep-deletes", keepDeletes, actual.keepDeletes(), differences);
+    if (maxPinnedBytes != null && maxPinnedBytes != actual.maxPinnedBytes()) {
+      differences.add("--max-pinned-bytes " + formatPinnedBytes(actual.maxPinnedBytes()));
+    }
+    return differences;
+  }
+
+  static String formatPinnedBytes(long bytes) {
+    return bytes == 0 ? AUTO : Units.format(new Units.Size(bytes));
+  }
+
+  private static void put(ObjectNode json, String name, @Nullable Duration given) {
+    if (given != null) {
+      json.put(name, given.toMillis());
+    }
+  }
+
+  private static void compare(
+      String option, @Nullable Duration given, Duration actual, List<String> differences) {
+    if (given != null && !given.equals(actual)) {
+      differences.add(option + " " + Units.format(actual));
+    }
+  }
+}
