@@ -56,7 +56,9 @@ public final class LoneStore implements Service {
     this.http = http;
     this.loop = loop;
     store = Store.open(disk, loop, new SecureRandom(), Tuning.DEFAULT, ThreadLoop::halt);
-    store.join(1);
+    if (store.clusterId() == 0) {
+      store.join(1);
+    }
     store.promise(new Epoch(store.promised().value() + 1));
     Duration lease = Limits.DEFAULT.pinLease();
     long pinnedBytes = Long.getLong("pinned", 0);
