@@ -1,6 +1,10 @@
 package tessera.store.file;
 
 import java.lang.foreign.MemorySegment;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import tessera.store.env.Disk;
 import tessera.store.env.DiskFullException;
 
@@ -17,9 +21,9 @@ public final class Room {
   private final Disk disk;
   private final Disk.File ballast;
   private final int marginBytes;
+  private final List<Reservation> reservations = new ArrayList<>();
   private long ballastBytes;
   private long checkpointBytes;
-  private long reservedBytes;
   private long freeBytes;
   private boolean spent;
   private boolean ranOut;
@@ -33,6 +37,7 @@ public final class Room {
 
   /** Measures the disk, and if allowed and there is room grows the ballast by one step. */
   public void refresh(boolean mayGrow) {
+    reservations.forEach(Reservation::refresh);
     freeBytes = disk.freeBytes();
     long missingBytes = marginBytes + 2 * checkpointBytes - ballastBytes;
     boolean hasRoom = mayGrow && freeBytes >= missingBytes + marginBytes;
@@ -53,7 +58,7 @@ public final class Room {
 
   /** Whether a primary should refuse writes. */
   public boolean isShort() {
-    return spent || freeBytes < reservedBytes + marginBytes;
+    return spent || freeBytes < unwrittenBytes() + marginBytes;
   }
 
   /** Throws unless data may be written. */
@@ -83,20 +88,13 @@ public final class Room {
     spend(Math.max(2 * checkpointBytes + BLOCK_BYTES, ballastBytes / 2));
   }
 
-  /**
-   * Sets room aside for a merge's output, if there is twice as much: what the merge has written is
-   * counted both as reserved and as used, and that must not make the disk look short.
-   */
-  public boolean reserve(long sizeBytes) {
-    if (spent || freeBytes < 2 * (reservedBytes + sizeBytes) + marginBytes) {
-      return false;
+  /** Sets room aside for a merge's output, if that leaves as much again for other writes. */
+  public Optional<Reservation> reserve(long sizeBytes) {
+    if (sizeBytes > 0 && (spent || freeBytes < unwrittenBytes() + 2 * sizeBytes + marginBytes)) {
+      return Optional.empty();
     }
-    reservedBytes += sizeBytes;
-    return true;
-  }
-
-  public void release(long sizeBytes) {
-    reservedBytes -= sizeBytes;
+    reservations.add(new Reservation(sizeBytes));
+    return Optional.of(reservations.getLast());
   }
 
   /** Notes that a write found no room. */
@@ -129,5 +127,36 @@ public final class Room {
     ballastBytes = Math.max(0, ballastBytes - sizeBytes);
     ballast.setLength(ballastBytes);
     spent = true;
+  }
+
+  private long unwrittenBytes() {
+    return reservations.stream().mapToLong(reservation -> reservation.unwrittenBytes).sum();
+  }
+
+  /** Room for one output. What has been written of it is no longer free, and so counts no more. */
+  public final class Reservation {
+    private final long sizeBytes;
+    private long unwrittenBytes;
+    private @Nullable DataFile output;
+
+    private Reservation(long sizeBytes) {
+      this.sizeBytes = sizeBytes;
+      this.unwrittenBytes = sizeBytes;
+    }
+
+    public void isFor(DataFile file) {
+      output = file;
+    }
+
+    /** Safe to repeat. */
+    public void release() {
+      reservations.remove(this);
+    }
+
+    private void refresh() {
+      if (output != null) {
+        unwrittenBytes = Math.max(0, sizeBytes - output.usedBytes());
+      }
+    }
   }
 }

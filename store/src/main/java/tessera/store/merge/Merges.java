@@ -18,6 +18,7 @@ import tessera.store.Blob;
 import tessera.store.blob.BlobStore;
 import tessera.store.env.DiskFullException;
 import tessera.store.file.Host;
+import tessera.store.file.Room.Reservation;
 import tessera.store.keys.KeyRun;
 import tessera.store.manifest.Manifest;
 import tessera.store.manifest.Tail;
@@ -29,7 +30,7 @@ import tessera.store.part.StoredSegment;
 
 /** A primary's merges. They read committed parts only, so no truncation can undercut one. */
 public final class Merges {
-  private static final long MAX_SEGMENT_INPUT_BYTES = 5L << 30;
+  private static final long MAX_SEGMENT_INPUT_BYTES = 6L << 30;
   private static final long MAX_KEYS_INPUT_BYTES = 1L << 30;
   private static final long KEYS_FLOOR_BYTES = 1 << 10;
 
@@ -115,7 +116,7 @@ public final class Merges {
       if (isOutdated(merge)) {
         end(merge);
       } else {
-        merge.approve(() -> finished(merge, 0), failure -> failed(merge, 0, failure));
+        merge.approve(() -> finished(merge), failure -> failed(merge, failure));
       }
     }
   }
@@ -134,7 +135,7 @@ public final class Merges {
       } catch (DiskFullException full) {
         // It stays ready, for the next call.
       } catch (CorruptDataException damage) {
-        failed(merge, 0, damage);
+        failed(merge, damage);
       }
     }
   }
@@ -190,27 +191,37 @@ public final class Merges {
     long running = merges.stream().filter(other -> other.isRunningIn(kind, tier)).count();
     long roomBytes =
         liveBytes * (tail.committed().nextSchema() == null ? 1 : REINDEXING_ROOM_FACTOR);
-    if (running >= MAX_RUNNING_PER_TIER || (roomBytes > 0 && !host.room().reserve(roomBytes))) {
-      return;
+    if (running < MAX_RUNNING_PER_TIER) {
+      host.room().reserve(roomBytes).ifPresent(room -> start(inputs, tier, room));
     }
+  }
+
+  private void start(List<Candidate> inputs, int tier, Reservation room) {
+    PartId.Kind kind = inputs.getFirst().id().kind();
     Rewrite rewrite;
     try {
       rewrite = rewriteOf(kind, inputs.stream().map(Candidate::id).toList());
     } catch (DiskFullException full) {
-      host.room().release(roomBytes);
+      room.release();
       host.absorb(full);
       return;
     }
     Merge merge = new Merge(host, rewrite, tail.newPartId(kind), tier);
     merges.add(merge);
-    Runnable done = () -> finished(merge, roomBytes);
-    Consumer<Exception> failed = failure -> failed(merge, roomBytes, failure);
-    if (liveBytes == 0 || !needsFile(kind, rewrite.inputs())) {
+    Runnable done = () -> {
+      room.release();
+      finished(merge);
+    };
+    Consumer<Exception> failed = failure -> {
+      room.release();
+      failed(merge, failure);
+    };
+    if (inputs.stream().allMatch(input -> input.liveBytes() == 0) || !needsFile(kind, rewrite.inputs())) {
       merge.runInline(done, failed);
       return;
     }
     try {
-      merge.runToFile(blobs, this::isCancelled, done, failed);
+      merge.runToFile(blobs, room, this::isCancelled, done, failed);
     } catch (DiskFullException full) {
       failed.accept(full);
     }
@@ -259,8 +270,7 @@ public final class Merges {
     return closed || host.jobs().isStopped();
   }
 
-  private void finished(Merge merge, long reservedBytes) {
-    host.room().release(reservedBytes);
+  private void finished(Merge merge) {
     if (closed) {
       merge.release();
     } else {
@@ -268,8 +278,7 @@ public final class Merges {
     }
   }
 
-  private void failed(Merge merge, long reservedBytes, Exception failure) {
-    host.room().release(reservedBytes);
+  private void failed(Merge merge, Exception failure) {
     end(merge);
     resumeNanos = host.jobs().nanos() + PAUSE_AFTER_FAILURE.toNanos();
     if (!closed) {
