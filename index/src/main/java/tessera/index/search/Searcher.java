@@ -72,6 +72,7 @@ public final class Searcher {
     for (LiveSegment live : view.segments()) {
       int position = live.find(id);
       if (position >= 0) {
+        live.segment().expectStored(position);
         write(live, position, fields, json);
         return true;
       }
@@ -108,6 +109,7 @@ public final class Searcher {
     for (Hit hit : hits) {
       batch.positions[segments.size()] = hit.position();
       segments.add(hit.live());
+      hit.live().segment().expectStored(hit.position());
     }
     new Prefetcher().stored(segments, batch.positions);
     out.raw("\"hits\":[");

@@ -17,8 +17,8 @@ import tessera.store.env.Loop.Lane;
 import tessera.store.file.DataFile;
 import tessera.store.file.FileOutput;
 import tessera.store.file.Host;
-import tessera.store.file.Room.Reservation;
 import tessera.store.file.Lease;
+import tessera.store.file.Room.Reservation;
 import tessera.store.log.Edit;
 import tessera.store.manifest.Manifest;
 import tessera.store.part.Part;
@@ -117,7 +117,11 @@ final class Merge {
 
   /** Makes an output with a file of its own. It must not be empty. */
   void runToFile(
-      BlobStore blobs, Reservation room, BooleanSupplier cancelled, Runnable done, Consumer<Exception> failed) {
+      BlobStore blobs,
+      Reservation room,
+      BooleanSupplier cancelled,
+      Runnable done,
+      Consumer<Exception> failed) {
     DataFile file = host.directory().create(outputId.name());
     room.isFor(file);
     Arena scratch = host.directory().newScratch();

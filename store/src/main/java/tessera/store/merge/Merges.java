@@ -208,15 +208,18 @@ public final class Merges {
     }
     Merge merge = new Merge(host, rewrite, tail.newPartId(kind), tier);
     merges.add(merge);
-    Runnable done = () -> {
-      room.release();
-      finished(merge);
-    };
-    Consumer<Exception> failed = failure -> {
-      room.release();
-      failed(merge, failure);
-    };
-    if (inputs.stream().allMatch(input -> input.liveBytes() == 0) || !needsFile(kind, rewrite.inputs())) {
+    Runnable done =
+        () -> {
+          room.release();
+          finished(merge);
+        };
+    Consumer<Exception> failed =
+        failure -> {
+          room.release();
+          failed(merge, failure);
+        };
+    if (inputs.stream().allMatch(input -> input.liveBytes() == 0)
+        || !needsFile(kind, rewrite.inputs())) {
       merge.runInline(done, failed);
       return;
     }
