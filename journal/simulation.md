@@ -85,6 +85,13 @@ log claims first, and a claimant never adopts a log that is worse than its own. 
 - A sync that failed just before the faults stopped ended its process just after, and nobody restarted it.
 - A node that cannot create its store on a full, empty disk exits. We first counted that as a crash.
 
+## What the later features brought
+
+- **A primary that died as it added a field.** Moving a merge's last step off the loop made it lease files that could be gone by
+  then. Dozens of CI's seeds failed at once, as did the first run of real processes. The change had gone in with only the store's own tests.
+- **Ready, with nothing to serve** (one seed in 12,000). A file rotted between its copy and the install, which left the store empty
+  while the node still called itself serving, until the next task. Reads got `lagging`, so no answer was wrong.
+
 ## One seed in 100,000
 
 At `41ff175` seeds 0 to 99,999 all passed. At `25799c8` the same seeds played other runs, and 68656 failed. Two separate faults flipped a

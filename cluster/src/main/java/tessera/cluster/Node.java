@@ -374,8 +374,13 @@ public final class Node implements Network.Listener, AutoCloseable {
 
     @Override
     public void install(Image image) {
+      reads.rememberFloor();
       store.install(image);
-      LOG.info("Installed a copy at record {}", image.at());
+      if (store.committed().equals(image.at())) {
+        LOG.info("Installed a copy at record {}", image.at());
+      } else {
+        parts.freshness().forget();
+      }
       renew();
       committed();
     }

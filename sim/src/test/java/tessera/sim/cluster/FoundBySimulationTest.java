@@ -15,6 +15,7 @@ import tessera.cluster.Service;
 import tessera.cluster.env.Message.Ack;
 import tessera.cluster.env.Message.Append;
 import tessera.cluster.env.Message.AskChunk;
+import tessera.cluster.env.Message.Chunk;
 import tessera.cluster.env.Message.Decline;
 import tessera.cluster.env.Message.Imaged;
 import tessera.cluster.env.Network.Envelope;
@@ -24,6 +25,7 @@ import tessera.sim.world.SimulatedCoordinator.Kind;
 import tessera.sim.world.SimulatedNetwork;
 import tessera.sim.world.SimulatedNetwork.Packet;
 import tessera.sim.world.World;
+import tessera.store.Blob;
 import tessera.store.Tuning;
 import tessera.store.env.Loop.Lane;
 import tessera.store.log.LogId;
@@ -86,17 +88,47 @@ class FoundBySimulationTest {
     acks.lift();
     cluster.await("the first commits", () -> cluster.primary().store().committed().equals(first));
 
-    Packet stream = packets.stream().filter(carrying(Append.class)).toList().getLast();
-    Envelope from = stream.envelope();
-    Decline reclaimed =
-        new Decline(((Append) stream.message()).session(), Decline.Reason.RECLAIMED);
-    network
-        .from(stream.from())
-        .send(stream.to(), new Envelope(from.clusterId(), from.from(), from.epoch(), reclaimed));
+    declineAsReclaimed(network, packets);
     cluster.runFor(ofSeconds(1));
 
     assertThat(packets).anyMatch(sentTo(standby).and(carrying(Imaged.class)));
     assertThat(standby.store().last()).isEqualTo(second);
+  }
+
+  @Test
+  void aNodeWhoseCopyProvesDamagedAsItIsInstalledStopsServingAtOnce() {
+    Cluster cluster = Cluster.running(world, Layout.of(4).with(EVERY_MERGE_IS_A_FILE));
+    Machine replica = cluster.replicas().getFirst();
+    List<Packet> packets = new ArrayList<>();
+    cluster.network().observe(packets::add);
+    for (int i = 0; i < 4; i++) {
+      cluster.save("listing-" + i);
+    }
+    cluster.runFor(ofSeconds(8));
+    cluster.network().drop(sentTo(replica).and(carrying(Append.class)));
+    cluster.save("missed");
+    cluster.runFor(ofMillis(300));
+
+    Blob held = cluster.primary().store().largeBlobs().getFirst();
+    SimulatedNetwork.Rule image =
+        cluster
+            .network()
+            .hold(
+                packet ->
+                    packet.message() instanceof Chunk chunk
+                        && chunk.blob().name().startsWith("image-"));
+    declineAsReclaimed(cluster.network(), packets.stream().filter(sentTo(replica)).toList());
+    cluster.await(
+        "only the checkpoint is lacking",
+        () -> image.caught() > 0 && replica.store().blobs().holds(held));
+    replica.flipByte(held.name(), (int) held.lengthBytes() - 1);
+    image.lift();
+
+    cluster.await("it has given up its log", () -> replica.store().config().isEmpty());
+    assertThat(replica.isServing()).isFalse();
+    cluster.heal();
+    cluster.awaitHealthy();
+    assertThat(cluster.holds(replica, "missed")).isTrue();
   }
 
   @Test
@@ -141,5 +173,16 @@ class FoundBySimulationTest {
     cluster.await(
         holder + " syncs " + id, () -> holder.store().durable().isAfter(before.position()));
     return holder.store().last();
+  }
+
+  /** Ends the last of these streams of records as if its parent no longer had the next. */
+  private static void declineAsReclaimed(SimulatedNetwork network, List<Packet> packets) {
+    Packet stream = packets.stream().filter(carrying(Append.class)).toList().getLast();
+    Envelope from = stream.envelope();
+    Decline reclaimed =
+        new Decline(((Append) stream.message()).session(), Decline.Reason.RECLAIMED);
+    network
+        .from(stream.from())
+        .send(stream.to(), new Envelope(from.clusterId(), from.from(), from.epoch(), reclaimed));
   }
 }
