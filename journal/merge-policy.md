@@ -112,7 +112,7 @@ merged once. The rate is ten times the reference mix's new listings. It is measu
 | 4M listings | merges of each listing | segments when the load ends |
 | --- | --- | --- |
 | Before | 3 | not recorded |
-| After, fourteen loads | 1 | 77 to 129 |
+| After, thirteen loads | 1 | 77 to 129 |
 
 Searches during a load therefore meet a hundred segments, and so do the load's own look-ups, which grow to 12% of its CPU. The merges that were put off run when
 it ends, and rewrite the whole index once. We first read that as a fault: with 15 s of warm-up and 40 s measured, a replica received 1,600 bytes an update while the primary wrote
