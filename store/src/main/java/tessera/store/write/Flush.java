@@ -2,15 +2,10 @@ package tessera.store.write;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.io.ByteArrayOutputStream;
-import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -18,29 +13,15 @@ import java.util.concurrent.Callable;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.apache.lucene.util.BytesRefBuilder;
-import org.jspecify.annotations.Nullable;
 import tessera.index.Refusal;
-import tessera.index.listing.Listing;
-import tessera.index.listing.Numeral;
 import tessera.index.listing.Operation;
-import tessera.index.schema.Schema;
-import tessera.index.segment.Document;
-import tessera.index.segment.IdFinder;
-import tessera.index.segment.LiveSegment;
-import tessera.index.segment.PatchPolicy;
-import tessera.index.segment.PatchSet;
-import tessera.index.segment.Reading;
-import tessera.index.segment.SegmentBuilder;
 import tessera.store.keys.KeyRuns;
 import tessera.store.keys.Receipt;
 import tessera.store.keys.RequestKey;
 import tessera.store.log.Edit;
 import tessera.store.manifest.Manifest;
-import tessera.store.part.Editions;
 import tessera.store.part.Part;
 import tessera.store.part.PartId;
-import tessera.store.part.StoredSegment;
 
 /**
  * Turns batches into one commit on top of a manifest. Several jobs look up their ids and keys, one
@@ -93,18 +74,14 @@ final class Flush {
   private final List<Batch> batches;
   private final Versioning versioning;
   private final List<Batch.Line> lines = new ArrayList<>();
-  private final Map<Id, Change> changes;
+  private final ListingChanges listings;
   private final SortedMap<RequestKey, Receipt> receipts = new TreeMap<>();
   private final Map<RequestKey, Receipt> receiptsInBase = new HashMap<>();
   private final List<Verdict> verdicts = new ArrayList<>();
-  private final BytesRefBuilder stored = new BytesRefBuilder();
-  private final FlushMemory memory = new FlushMemory();
-  private List<LiveSegment> segments = List.of();
   private List<Change> live = List.of();
   private List<Edit.Removal> removals = List.of();
   private List<Edit.Patching> patchings = List.of();
   private long seq;
-  private long sizeBytes;
 
   Flush(Manifest base, List<Batch> batches, Versioning versioning) {
     this.versioning = versioning;
@@ -112,14 +89,14 @@ final class Flush {
     this.batches = batches;
     this.seq = base.seq();
     batches.forEach(batch -> lines.addAll(batch.lines));
-    changes = LinkedHashMap.newLinkedHashMap(lines.size());
+    listings = new ListingChanges(base, lines.size());
   }
 
   /** The jobs that find where each line's id is live and which keys are known. They may overlap. */
   List<Callable<Found>> lookUps() {
     List<Callable<Found>> jobs = new ArrayList<>();
     for (List<Batch.Line> share : shares(lines, Math.ceilDiv(lines.size(), LINES_PER_LOOK_UP))) {
-      jobs.add(() -> new Found(lookUp(share), Map.of(), Map.of()));
+      jobs.add(() -> new Found(listings.lookUp(share), Map.of(), Map.of()));
       if (!base.versions().isEmpty()) {
         jobs.add(() -> new Found(List.of(), versioning.lookUp(share), Map.of()));
       }
@@ -136,25 +113,28 @@ final class Flush {
    * @param found what {@link #lookUps} made, in their order
    */
   Flush resolve(List<Found> found) {
-    return Reading.briefly(liveSegments(), readers -> resolve(found, readers));
+    return listings.whileReading(() -> applyBatches(found));
   }
 
-  private Flush resolve(List<Found> found, List<LiveSegment> readers) {
-    segments = readers;
+  private Flush applyBatches(List<Found> found) {
     List<Change> inBase = found.stream().flatMap(share -> share.listings.stream()).toList();
     found.forEach(share -> receiptsInBase.putAll(share.receipts));
     versioning.begin(found.stream().map(Found::versions));
-    for (int i = 0, from = 0;
-        i < batches.size() && sizeBytes + versioning.sizeBytes() < FULL_BYTES && !memory.isFull();
-        i++) {
+    for (int i = 0, from = 0; i < batches.size() && !isFull(); i++) {
       Batch batch = batches.get(i);
       verdicts.add(judge(batch, inBase.subList(from, from + batch.lines.size())));
       from += batch.lines.size();
     }
-    live = changes.values().stream().filter(change -> change.listing() != null).toList();
-    removals = findRemovals();
-    patchings = findPatchings();
+    live = listings.toIndex();
+    removals =
+        Stream.concat(listings.removals().edits(), versioning.removals(base.versions()).edits())
+            .toList();
+    patchings = listings.patchings();
     return this;
+  }
+
+  private boolean isFull() {
+    return listings.sizeBytes() + versioning.sizeBytes() >= FULL_BYTES || listings.isFull();
   }
 
   List<Verdict> verdicts() {
@@ -176,7 +156,7 @@ final class Flush {
     List<Callable<Built>> builds = new ArrayList<>();
     for (List<Change> share : shares(live, segmentCount())) {
       PartId id = newId.apply(PartId.Kind.SEGMENT);
-      builds.add(() -> new Built(id, buildSegment(share)));
+      builds.add(() -> new Built(id, listings.build(share)));
     }
     if (versioning.hasRows()) {
       PartId id = newId.apply(PartId.Kind.VERSIONS);
@@ -202,6 +182,7 @@ final class Flush {
    * threads would.
    */
   private int segmentCount() {
+    long sizeBytes = listings.sizeBytes();
     return (int) Math.max(sizeBytes > SPLIT_BYTES ? 2 : 1, Math.ceilDiv(sizeBytes, SEGMENT_BYTES));
   }
 
@@ -210,14 +191,6 @@ final class Flush {
     int count = Math.min(wanted, Math.min(MAX_JOBS, all.size()));
     return IntStream.range(0, count)
         .mapToObj(i -> all.subList(all.size() * i / count, all.size() * (i + 1) / count))
-        .toList();
-  }
-
-  private List<Change> lookUp(List<Batch.Line> share) {
-    List<byte[]> ids = share.stream().map(line -> line.id().bytes()).toList();
-    IdFinder found = Reading.briefly(liveSegments(), readers -> new IdFinder(readers, ids));
-    return IntStream.range(0, share.size())
-        .mapToObj(i -> Change.untouched(found.segment(i), found.position(i)))
         .toList();
   }
 
@@ -245,13 +218,11 @@ final class Flush {
       for (int i = 0; i < batch.lines.size(); i++) {
         draft.apply(batch.lines.get(i), inBase.get(i));
       }
-      memory.take(draft.own, base.schema(), base.nextSchema());
+      draft.changes.accept();
     } catch (Refusal refusal) {
       return new Verdict.Refused(refusal);
     }
-    changes.putAll(draft.own);
     draft.versions.accept();
-    sizeBytes += draft.resultBytes;
     Receipt receipt =
         new Receipt(
             batch.digest,
@@ -264,82 +235,23 @@ final class Flush {
     return new Verdict.Logged(receipt);
   }
 
-  private byte[] buildSegment(List<Change> share) throws IOException {
-    List<Document> documents = share.stream().map(this::documentOf).toList();
-    byte[] segment = SegmentBuilder.build(documents, base.schema());
-    ByteArrayOutputStream part = new ByteArrayOutputStream(segment.length + 64);
-    part.write(segment);
-    Schema next = base.nextSchema();
-    if (next != null) {
-      part.write(
-          SegmentBuilder.build(
-              documents.stream()
-                  .map(each -> Document.of(each.listing().under(next), next))
-                  .toList(),
-              next));
-      Editions.finish(part, segment.length, next);
-    }
-    StoredSegment.writeTrailer(part, documents.size(), IntStream.empty(), PatchSet.EMPTY);
-    return part.toByteArray();
-  }
-
-  private Document documentOf(Change change) {
-    return change.document() != null
-        ? change.document()
-        : Document.of(Objects.requireNonNull(change.listing()), base.schema());
-  }
-
-  private List<Edit.Removal> findRemovals() {
-    Removals listings = new Removals(base.segments());
-    for (Change change : changes.values()) {
-      if (change.removesOriginal()) {
-        listings.add(change.segment(), change.position());
-      }
-    }
-    return Stream.concat(listings.edits(), versioning.removals(base.versions()).edits()).toList();
-  }
-
-  private List<Edit.Patching> findPatchings() {
-    Map<Integer, PatchSet.Builder> bySegment = new TreeMap<>();
-    for (Change change : changes.values()) {
-      for (Numeral numeral : change.numerals()) {
-        PatchSet.Builder patches =
-            bySegment.computeIfAbsent(change.segment(), _ -> new PatchSet.Builder());
-        segmentOf(change).addPatch(change.position(), numeral, patches);
-      }
-    }
-    List<Edit.Patching> found = new ArrayList<>();
-    bySegment.forEach(
-        (segment, patches) ->
-            found.add(new Edit.Patching(base.segments().get(segment).id(), patches.build())));
-    return found;
-  }
-
-  private LiveSegment segmentOf(Change change) {
-    return segments.get(change.segment());
-  }
-
-  private List<LiveSegment> liveSegments() {
-    return base.segments().stream().map(StoredSegment::live).toList();
-  }
-
-  /** One batch's changes, kept apart until all its lines have succeeded. */
+  /** One batch as it is applied: its pending changes, and what its answer will list. */
   private final class Draft {
-    final Map<Id, Change> own;
+    final ListingChanges.Pending changes;
     final List<String> missing = new ArrayList<>();
     final List<String> stale = new ArrayList<>();
     final Versioning.Pending versions = versioning.new Pending();
     boolean hasVersions;
-    long resultBytes;
 
     Draft(Batch batch) {
-      own = LinkedHashMap.newLinkedHashMap(batch.lines.size());
+      changes = listings.new Pending(batch.lines.size());
     }
 
     void apply(Batch.Line line, Change inBase) {
       Operation sent = line.operation();
-      Change now = own.getOrDefault(line.id(), changes.getOrDefault(line.id(), inBase));
-      Operation admitted = versions.admit(line, now.exists() ? () -> listingOf(now) : null);
+      Change now = changes.find(line.id(), inBase);
+      Operation admitted =
+          versions.admit(line, now.exists() ? () -> listings.listingOf(now) : null);
       hasVersions |= sent.version() != Operation.UNVERSIONED;
       if (admitted == null) {
         stale.add(new String(sent.id(), UTF_8));
@@ -347,47 +259,13 @@ final class Flush {
       if (!now.exists() && !(sent instanceof Operation.Put)) {
         missing.add(new String(sent.id(), UTF_8));
       } else if (admitted != null) {
-        resultBytes +=
-            change(admitted.equals(sent) ? line : Batch.line(admitted, base.schema()), now);
+        changes.apply(admitted.equals(sent) ? line : Batch.line(admitted, base.schema()), now);
       }
-      if (resultBytes + versions.sizeBytes() > MAX_BATCH_RESULT_BYTES) {
+      if (changes.sizeBytes() + versions.sizeBytes() > MAX_BATCH_RESULT_BYTES) {
         throw Refusal.Code.TOO_LARGE.because(
             "line %d: the listings that this batch changes come to more than %d MiB; split it"
                 .formatted(sent.line(), MAX_BATCH_RESULT_BYTES >> 20));
       }
-    }
-
-    /** Returns how many more bytes there are to index. */
-    private int change(Batch.Line line, Change now) {
-      Change next =
-          switch (line.operation()) {
-            case Operation.Put put -> now.rewritten(put.listing(), line.document());
-            case Operation.Patch patch -> patched(now, patch, line.numerals());
-            case Operation.Delete _ -> now.deleted();
-          };
-      return sizeOf(next) - sizeOf(own.put(line.id(), next));
-    }
-
-    private Change patched(Change now, Operation.Patch patch, @Nullable List<Numeral> numerals) {
-      return numerals != null
-              && now.inPlace()
-              && PatchPolicy.allows(segmentOf(now), now.position(), numerals)
-          ? now.with(numerals)
-          : now.rewritten(listingOf(now).patched(patch), null);
-    }
-
-    private Listing listingOf(Change change) {
-      if (change.listing() != null) {
-        return change.listing();
-      }
-      segmentOf(change).segment().expectStored(change.position());
-      segmentOf(change).stored(change.position(), stored);
-      change.numerals().forEach(numeral -> numeral.writeInto(stored));
-      return Listing.fromStored(Arrays.copyOf(stored.bytes(), stored.length()), base.schema());
-    }
-
-    private static int sizeOf(@Nullable Change change) {
-      return change == null || change.listing() == null ? 0 : change.listing().stored().length;
     }
   }
 }
