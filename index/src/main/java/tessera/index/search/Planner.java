@@ -219,7 +219,7 @@ final class Planner {
     if (order != null
         && !column.hasBitsFor(min, max)
         && (ranges.valueCount() > 1 || min > column.min() || max < column.max())) {
-      shortcuts.add(new Shortcut.Stretches(ranges, column, order));
+      shortcuts.add(new Shortcut.Stretches(ranges, live, column, order));
     }
     if (ranges.field().ordinal() == rank.ordinal()) {
       // Positions are in order of this field, so its range is a range of positions.
