@@ -6,13 +6,14 @@
 set -u
 out=$1 baseline=$2 common=("${@:3}")
 bin=$(dirname "$0")/../bin
+heap='-Xms4g -XX:+AlwaysPreTouch'
 mkdir -p "$out"
 [[ -f $out/secrets ]] || "$bin/tessera" secrets create "$out/secrets"
 
 # measure CORES NAME COMMAND OPTION...
 measure() {
-  taskset -c "$1" "$bin/tessera-bench" "${@:3}" --runs 1 --out "$out/$2" "${common[@]}" >>"$out/$2.log" 2>&1 ||
-    echo "$2 failed: see $out/$2.log"
+  taskset -c "$1" "$bin/tessera-bench" "${@:3}" --java-options="$heap" --runs 1 --out "$out/$2" \
+    "${common[@]}" >>"$out/$2.log" 2>&1 || echo "$2 failed: see $out/$2.log"
 }
 
 beside() {
@@ -26,7 +27,10 @@ measure "${FIRST_HALF:-0-15}" opensearch compare --against opensearch "${flat_ou
 beside full run --updates 60000 --searches 32000 --exports 2
 beside half run --updates 60000 --searches 16000 --exports 2
 beside heavy run --updates 60000 --searches 16000 --exports 2 --heavy 8
-beside baseline compare --against-checkout "$baseline" "${flat_out[@]}"
+beside baseline compare --against-checkout "$baseline" --against-java-options="$heap" "${flat_out[@]}"
 beside tls run "${flat_out[@]}" --secrets "$out/secrets"
-beside overload run --updates 10000 --searches "${TWICE_CAPACITY:-130000}"
+
+# Twice the top rate of the first round.
+[[ -f $out/twice ]] || awk '$1 == "searches/s" { print 2000 * $2 }' "$out/baseline/table.txt" >"$out/twice"
+beside overload run --updates 10000 --searches "$(<"$out/twice")" --primary-cores 4 --driver-cores 8
 wait
