@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
-"""One machine's part in a run of a large cluster. Start it on every machine, with one --start.
+"""One part of a run of a large cluster. Start it at every one of --places, with one --start.
 
-Machine 0 has the coordinators, the driver and the last leaf. Machine i has node i - 1. Nothing but
+Part 0 has the coordinators, the driver and the last leaf. Part i has node i - 1. Nothing but
 the clock keeps them in step. report.py reads what they leave in --out.
 """
 import argparse
@@ -21,21 +21,22 @@ from pathlib import Path
 
 from timetable import END, FAILOVER, FLAT_OUT, LEAF_JOINS, QUIET, RESTART, STEADY, TENTH
 
-LISTINGS, UPDATES, LOAD_SECONDS = 50_000, 1_000, 12
+LISTINGS, UPDATES, LOAD_SECONDS = 50_000, 1_000, 22
 STEADY_SEARCHES = 200
 
 parser = argparse.ArgumentParser(description=__doc__)
-for flag in "machine", "nodes", "start", "port":
+for flag in "part", "start":
     parser.add_argument("--" + flag, type=int, required=True)
 for flag in "home", "data", "out", "queries":
     parser.add_argument("--" + flag, type=Path, required=True)
-parser.add_argument("--hosts", required=True, help="such as host%%d")
+parser.add_argument("--places", type=Path, required=True, help="a HOST:PORT for each part, one a line")
 parser.add_argument("--steady-only", action="store_true", help="no flat-out searches, and no faults")
 args = parser.parse_args()
 
-host = args.hosts % args.machine
-number = (args.machine - 1) % args.nodes
-coordinators = ",".join(f"{args.hosts % 0}:{args.port + 10 * i}" for i in (1, 2, 3))
+places = [(host, int(port)) for host, port in (line.split(":") for line in args.places.read_text().split())]
+host, port = places[args.part]
+number = (args.part - 1) % len(places)
+coordinators = ",".join(f"{places[0][0]}:{places[0][1] + 10 * i}" for i in (1, 2, 3))
 last_second = FLAT_OUT if args.steady_only else END
 running = {}
 
@@ -64,29 +65,36 @@ def kill(name):
 
 def start_node():
     launch("node", "node", "--name", f"n{number:03}", "--data", args.data / "node", "--coordinators", coordinators,
-           "--http", f"{host}:{args.port}", "--peer", f"{host}:{args.port + 1}")
+           "--http", f"{host}:{port}", "--peer", f"{host}:{port + 1}")
 
 
-def request(machine, path, body=None, timeout=5):
-    connection = http.client.HTTPConnection(args.hosts % machine, args.port, timeout=timeout)
+def request(part, path, body=None, timeout=5):
+    connection = http.client.HTTPConnection(*places[part], timeout=timeout)
     connection.request("POST" if body else "GET", path, body, {"Content-Type": "application/json"})
     return connection.getresponse()
 
 
-def ask(machine, path, body=None, timeout=5):
+def ask(part, path, body=None, timeout=5):
     try:
-        return json.load(request(machine, path, body, timeout))
+        return json.load(request(part, path, body, timeout))
     except (OSError, http.client.HTTPException):
         return {}
 
 
 def status():
-    return ask(args.machine, "/v1/status", timeout=0.8)
+    return ask(args.part, "/v1/status", timeout=0.8)
 
 
 def cpu_ticks(process):
     try:
         return sum(map(int, Path(f"/proc/{process.pid}/stat").read_text().rsplit(")")[-1].split()[11:13]))
+    except OSError:
+        return 0
+
+
+def open_sockets(process):
+    try:
+        return sum(descriptor.is_socket() for descriptor in Path(f"/proc/{process.pid}/fd").iterdir())
     except OSError:
         return 0
 
@@ -98,8 +106,8 @@ def watch(searches):
             second = round(time.time() - args.start)
             links = [line.split(":") for line in Path("/proc/net/dev").read_text().splitlines()[2:]]
             sent = next((int(c.split()[8]) for name, c in links if name.strip().startswith(("mesh", "tun"))), 0)
-            sockets = Path("/proc/net/sockstat").read_text().split("alloc ")[1].split()[0]
             processes = dict(running)
+            sockets = max((open_sockets(process) for name, process in processes.items() if name != "driver"), default=0)
             ticks = [cpu_ticks(processes[name]) if name in processes else 0 for name in ("node", "c1", "c2", "c3")]
             node = status()
             print(second, *ticks, sent // 1000, sockets, *searches, node.get("role", "-")[0],
@@ -116,7 +124,7 @@ def shop(counts):
     streams = []
     while (second := time.time() - args.start) < min(QUIET, last_second):
         try:
-            streams = streams or [socket.create_connection((host, args.port)).makefile("rwb") for _ in range(4)]
+            streams = streams or [socket.create_connection((host, port)).makefile("rwb") for _ in range(4)]
             for stream in streams:
                 stream.write(next(queries))
                 stream.flush()
@@ -136,12 +144,12 @@ def note_contents(event):
     """An export and 200 searches, which must be the same on every node."""
     digest = hashlib.sha256()
     try:
-        for line in request(args.machine, "/v1/export", "{}", timeout=20):
+        for line in request(args.part, "/v1/export", "{}", timeout=20):
             digest.update(line if line.startswith((b'{"listing"', b'{"done"')) else b"")
     except (OSError, http.client.HTTPException) as failure:
         return note(event, failure=repr(failure))
     for query in args.queries.read_text().splitlines()[:200]:
-        answer = ask(args.machine, "/v1/search", query)
+        answer = ask(args.part, "/v1/search", query)
         digest.update(json.dumps([answer.get(member) for member in ("hits", "total", "facets")]).encode())
     node = status()
     note(event, digest=digest.hexdigest()[:16], snapshot=node.get("snapshot"), listings=node.get("listings"))
@@ -150,13 +158,13 @@ def note_contents(event):
 def drive():
     while time.time() < args.start + LEAF_JOINS + 20:
         nodes = ask(1, "/v1/cluster", timeout=10).get("nodes", [])
-        if sum(node["serving"] for node in nodes) == args.nodes - 1:
+        if sum(node["serving"] for node in nodes) == len(places) - 1:
             break
         time.sleep(1)
     wait_until(20)
     seconds = int(args.start + min(QUIET, last_second) - time.time()) - LOAD_SECONDS
     with subprocess.Popen(
-            [args.home / "bin/tessera-bench", "run", f"--to={args.hosts % 1}:{args.port}", f"--out={args.out}",
+            [args.home / "bin/tessera-bench", "run", "--to=%s:%d" % places[1], f"--out={args.out}",
              f"--listings={LISTINGS}", f"--updates={UPDATES}", "--batch=20", "--searches=500", "--warm-up=0s",
              f"--duration={seconds}s"], stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True) as driver:
         running["driver"] = driver
@@ -201,7 +209,7 @@ def host_a_node():
         wait_until(0)
     start_node()
     while number == 0 and status().get("role") != "primary" and time.time() < args.start + 20:
-        ask(args.machine, "/v1/cluster/handover", '{"successor": "n000"}')
+        ask(args.part, "/v1/cluster/handover", '{"successor": "n000"}')
         time.sleep(0.5)
     if args.steady_only:
         return
@@ -232,11 +240,11 @@ def main():
     args.out.mkdir(parents=True)
     (args.out / "start").write_text(str(args.start))
     searches = multiprocessing.RawArray("q", 2)
-    if 0 < number < args.nodes - 1:
+    if 0 < number < len(places) - 1:
         multiprocessing.Process(target=shop, args=[searches], daemon=True).start()
     threading.Thread(target=watch, args=[searches], daemon=True).start()
     try:
-        host_the_rest() if args.machine == 0 else host_a_node()
+        host_the_rest() if args.part == 0 else host_a_node()
         if not args.steady_only:
             restart()
         wait_until(last_second + (15 if args.steady_only else 0))
@@ -245,5 +253,4 @@ def main():
             kill(name)
 
 
-if args.machine < args.nodes:
-    main()
+main()

@@ -64,7 +64,8 @@ def report(name, first, last):
         return
     print(f"  primary {leader.out}: {leader.rate('ticks', first, last) / 100:.3f} cores,",
           f"{leader.rate('sent_kb', first, last):.0f} kB/s out, at most {max(row['sockets'] for row in rows)} sockets")
-    print("  coordinators' cores:", *(f"{helper.rate(c, first, last) / 100:.3f}" for c in ("c1", "c2", "c3")))
+    print("  coordinators' cores:", *(f"{helper.rate(c, first, last) / 100:.3f}" for c in ("c1", "c2", "c3")),
+          f"with at most {max(row['sockets'] for row in helper.during(first, last))} sockets")
     served, refused = ([node.rate(column, first, last) for node in nodes] for column in ("served", "refused"))
     searched = [rate for rate in served if rate] or [0]
     print(f"  searches/s: {sum(served):.0f} on {len(searched)} nodes, mean {sum(served) / len(searched):.0f},",
