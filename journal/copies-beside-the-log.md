@@ -80,3 +80,31 @@ Two faults showed only when a copy lasts minutes.
   twenty. The round now goes on without that file.
 - A replica on a link slower than the stream filled a 24 GB disk with an index of 4 GB. It had fetched merge outputs ahead for
   five minutes, and kept them all while it copied. A copy now drops whatever its peer no longer lists.
+
+## A link that is barely enough
+
+A later set of 13 machines fell into two groups: 200 to 350 MB/s within each, and 62 to 76 between them, with BBR or CUBIC, and little more with three
+streams. Four replicas were on the far side, and the stream is 50 to 60 MB/s. Under 150,000 searches/s, two of them stood still for 9 and 10 s at one record,
+then took 20 s to catch up, and 8% of all searches were refused. Their disks synced 2.7 GB/s, so it was the link.
+
+The record was a `MERGE` of 600 MB. The gate gave replicas eight times as long as the first standby had taken, but that standby had a link five
+times as fast, and a slow link has only its spare fifth for the file. Now the three largest offers also get the time that they take at 8 MiB/s. Only three do, so that
+one replica cannot pile up enough merges to shed writes. In the next run one replica still stalled, and 1.5% were refused. It lacked nearly the whole file, which fits the starvation of large
+files by small ones that was fixed afterwards (`cee2702`). We moved the servers to the near machines, and have not run both changes on the slow links.
+
+On the near machines the earlier 124 and 229 ms became 35 and 91 ms, over ten minutes and with 75 times the searches. Code and machines both differ, so
+that does not say which did it.
+
+## Stalls every 30 seconds
+
+In that run search p99.9 was 85 ms against a p99 of 9. The slow seconds came 30 s apart, the same on every driver, and acknowledgements often slowed with them.
+
+| guess | test | search p99.9 |
+| --- | --- | --- |
+| Pauses of the JVM | Logged every safepoint. None was over 30 ms once the load had ended. | |
+| Exports starting | They start every 30 s too, but 10 s away from the stalls. | |
+| The kernel writes out 30 s of a replica's unsynced log, 600 MB, at once | `vm.dirty_background_bytes` of 8 MB, for 100 s | 58 to 68 ms, bursts still there |
+| The same | Replicas synced their logs every 4 MiB, for 95 s | 83 to 101 ms, bursts still there |
+
+We were sure enough of the last to write it before the trial above it had finished. It gained nothing, and was dropped. What is left is the hosts' own write-back of
+the virtual disks, which we cannot see. Real disks would settle it.
