@@ -33,6 +33,7 @@ import tools.jackson.databind.JsonNode;
 class BackupIT {
   private static final int LISTINGS = 20_000;
   private static final int MAX_PIN_AGE_SECONDS = 2;
+  private static final JsonNode SYNONYMS = Json.parse("[{\"from\":\"sofa\",\"to\":\"bada\"}]");
 
   private final Workload workload = new Workload(1, LISTINGS);
 
@@ -55,6 +56,8 @@ class BackupIT {
         commit(bed, lines(from, 1000).mapToObj(n -> "{\"put\":" + workload.listing(n) + "}"));
       }
       change(bed);
+      bed.driver.setSynonyms(SYNONYMS);
+      batches.add("{\"delete\":{\"id\":\"x\"}}"); // Stands for the seq that the synonyms took.
       // More than a node gives at a time, so each must have been ended.
       for (int i = 0; i < 3; i++) {
         interruptBackup(address, directory.resolve("interrupted-" + i));
@@ -89,6 +92,8 @@ class BackupIT {
       for (String address : addresses(restored)) {
         try (var client = new NodeClient(address)) {
           assertThat(export(client)).isEqualTo(expectedAt(backup.snapshot()));
+          assertThat(client.synonyms().json().path("synonyms")).isEqualTo(SYNONYMS);
+          assertThat(client.search("{\"q\":\"sofa\"}").json().path("hits")).isNotEmpty();
           assertThat(client.get("x", Map.of("token", backup.token())).code())
               .isEqualTo("not_found");
           assertThat(client.get("x", Map.of("token", later.token())).code())
