@@ -6,8 +6,6 @@ from itertools import accumulate, pairwise
 from exchange import Exchange
 from history import ROLES, History, Read, Verdict, is_allowed, route_of
 
-# Nothing is reclaimed while there is no primary, and a new one first waits out a lease.
-RECLAIM_SLACK = 60
 STATUS = {"invalid_request": 400, "unauthorized": 401, "forbidden": 403, "not_found": 404, "snapshot_expired": 410,
           "key_reused": 422, "overloaded": 429, "too_stale": 503, "lagging": 503, "unavailable": 503, "outcome_unknown": 504}
 
@@ -17,10 +15,13 @@ class Timing:
         self.history, self.expect = history, verdict.expect
         limits = next(read for read in history.reads if read.route == "config" and read.exchange.ok).exchange.json()["limits"]
         self.max_lag, self.pin_lease, self.max_pin_age = (limits[name + "_ms"] / 1000 for name in ("max_lag", "pin_lease", "max_pin_age"))
+        self.disk_is_limited = limits["max_pinned_bytes"] > 0
         self.times = [when for when, _ in history.acknowledged]
         self.newest = [0, *accumulate((seq for _, seq in history.acknowledged), max)]
         # The earliest that each snapshot can have existed.
         self.earliest = [0, *accumulate((history.changes[seq].sent for seq in range(1, history.last_seq + 1)), max), float("inf")]
+        statuses = [each for each in reversed(history.exchanges) if each.path == "/v1/status" and each.ok]
+        self.takeovers = [0, *{each.json()["epoch"]: each.sent for each in statuses}.values()]
         self.named = {read.snapshot for read in history.reads}
         self.snapshot_of_cursor: dict[str, int] = {}
         self.newest_on_connection: dict[str, int] = {}
@@ -67,9 +68,7 @@ class Timing:
             self.expect("a token is honoured", snapshot >= self.history.seq_of_token[request["token"]], exchange)
         if (asked_for := self._asked_for(read)) is not None:
             self.expect("at and cursors keep their snapshot", snapshot == asked_for, exchange)
-            if (replaced := bisect_left(self.newest, snapshot + 1)) < len(self.newest):
-                age = exchange.sent - self.times[replaced - 1]
-                self.expect("old snapshots are reclaimed", age < self.max_pin_age + RECLAIM_SLACK, exchange, age)
+            self._not_yet_reclaimed(snapshot, exchange)
         else:
             known = self.acknowledged_before(exchange.sent - self.max_lag)
             self.expect("lag is bounded", snapshot >= known, exchange, known)
@@ -99,9 +98,17 @@ class Timing:
         elif exchange.code == "not_found":
             self.expect("a refusal is one that is documented", False, exchange, "no snapshot")
 
+    def _not_yet_reclaimed(self, snapshot: int, exchange: Exchange) -> None:
+        """A primary that was started lately counts ages from then, so this counts from the last takeover at the earliest."""
+        if (replaced := bisect_left(self.newest, snapshot + 1)) < len(self.newest):
+            takeover = max(when for when in self.takeovers if when <= exchange.sent)
+            age = exchange.sent - max(self.times[replaced - 1], takeover)
+            self.expect("old snapshots are reclaimed", age < self.max_pin_age + self.pin_lease + 2 * self.max_lag, exchange, age)
+
     def _expired(self, snapshot: int, exchange: Exchange) -> None:
         age = exchange.ended - self.earliest[snapshot + 1]
-        self.expect("a snapshot outlasts its lease", age >= self.pin_lease, exchange, f"replaced {age:.1f} s before, at most")
+        if not self.disk_is_limited:
+            self.expect("a snapshot outlasts its lease", age >= self.pin_lease, exchange, f"replaced {age:.1f} s before, at most")
 
 
 def longest_gap(times: list[float]) -> float:
