@@ -8,6 +8,7 @@ import time
 import uuid
 from dataclasses import dataclass, field
 
+import ballast
 from exchange import Exchange, Tape, pack
 
 
@@ -25,7 +26,10 @@ class Target:
 
 
 class Caller:
-    """For one thread. With `home` it calls only that node, and waits out its pauses."""
+    """For one thread. With `home` it calls only that node, and waits out its pauses.
+
+    The batches of one whose name starts with "ballast" are not kept.
+    """
 
     def __init__(self, name: str, target: Target, tape: Tape, home: str | None = None):
         self.name, self.target, self.tape, self.home = name, target, tape, home
@@ -43,7 +47,8 @@ class Caller:
         headers = {"Authorization": "Bearer " + self.target.keys.get(role, role)} if role else {}
         if key:
             headers["Idempotency-Key"] = key
-        exchange = Exchange(self.name, node, connection_id, role, method, path, key, pack(body), time.monotonic())
+        recorded = ballast.STAND_IN if self.name.startswith("ballast") else body
+        exchange = Exchange(self.name, node, connection_id, role, method, path, key, pack(recorded), time.monotonic())
         answer = bytearray()
         try:
             connection.request(method, path, body or None, headers)

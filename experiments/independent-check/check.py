@@ -9,6 +9,7 @@ import zlib
 from collections import Counter
 from pathlib import Path
 
+import ballast
 from contents import Replay
 from exchange import Exchange, load
 from history import History, Verdict, route_of
@@ -34,14 +35,18 @@ def judge(exchanges: list[Exchange], processes: int) -> tuple[Verdict, History]:
     return verdict, _history
 
 
+def _size(batch: Exchange) -> int:
+    return ballast.BATCH if batch.body == ballast.STAND_IN else batch.body.count(b"\n") + 1
+
+
 def describe(history: History) -> None:
     exchanges = history.exchanges
     batches = [change.batch for change in history.changes.values() if change.batch]
     statuses = [each.json() for each in exchanges if each.path == "/v1/status" and each.ok]
     newest_reads = [read for read in history.reads if read.snapshot and not read.request.keys() & {"at", "after"}]
-    loaded, audited = (min(each.sent for each in exchanges if each.client != "main"), max(batch.ended for batch in batches))
-    updates = sum(batch.body.count(b"\n") + 1 for batch in batches)
-    print(f"{audited - loaded:.0f} s, {len(exchanges):,} requests, {history.last_seq:,} seqs, {updates:,} operations")
+    loaded, audited = (min(each.sent for each in exchanges if not each.client.endswith("main")), max(batch.ended for batch in batches))
+    updates = sum(_size(batch) for batch in batches if batch.sent > loaded)
+    print(f"{audited - loaded:.0f} s, {len(exchanges):,} requests, {history.last_seq:,} seqs, {updates:,} updates, {updates / (audited - loaded):,.0f} a second")
     print(f"{len(history.receipts_in_doubt)} batches without a key or an answer, of which {len(history.gaps)} took a seq")
     print(f"epoch {max(each['epoch'] for each in statuses)}; up to {max(each['merges'] for each in statuses):,} merges in one process")
     print(f"longest gap in writes {longest_gap([batch.ended for batch in batches if batch.ended > loaded]):.1f} s, in reads "

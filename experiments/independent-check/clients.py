@@ -7,13 +7,15 @@ import uuid
 from collections import deque
 from urllib.parse import urlencode
 
+import ballast
 import workload
 from caller import Caller
 from exchange import Exchange
 
 NOT_APPLIED = {"overloaded", "unavailable"}
 RETRYABLE = NOT_APPLIED | {"too_stale", "lagging", "outcome_unknown", "internal_error", "no_answer", "cut"}
-NOT_RECEIPTS = {"seller": "receipt"}
+RECEIPT = "receipt"
+LAST_EXPORT = {"exclude": {"seller": ballast.SELLER}, "fresh": True}
 
 # Shared by the clients of one process.
 acknowledged: deque[Exchange] = deque(maxlen=20_000)
@@ -73,6 +75,10 @@ def feed(caller: Caller, listings: int, size: int) -> None:
     write(caller, "POST", "/v1/writes", ndjson(workload.operation(workload.cold_id(listings)) for _ in range(size)))
 
 
+def flood(caller: Caller, listings: int) -> None:
+    write(caller, "POST", "/v1/writes", ballast.batch(listings))
+
+
 def seller(caller: Caller) -> None:
     """Changes hot listings, in a batch or alone, and at once reads one of them on some node."""
     listing_id = workload.hot_id()
@@ -90,7 +96,7 @@ def seller(caller: Caller) -> None:
 
 def careless_seller(caller: Caller) -> None:
     """Writes once, with no key. Only the last exports read these receipts, and so tell which were applied."""
-    caller.call("write", "POST", "/v1/writes", ndjson([{"put": {"id": "r" + uuid.uuid4().hex, **NOT_RECEIPTS}}]))
+    caller.call("write", "POST", "/v1/writes", ndjson([{"put": {"id": "r" + uuid.uuid4().hex, "seller": RECEIPT}}]))
 
 
 def repeater(caller: Caller) -> None:
@@ -145,7 +151,7 @@ def exporter(caller: Caller) -> None:
 
 def slow_exporter(caller: Caller, listings: int) -> None:
     """Takes about 30 s over the whole catalogue."""
-    export(caller, {"exclude": NOT_RECEIPTS}, listings * 10)
+    export(caller, {"exclude": {"seller": [RECEIPT, ballast.SELLER]}}, listings * 10)
 
 
 def configuration(caller: Caller, path: str) -> dict | None:
@@ -198,5 +204,5 @@ def auditor(caller: Caller) -> None:
     for path in ("/v1/config", "/v1/config/synonyms"):
         configuration(caller, path)
     for node in caller.target.nodes:
-        persist(lambda: caller.call("export", "POST", "/v1/export", {"fresh": True}, node=node), 90)
+        persist(lambda: caller.call("export", "POST", "/v1/export", LAST_EXPORT, node=node), 90)
     configuration(caller, "/v1/config")

@@ -4,7 +4,9 @@ from collections import defaultdict
 from itertools import zip_longest
 
 import answers
+import ballast
 from catalogue import Catalogue
+from clients import LAST_EXPORT
 from history import History, Read, Verdict, operations
 from workload import ADDED_FIELDS
 
@@ -40,7 +42,7 @@ class Replay:
 
     def _apply(self, seq: int, judge_writes: bool) -> None:
         change = self.history.changes[seq]
-        if change.batch:
+        if change.batch and change.batch.body != ballast.STAND_IN:
             wanted = self.catalogue.apply(operations(change.batch))
             if judge_writes:
                 got = {name: value for name, value in change.batch.json().items() if name not in ("seq", "token")}
@@ -84,10 +86,10 @@ class Replay:
         done = lines[-1].get("done", False)
         framed = longest_run <= 1000 and (lines[-1]["count"] == len(got) if done else not exchange.whole)
         self.verdict.expect("an export has cursors, and looks whole only if it is", framed, exchange, lines[-1])
-        if done and not request.get("filter") and "q" not in request and "exclude" not in request:
+        if done and request == LAST_EXPORT:
             got = self._without_doubtful_receipts(got, exchange)
         wanted = [answers.chosen(listing, request.get("fields")) for listing in (listings if done else listings[: len(got)])]
-        if done or "exclude" in request or "filter" in request:
+        if done or request != LAST_EXPORT:
             self._same("an export is exact", got, wanted, exchange)
             self.verdict.checked["an export is exact: listings"] += len(got)
         for member in request.keys() & {"after", "part"}:

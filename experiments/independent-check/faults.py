@@ -10,9 +10,14 @@ import signal
 import ssl
 import subprocess
 import sys
+import threading
 import time
 import urllib.request
 from pathlib import Path
+
+import gauges
+
+NO_RESTART = {"short pause", "long pause", "pause both standbys", "handover", "flip while running", "flip on all nodes but one"}
 
 
 class Server:
@@ -72,8 +77,8 @@ class Cluster:
         tessera("cluster", "down", "--dir", directory)
         (directory / "old").mkdir()
         described = json.loads((directory / "cluster.json").read_text())
-        for entry in described["nodes"][::2]:  # These search most segments in their files, where a flipped bit is read.
-            entry["command"][entry["command"].index("--index-memory") + 1] = "8MiB"
+        for entry in described["nodes"][::2]:  # Given little, these search segments in their files, where a flipped bit is read.
+            entry["command"][entry["command"].index("--index-memory") + 1] = options.index_memory
         self.coordinators = [Server(entry, directory) for entry in described["coordinators"]]
         self.nodes = [Server(entry, directory) for entry in described["nodes"]]
 
@@ -152,24 +157,29 @@ def faults(cluster: Cluster, ranked: list[Server], node: Server) -> dict:
         "kill a standby in a takeover": lambda: kill_in_takeover(*ranked[:2]),
         "pause both standbys": lambda: pause(ranked[1:3], random.choice([2, 7])),
         "kill the coordinators": lambda: restart(cluster.coordinators),
-        "kill everything": lambda: restart(cluster.nodes + cluster.coordinators),
+        "kill everything": lambda: restart(ranked + cluster.coordinators),
     }
 
 
-def run(cluster: Cluster, record: Path, seconds: int) -> None:
+def run(cluster: Cluster, record: Path, seconds: int, calm: float, spared: str | None) -> None:
     while not (record / "loaded").exists():
         time.sleep(0.5)
     end, deck = time.monotonic() + seconds, []
     while time.monotonic() < end:
         ranked = cluster.await_health()
         say("healthy")
-        time.sleep(random.uniform(0, 4))
-        place = random.choice([0, 0, 1, len(ranked) - 1])
-        choices = faults(cluster, ranked, ranked[place])
-        deck = deck or random.sample(list(choices), len(choices))
+        time.sleep(random.uniform(0, calm))
+        kinds = list(faults(cluster, ranked, ranked[0]))
+        deck = deck or random.sample(kinds, len(kinds))
         kind = deck.pop()
+        if ranked[0].name == spared and kind not in NO_RESTART:
+            say(f"fault: handover; chosen {spared}, which is spared")
+            cluster.ask(ranked[0], "/v1/cluster/handover", b"{}")
+            ranked = cluster.await_health()
+        ranked = [node for node in ranked if node.name != spared or kind in NO_RESTART]
+        place = random.choice([0, 0, 1, len(ranked) - 1])
         say(f"fault: {kind}; chosen {ranked[place].name}, of {[node.name for node in ranked]}")
-        choices[kind]()
+        faults(cluster, ranked, ranked[place])[kind]()
         time.sleep(1)
     cluster.await_health()
 
@@ -181,18 +191,22 @@ def main() -> None:
     parser.add_argument("--nodes", type=int, default=5)
     parser.add_argument("--base-port", type=int, default=7400)
     parser.add_argument("--limits", default="--pin-lease 5s --max-pin-age 20s", help="short, so that snapshots expire under readers")
+    parser.add_argument("--index-memory", default="8MiB", help="of every second node")
+    parser.add_argument("--spare", help="a node that is never restarted, such as node-1")
+    parser.add_argument("--calm", type=float, default=4, help="the most seconds from a recovery to the next fault")
     parser.add_argument("--seconds", type=int, default=300)
     options, others = parser.parse_known_args()
     options.directory.mkdir(parents=True)
     os.environ.setdefault("TESSERA_JAVA_OPTS", "-Xmx768m")
     record = options.directory / "record"
     cluster = Cluster(options)
+    threading.Thread(target=gauges.watch, args=(cluster.nodes + cluster.coordinators, options.directory / "gauges.csv"), daemon=True).start()
     try:
         cluster.await_health()
         recorder = subprocess.Popen([sys.executable, Path(__file__).with_name("record.py"), record, "--tessera", options.tessera,
                                      "--secrets", cluster.secrets, "--nodes", ",".join(node.http for node in cluster.nodes), *others])
         try:
-            run(cluster, record, options.seconds)
+            run(cluster, record, options.seconds, options.calm, options.spare)
         finally:
             (record / "stop").touch()
             recorder.wait()

@@ -11,26 +11,45 @@ import time
 from functools import partial
 from pathlib import Path
 
+import ballast
 import clients
 from caller import Caller, Target
 from exchange import Tape
 
 BATCH = 200
+FLOODERS = 32
 
 
-def repeat(round_of, caller: Caller, period: float, stop: Path) -> None:
+def repeat(round_of, caller: Caller, period: float, stop: Path, most_owed: float) -> None:
+    """Makes up for `most_owed` seconds of rounds that were held up."""
+    due = time.monotonic()
     while not stop.exists():
-        due = time.monotonic() + period * random.uniform(0.5, 1.5)
+        due = max(due, time.monotonic() - most_owed) + period * random.uniform(0.5, 1.5)
         round_of(caller)
         while (left := due - time.monotonic()) > 0 and not stop.exists():
             time.sleep(min(left, 1))
+
+
+def run_clients(name: str, plan: list[tuple], options: argparse.Namespace, target: Target, most_owed=0) -> None:
+    """The plan has each client's round, the seconds between rounds, and the node that it keeps to."""
+    tape, stop = Tape(options.record / f"{name}.tape"), options.record / "stop"
+    threads = [threading.Thread(target=repeat, args=(round_of, Caller(f"{name}.{n}", target, tape, home), period, stop, most_owed))
+               for n, (round_of, period, home) in enumerate(plan)]
+    for thread in threads:
+        thread.start()
+    for thread in threads:
+        thread.join()
+
+
+def run_ballast(options: argparse.Namespace, target: Target) -> None:
+    flooder = partial(clients.flood, listings=options.ballast_listings), FLOODERS * ballast.BATCH / options.ballast_updates, None
+    run_clients("ballast", FLOODERS * [flooder], options, target, most_owed=30)
 
 
 def run_process(index: int, options: argparse.Namespace, target: Target) -> None:
     random.seed()
     buyer = partial(clients.buyer, listings=options.listings)
     feed = partial(clients.feed, listings=options.listings, size=BATCH)
-    # Each client's round, the seconds between rounds, and the node that it keeps to.
     plan = 3 * [(feed, 3 * BATCH * options.processes / options.updates, None)]
     plan += 3 * [(clients.seller, 0.1, None), (clients.shopper, 0.2, None)]
     plan += [(buyer, 0.03, None), (clients.repeater, 0.2, None), (clients.exporter, 2, None)]
@@ -41,15 +60,7 @@ def run_process(index: int, options: argparse.Namespace, target: Target) -> None
         plan += [(clients.synonym_editor, 4, None), (partial(clients.schema_editor, fields=options.fields), 45, None), (clients.intruder, 0.3, None)]
     elif index <= 2:
         plan += [(partial(clients.slow_exporter, listings=options.listings), 30, None)]
-    tape = Tape(options.record / f"{index}.tape")
-    threads = [
-        threading.Thread(target=repeat, args=(round_of, Caller(f"{index}.{n}", target, tape, home), period, options.record / "stop"))
-        for n, (round_of, period, home) in enumerate(plan)
-    ]
-    for thread in threads:
-        thread.start()
-    for thread in threads:
-        thread.join()
+    run_clients(str(index), plan, options, target)
 
 
 def read_target(options: argparse.Namespace) -> Target:
@@ -69,6 +80,8 @@ def main() -> None:
     parser.add_argument("--tessera", required=True, help="the path of bin/tessera")
     parser.add_argument("--listings", type=int, default=60_000)
     parser.add_argument("--updates", type=int, default=4_000, help="a second")
+    parser.add_argument("--ballast-listings", type=int, default=0, help="in steps of 100,000; only their batches' seqs are checked")
+    parser.add_argument("--ballast-updates", type=int, default=60_000, help="a second")
     parser.add_argument("--fields", type=int, default=8, help="how many to add to the schema, up to 8")
     parser.add_argument("--processes", type=int, default=3)
     options = parser.parse_args()
@@ -78,8 +91,15 @@ def main() -> None:
     caller = Caller("main", target, Tape(options.record / "main.tape"))
     for first in range(0, options.listings, 2_000):
         clients.load(caller, range(first, min(first + 2_000, options.listings)))
-    (options.record / "loaded").touch()
     processes = [multiprocessing.Process(target=run_process, args=(n, options, target)) for n in range(options.processes)]
+    if options.ballast_listings:
+        ballast.templates(options.ballast_listings)
+        loader = Caller("ballast-main", target, caller.tape)
+        for batch in ballast.first_load(options.ballast_listings):
+            clients.write(loader, "POST", "/v1/writes", batch, may_give_up=False)
+        clients.acknowledged.clear()
+        processes.append(multiprocessing.Process(target=run_ballast, args=(options, target)))
+    (options.record / "loaded").touch()
     for process in processes:
         process.start()
     for process in processes:

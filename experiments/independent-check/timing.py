@@ -3,6 +3,7 @@
 from bisect import bisect_left
 from itertools import accumulate, pairwise
 
+from clients import LAST_EXPORT
 from exchange import Exchange
 from history import ROLES, History, Read, Verdict, is_allowed, route_of
 
@@ -42,7 +43,7 @@ class Timing:
                 self._answered_read(read)
         last = {read.exchange.node: read for read in self.history.reads if read.route == "export"}
         for node in {exchange.node for exchange in self.history.exchanges}:
-            whole = node in last and last[node].request == {"fresh": True} and last[node].exchange.ok
+            whole = node in last and last[node].request == LAST_EXPORT and last[node].exchange.ok
             self.expect("every node serves everything in the end", whole, None, node)
 
     def _refusal(self, exchange: Exchange) -> None:
