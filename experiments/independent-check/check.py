@@ -13,7 +13,7 @@ import ballast
 from contents import Replay
 from exchange import Exchange, load
 from history import History, Verdict, route_of
-from timing import Timing, longest_gap
+from timing import Timing, gaps
 
 _history: History  # Reaches the workers by fork.
 
@@ -49,8 +49,8 @@ def describe(history: History) -> None:
     print(f"{audited - loaded:.0f} s, {len(exchanges):,} requests, {history.last_seq:,} seqs, {updates:,} updates, {updates / (audited - loaded):,.0f} a second")
     print(f"{len(history.receipts_in_doubt)} batches without a key or an answer, of which {len(history.gaps)} took a seq")
     print(f"epoch {max(each['epoch'] for each in statuses)}; up to {max(each['merges'] for each in statuses):,} merges in one process")
-    print(f"longest gap in writes {longest_gap([batch.ended for batch in batches if batch.ended > loaded]):.1f} s, in reads "
-          f"{longest_gap([read.exchange.ended for read in newest_reads if read.exchange.ended < audited]):.1f} s")
+    print(f"longest gap in writes {max(gaps([batch.ended for batch in batches if batch.ended > loaded])):.1f} s, in reads "
+          f"{max(gaps([read.exchange.ended for read in newest_reads if read.exchange.ended < audited])):.1f} s")
     codes = Counter((route_of(each), each.code) for each in exchanges)
     for route in ("write", "get", "search", "export"):
         print(f"{route}:", ", ".join(f"{code} {count:,}" for (other, code), count in codes.most_common() if other == route))

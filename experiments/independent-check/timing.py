@@ -21,8 +21,8 @@ class Timing:
         self.newest = [0, *accumulate((seq for _, seq in history.acknowledged), max)]
         # The earliest that each snapshot can have existed.
         self.earliest = [0, *accumulate((history.changes[seq].sent for seq in range(1, history.last_seq + 1)), max), float("inf")]
-        statuses = [each for each in reversed(history.exchanges) if each.path == "/v1/status" and each.ok]
-        self.takeovers = [0, *{each.json()["epoch"]: each.sent for each in statuses}.values()]
+        # Up to each acknowledgement, the time for which there has been a primary that could commit.
+        self.served = [0, *accumulate(gap if gap < 0.5 else 0 for gap in gaps(self.times))]
         self.named = {read.snapshot for read in history.reads}
         self.snapshot_of_cursor: dict[str, int] = {}
         self.newest_on_connection: dict[str, int] = {}
@@ -100,11 +100,10 @@ class Timing:
             self.expect("a refusal is one that is documented", False, exchange, "no snapshot")
 
     def _not_yet_reclaimed(self, snapshot: int, exchange: Exchange) -> None:
-        """A primary that was started lately counts ages from then, so this counts from the last takeover at the earliest."""
-        if (replaced := bisect_left(self.newest, snapshot + 1)) < len(self.newest):
-            takeover = max(when for when in self.takeovers if when <= exchange.sent)
-            age = exchange.sent - max(self.times[replaced - 1], takeover)
-            self.expect("old snapshots are reclaimed", age < self.max_pin_age + self.pin_lease + 2 * self.max_lag, exchange, age)
+        replaced, asked = bisect_left(self.newest, snapshot + 1) - 1, bisect_left(self.times, exchange.sent) - 1
+        if replaced <= asked:
+            age = self.served[asked] - self.served[replaced]
+            self.expect("old snapshots are reclaimed", age < self.max_pin_age + 2 * self.max_lag, exchange, age)
 
     def _expired(self, snapshot: int, exchange: Exchange) -> None:
         age = exchange.ended - self.earliest[snapshot + 1]
@@ -112,5 +111,5 @@ class Timing:
             self.expect("a snapshot outlasts its lease", age >= self.pin_lease, exchange, f"replaced {age:.1f} s before, at most")
 
 
-def longest_gap(times: list[float]) -> float:
-    return max(later - earlier for earlier, later in pairwise(sorted(times)))
+def gaps(times: list[float]) -> list[float]:
+    return [later - earlier for earlier, later in pairwise(sorted(times))]
