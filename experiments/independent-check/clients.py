@@ -14,7 +14,6 @@ from exchange import Exchange
 
 NOT_APPLIED = {"overloaded", "unavailable"}
 RETRYABLE = NOT_APPLIED | {"too_stale", "lagging", "outcome_unknown", "internal_error", "no_answer", "cut"}
-RECEIPT = "receipt"
 LAST_EXPORT = {"exclude": {"seller": ballast.SELLER}, "fresh": True}
 
 # Shared by the clients of one process.
@@ -96,7 +95,7 @@ def seller(caller: Caller) -> None:
 
 def careless_seller(caller: Caller) -> None:
     """Writes once, with no key. Only the last exports read these receipts, and so tell which were applied."""
-    caller.call("write", "POST", "/v1/writes", ndjson([{"put": {"id": "r" + uuid.uuid4().hex, "seller": RECEIPT}}]))
+    caller.call("write", "POST", "/v1/writes", ndjson([{"put": {"id": "r" + uuid.uuid4().hex, "seller": workload.RECEIPT}}]))
 
 
 def repeater(caller: Caller) -> None:
@@ -151,7 +150,7 @@ def exporter(caller: Caller) -> None:
 
 def slow_exporter(caller: Caller, listings: int) -> None:
     """Takes about 30 s over the whole catalogue."""
-    export(caller, {"exclude": {"seller": [RECEIPT, ballast.SELLER]}}, listings * 10)
+    export(caller, {"exclude": workload.UNCHECKED}, listings * 10)
 
 
 def configuration(caller: Caller, path: str) -> dict | None:

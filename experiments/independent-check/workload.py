@@ -6,6 +6,10 @@ No word has an `s` or an `e`, so that folding plurals plays no part, and many ar
 import random
 import time
 
+import ballast
+
+RECEIPT = "receipt"
+UNCHECKED = {"seller": [RECEIPT, ballast.SELLER]}  # No other query can find these.
 ADDED_FIELDS = [f"extra{n}" for n in range(8)]
 HOT_IDS = 400  # Of each kind: plain, versioned, and mixed.
 
@@ -108,8 +112,12 @@ def _entries(most: int) -> dict:
 def query() -> dict:
     """The members that searches and exports share."""
     request = {"filter": _entries(2), "exclude": _entries(1) if random.random() < 0.3 else {}}
+    if random.random() < 0.01:
+        request["exclude"] |= UNCHECKED
+        return request
     if random.random() < 0.2:
-        request["filter"] |= random.choice([{"seller": VALUES["seller"]()}, {"id": [hot_id() for _ in range(60)]}])
+        aisles = [{"seller": VALUES["seller"]()}, {"category": VALUES["category"]()}, {"id": [hot_id() for _ in range(60)]}]
+        request["filter"] |= random.choice(aisles)
         return request
     words = list({word(): None for _ in range(random.choice([1, 1, 1, 2, 2, 3]))})
     if random.random() < 0.3:
