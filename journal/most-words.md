@@ -1,0 +1,49 @@
+# Finding something, without BM25
+
+## The problem
+
+One word too many finds nothing. Searching one shop's listings by another's titles, every word finds the product 52% of the time in one
+direction and 27% in the other. The usual cure is any word, by BM25. But BM25 takes a word's weight from the whole corpus, deleted
+listings included until a merge drops them, so scores would differ with what had been merged. Exact statistics for each snapshot would
+mean reading the old text of every listing that is replaced or deleted.
+
+## What ships
+
+Words are given up one at a time until ten listings match. Near matches go by words lacking, typos, words outside the headline, and
+letters lacking. A word's length stands in for its rarity, and depends on no other listing.
+
+A fixed ten, and not the page's size, keeps the *set* of matches a function of the query. So totals, facets, sorts, cursors and exports
+agree. Counting the words in the headline, where at first we only asked whether all were there, gained two points (`ed99342`).
+
+That matches plain BM25 among Google's short descriptions (96.2% against 96.0%), and is 6.6 points behind among Amazon's long ones.
+The whole table is in [matching.md](../docs/matching.md#ranking).
+
+## Could another order close the gap?
+
+Yes, but not alone. From `experiments/near_order.py`, recall at 10 / at 1 among Amazon's listings, where plain BM25 has 95.7 / 71.6:
+
+| order | give up words until 10 match | 30 | 100 | any word matches |
+| --- | --- | --- | --- | --- |
+| Words, then headline words (ships) | 89.5 / 67.8 | 89.5 / 67.8 | 89.5 / 67.8 | 89.5 / 67.8 |
+| Headline words, then words | 89.7 / 73.4 | 93.0 / 74.3 | 97.2 / 74.7 | 97.4 / 74.8 |
+| Their sum | 89.9 / 72.8 | 92.9 / 73.7 | 95.7 / 73.8 | 95.7 / 73.8 |
+| Letters, twice in the headline | 89.2 / 71.3 | 92.0 / 72.4 | 95.4 / 73.4 | 95.8 / 73.6 |
+
+Among Google's listings every cell is between 95.6 and 96.4.
+
+We had thought that the gap was for want of word rarity. It is mostly the *set*: long descriptions have more of anyone's words, and fill
+the ten before the right listing gets in. With 100 and the headline first, no statistics are needed to pass plain BM25.
+
+That did not ship. A listing with fewer of the words would come before one with more, which is not what `most` says. A search with 10 to
+99 exact matches would be padded with worse ones, in its total, its facets and every sort by price. And each level of words lacking
+would have to be read to its end, where now the first full page stops it, in what is already the slowest feature. It is the first thing
+to try if a catalogue has long descriptions. All of this was chosen on one data set, with no part held out.
+
+## Finding the matches
+
+A listing that lacks *m* words has one of the *m* + 1 rarest. So a level is *m* + 1 disjoint plans in each segment, each led by one word,
+with a `Quorum` that counts the others. They are ordinary plans, so filters, sorts and facets needed nothing.
+
+Eight words of which two are strays took 955 µs at 4M listings, a quarter of it in setting up plans. Sorting a segment's words once, and
+not at each level, made that 691. The rest is probing lists, again at each level. Keeping each candidate's count between levels would
+save that, but lose the early drop of candidates that cannot reach the level. It was not built.

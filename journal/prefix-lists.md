@@ -1,0 +1,49 @@
+# Matching the start of a word, with no cap
+
+## The problem
+
+Search as you type sends a search for every key, and the first keys are the worst. In the reference catalogue one letter starts about
+90,000 words, two letters 18,000 and three 1,200, and each of 24 segments has its own dictionary. The usual way out is to take the
+first 50 or so expansions. Which those are depends on what a segment holds, so an answer would change with a merge. We could not cap.
+
+## Options
+
+| option | outcome |
+| --- | --- |
+| Cap the expansions | Refused, as above. |
+| Index every start as a term, as OpenSearch's `index_prefixes` does | Reasoned: it about triples the postings, in every flush. Its own cost is in [matching.md](../docs/matching.md#speed). |
+| Walk the dictionary, and unite the lists | **Built**, and still what every other case falls back on. |
+| Have the writer unite the lists of a start that 2,048 words share, in segments of 16,384 listings or more | **Built** (`ea385e7`). Mostly bitmaps, for one and two letters. |
+| Walk only when a position needs it | **Built.** |
+| Whole lists from 256 words on | Reasoned: a third copy of most postings, about 45 bytes a listing. |
+| Lists from 256 words on, for just the first 1/32 of the positions | **Built** (`d97ef12`). 11 MB at 4M listings, or 0.5%. |
+
+| µs a search, mean / p99 | one letter | two | three | last of 1 to 3 words, cut anywhere |
+| --- | --- | --- | --- | --- |
+| Whole lists, and a walk in every other case (`a64ff2f`) | 2,682 / 4,067 | 676 / 1,129 | 1,498 / 2,957 | 699 / 2,903 |
+| A quicker walk, put off until needed (`3aed6db`) | 30 / 66 | 125 / 325 | 953 / 1,658 | 421 / 2,260 |
+| And lists for the top (`d97ef12`) | 31 / 78 | 109 / 295 | 142 / 244 | 356 / 2,267 |
+
+One thread's CPU time over 3,000 of `Typist`'s searches, in the index of `tessera-bench search` (4M listings, 24 segments). One run
+each, on a busy machine where like runs differed by up to 40%. The answers' hashes were the same in every row.
+
+## What we had wrong
+
+- **The cost was in the small segments.** With whole lists built we took one letter to be solved, and it was the slowest of all: 2.7 ms,
+  spent walking the eleven segments too small to have lists. Together they hold 1% of the listings. A page of 20 ends so near the top of
+  rank order that their best listing seldom has a turn, and the count is settled by the largest segment. So the cure was to not look.
+- **One eager reader undid that.** The survey, which reads a leading share of every segment for the count, kept one letter at 217 µs
+  until it passed over those that had not walked yet.
+- **A search rarely needs a whole list.** Positions are in rank order, and three letters match about 3% of the listings, so the first
+  1/32 has the page and the 1,000 to count. Past it the walk takes over, so the list is a shortcut and not a limit. It also gives the
+  planner a size, for which it used to walk.
+- The bound on candidates below which a plan does without that size hardly matters: 2,048, 16,384 and 200,000 gave 444, 411 and 419 µs.
+
+What is left is a short start after other words. Their candidates lie all over a segment, so the walk is needed, and is 45% of the time.
+
+## What everyone pays
+
+The lists are the only part of the features that is in the index, so they are all that a user of none of them pays for.
+[matching.md](../docs/matching.md#what-they-cost-other-requests) has the figures. Flushes are too small to get lists, which keeps
+them off the path of an acknowledgement. They have no sorted prefixes, which would double a merge's time, so a sort by price under a
+short start goes through the whole segment's prefix.
