@@ -20,7 +20,6 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -38,7 +37,6 @@ import tessera.index.segment.SegmentBuilder;
 import tools.jackson.databind.JsonNode;
 
 /** The rules by example, and what an oracle cannot see: cursors' checks and the work done. */
-@Tag("vectors")
 class SearcherTest {
   private static final Schema SCHEMA = Schema.listings();
 

@@ -16,7 +16,6 @@ import java.util.Map;
 import java.util.OptionalInt;
 import java.util.Random;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -24,7 +23,6 @@ import tessera.index.listing.Listing;
 import tessera.index.listing.Operations;
 import tessera.index.schema.Schema;
 
-@Tag("vectors")
 class SegmentTest {
   private static final Schema SCHEMA = RandomListings.SCHEMA;
 

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.util.List;
 import java.util.SplittableRandom;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import tessera.verify.oracle.Json;
@@ -20,7 +19,6 @@ import tools.jackson.databind.node.ObjectNode;
  * Catalogues large enough for every kind of postings list, for sort prefixes and their fallback,
  * and for more matches than a search remembers.
  */
-@Tag("vectors")
 class LargeCataloguesTest {
   private static final int LISTINGS = 70_000;
   private static final int SELLERS = 400;

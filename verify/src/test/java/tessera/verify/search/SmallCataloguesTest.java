@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import tessera.verify.random.RandomBatches;
@@ -13,6 +14,7 @@ import tessera.verify.random.RandomRequests;
 import tessera.verify.search.Catalogue.Snapshot;
 
 /** Random requests get the oracle's answer at every snapshot of a random history of segments. */
+@Tag("vectors")
 class SmallCataloguesTest {
   static LongStream seeds() {
     return LongStream.range(0, Long.getLong("seeds", 24));
