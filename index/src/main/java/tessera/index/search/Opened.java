@@ -23,9 +23,6 @@ record Opened(LiveSegment live, List<Postings> words, List<Postings> lists) {
   /** Few candidates are left for a segment's later lists. */
   private static final int PREFETCHED_LISTS = 2;
 
-  /** Intersecting so few costs less than making a plan, and usually leaves none. */
-  private static final int MAX_TRIED = 32;
-
   /** Takes lists in any order, of which the first so many are of words. */
   static Opened of(LiveSegment live, Postings[] lists, int wordCount) {
     List<Postings> words = rarestFirst(Arrays.copyOf(lists, wordCount));
@@ -56,18 +53,6 @@ record Opened(LiveSegment live, List<Postings> words, List<Postings> lists) {
   /** The terms that are worth looking up in all segments at once. */
   static List<Term> foundTogether(List<Term> terms) {
     return terms.size() > MAX_FOUND_TOGETHER ? terms.subList(0, MAX_FOUND_TOGETHER) : terms;
-  }
-
-  /** Whether a quick look shows that no position is in all the lists. */
-  boolean isSurelyEmpty(Batch batch) {
-    if (lists.size() < 2 || lists.getFirst().size() > MAX_TRIED) {
-      return false;
-    }
-    int count = lists.getFirst().decode(0, live.segment().size(), batch.positions, MAX_TRIED);
-    for (int i = 1; i < lists.size() && count > 0; i++) {
-      count = lists.get(i).keep(batch.positions, count);
-    }
-    return count == 0;
   }
 
   private static Postings @Nullable [] find(

@@ -1,7 +1,6 @@
 package tessera.index.search;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
@@ -52,12 +51,10 @@ final class Planner {
     }
     List<Term> terms = requiredTerms(query);
     for (Opened opened : Opened.inEach(view.segments(), terms, query.words().size(), checkpoint)) {
-      if (!opened.isSurelyEmpty(batch)) {
-        Planner planner = new Planner(opened.live(), view.schema().rank(), batch);
-        Plan plan = planner.plan(query, opened, List.of(), List.of());
-        if (plan != null) {
-          plans.add(plan);
-        }
+      Planner planner = new Planner(opened.live(), view.schema().rank(), batch);
+      Plan plan = planner.plan(query, opened, List.of(), List.of());
+      if (plan != null) {
+        plans.add(plan);
       }
     }
     return plans;
@@ -119,41 +116,21 @@ final class Planner {
       }
     }
     query.exclude().forEach(this::exclude);
-    for (int i = 0; i < unions.size(); i++) {
-      addClause(unions.get(i));
-    }
+    unions.forEach(this::addClause);
     addListClauses(lists);
-    Clause lead = clauses.isEmpty() ? new Clause.Everything(segment.size()) : clauses.getFirst();
-    Sieve[] all =
-        new Sieve
-            [Math.max(0, clauses.size() - 1) + sieves.size() + mildSieves.size() + last.size()];
-    int count = 0;
-    for (int i = 1; i < clauses.size(); i++) {
-      all[count++] = clauses.get(i);
-    }
-    append(last, all, append(mildSieves, all, append(sieves, all, count)));
+    Clause lead = clauses.isEmpty() ? new Clause.Everything(segment.size()) : clauses.removeFirst();
+    List<Sieve> all = new ArrayList<>(clauses);
+    all.addAll(sieves);
+    all.addAll(mildSieves);
+    all.addAll(last);
     for (Shortcut shortcut : shortcuts) {
       if (shortcut.surveyCost() < lead.size()) {
         lead = new Impatient(lead, shortcuts);
         break;
       }
     }
-    return new Plan(
-        live,
-        start,
-        end,
-        lead,
-        Arrays.asList(all),
-        opened.words(),
-        unions,
-        lists.isEmpty() ? null : lists.getFirst());
-  }
-
-  private static int append(List<Sieve> some, Sieve[] to, int at) {
-    for (int i = 0; i < some.size(); i++) {
-      to[at + i] = some.get(i);
-    }
-    return at + some.size();
+    Postings rarest = lists.isEmpty() ? null : lists.getFirst();
+    return new Plan(live, start, end, lead, all, opened.words(), unions, rarest);
   }
 
   private void addListClauses(List<Postings> lists) {

@@ -15,6 +15,7 @@ import tessera.index.segment.PatchIndex;
 import tessera.index.segment.Postings;
 import tessera.index.segment.Prefetcher;
 import tessera.index.segment.Term;
+import tessera.index.segment.TermFinder;
 import tessera.index.segment.ValueOrder;
 
 /**
@@ -36,7 +37,7 @@ sealed interface Shortcut {
   /** The lists of a keyword field's values. */
   final class Lists implements Shortcut {
     private static final int LOOK_UP_COST = 16;
-    private static final int PREFETCHED_AT_ONCE = 64;
+    private static final int FOUND_TOGETHER = 64;
 
     private final Condition.Keywords condition;
     private final LiveSegment live;
@@ -86,19 +87,18 @@ sealed interface Shortcut {
 
     private List<Postings> lookUp(List<Term> terms) {
       List<Postings> found = new ArrayList<>();
-      Prefetcher prefetcher = new Prefetcher();
-      for (int from = 0; from < terms.size(); from += PREFETCHED_AT_ONCE) {
-        List<Term> some = terms.subList(from, Math.min(terms.size(), from + PREFETCHED_AT_ONCE));
-        prefetcher.eachTerm(List.of(live), some);
-        for (Term term : some) {
-          Postings postings = live.segment().postings(term);
+      for (int from = 0; from < terms.size(); from += FOUND_TOGETHER) {
+        List<Term> some = terms.subList(from, Math.min(terms.size(), from + FOUND_TOGETHER));
+        TermFinder finder = TermFinder.ofEach(List.of(live), some);
+        for (int term = 0; term < some.size(); term++) {
+          Postings postings = finder.postings(0, term);
           if (postings != null) {
             found.add(postings);
             size += postings.size();
           }
         }
       }
-      prefetcher.heads(found);
+      new Prefetcher().heads(found);
       return found;
     }
   }

@@ -84,12 +84,6 @@ public final class KeywordColumn {
     }
   }
 
-  /** The ordinal of a term of this field, or -1 if no listing here has it. */
-  public int ordinal(Term term) {
-    int ordinal = dictionary.number(term) - layout.firstTerm();
-    return ordinal >= 0 && ordinal < valueCount() ? ordinal : -1;
-  }
-
   int termNumber(int ordinal) {
     return layout.firstTerm() + Objects.checkIndex(ordinal, valueCount());
   }

@@ -34,12 +34,6 @@ final class TermDictionary {
     return cursor.seekInBlock(term.key()) ? cursor.postings() : postings(term);
   }
 
-  /** The term's index in sorted order, or -1. */
-  int number(Term term) {
-    Cursor cursor = find(term);
-    return cursor == null ? -1 : cursor.number;
-  }
-
   /** Replaces the builder's content with the key of the term with this number. */
   void key(int number, BytesRefBuilder into) {
     Cursor cursor = new Cursor(number >>> TermDictionaryWriter.BLOCK_SHIFT);

@@ -250,11 +250,9 @@ final class SegmentModel {
     BytesRefBuilder found = new BytesRefBuilder();
     int ordinal = 0;
     for (BytesRef value : keywords.get(field).keySet()) {
-      assertThat(column.ordinal(Term.keyword(field, value))).isEqualTo(ordinal);
       column.value(ordinal++, found);
       assertThat(found.get()).isEqualTo(value);
     }
-    assertThat(column.ordinal(Term.keyword(field, new BytesRef("missing")))).isEqualTo(-1);
   }
 
   private void checkKeywordOrdinals(KeywordColumn column, Field field, Random random) {
