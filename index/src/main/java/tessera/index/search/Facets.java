@@ -16,6 +16,11 @@ final class Facets {
   /** The matches of a segment that lie before a position. */
   record Span(Matches matches, int end) {}
 
+  /** The counts of so few are kept, so that the matches need not be read again for their values. */
+  private static final int FEW_VALUES = 32;
+
+  private static final int[] NONE = {};
+
   private final Batch batch;
   private final IntsRefBuilder ordinals = new IntsRefBuilder();
 
@@ -56,7 +61,8 @@ final class Facets {
   /** Counts codes, and then the values of just those groups that may hold one of the commonest. */
   private List<Tally.Entry> commonest(Field field, int limit, List<Span> spans) {
     Groups groups = new Groups(field);
-    spans.forEach(span -> countCodes(span, field, groups));
+    int[][] kept = new int[spans.size()][];
+    Arrays.setAll(kept, i -> countCodes(spans.get(i), field, groups));
     List<Tally.Entry> entries = new ArrayList<>();
     for (Groups.Bar bar = groups.guessBar(limit); ; ) {
       CodeIndex hashed = new CodeIndex();
@@ -72,7 +78,13 @@ final class Facets {
           });
       if (hashed.size() > 0) {
         Tally tally = new Tally(field);
-        spans.forEach(span -> countValues(span, field, hashed, tally));
+        for (int i = 0; i < kept.length; i++) {
+          if (kept[i].length > 0) {
+            addValues(kept[i], spans.get(i).matches().segment().keywords(field), hashed, tally);
+          } else {
+            countValues(spans.get(i), field, hashed, tally);
+          }
+        }
         entries.addAll(tally.commonest(limit));
       }
       Collections.sort(entries);
@@ -89,9 +101,11 @@ final class Facets {
     }
   }
 
-  private void countCodes(Span span, Field field, Groups groups) {
+  /** Returns the count of each ordinal if the segment has few values, and otherwise nothing. */
+  private int[] countCodes(Span span, Field field, Groups groups) {
     KeywordColumn column = span.matches().segment().keywords(field);
-    int[] byOrdinal = {};
+    boolean isFew = column.valueCount() <= FEW_VALUES;
+    int[] byOrdinal = isFew ? new int[column.valueCount()] : NONE;
     long seen = 0;
     for (int next = span.matches().plan.start(); next < span.end(); ) {
       next = gather(span, next, column);
@@ -113,6 +127,7 @@ final class Facets {
       }
     }
     addCounts(byOrdinal, column, groups);
+    return isFew ? byOrdinal : NONE;
   }
 
   private void addCounts(int[] byOrdinal, KeywordColumn column, Groups groups) {
@@ -126,6 +141,19 @@ final class Facets {
       long[] codes = batch.codes(column, counted, count);
       for (int i = 0; i < count; i++) {
         groups.add(codes[i], byOrdinal[counted[i]]);
+      }
+    }
+  }
+
+  private void addValues(int[] byOrdinal, KeywordColumn column, CodeIndex wanted, Tally tally) {
+    for (int ordinal = 0; ordinal < byOrdinal.length; ordinal++) {
+      batch.positions[ordinal] = ordinal;
+    }
+    long[] codes = batch.codes(column, batch.positions, byOrdinal.length);
+    for (int ordinal = 0; ordinal < byOrdinal.length; ordinal++) {
+      if (byOrdinal[ordinal] > 0 && wanted.find(codes[ordinal]) != CodeIndex.ABSENT) {
+        column.value(ordinal, batch.value);
+        tally.add(batch.value.get(), byOrdinal[ordinal]);
       }
     }
   }
