@@ -81,7 +81,7 @@ class BackupIT {
       Await.until(
           "a backup of the idle cluster that copies next to nothing",
           PATIENCE,
-          () -> takeAgain(address, shelf).contains("of which 0.0 MiB"));
+          () -> takeAgain(address, shelf).matches("(?s).*of which (\\d+ B|\\d\\d?\\.\\d KiB).*"));
     }
     assertThat(tessera(0, "backup", "verify", "--dir", shelf)).contains(": sound");
 

@@ -26,11 +26,8 @@ import tessera.client.NodeClient;
 final class BackupCommand {
   static String describe(Description backup) {
     return "snapshot %d of %s, %,d listings in %s"
-        .formatted(backup.snapshot(), backup.taken(), backup.listings(), mebibytes(backup.bytes()));
-  }
-
-  private static String mebibytes(long bytes) {
-    return "%,.1f MiB".formatted(bytes / (double) (1 << 20));
+        .formatted(
+            backup.snapshot(), backup.taken(), backup.listings(), Units.roughly(backup.bytes()));
   }
 
   @Command(
@@ -77,7 +74,7 @@ final class BackupCommand {
               .getOut()
               .printf(
                   "Backed up %s, of which %s had to be copied.%n",
-                  describe(backup), mebibytes(download.fetchedBytes()));
+                  describe(backup), Units.roughly(download.fetchedBytes()));
         }
       }
       return 0;
