@@ -123,6 +123,7 @@ public final class Coordination {
       self.store().join(read.get().record().clusterId());
     }
     if (isOurs(read.get())) {
+      LOG.info("Joined cluster {}", self.store().clusterId());
       joined = true;
       learn(read.get());
       register();
