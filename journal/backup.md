@@ -35,3 +35,18 @@ would accept each other's tokens. The backup cannot know how far the old cluster
 300,000 listings, 152 MiB, on loopback on a busy machine: 2.2 s for the first backup, JVM start included, and 8.4 s from nothing to a
 restored cluster of three serving. A backup after one more write copied two files of 2 KB in all. `BackupIT` paces a backup to outlast a
 pin age of 2 s under writes, and compares each restored node's export with the oracle.
+
+Using it by hand, with secrets, found three things that the test had not:
+
+- After Ctrl-C, the request that ends a backup was itself interrupted. The node kept the files for a minute, and after two such tries refused the
+  next. The request is now sent with the interrupt put aside.
+- Each file was synced and checked between two reads, and for a large segment on a slow disk that could outlast the minute after which the node lets
+  go. This was seen in the code, and not provoked. Files are now checked after the backup has ended.
+- Over TLS, 594 MiB took 20.3, 18.2 and 18.9 s. The script ran small commands with the first compiler only, which has no intrinsic for AES. With both it took
+  6.4, 5.7 and 6.2 s, in turn with those runs.
+
+With 1,200,104 listings, a clone of three nodes served 27 s after the command began, and its sorted export had the original's MD5. That versions,
+synonyms and idempotency keys come back had been claimed and never tried. They do, and `BackupIT` now shows it.
+
+One surprise: two different small segments had the same CRC32C in their names. A file that ends in checksums of its own parts has a CRC that need
+not depend on them. It still finds damage, but it does not tell one sound file from another, so a backup relies on names never being reused.

@@ -24,6 +24,10 @@ now tells the group, and waits until it is no longer listed. Two details came fr
 Reads are answered to the end of the delay, although the node is unready. Refusing them would steer our own client away a little sooner, and
 fail every request that a load balancer still sends.
 
+Three machines, each with a coordinator and a node, and with secrets, were upgraded in turn while five Java sessions wrote and read their writes and a sixth exported.
+Each node was the primary when it was stopped, and stopped in about 3 s. None of 12,794 requests and 9 exports failed; the slowest write with its read took 0.86 s.
+Following that by hand showed that the pacing needed a script to poll and parse JSON, so `status --wait` now does it.
+
 ## Formats
 
 Each node could have put its formats in the registry or in every heartbeat. Instead the primary asks, and only while it reads something newer

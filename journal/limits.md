@@ -50,6 +50,13 @@ survived twice, at 1.8 GB of anonymous memory, though an ordinary search on that
 Three sockets that declare 32 MiB and send nothing hold the budget for bodies for 30 s. Reserving as bytes arrive would mend that, but lets
 several honest large batches each get half way and all fail. With secrets it takes a `write` key.
 
+## Each limit alone
+
+Later, on two nodes with `-Xmx512m` and 200,000 listings, 29 limits on a single request were tried at or near the limit and just past it. None of the first was refused for
+its size, and the second were all refused with a message that names the limit: in at most 22 ms, or 0.3 s for the three that need work to find out (indexing memory, by
+puts and by patches, and a 64 MiB answer). The 65th export and the 4,097th connection got 429 in 10 ms or less, and a stalled body was closed after 30 s. Neither node logged a
+warning. The longer timeouts and the shared budgets were not tried again.
+
 ## Fuzzing
 
 Resealing each format's checksums in the harness would have copied every layout, and gone stale with each change. A Jazzer hook makes
