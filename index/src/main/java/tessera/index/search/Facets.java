@@ -161,7 +161,6 @@ final class Facets {
   private void countValues(Span span, Field field, CodeIndex wanted, Tally tally) {
     Segment segment = span.matches().segment();
     KeywordColumn column = segment.keywords(field);
-    Prefetcher prefetcher = new Prefetcher();
     for (int next = span.matches().plan.start(); next < span.end(); ) {
       next = gather(span, next, column);
       int[] sorted = ordinals.ints();
@@ -173,7 +172,7 @@ final class Facets {
       }
       // Sorted, equal ordinals form a run, whose value is fetched once.
       Arrays.sort(sorted, 0, length);
-      prefetcher.values(segment, column, sorted, length);
+      Prefetcher.values(segment, column, sorted, length);
       for (int first = 0, i = 1; i <= length; i++) {
         if (i == length || sorted[i] != sorted[first]) {
           column.value(sorted[first], batch.value);

@@ -238,7 +238,7 @@ final class Holders implements Clause {
   private void warm() {
     if (!warm) {
       warm = true;
-      new Prefetcher().heads(sources.stream().map(Source::list).toList());
+      Prefetcher.heads(sources.stream().map(Source::list).toList());
     }
   }
 

@@ -46,7 +46,7 @@ record Opened(LiveSegment live, List<Postings> words, List<Postings> lists) {
         }
       }
     }
-    new Prefetcher().heads(heads);
+    Prefetcher.heads(heads);
     return all;
   }
 

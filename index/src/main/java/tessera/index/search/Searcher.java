@@ -111,7 +111,7 @@ public final class Searcher {
       segments.add(hit.live());
       hit.live().segment().expectStored(hit.position());
     }
-    new Prefetcher().stored(segments, batch.positions);
+    Prefetcher.stored(segments, batch.positions);
     out.raw("\"hits\":[");
     for (int i = 0; i < hits.size(); i++) {
       out.commaUnlessFirst(i);

@@ -98,7 +98,7 @@ sealed interface Shortcut {
           }
         }
       }
-      new Prefetcher().heads(found);
+      Prefetcher.heads(found);
       return found;
     }
   }

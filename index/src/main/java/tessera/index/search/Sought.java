@@ -101,7 +101,7 @@ final class Sought {
     }
     Holders.Builder holders = exact.toBuilder();
     List<Term> likely = typos.likelyIn(live.segment());
-    new Prefetcher().eachTerm(List.of(live), likely);
+    Prefetcher.eachTerm(List.of(live), likely);
     for (Term term : likely) {
       Postings postings = live.segment().postings(term);
       if (postings != null) {

@@ -50,7 +50,7 @@ final class Strata {
     for (LiveSegment live : view.segments()) {
       wordings.add(new Wording(live, words, batch));
     }
-    new Prefetcher().eachTerm(view.segments(), Planner.firstTerms(query));
+    Prefetcher.eachTerm(view.segments(), Planner.firstTerms(query));
     return new Strata(view, query, words.size(), wordings, batch, checkpoint);
   }
 

@@ -27,7 +27,6 @@ public final class IdFinder {
   // For those of them that one segment may hold: where they are in those arrays, and their slots.
   private final int[] candidates = new int[CHUNK];
   private final int[] slots = new int[CHUNK];
-  private final Prefetcher prefetcher = new Prefetcher();
 
   /** It is quickest with the largest segments first. */
   public IdFinder(List<LiveSegment> within, List<byte[]> ids) {
@@ -64,7 +63,7 @@ public final class IdFinder {
     for (int c = 0; c < candidateCount; c++) {
       slots[c] = index.nextSlot(hashes[candidates[c]], HashIndex.NONE);
     }
-    prefetcher.ids(live.segment(), slots, candidateCount);
+    Prefetcher.ids(live.segment(), slots, candidateCount);
     int left = count;
     // Backwards, so that the last id, which takes the place of one that is found, has had its turn.
     for (int c = candidateCount - 1; c >= 0; c--) {

@@ -15,13 +15,15 @@ public final class Prefetcher {
   private static final int BLOCK_LINES = 3;
   private static final int LISTING_LINES = 6;
 
+  private Prefetcher() {}
+
   /** For {@link Segment#postings} of each term, whichever others the segment lacks. */
-  public void eachTerm(List<LiveSegment> segments, List<Term> terms) {
+  public static void eachTerm(List<LiveSegment> segments, List<Term> terms) {
     TermFinder.ofEach(segments, terms);
   }
 
   /** For the first read or probe of each list. */
-  public void heads(List<Postings> lists) {
+  public static void heads(List<Postings> lists) {
     int sum = 0;
     for (int i = 0; i < lists.size(); i++) {
       sum += lists.get(i).loadHead();
@@ -30,7 +32,7 @@ public final class Prefetcher {
   }
 
   /** For {@link KeywordColumn#value} of each ordinal. */
-  public void values(Segment segment, KeywordColumn column, int[] ordinals, int count) {
+  public static void values(Segment segment, KeywordColumn column, int[] ordinals, int count) {
     Loads loads = new Loads();
     for (int i = 0; i < count; i++) {
       int block = column.termNumber(ordinals[i]) >>> TermDictionaryWriter.BLOCK_SHIFT;
@@ -40,7 +42,7 @@ public final class Prefetcher {
   }
 
   /** For {@link LiveSegment#stored} of each position, in the segment at the same index. */
-  public void stored(List<LiveSegment> segments, int[] positions) {
+  public static void stored(List<LiveSegment> segments, int[] positions) {
     Loads loads = new Loads();
     for (int i = 0; i < segments.size(); i++) {
       Segment segment = segments.get(i).segment();
@@ -77,7 +79,7 @@ public final class Prefetcher {
   }
 
   /** For {@link Segment#findFrom} of each slot. */
-  void ids(Segment segment, int[] slots, int slotCount) {
+  static void ids(Segment segment, int[] slots, int slotCount) {
     Loads loads = new Loads();
     HashIndex index = segment.idIndex();
     for (int link = 0; link < 3; link++) {

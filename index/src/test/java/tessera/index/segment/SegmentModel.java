@@ -130,13 +130,12 @@ final class SegmentModel {
 
   /** Prefetching has no answer. It must only stay inside the segment, even with no terms there. */
   private void prefetchTheEdges(Segment segment) {
-    Prefetcher prefetcher = new Prefetcher();
     LiveSegment live = new LiveSegment(segment, Deletes.allocate(size(), Arena.ofAuto()), 0);
-    prefetcher.eachTerm(List.of(live), List.of(Term.word(new BytesRef("b"))));
-    prefetcher.stored(List.of(live, live), new int[] {0, size() - 1});
+    Prefetcher.eachTerm(List.of(live), List.of(Term.word(new BytesRef("b"))));
+    Prefetcher.stored(List.of(live, live), new int[] {0, size() - 1});
     KeywordColumn tags = segment.keywords(SCHEMA.field("tags").orElseThrow());
     int[] ordinals = IntStream.range(0, tags.valueCount()).toArray();
-    prefetcher.values(segment, tags, ordinals, ordinals.length);
+    Prefetcher.values(segment, tags, ordinals, ordinals.length);
   }
 
   private void checkIds(Segment segment) {
