@@ -31,7 +31,7 @@ Yes, but not alone. From `experiments/near_order.py`, recall at 10 / at 1 among 
 
 Among Google's listings every cell is between 95.6 and 96.4.
 
-We had thought that the gap was for want of word rarity. It is mostly the *set*: long descriptions have more of anyone's words, and fill
+So the gap is not for want of word rarity. It is mostly the *set*: long descriptions have more of anyone's words, and fill
 the ten before the right listing gets in. With 100 and the headline first, no statistics are needed to pass plain BM25.
 
 That did not ship. A listing with fewer of the words would come before one with more, which is not what `most` says. A search with 10 to

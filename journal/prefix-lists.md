@@ -21,7 +21,7 @@ first 50 or so expansions. Which those are depends on what a segment holds, so a
 | µs a search, mean / p99 | one letter | two | three | last of 1 to 3 words, cut anywhere |
 | --- | --- | --- | --- | --- |
 | Whole lists, and a walk in every other case (`a64ff2f`) | 2,682 / 4,067 | 676 / 1,129 | 1,498 / 2,957 | 699 / 2,903 |
-| A quicker walk, put off until needed (`3aed6db`) | 30 / 66 | 125 / 325 | 953 / 1,658 | 421 / 2,260 |
+| A quicker walk, put off until needed (`54709b5`) | 30 / 66 | 125 / 325 | 953 / 1,658 | 421 / 2,260 |
 | And lists for the top (`d97ef12`) | 31 / 78 | 109 / 295 | 142 / 244 | 356 / 2,267 |
 
 One thread's CPU time over 3,000 of `Typist`'s searches, in the index of `tessera-bench search` (4M listings, 24 segments). One run

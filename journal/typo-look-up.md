@@ -5,8 +5,8 @@
 A word with typos stands for every word within one or two edits. All must be found, in every segment, whenever the exact matches do not
 fill the count. The profile said that this was nearly the whole search: 80% with one edit, and 97% with two.
 
-The reference vocabulary is the hard case. Its 1.4M words are all the strings of two to four syllables, so nearly every start exists and
-a word has dozens of true neighbours. Real words prune far better.
+The reference vocabulary is the hard case. Its 1.4M words include every string of two or three of 75 syllables, so starts rule out
+little and a word has dozens of true neighbours.
 
 ## Options
 
@@ -18,10 +18,10 @@ a word has dozens of true neighbours. Real words prune far better.
 | Store each word's deletions in the segment, as SymSpell does | | | Reasoned. Six or more keys a word for one edit, in every merge and shipped to every replica, used or not. |
 | Cache the expansions of a typed word | | | Reasoned. Misspellings are the words that do not repeat. |
 | Guess once, against one filter of all the segments' words | 660 / 2,492 | 3,332 / 7,224 | Built. |
-| **That, with the filter's loads in a loop of their own** | **524 / 1,977** | **1,983 / 3,884** | Ships (`KnownWords`). |
+| **That, with the filter's loads in a loop of their own** | **524 / 1,977** | **1,983 / 3,884** | Ships (`b202888`). |
 
 Mean / p99, measured as for [prefixes](prefix-lists.md), and again with equal answers. The first row's figure is from the message
-of `2ba0d39`.
+of `2ba0d39`, which gives 2 ms for the second.
 
 We twice made the look-up in a segment cheaper before asking why there were 24 of them. The segments have mostly the same words, and
 any *superset* of their words gives the same answer, since what passes is still looked up in each. So the filter may be shared by every
