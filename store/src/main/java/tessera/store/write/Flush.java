@@ -22,10 +22,11 @@ import tessera.store.log.Edit;
 import tessera.store.manifest.Manifest;
 import tessera.store.part.Part;
 import tessera.store.part.PartId;
+import tessera.store.write.ListingChanges.InBase;
 
 /**
  * Turns batches into one commit on top of a manifest. Several jobs look up their ids and keys, one
- * resolves them, and several build its parts. It changes nothing outside itself.
+ * resolves them, and several make the commit. It changes nothing outside itself.
  */
 final class Flush {
   /** Short patches can rewrite long listings, so a body's size does not bound its record's. */
@@ -59,16 +60,23 @@ final class Flush {
    * receipts.
    */
   record Found(
-      List<Change> listings,
+      List<InBase> listings,
       Map<Id, VersionTable.Entry> versions,
       Map<RequestKey, Receipt> receipts) {}
 
+  /** What one job made for the commit. */
+  sealed interface Made {}
+
   /** An inline part, with its bytes. */
-  record Built(Part part, byte[] bytes) {
+  private record Built(Part part, byte[] bytes) implements Made {
     Built(PartId id, byte[] bytes) {
       this(Part.inline(id, bytes), bytes);
     }
   }
+
+  /** What changes in the base's parts. */
+  private record Amendments(List<Edit.Removal> removals, List<Edit.Patching> patchings)
+      implements Made {}
 
   private final Manifest base;
   private final List<Batch> batches;
@@ -79,8 +87,6 @@ final class Flush {
   private final Map<RequestKey, Receipt> receiptsInBase = new HashMap<>();
   private final List<Verdict> verdicts = new ArrayList<>();
   private List<Change> live = List.of();
-  private List<Edit.Removal> removals = List.of();
-  private List<Edit.Patching> patchings = List.of();
   private long seq;
 
   Flush(Manifest base, List<Batch> batches, Versioning versioning) {
@@ -117,7 +123,7 @@ final class Flush {
   }
 
   private Flush applyBatches(List<Found> found) {
-    List<Change> inBase = found.stream().flatMap(share -> share.listings.stream()).toList();
+    List<InBase> inBase = found.stream().flatMap(share -> share.listings.stream()).toList();
     found.forEach(share -> receiptsInBase.putAll(share.receipts));
     versioning.begin(found.stream().map(Found::versions));
     for (int i = 0, from = 0; i < batches.size() && !isFull(); i++) {
@@ -126,10 +132,6 @@ final class Flush {
       from += batch.lines.size();
     }
     live = listings.toIndex();
-    removals =
-        Stream.concat(listings.removals().edits(), versioning.removals(base.versions()).edits())
-            .toList();
-    patchings = listings.patchings();
     return this;
   }
 
@@ -151,9 +153,9 @@ final class Flush {
     return seq > base.seq();
   }
 
-  /** The jobs that build its parts, which may overlap. */
-  List<Callable<Built>> builds(Function<PartId.Kind, PartId> newId, long servedMillis) {
-    List<Callable<Built>> builds = new ArrayList<>();
+  /** The jobs that make its commit, which may overlap. */
+  List<Callable<Made>> builds(Function<PartId.Kind, PartId> newId, long servedMillis) {
+    List<Callable<Made>> builds = new ArrayList<>();
     for (List<Change> share : shares(live, segmentCount())) {
       PartId id = newId.apply(PartId.Kind.SEGMENT);
       builds.add(() -> new Built(id, listings.build(share)));
@@ -166,15 +168,34 @@ final class Flush {
       PartId id = newId.apply(PartId.Kind.KEYS);
       builds.add(() -> new Built(id, KeyRuns.build(receipts, servedMillis)));
     }
+    builds.add(this::amendments);
     return builds;
   }
 
   /** The commit, given what {@link #builds} made, in their order. */
-  Edit.Commit commit(List<Built> built, long servedMillis) {
-    List<Part> parts = built.stream().map(Built::part).toList();
+  Edit.Commit commit(List<Made> made, long servedMillis) {
+    List<Part> parts = built(made).map(Built::part).toList();
     Optional<Part> keys = receipts.isEmpty() ? Optional.empty() : Optional.of(parts.getLast());
     List<Part> segments = keys.isEmpty() ? parts : parts.subList(0, parts.size() - 1);
-    return new Edit.Commit(base.seq() + 1, seq, servedMillis, segments, keys, removals, patchings);
+    Amendments amended = (Amendments) made.getLast();
+    return new Edit.Commit(
+        base.seq() + 1, seq, servedMillis, segments, keys, amended.removals, amended.patchings);
+  }
+
+  /** The bytes of that commit's parts. */
+  static List<byte[]> payload(List<Made> made) {
+    return built(made).map(Built::bytes).toList();
+  }
+
+  private static Stream<Built> built(List<Made> made) {
+    return made.stream().filter(Built.class::isInstance).map(Built.class::cast);
+  }
+
+  private Amendments amendments() {
+    return new Amendments(
+        Stream.concat(listings.removals().edits(), versioning.removals(base.versions()).edits())
+            .toList(),
+        listings.whileReading(listings::patchings));
   }
 
   /**
@@ -205,7 +226,7 @@ final class Flush {
     return known;
   }
 
-  private Verdict judge(Batch batch, List<Change> inBase) {
+  private Verdict judge(Batch batch, List<InBase> inBase) {
     RequestKey key = batch.key;
     if (key != null) {
       Receipt first = receipts.getOrDefault(key, receiptsInBase.get(key));
@@ -247,7 +268,7 @@ final class Flush {
       changes = listings.new Pending(batch.lines.size());
     }
 
-    void apply(Batch.Line line, Change inBase) {
+    void apply(Batch.Line line, InBase inBase) {
       Operation sent = line.operation();
       Change now = changes.find(line.id(), inBase);
       Operation admitted =
@@ -259,7 +280,8 @@ final class Flush {
       if (!now.exists() && !(sent instanceof Operation.Put)) {
         missing.add(new String(sent.id(), UTF_8));
       } else if (admitted != null) {
-        changes.apply(admitted.equals(sent) ? line : Batch.line(admitted, base.schema()), now);
+        changes.apply(
+            admitted.equals(sent) ? line : Batch.line(admitted, base.schema()), now, inBase);
       }
       if (changes.sizeBytes() + versions.sizeBytes() > MAX_BATCH_RESULT_BYTES) {
         throw Refusal.Code.TOO_LARGE.because(

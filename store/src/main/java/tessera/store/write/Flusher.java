@@ -163,12 +163,12 @@ final class Flusher {
         return;
       }
       long millis = servedMillis.getAsLong();
-      steps(List.of(), flush.builds(tail::newPartId, millis), parts -> log(parts, millis));
+      steps(files, flush.builds(tail::newPartId, millis), made -> log(made, millis));
     }
 
-    private void log(List<Flush.Built> parts, long millis) {
+    private void log(List<Flush.Made> made, long millis) {
       try {
-        tail.append(flush.commit(parts, millis), parts.stream().map(Flush.Built::bytes).toList());
+        tail.append(flush.commit(made, millis), Flush.payload(made));
       } catch (DiskFullException full) {
         refuse("the primary's disk is full");
         onGap.run();

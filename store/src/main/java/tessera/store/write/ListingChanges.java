@@ -34,6 +34,14 @@ import tessera.store.part.StoredSegment;
  * result. {@link Versioning} does the same for versions.
  */
 final class ListingChanges {
+  /**
+   * What the base has for one line.
+   *
+   * @param takesNumerals whether it is a patch that the base's listing could take in place. Finding
+   *     that out misses the cache several times, which the look-ups can do side by side.
+   */
+  record InBase(Change untouched, boolean takesNumerals) {}
+
   private final Manifest base;
   private final Map<Id, Change> changes;
   private final BytesRefBuilder stored = new BytesRefBuilder();
@@ -47,12 +55,25 @@ final class ListingChanges {
   }
 
   /** Where each line's id is live in the base. Calls may overlap. */
-  List<Change> lookUp(List<Batch.Line> share) {
-    List<byte[]> ids = share.stream().map(line -> line.id().bytes()).toList();
-    IdFinder found = Reading.briefly(liveSegments(), readers -> new IdFinder(readers, ids));
-    return IntStream.range(0, share.size())
-        .mapToObj(i -> Change.untouched(found.segment(i), found.position(i)))
-        .toList();
+  List<InBase> lookUp(List<Batch.Line> share) {
+    return Reading.briefly(liveSegments(), readers -> lookUp(share, readers));
+  }
+
+  private static List<InBase> lookUp(List<Batch.Line> share, List<LiveSegment> readers) {
+    IdFinder found = new IdFinder(readers, share.stream().map(line -> line.id().bytes()).toList());
+    List<InBase> inBase = new ArrayList<>(share.size());
+    for (int i = 0; i < share.size(); i++) {
+      Change untouched = Change.untouched(found.segment(i), found.position(i));
+      inBase.add(new InBase(untouched, takes(untouched, share.get(i).numerals(), readers)));
+    }
+    return inBase;
+  }
+
+  private static boolean takes(
+      Change change, @Nullable List<Numeral> numerals, List<LiveSegment> readers) {
+    return numerals != null
+        && change.inPlace()
+        && PatchPolicy.allows(readers.get(change.segment()), change.position(), numerals);
   }
 
   /** Runs what may read the base's listings: {@link Pending} and {@link #patchings}. */
@@ -133,10 +154,12 @@ final class ListingChanges {
         : Document.of(Objects.requireNonNull(change.listing()), base.schema());
   }
 
-  private Change patched(Change now, Operation.Patch patch, @Nullable List<Numeral> numerals) {
+  /** A patch that has lost its stale fields may fit, where all that was sent did not. */
+  private Change patched(
+      Change now, Operation.Patch patch, @Nullable List<Numeral> numerals, InBase inBase) {
     return numerals != null
             && now.inPlace()
-            && PatchPolicy.allows(segmentOf(now), now.position(), numerals)
+            && (inBase.takesNumerals || takes(now, numerals, segments))
         ? now.with(numerals)
         : now.rewritten(listingOf(now).patched(patch), null);
   }
@@ -174,15 +197,15 @@ final class ListingChanges {
     }
 
     /** What the id has come to, after the lines so far. */
-    Change find(Id id, Change inBase) {
-      return own.getOrDefault(id, changes.getOrDefault(id, inBase));
+    Change find(Id id, InBase inBase) {
+      return own.getOrDefault(id, changes.getOrDefault(id, inBase.untouched));
     }
 
-    void apply(Batch.Line line, Change now) {
+    void apply(Batch.Line line, Change now, InBase inBase) {
       Change next =
           switch (line.operation()) {
             case Operation.Put put -> now.rewritten(put.listing(), line.document());
-            case Operation.Patch patch -> patched(now, patch, line.numerals());
+            case Operation.Patch patch -> patched(now, patch, line.numerals(), inBase);
             case Operation.Delete _ -> now.deleted();
           };
       ownBytes += sizeOf(next) - sizeOf(own.put(line.id(), next));
