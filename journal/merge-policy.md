@@ -18,7 +18,7 @@ This part was reasoned, and only the winner was built.
 It is a pure function of sizes, and merges runs of idempotency keys too. Around it:
 
 - Each tier may run two merges, so a small merge never waits behind a large one.
-- No merge retires more than a quarter of the limit on pinned bytes, or 5 GiB. Otherwise one merge could expire every export.
+- No merge retires more than a quarter of the limit on pinned bytes, or [6 GiB](large-merges.md). Otherwise one merge could expire every export.
   The exception is a segment with no live listing, which is always dropped: else it could never go. Under a very low limit the
   segments stay small, and their number grows with the catalogue.
 - A segment is rewritten alone only when deleted listings are over 15% (at first a quarter) of the *whole* index. Half of all updates go to hot

@@ -19,7 +19,8 @@ look-ups were not, and a look-up that misses a listing writes a duplicate to eve
 | Verify every block that a search used, before and after | **Built.** Exact, and nine times slower. |
 | Copy into private memory, verify the copy, read only that | **Built.** Exact, and free, while the copies fit. |
 
-Both that were built ship. A node loads what fits in `--index-memory`, and reads the rest in place.
+Both that were built ship. A node loads what fits in `--index-memory`. The rest was read in place, until the [block cache](block-cache.md) took over
+its searches.
 
 | µs a search, mean / p99, three runs | | | |
 | --- | --- | --- | --- |
@@ -45,6 +46,5 @@ from those. At this size they were not.
 - **Forgetting the guard is slow, not wrong.** A segment that is read outside a `Reading` verifies the block at every access.
 - **The copy is whole, not block by block.** A lazy copy would leave a test in every read, and a race between two threads filling one block.
   Large segments are copied by the job that already reads them for their checksum. After a restart they are loaded in the background.
-- **There is no eviction.** A real buffer pool would degrade more gently when memory is short, but needs readers to pin blocks, which is the
-  cost that the design avoids. Production must have the searched half of the index in memory anyway.
+- **A whole copy is never evicted.** We thought that a buffer pool would need readers to pin blocks. The [block cache](block-cache.md) does without.
 - Stored listings, which are most of the bytes, stay in the file. Each has its own checksum.
