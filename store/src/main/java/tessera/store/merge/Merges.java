@@ -46,7 +46,6 @@ public final class Merges {
   /** Two editions, and the scratch file from which the second is merged. */
   private static final int REINDEXING_ROOM_FACTOR = 3;
 
-  private static final int MAX_DEBT_IN_WIDTHS = 8;
   private static final Duration PAUSE_AFTER_FAILURE = Duration.ofSeconds(1);
 
   private final Host host;
@@ -55,8 +54,8 @@ public final class Merges {
   private final Runnable onReady;
   private final List<Merge> merges = new ArrayList<>();
   private final Growth growth;
+  private final Arrears arrears;
   private long resumeNanos;
-  private boolean behind;
   private volatile boolean closed;
 
   /** {@code onReady} runs when a merge has come to wait for {@link #logReady}. */
@@ -66,6 +65,7 @@ public final class Merges {
     this.blobs = blobs;
     this.onReady = onReady;
     this.growth = new Growth(tail.staged().listings());
+    this.arrears = new Arrears(host.tuning().mergeWidth());
     this.resumeNanos = host.jobs().nanos();
   }
 
@@ -78,25 +78,25 @@ public final class Merges {
     MergePolicy ofSegments =
         new MergePolicy(
             width, Math.max(1, inlineBytes / 64), Math.min(allowedBytes, MAX_SEGMENT_INPUT_BYTES));
-    if (growth.isBulk(tail.staged().listings(), host.jobs().nanos())) {
-      ofSegments = ofSegments.forBulkLoad();
-    }
+    boolean bulk = growth.isBulk(tail.staged().listings(), host.jobs().nanos());
+    MergePolicy inForce = bulk ? ofSegments.forBulkLoad() : ofSegments;
     MergePolicy ofKeys =
         new MergePolicy(width, KEYS_FLOOR_BYTES, Math.min(allowedBytes, MAX_KEYS_INPUT_BYTES));
     long youngMillis = tail.staged().servedMillis() - MAX_MERGED_KEY_AGE.toMillis();
     List<KeyRun> youngKeys =
         committed.keyRuns().stream().filter(run -> run.oldestMillis() >= youngMillis).toList();
-    int debt =
-        plan(ofSegments, committed.segments(), idle)
-            + plan(ofSegments, committed.versions(), idle)
-            + plan(ofKeys, youngKeys, idle);
-    planEditions(ofSegments, committed);
-    behind = debt > (long) MAX_DEBT_IN_WIDTHS * width;
+    arrears.judge(
+        List.of(
+            new Arrears.Family(ofSegments, plan(inForce, committed.segments(), idle)),
+            new Arrears.Family(ofSegments, plan(inForce, committed.versions(), idle)),
+            new Arrears.Family(ofKeys, plan(ofKeys, youngKeys, idle))),
+        bulk);
+    planEditions(inForce, committed);
   }
 
   /** Whether so many parts await merging that writes must wait. */
   public boolean isBehind() {
-    return behind;
+    return arrears.areTooHigh();
   }
 
   /** The parts that are being merged. */
@@ -146,8 +146,8 @@ public final class Merges {
     merges.clear();
   }
 
-  /** Returns the debt of these parts. */
-  private int plan(MergePolicy policy, List<? extends Stored> parts, boolean idle) {
+  /** Starts the merges that are due among these parts, and returns them all as candidates. */
+  private List<Candidate> plan(MergePolicy policy, List<? extends Stored> parts, boolean idle) {
     Set<PartId> free = freeIds();
     List<Candidate> candidates =
         parts.stream().map(part -> Candidate.of(part, !free.contains(part.id()))).toList();
@@ -159,7 +159,7 @@ public final class Merges {
       }
       chosen.forEach(inputs -> start(policy, inputs));
     }
-    return policy.debt(candidates);
+    return candidates;
   }
 
   /**
