@@ -118,6 +118,10 @@ Searches during a load therefore meet a hundred segments, and so do the load's o
 it ends, and rewrite the whole index once. We first read that as a fault: with 15 s of warm-up and 40 s measured, a replica received 1,600 bytes an update while the primary wrote
 1,030. The large merge had been written mostly before the window and shipped inside it, as far as those two counters can tell. Bytes an update need a longer run.
 
+The end of a load also had a real fault, first seen with twelve replicas. When the threshold fell from 32 parts to 8, over a hundred segments became debt at once, and every
+write was refused for about 4 s. Always counting debt from 32 would have let ordinary overload leave searches that many segments. So the load's threshold now holds for
+refusals, though not for starting merges, until the debt is down to half its limit (`Arrears`).
+
 ## Ten minutes
 
 At `34aa2a7`, flat out at 224,000 updates a second, the first third of ten minutes averaged 39.4 segments and the last 40.8, and 761 bytes an update were shipped. A listing took

@@ -165,6 +165,22 @@ share a physical one, but the machine does not show its topology.
 What is left would change the product: acknowledging listings before they are indexed, which the log's design rules out, or putting off all merges until the load has
 ended, which would only move the cost out of the measurement. We did neither, and the aim is missed by half.
 
+## The flush's serial step, again
+
+Flat out, the primary leaves more than one core of six idle. We guessed that two builders a flush were too few, and tried smaller segments: 2M listings, 30 s, three
+clusters at once on one disk, each setting on each set of cores. Sharing the machine so slowed them all.
+
+| most bytes for a builder | updates a second, thousands | per CPU-second |
+| --- | --- | --- |
+| **2 MiB** | 151, 163, 166 | 38.8, 44.5, 41.0 |
+| 1 MiB | 143, 155, 167 | 37.2, 41.0, 41.4 |
+| 700 KiB | 150, 161, 174 | 37.3, 41.9, 40.9 |
+
+No gain. But the probe showed that resolving took 21 to 31 ms of a flush of about 80, as long as building. In a profile, 28% of it was deciding whether a patch fits
+in place, which misses the cache on the value and on its journal, and 20% was gathering deletes and patches for the record. Neither depends on the order of lines. The first now
+runs with the look-ups and the second beside the builders. Taking parsing as the yardstick, resolving fell from 0.60 of it to 0.34, in one profile each. We had no quiet
+machine on which to time the rate before and after.
+
 ## Overload with two standbys
 
 A commit needs only the faster standby. Flat out on separate machines, the other missed a merge's copy, had nothing to spare for catching up, and fell over 30 s behind.
