@@ -28,6 +28,9 @@ Three machines, each with a coordinator and a node, and with secrets, were upgra
 Each node was the primary when it was stopped, and stopped in about 3 s. None of 12,794 requests and 9 exports failed; the slowest write with its read took 0.86 s.
 Following that by hand showed that the pacing needed a script to poll and parse JSON, so `status --wait` now does it.
 
+Under a real systemd, `systemctl restart tessera-coordinator tessera-node` stopped both at once, although the node's unit is ordered after the coordinator's. The handover would then run
+while the ensemble elects a leader. The guide now gives one command for each.
+
 ## Formats
 
 Each node could have put its formats in the registry or in every heartbeat. Instead the primary asks, and only while it reads something newer
