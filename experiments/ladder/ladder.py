@@ -17,6 +17,7 @@ import socket
 import subprocess
 import threading
 import time
+from functools import partial
 from pathlib import Path
 
 from timetable import END, FAILOVER, FLAT_OUT, LEAF_JOINS, QUIET, RESTART, STEADY, TENTH
@@ -140,19 +141,30 @@ def shop(counts):
             time.sleep(-time.time() % (len(streams) / STEADY_SEARCHES))
 
 
-def note_contents(event):
-    """An export and 200 searches, which must be the same on every node."""
-    digest = hashlib.sha256()
+def exported():
     try:
-        for line in request(args.part, "/v1/export", "{}", timeout=20):
-            digest.update(line if line.startswith((b'{"listing"', b'{"done"')) else b"")
-    except (OSError, http.client.HTTPException) as failure:
-        return note(event, failure=repr(failure))
-    for query in args.queries.read_text().splitlines()[:200]:
-        answer = ask(args.part, "/v1/search", query)
-        digest.update(json.dumps([answer.get(member) for member in ("hits", "total", "facets")]).encode())
-    node = status()
-    note(event, digest=digest.hexdigest()[:16], snapshot=node.get("snapshot"), listings=node.get("listings"))
+        lines = request(args.part, "/v1/export", "{}", timeout=20).read().splitlines()
+    except (OSError, http.client.HTTPException):
+        return None
+    return [line for line in lines if line.startswith(b'{"listing"')] if b'"done"' in lines[-1] else None
+
+
+def searched(query):
+    answer = ask(args.part, "/v1/search", query)
+    return [answer.get(member) for member in ("hits", "total", "facets")] if "hits" in answer else None
+
+
+def note_contents(event):
+    """An export and 200 searches, which must be the same on every node. Refusals are repeated."""
+    digest, refusals = hashlib.sha256(), 0
+    for read in exported, *(partial(searched, query) for query in args.queries.read_text().splitlines()[:200]):
+        while (answer := read()) is None:
+            refusals += 1
+            if refusals == 100:
+                return note(event, digest="refused")
+            time.sleep(0.2)
+        digest.update(repr(answer).encode())
+    note(event, digest=digest.hexdigest()[:16], snapshot=status().get("snapshot"), refusals=refusals)
 
 
 def drive():
