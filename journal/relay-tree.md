@@ -19,7 +19,7 @@ different nodes call the busiest one (`LargeClusterTest`).
 
 The simulator has no CPU, so there the old code still settled in two seconds, and it was tempting to call the storm harmless.
 On 299 one-core machines it was not. Started together on the old code, **one** node was serving 14 s later, when we stopped
-them. The primary had 1,500 sockets, and had changed its standbys five times. On the new code all 299 served within 4.6 s.
+them. The primary had 1,500 sockets, and had changed its standbys five times. On the new code all 299 served within 4.6 s. (Those two runs' records are lost. A later one had 286 serving within 5 s.)
 
 ## The bottlenecks
 
@@ -52,3 +52,45 @@ Killing 10 of 100 nodes caused 41 moves, and no write took over 340 ms to become
 
 ## Degree against depth
 
+We ran 286 one-core machines at 1,000 updates/s with `RelayTree.DEGREE` at 2, 4 and 8, and `Children.MOST` at twice that. Each row is one run on `59004f0`. Lag is
+what the nodes report, sampled on all of them for 20 s. It is a bound, which adds the heartbeats' age at each level, and is what the lag limit judges.
+
+| degree | levels | a parent's outgoing MB/s | send to searchable: median second, worst, ms | reported lag: median, p99, ms | loading 50,000 listings |
+| --- | --- | --- | --- | --- | --- |
+| 2 | 8 | 2.5 | 56, 176 | 365, 563 | 18 s |
+| **4** | 4 | 5.1 | 47, 115 | 218, 367 | 15 s |
+| 8 | 3 | 12 | not measured | 196, 377 | 42 s, with a needless takeover |
+
+We expected depth to cost latency. It hardly does: four more levels added 9 ms. What it costs is the bound, about 40 ms a level at the median, and one slow relay holds up more nodes. At 2, four nodes
+refused reads just after the load.
+
+Width costs much more. A parent sends everything once to each child, and at 8 the one-core primary could not both load and do that. It went silent for 1.5 s and was replaced, and every replica passed the
+lag limit. The load then overran the timetable, so the driver's figures and its check were lost. Other tenants may have had a part in that; we did not repeat it. At production rates the arithmetic
+decides anyway: four children take 245 MB/s, and eight would take 490.
+
+So 4 stays. It also leaves the primary two children that relay, beside its two standbys.
+
+## A restart that never ended
+
+At 1,000 nodes everything passed but the last event. All nodes were killed and started at once, and 75 s later there was no primary. At 286 that had taken 9 s, and the simulator, which has no CPU,
+passes a start of 1,000.
+
+The old primary and its standbys were all running, and each said that it was waiting for the others. The old primary's process had 700 sockets 8 s after the start, and 1,290 after 75 s. Its machine had no idle time: the network's
+tunnel and the host took most of its core, and the JVM got 15%. Three things that were each harmless added up:
+
+| what | why it mattered | the change |
+| --- | --- | --- |
+| A node that has no registry after 1 s turns to the group, in case the coordinators are down. | With 1,000 nodes each fetching 1,000 entries, reading it takes longer than that. An empty start does not show it. | It waits 10 s. |
+| A connection stays for a minute after its last message, and beats four times a second. | One probe costs the group 480 beats, on two connections. | It stays 5 s. |
+| A node holds back 100 ms for each one ahead of it before asking after a silent primary. | We had counted the polls, 40 a second, and not the connections. Each of the first 600 nodes asked often enough to keep its own open, so the longer the outage, the worse the crowd. | It holds back 500 ms. |
+
+With all three, the same disks were started at once again, and all 1,000 served after 27 s. We had time for one run, so we do not know what each did, and the coordinators had been restarted too.
+The crowd was not prevented. It came at 10 s, from nodes that still had no registry: the old primary had 1,385 sockets, took 9 s to finish its claim, and was replaced by a standby that had 130. A better
+cure is to tell a coordinator that is slow from one that is down, and to turn to the group only for the second.
+
+The change came too late to be tested with the rest of the product, and is not merged. The constants are `ParentSearch.blindLook`, `PeerNetwork.IDLE_LIMIT` and `RelayTree.TURN`.
+
+## A thousand nodes on 286 cores
+
+While waiting for machines we ran 1,000 nodes on the 286, nearly four to a core. It did not work: most nodes passed the lag limit, and the driver died while opening connections. It did give a fright. At the end the
+nodes' hashes of one snapshot differed in over a hundred ways. Our script had hashed refusals as if they were answers: every one of the 776 odd nodes had fenced itself since its restart, and all 223 that had not agreed. The script now repeats a refused read.

@@ -79,7 +79,7 @@ def report(name, first, last):
         print("  by second:", *(f"{value:.0f}" for value in worst))
 
 
-print(len(machines), "machines")
+print(len(machines), "nodes")
 for name, (first, last) in PHASES.items():
     report(name, first, last)
 for name, second in ("start", 0), ("restart", RESTART):
