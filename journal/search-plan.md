@@ -1,5 +1,8 @@
 # The search plan
 
+The plan as it was first built, and still its shape. What was changed later, and measured on an aged index beside Lucene, is in
+[the profile of a search](search-profile.md) and [the worst scans](worst-scans.md).
+
 ## The problem
 
 A search must give the same hits, total and facets however the listings are divided among segments,
@@ -33,8 +36,9 @@ in the facets' cut-off. That came to 2% of all search time, or about 20 µs of a
 The prototype interleaves counting, the first tier and the second through shared state. Here each
 is a plain loop over `Matches.read`, which remembers a segment's first 16,384 matches and recomputes
 any later ones. The lists are intersected once for a shopper's search, and `count_up_to: "all"` holds
-nothing for each match. The count goes first and takes the largest segment first, since it need not
-be in any order.
+nothing for each match. The count goes first. It began by taking its thousand from the largest segment,
+since it need not be in any order; but the page and the facets then read the other segments again.
+Now it takes a like share of each (`Strata.survey`), so that one reading serves all three.
 
 ## Sorts
 
@@ -45,7 +49,7 @@ applied: one comparison serves both.
 
 The weak case is a filter that removes the best end of the sort field. `price >= 200` by `price:asc`
 with no words scans the whole index: 7 ms at 2M listings, against 13 µs without the filter. A full
-value order for each segment would fix it, at a cost in bytes and merge time. It was not tried.
+value order for each segment would fix it, at a cost in bytes and merge time. It was [built later](worst-scans.md).
 
 ## Where the time went
 
@@ -78,7 +82,7 @@ counting 26%, the page 14%, facets 9%.
 
 ## Requests outside the workload
 
-Timing odd requests (best of many repeats, so with warm caches) showed:
+The filters and facets here have [since been redone](worst-scans.md). Timing odd requests (best of many repeats, so with warm caches) showed:
 
 - Four very common words took 136 µs, since the first tier was found by listing matches and then
   testing each. ANDing the headline bitmaps instead took 71 µs; six words went from 651 to 405.
