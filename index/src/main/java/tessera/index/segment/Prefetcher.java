@@ -3,6 +3,7 @@ package tessera.index.segment;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.util.List;
+import tessera.index.schema.Field;
 
 /**
  * Brings into the cache what several look-ups are about to read.
@@ -47,11 +48,13 @@ public final class Prefetcher {
     for (int i = 0; i < segments.size(); i++) {
       Segment segment = segments.get(i).segment();
       segment.listings().addStart(positions[i], loads);
+      List<Field> fields = segment.schema().fields();
       for (PatchedColumn column : segments.get(i).patches().columns()) {
-        column.addSlot(positions[i], loads);
-        segment
-            .numbers(segment.schema().fields().get(column.ordinal()))
-            .addCode(positions[i], loads);
+        // Later snapshots share the patches, and may have fields that this one lacks.
+        if (column.ordinal() < fields.size()) {
+          column.addSlot(positions[i], loads);
+          segment.numbers(fields.get(column.ordinal())).addCode(positions[i], loads);
+        }
       }
     }
     loads.fetch();

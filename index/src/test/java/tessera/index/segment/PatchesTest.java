@@ -12,6 +12,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
+import org.apache.lucene.util.BytesRefBuilder;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import tessera.index.listing.Numeral;
@@ -107,6 +108,23 @@ class PatchesTest {
       }
     } while (!writer.isDone());
     writer.join();
+  }
+
+  @Test
+  void aSnapshotFromBeforeAFieldWasAddedIsReadDespiteThatFieldsPatches() {
+    LiveSegment before = fresh(3).live;
+    Schema wider = SCHEMA.with("{\"weight\": {\"type\": \"integer\"}}");
+    PatchSet.Builder set = new PatchSet.Builder();
+    set.add(1, 5, new Numeral(wider.field("weight").orElseThrow(), 6, 0));
+    before.patches().apply(set.build());
+    BytesRefBuilder written = new BytesRefBuilder();
+    before.segment().stored(1, written);
+    BytesRefBuilder read = new BytesRefBuilder();
+
+    Prefetcher.stored(List.of(before), new int[] {1});
+    before.stored(1, read);
+
+    assertThat(read.get()).isEqualTo(written.get());
   }
 
   @Test
