@@ -88,7 +88,7 @@ With all three, the same disks were started at once again, and all 1,000 served 
 The crowd was not prevented. It came at 10 s, from nodes that still had no registry: the old primary had 1,385 sockets, took 9 s to finish its claim, and was replaced by a standby that had 130. A better
 cure is to tell a coordinator that is slow from one that is down, and to turn to the group only for the second.
 
-The change came too late to be tested with the rest of the product, and is not merged. The constants are `ParentSearch.blindLook`, `PeerNetwork.IDLE_LIMIT` and `RelayTree.TURN`.
+The price is that a node that restarts while all coordinators are down looks for a parent after 10 s. The constants are `ParentSearch.REGISTRY_PATIENCE`, `PeerNetwork.IDLE_LIMIT` and `RelayTree.TURN`.
 
 ## A thousand nodes on 286 cores
 

@@ -33,7 +33,9 @@ import tessera.cluster.env.Network;
 
 /** The {@link Network} over TCP. */
 public final class PeerNetwork implements Network, AutoCloseable {
-  private static final Duration IDLE_LIMIT = Duration.ofSeconds(60);
+  /** An idle link still beats, and a crowd of them can take all of a small machine. */
+  private static final Duration IDLE_LIMIT = Duration.ofSeconds(5);
+
   private static final Duration RECONNECT_DELAY = Duration.ofMillis(50);
   private static final Codec<Envelope> CODEC = new Codec<>(Envelope.class);
 

@@ -31,6 +31,9 @@ final class ParentSearch {
    */
   private static final Duration BEFORE_COPYING = Duration.ofMillis(300);
 
+  /** When a thousand nodes start at once, reading the registry takes seconds. */
+  private static final Duration REGISTRY_PATIENCE = Duration.ofSeconds(10);
+
   private final Self self;
   private final Pace idleLook;
   private final Pace blindLook;
@@ -46,7 +49,7 @@ final class ParentSearch {
     this.settledAt = self.now();
     this.idleLook = new Pace(self, Duration.ofSeconds(1));
     this.blindLook = new Pace(self, Duration.ofSeconds(1));
-    blindLook.postpone(Duration.ofSeconds(1));
+    blindLook.postpone(REGISTRY_PATIENCE);
   }
 
   /** Whether word that has come down this path from the primary is too old. */

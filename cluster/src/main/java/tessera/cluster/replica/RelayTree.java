@@ -24,7 +24,7 @@ final class RelayTree {
   /** Enough that, with a third of all nodes lost, one orphan in a thousand finds all six dead. */
   private static final int STRANGERS = 6;
 
-  private static final Duration TURN = Duration.ofMillis(100);
+  private static final Duration TURN = Duration.ofMillis(500);
 
   private final String name;
   private final Roster roster;
