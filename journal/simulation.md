@@ -91,6 +91,9 @@ log claims first, and a claimant never adopts a log that is worse than its own. 
   then. Dozens of CI's seeds failed at once, as did the first run of real processes. The change had gone in with only the store's own tests.
 - **Ready, with nothing to serve** (one seed in 12,000). A file rotted between its copy and the install, which left the store empty
   while the node still called itself serving, until the next task. Reads got `lagging`, so no answer was wrong.
+- **A dead primary reported as alive.** A node that stood aside learnt of an old change of group, took that for a sign of life, and for a
+  second `GET /v1/cluster` named no node to wait for.
+- **A search of an old snapshot threw**, once a field that came after it had been patched: a prefetch looked that field up in the old schema.
 
 ## One seed in 100,000
 

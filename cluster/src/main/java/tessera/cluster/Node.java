@@ -267,7 +267,9 @@ public final class Node implements Network.Listener, AutoCloseable {
   }
 
   private Opinion opinion(long id) {
-    long silentNanos = post.isMakingHeadway() ? 0 : parts.freshness().silentNanos();
+    // A node that stands aside hears no primary, and would take old news for a sign of life.
+    long heardNanos = post instanceof Aside ? Long.MAX_VALUE : parts.freshness().silentNanos();
+    long silentNanos = post.isMakingHeadway() ? 0 : heardNanos;
     String trouble =
         post instanceof Aside aside
             ? aside.trouble()

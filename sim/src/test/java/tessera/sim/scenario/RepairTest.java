@@ -17,6 +17,7 @@ import tessera.cluster.env.Message.AskChunk;
 import tessera.cluster.env.Message.Chunk;
 import tessera.index.Refusal;
 import tessera.index.segment.CorruptDataException;
+import tessera.sim.cluster.Cluster;
 import tessera.sim.cluster.Machine;
 import tessera.sim.world.SimulatedDisk.Backup;
 import tessera.sim.world.SimulatedNetwork.Packet;
@@ -61,6 +62,26 @@ class RepairTest extends Scenario {
     cluster.runFor(ofMillis(500));
 
     assertThat(cluster.primary()).isIn(s1, s2);
+  }
+
+  @Test
+  void aDamagedNodeDoesNotTakeOldNewsForALivePrimary() {
+    start(4);
+    Blob file = largeFile();
+    drop(carrying(Chunk.class));
+    damage(r, file);
+    cutFromCoordinator(r);
+    var isolation = drop(Cluster.around(r));
+    s2.cutPower();
+    cluster.await("the group shrinks", () -> cluster.standbys().equals(List.of(s1)));
+    p.cutPower();
+    s1.kill();
+    s1.start();
+    cluster.runFor(A_WHILE);
+
+    isolation.lift();
+
+    assertThat(cluster.await(r.call(Service::cluster)).waitingFor()).contains(p.name());
   }
 
   @Test
