@@ -45,7 +45,9 @@ searches did, and with one pool such a search waits behind every heavy one in th
 Timing the slice in the thread's CPU time would avoid those restarts, but a search that is waiting for
 cold pages uses no CPU and would then keep its loop. That was reasoned, not tried.
 
-## What is still wrong
+## What was still wrong
+
+The first two were taken up in [heavy work](heavy-work.md) and [warm-up](warm-up.md).
 
 - Heavy searches raised shoppers' p99 from 4 to 8 ms to 11 to 16 ms, and took over half of their
   throughput. A pool has at least two threads, which on two cores can take half the machine. Pools are
