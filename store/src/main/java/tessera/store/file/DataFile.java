@@ -81,8 +81,12 @@ public final class DataFile {
 
   public byte[] read(long offset, int length) {
     byte[] bytes = new byte[length];
-    file.read(offset, MemorySegment.ofArray(bytes));
+    read(offset, MemorySegment.ofArray(bytes));
     return bytes;
+  }
+
+  void read(long offset, MemorySegment into) {
+    file.read(offset, into);
   }
 
   public void sync() {

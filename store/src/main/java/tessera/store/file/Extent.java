@@ -1,9 +1,13 @@
 package tessera.store.file;
 
+import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import java.util.zip.CRC32C;
 
 /** A range of a file that never changes, and the CRC32C that it must have. */
 public record Extent(DataFile file, long offset, long lengthBytes, int checksum) {
+  private static final long STEP_BYTES = 256 << 10;
+
   public MemorySegment bytes() {
     return file.bytes().asSlice(offset, lengthBytes);
   }
@@ -17,6 +21,26 @@ public record Extent(DataFile file, long offset, long lengthBytes, int checksum)
 
   /** Reads all of it, so it is slow. */
   public boolean isSound() {
-    return isPresent() && Checksums.of(bytes()) == checksum;
+    if (!isPresent()) {
+      return false;
+    }
+    CRC32C crc = new CRC32C();
+    addTo(crc, 0, lengthBytes);
+    return (int) crc.getValue() == checksum;
+  }
+
+  /**
+   * Adds a range of it to a checksum. Not through the mapping: a copied file may have holes where
+   * it had zeros, and touching one on a full disk can end the process.
+   */
+  public void addTo(CRC32C crc, long from, long to) {
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment buffer = arena.allocate(Math.min(STEP_BYTES, to - from));
+      for (long at = from; at < to; at += STEP_BYTES) {
+        MemorySegment step = buffer.asSlice(0, Math.min(STEP_BYTES, to - at));
+        file.read(offset + at, step);
+        Checksums.update(crc, step);
+      }
+    }
   }
 }

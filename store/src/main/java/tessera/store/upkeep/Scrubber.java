@@ -9,7 +9,6 @@ import java.util.function.Supplier;
 import java.util.zip.CRC32C;
 import tessera.index.segment.CorruptDataException;
 import tessera.store.env.Loop.Lane;
-import tessera.store.file.Checksums;
 import tessera.store.file.Extent;
 import tessera.store.file.Host;
 
@@ -97,7 +96,7 @@ final class Scrubber {
       if (!extent.isPresent()) {
         throw new CorruptDataException(extent.file().name(), "it has been cut short");
       }
-      Checksums.update(crc, extent.bytes().asSlice(slice.from, slice.to - slice.from));
+      extent.addTo(crc, slice.from, slice.to);
       if (slice.to == extent.lengthBytes() && (int) crc.getValue() != extent.checksum()) {
         throw new CorruptDataException(
             extent.file().name(), "wrong checksum in the bytes from " + extent.offset());
