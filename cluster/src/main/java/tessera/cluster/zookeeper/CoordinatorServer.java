@@ -228,6 +228,12 @@ public final class CoordinatorServer implements AutoCloseable {
     }
 
     @Override
+    public void shutdown() {
+      data.stop();
+      super.shutdown();
+    }
+
+    @Override
     public void setZabState(ZabState state) {
       super.setZabState(state);
       if (state == ZabState.BROADCAST) {
