@@ -41,4 +41,4 @@ and heavy searches pass round every millisecond. Each takes three permits while 
 
 The price is heavy throughput: beside shoppers it has one core where it had two. A thread also keeps its turn while it waits for a cold
 page. In [the benchmark](../docs/search-benchmarks.md) the replica had no core to spare, so the doubling could not be judged. It showed
-another price: a thread that yields on a busy core keeps its turn, and exports that share the turns fell to 70% of their pace.
+another price: exports, which share the turns, fell to 70% of their pace. A likely cause is that a thread which yields on a busy core keeps its turn.
