@@ -13,6 +13,7 @@ import static tessera.store.Rig.puts;
 
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -169,6 +170,27 @@ class WriterTest {
     assertThat(rig.writer.offers()).isEmpty();
     assertThat(rig.files("keys-")).isEmpty();
     assertThat(rig.stock()).hasSize(40);
+  }
+
+  /** A deposed primary would judge it by rules that its successor has replaced. */
+  @Test
+  void aChangeIsRefusedOnlyOnceAStandbyHasAnswered() {
+    var change = new ConfigChange.SetSynonyms("[{\"words\":[\"sofa\",\"couch\"]}]", 9L);
+    List<WriteOutcome> outcomes = new ArrayList<>();
+    rig.commits = false;
+    rig.writer.reconfigure(change, outcomes::add);
+    rig.loop.pass(Duration.ofSeconds(1));
+    assertThat(outcomes).isEmpty();
+
+    rig.commits = true;
+    rig.commit();
+    rig.loop.settle();
+
+    assertThat(outcomes)
+        .containsExactly(
+            new WriteOutcome.Refused(
+                Refusal.Code.INVALID_REQUEST, "if_since: the synonyms were last set by seq 0"));
+    assertThat(rig.store.stats().snapshot()).isZero();
   }
 
   @Test

@@ -8,9 +8,11 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.index.Refusal;
+import tessera.store.Config;
 import tessera.store.ConfigChange;
 import tessera.store.env.DiskFullException;
 import tessera.store.file.Host;
@@ -28,7 +30,8 @@ final class Reconfigurer {
 
   private record Queued(ConfigChange change, Consumer<WriteOutcome> done) {}
 
-  private record Logged(Position position, long seq, Consumer<WriteOutcome> done) {}
+  private record Logged(
+      Position position, long seq, @Nullable Refusal refusal, Consumer<WriteOutcome> done) {}
 
   private final Host host;
   private final Tail tail;
@@ -85,9 +88,11 @@ final class Reconfigurer {
     Manifest committed = tail.committed();
     while (!logged.isEmpty() && !logged.element().position.isAfter(committed.position())) {
       Logged change = logged.remove();
-      WriteOutcome saved =
-          new WriteOutcome.Saved(committed.token(clusterId, change.seq), List.of());
-      host.jobs().later(() -> change.done.accept(saved));
+      WriteOutcome outcome =
+          change.refusal == null
+              ? new WriteOutcome.Saved(committed.token(clusterId, change.seq), List.of())
+              : new WriteOutcome.Refused(change.refusal.code(), change.refusal.detail());
+      host.jobs().later(() -> change.done.accept(outcome));
     }
   }
 
@@ -110,23 +115,29 @@ final class Reconfigurer {
   }
 
   /**
-   * A change that changes nothing is logged all the same: only its commit shows that this node is
-   * still the primary, and that no later one has set something else.
+   * A change that changes nothing, or is refused, is logged all the same: only its commit shows
+   * that this node is still the primary, and that no later one has set something else.
    */
   private void log(Queued next) {
+    Config config = tail.staged().config();
+    Refusal refusal = null;
     try {
-      Manifest staged = tail.staged();
-      tail.append(
-          new Edit.Configure(next.change.applyTo(staged.config(), staged.seq() + 1)), List.of());
+      config = next.change.applyTo(config, tail.staged().seq() + 1);
+    } catch (Refusal why) {
+      refusal = why;
+    }
+    try {
+      tail.append(new Edit.Configure(config), List.of());
+    } catch (DiskFullException evenWithBallast) {
+      refuse(next.done, UNAVAILABLE, "the primary's disk is full");
+      return;
+    }
+    if (refusal == null) {
       LOG.info(
           "Record {} changes the configuration: {}",
           tail.staged().id(),
           next.change.getClass().getSimpleName());
-      logged.add(new Logged(tail.staged().position(), tail.staged().seq(), next.done));
-    } catch (Refusal refusal) {
-      refuse(next.done, refusal.code(), refusal.detail());
-    } catch (DiskFullException evenWithBallast) {
-      refuse(next.done, UNAVAILABLE, "the primary's disk is full");
     }
+    logged.add(new Logged(tail.staged().position(), tail.staged().seq(), refusal, next.done));
   }
 }
