@@ -117,6 +117,10 @@ public final class ClusterSimulation {
       throw cluster.stuck("there can be no evidence, but the cluster waits for nobody: " + status);
     }
     requireNothingMendable();
+    if (model.canHaveEvidence()) {
+      // A witness has been mended meanwhile.
+      return recoversByItself();
+    }
     world.coverage().count("waits for evidence");
     if (dice.chance(0.5)) {
       status.waitingFor().forEach(name -> cluster.machine(name).start());
