@@ -75,13 +75,13 @@ final class ProcessFaults {
     Duration third = scene.holdTime(LONG_PAUSE).dividedBy(3);
     scene.strike(List.of(victim));
     victim.pause();
-    long firstBytes = peakDiskBytes(others, third);
-    long secondBytes = peakDiskBytes(others, third);
-    long lastBytes = peakDiskBytes(others, third);
+    long firstBytes = peakSpareBytes(scene, others, third);
+    long secondBytes = peakSpareBytes(scene, others, third);
+    long lastBytes = peakSpareBytes(scene, others, third);
     victim.resume();
     scene.heal();
     String peaks =
-        "the fullest other disk peaked at %,d, %,d and %,d MiB in each third"
+        "less its live segments, the fullest other disk peaked at %,d, %,d and %,d MiB in each third"
             .formatted(firstBytes >> 20, secondBytes >> 20, lastBytes >> 20);
     if (lastBytes > LEVEL_TOLERANCE * (double) firstBytes) {
       throw new Scene.Failed(peaks);
@@ -128,13 +128,15 @@ final class ProcessFaults {
     scene.heal();
   }
 
-  private static long peakDiskBytes(List<LocalProcess> nodes, Duration time)
+  /** The most that any disk held beyond its live segments, which grow with the catalogue. */
+  private static long peakSpareBytes(Scene scene, List<LocalProcess> nodes, Duration time)
       throws InterruptedException {
     long peakBytes = 0;
     for (long left = time.dividedBy(DISK_SAMPLE_INTERVAL); left > 0; left--) {
       Thread.sleep(DISK_SAMPLE_INTERVAL);
       for (LocalProcess node : nodes) {
-        peakBytes = Math.max(peakBytes, DataFiles.totalBytes(node.data()));
+        long liveBytes = scene.stage.driver.segmentBytes(node.name());
+        peakBytes = Math.max(peakBytes, DataFiles.totalBytes(node.data()) - liveBytes);
       }
     }
     return peakBytes;

@@ -92,6 +92,18 @@ public final class Driver implements AutoCloseable {
     return Optional.of(answer(client(node)::status)).filter(Answer::isOk).map(Answer::json);
   }
 
+  /** The size of the segments in a node's newest snapshot. */
+  public long segmentBytes(String node) throws InterruptedException {
+    return untilOk(
+            "the storage of " + node,
+            () -> answer(() -> client(node).send("GET", "/v1/storage", "")))
+        .json()
+        .required("segments")
+        .valueStream()
+        .mapToLong(segment -> segment.required("bytes").longValue())
+        .sum();
+  }
+
   /** The nodes that now say that they have one of these roles. */
   public List<String> nodesWithRole(String... roles) {
     return nodes.stream()
