@@ -6,11 +6,12 @@ from functools import cache
 
 BATCH, SHELVES = 1000, 100
 SELLER = "ballast"
+LETTERS = str.maketrans("0123456789", "cfhjqvwxyz")  # No checked word has any of these.
 STAND_IN = b"ballast"  # What the record has in place of a batch.
 
 
 def _text(least: int, most: int) -> str:
-    return " ".join(f"zy{int(50_000 ** random.random())}" for _ in range(random.randint(least, most)))
+    return " ".join(str(100 + int(50_000 ** random.random())).translate(LETTERS) for _ in range(random.randint(least, most)))
 
 
 def _put(listing_id: str) -> dict:
