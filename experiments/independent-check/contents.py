@@ -81,8 +81,10 @@ class Replay:
             if "listing" in line:
                 got.append(line["listing"])
                 longest_run = max(longest_run, len(got) - at_cursor)
-            elif "cursor" in line and 0 < len(got) <= len(listings):
-                self.cursors[exchange.client, line["cursor"]], at_cursor = answers.rank(listings[len(got) - 1]), len(got)
+            elif "cursor" in line:
+                at_cursor = len(got)
+                if 0 < at_cursor <= len(listings):
+                    self.cursors[exchange.client, line["cursor"]] = answers.rank(listings[at_cursor - 1])
         done = lines[-1].get("done", False)
         framed = longest_run <= 1000 and (lines[-1]["count"] == len(got) if done else not exchange.whole)
         self.verdict.expect("an export has cursors, and looks whole only if it is", framed, exchange, lines[-1])

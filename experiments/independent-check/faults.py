@@ -198,6 +198,7 @@ def main() -> None:
     options, others = parser.parse_known_args()
     options.directory.mkdir(parents=True)
     os.environ.setdefault("TESSERA_JAVA_OPTS", "-Xmx768m")
+    os.environ.setdefault("MALLOC_ARENA_MAX", "8")  # As bin/tessera does, which the servers' commands bypass.
     record = options.directory / "record"
     cluster = Cluster(options)
     threading.Thread(target=gauges.watch, args=(cluster.nodes + cluster.coordinators, options.directory / "gauges.csv"), daemon=True).start()
