@@ -55,3 +55,6 @@ The price is that typos are slow for the first seconds of their use, and for a w
 With one edit, opening and reading the true neighbours' lists is now most of the time. A word that is spelt right has neighbours too,
 and they count in `total`. Looking for them only when nothing matches exactly would be quicker, but then adding one listing could take
 hundreds out of an answer.
+
+Beside OpenSearch, per CPU-second at 4M listings, two edits went from 2.1 times its rate to 9.5, and one from 5.7 to 7.6. The earlier
+run was on cores shared with other work and the later was not, so the table above is the better guide to what the change did.
