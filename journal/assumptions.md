@@ -24,6 +24,8 @@ setting is not ours. The stale read that matters is a claimant's check that it h
 
 A test counts the transactions that reads take. Nobody has staged the deposed leader itself.
 
+**And ZooKeeper does not always exit when its log fails.** Reading did not show that; [fault runs](fault-runs.md#twenty-runs-on-the-finished-product) did.
+
 ## What held
 
 | assumed | by | found |

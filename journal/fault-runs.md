@@ -80,3 +80,23 @@ Searches still trust a verified block. Checking anew for each search would mean 
 estimate, without having measured it, at several times the search's own cost. Forgetting what was verified every few seconds would
 narrow the gap but not close it. What might close it cheaply is to forget only when the kernel has read pages back from the disk,
 since that is how real damage gets in. That was not built: [verified copies](verified-copies.md) closed the gap instead.
+
+## Twenty runs on the finished product
+
+At `7374211` no run broke one of the five promises, but four of the twenty stopped, for three reasons. CI's short set and 100,000
+simulated seeds had met none of them: each needs two faults in a row, or code that the simulator replaces.
+
+| seen | cause | fix |
+| --- | --- | --- |
+| Twice, a coordinator looked for a quorum for ever, half a minute after its disk had been full. | We believed that ZooKeeper exits when its log fails. It sometimes rejoins instead, and its log later held a length of -1,340,338,903. We think that the failed buffer was written a second time. | A failure of the log ends the process, as it does a node's. |
+| A node died of SIGBUS, in a checksum over an old log file, on a full disk. | It had just been given an old disk, by `cp -a`, which turns pages of zeros into holes. On tmpfs, reading a hole through a mapping takes a page. That is inferred from the address; we did not find the page. | The scrub reads with system calls. |
+| A right `if_since` got 400. | The request had waited in a paused primary's socket. It woke, and judged by rules that its successor had replaced. We had made a *success* wait for a commit, for this very reason, and had not thought of a refusal. | A refusal waits for a commit too. |
+
+The first two were fixed by `c2455d2`, whose twenty runs passed. The third is rare, and was fixed after those.
+
+**The long pause failed, and the test was wrong.** The fullest disk peaked at 259, 276 and 336 MiB, against a limit of 25% growth. At the
+end it held 75 s of log, as it should, so the paused relay pinned nothing. But under this workload the catalogue grows by more than
+half in ten minutes, since edits bring deleted listings back. The test now leaves out the live segments, which makes the same 25% fewer bytes.
+
+**Power loss** was first run at `daf0559`: ten faults on six machines, among them all six at once, with no violation in 24,304 batches.
+The independent check has since repeated it.
