@@ -15,6 +15,9 @@
         <include>bin/lib.sh</include>
         <include>deploy/**</include>
         <include>docs/**</include>
+        <include>journal/**</include>
+        <include>ARCHITECTURE.md</include>
+        <include>CHANGELOG.md</include>
       </includes>
       <fileMode>0644</fileMode>
       <directoryMode>0755</directoryMode>
