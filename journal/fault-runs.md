@@ -96,7 +96,8 @@ The first two were fixed by `c2455d2`, whose twenty runs passed. The third is ra
 
 **The long pause failed, and the test was wrong.** The fullest disk peaked at 259, 276 and 336 MiB, against a limit of 25% growth. At the
 end it held 75 s of log, as it should, so the paused relay pinned nothing. But under this workload the catalogue grows by more than
-half in ten minutes, since edits bring deleted listings back. The test now leaves out the live segments, which makes the same 25% fewer bytes.
+half in ten minutes. The test now holds two figures to the same 25%: the live segments'
+bytes per listing, and the rest of the disk. Our first replacement had only the second, and its reviewer saw that stalled merges would pass it.
 
 **Power loss** was first run at `daf0559`: ten faults on six machines, among them all six at once, with no violation in 24,304 batches.
 The independent check has since repeated it.

@@ -17,7 +17,6 @@
         <include>docs/**</include>
         <include>journal/**</include>
         <include>ARCHITECTURE.md</include>
-        <include>CHANGELOG.md</include>
       </includes>
       <fileMode>0644</fileMode>
       <directoryMode>0755</directoryMode>

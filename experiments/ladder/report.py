@@ -42,12 +42,12 @@ class Machine:
 
 
 machines = [Machine(Path(out)) for out in sys.argv[1:]]
-helper = next(machine for machine in machines if machine.noted("driver"))
-nodes = [machine for machine in machines if machine is not helper]
-driven_from = next(noted["at"] for noted in helper.noted("driver") if " 0 s:" in noted["line"])
-with open(next(helper.out.glob("tessera*.csv"))) as timeline:
+driver = next(machine for machine in machines if machine.noted("driver"))
+nodes = [machine for machine in machines if machine is not driver]
+driven_from = next(noted["at"] for noted in driver.noted("driver") if " 0 s:" in noted["line"])
+with open(next(driver.out.glob("tessera*.csv"))) as timeline:
     driven = [{name: float(value or 0) for name, value in row.items()} for row in csv.DictReader(timeline)]
-start = int(helper.read("start"))
+start = int(driver.read("start"))
 
 
 def moves(first, last):
@@ -64,8 +64,8 @@ def report(name, first, last):
         return
     print(f"  primary {leader.out}: {leader.rate('ticks', first, last) / 100:.3f} cores,",
           f"{leader.rate('sent_kb', first, last):.0f} kB/s out, at most {max(row['sockets'] for row in rows)} sockets")
-    print("  coordinators' cores:", *(f"{helper.rate(c, first, last) / 100:.3f}" for c in ("c1", "c2", "c3")),
-          f"with at most {max(row['sockets'] for row in helper.during(first, last))} sockets")
+    print("  coordinators' cores:", *(f"{driver.rate(c, first, last) / 100:.3f}" for c in ("c1", "c2", "c3")),
+          f"with at most {max(row['sockets'] for row in driver.during(first, last))} sockets")
     served, refused = ([node.rate(column, first, last) for node in nodes] for column in ("served", "refused"))
     searched = [rate for rate in served if rate] or [0]
     print(f"  searches/s: {sum(served):.0f} on {len(searched)} nodes, mean {sum(served) / len(searched):.0f},",
@@ -90,6 +90,6 @@ for event in "before", "after":
         str({**noted, "at": 0}) for machine in machines for noted in machine.noted(event)))
 leader = max(nodes, key=lambda node: sum(row["role"] == "p" for row in node.during(STEADY, FLAT_OUT)))
 print("oldest snapshot:", *(f"{row['second']}:{row['oldest']}" for row in leader.during(STEADY + 5, FLAT_OUT + 5)))
-for noted in helper.events:
+for noted in driver.events:
     if not re.search(r" s: |^(browse|faceted|filtered|get|keywords|sorted)", noted.get("line", "")):
         print(noted["at"], noted.get("line", noted))

@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import tessera.bench.cluster.LocalProcess;
+import tools.jackson.databind.JsonNode;
 
 /** Scripts that stop processes, or move their clocks or roles. */
 final class ProcessFaults {
@@ -75,15 +76,15 @@ final class ProcessFaults {
     Duration third = scene.holdTime(LONG_PAUSE).dividedBy(3);
     scene.strike(List.of(victim));
     victim.pause();
-    long firstBytes = peakSpareBytes(scene, others, third);
-    long secondBytes = peakSpareBytes(scene, others, third);
-    long lastBytes = peakSpareBytes(scene, others, third);
+    DiskUse first = peakUse(scene, others, third);
+    DiskUse second = peakUse(scene, others, third);
+    DiskUse last = peakUse(scene, others, third);
     victim.resume();
     scene.heal();
     String peaks =
-        "less its live segments, the fullest other disk peaked at %,d, %,d and %,d MiB in each third"
-            .formatted(firstBytes >> 20, secondBytes >> 20, lastBytes >> 20);
-    if (lastBytes > LEVEL_TOLERANCE * (double) firstBytes) {
+        "in each third, the other disks peaked at %s; %s; and %s".formatted(first, second, last);
+    if (last.spareBytes > LEVEL_TOLERANCE * (double) first.spareBytes
+        || last.bytesPerListing > LEVEL_TOLERANCE * (double) first.bytesPerListing) {
       throw new Scene.Failed(peaks);
     }
     return peaks + "; " + scene.logged(victim, "Installed a copy");
@@ -128,17 +129,31 @@ final class ProcessFaults {
     scene.heal();
   }
 
-  /** The most that any disk held beyond its live segments, which grow with the catalogue. */
-  private static long peakSpareBytes(Scene scene, List<LocalProcess> nodes, Duration time)
+  private static DiskUse peakUse(Scene scene, List<LocalProcess> nodes, Duration time)
       throws InterruptedException {
-    long peakBytes = 0;
+    long spareBytes = 0;
+    long bytesPerListing = 0;
     for (long left = time.dividedBy(DISK_SAMPLE_INTERVAL); left > 0; left--) {
       Thread.sleep(DISK_SAMPLE_INTERVAL);
       for (LocalProcess node : nodes) {
-        long liveBytes = scene.stage.driver.segmentBytes(node.name());
-        peakBytes = Math.max(peakBytes, DataFiles.totalBytes(node.data()) - liveBytes);
+        JsonNode segments = scene.stage.driver.segments(node.name());
+        long liveBytes = sum(segments, "bytes");
+        spareBytes = Math.max(spareBytes, DataFiles.totalBytes(node.data()) - liveBytes);
+        bytesPerListing = Math.max(bytesPerListing, liveBytes / sum(segments, "listings"));
       }
     }
-    return peakBytes;
+    return new DiskUse(spareBytes, bytesPerListing);
+  }
+
+  private static long sum(JsonNode segments, String member) {
+    return segments.valueStream().mapToLong(each -> each.required(member).longValue()).sum();
+  }
+
+  /** The catalogue grows, so its live segments are measured by the listing, and the rest apart. */
+  private record DiskUse(long spareBytes, long bytesPerListing) {
+    @Override
+    public String toString() {
+      return "%,d bytes a listing and %,d MiB more".formatted(bytesPerListing, spareBytes >> 20);
+    }
   }
 }

@@ -92,16 +92,13 @@ public final class Driver implements AutoCloseable {
     return Optional.of(answer(client(node)::status)).filter(Answer::isOk).map(Answer::json);
   }
 
-  /** The size of the segments in a node's newest snapshot. */
-  public long segmentBytes(String node) throws InterruptedException {
+  /** The segments of a node's newest snapshot. */
+  public JsonNode segments(String node) throws InterruptedException {
     return untilOk(
             "the storage of " + node,
             () -> answer(() -> client(node).send("GET", "/v1/storage", "")))
         .json()
-        .required("segments")
-        .valueStream()
-        .mapToLong(segment -> segment.required("bytes").longValue())
-        .sum();
+        .required("segments");
   }
 
   /** The nodes that now say that they have one of these roles. */
