@@ -94,6 +94,8 @@ log claims first, and a claimant never adopts a log that is worse than its own. 
 - **A dead primary reported as alive.** A node that stood aside learnt of an old change of group, took that for a sign of life, and for a
   second `GET /v1/cluster` named no node to wait for.
 - **A search of an old snapshot threw**, once a field that came after it had been patched: a prefetch looked that field up in the old schema.
+- **The simulator forced a recovery on a healthy cluster** (seed 11606 at `c2455d2`). A witness was mended while it waited to see whether one
+  could be, and the cluster rightly refused. It now looks again.
 
 ## One seed in 100,000
 
