@@ -124,5 +124,10 @@ refusals, though not for starting merges, until the debt is down to half its lim
 
 ## Ten minutes
 
-At `34aa2a7`, flat out at 224,000 updates a second, the first third of ten minutes averaged 39.4 segments and the last 40.8, and 761 bytes an update were shipped. A listing took
-532 bytes when loaded, and 633 in the last third with its share of the dead. So the model's finding stands: the aim for size is met by a loaded index, and 530 bytes is not held under the full stream.
+At `c2455d2`, merge debt was flat at both rates ([benchmarks](../docs/benchmarks.md#ten-minutes)). Flat out, 758 bytes an update were shipped. **At 60,000 a second
+it was 1,080**, where the model gave 937 and we had measured 805 over one minute. The likely causes, not apportioned: a minute seldom holds the largest merges, the catalogue grows, and
+part of the load's deferred merge falls in the window. All of that merge would be under 60 bytes an update, so the aim of 1,000 is missed without it too. By the model, allowing 20% dead
+would save 76 bytes, and add 25 bytes a listing to a size that also misses its aim. We left it.
+
+We had thought the aim for size met, with 530 bytes a listing against OpenSearch's 563. That 563 came from an older way of counting its files. Counted alike, as the newest segments, OpenSearch
+has 526 and Tessera 533 when loaded, in 99 segments against 17. Under the stream Tessera has 609 to 636, with its share of the dead.

@@ -178,8 +178,8 @@ clusters at once on one disk, each setting on each set of cores. Sharing the mac
 
 No gain. But the probe showed that resolving took 21 to 31 ms of a flush of about 80, as long as building. In a profile, 28% of it was deciding whether a patch fits
 in place, which misses the cache on the value and on its journal, and 20% was gathering deletes and patches for the record. Neither depends on the order of lines. The first now
-runs with the look-ups and the second beside the builders. Taking parsing as the yardstick, resolving fell from 0.60 of it to 0.34, in one profile each. We had no quiet
-machine on which to time the rate before and after.
+runs with the look-ups and the second beside the builders. Taking parsing as the yardstick, resolving fell from 0.60 of it to 0.34, in one profile each. The rate did not show it: ten minutes gave
+224,000 a second before, beside one other cluster, and 220,000 after, beside two. The primary's cores in use rose from 4.8 to 5.1. We have no like-for-like pair.
 
 ## Overload with two standbys
 
