@@ -25,7 +25,7 @@ the proof that nothing is freed under a reader. Merges and exports stay in place
 | --- | --- | --- | --- |
 | µs of CPU a search | 35 | 51 | 395 |
 
-The three ran at the same moment at `a6a957f`, on a machine at a load of 80.
+The three ran at the same moment at `08cd517`, on a machine at a load of 80.
 
 ## What it took under a real cap
 
