@@ -54,4 +54,4 @@ That is one run on shared cores, so a cost of 7% in CPU is neither shown nor rul
 | `DiskFaults` | Yes. Only the log lines that prove that the fault bit changed. |
 | `EvidenceTest`, `RecoveryTest`, `FaultModel`, `ClusterSimulation` | Yes, by reading. They follow the change from giving up a damaged log to mending it. |
 | `Handles`, on `fresh` beside a cursor | Yes. The cursor's snapshot is still demanded exactly. |
-| The long pause, judged by disk less live segments | Tighter on pins, but as of `262bb53` blind to dead listings that pile up inside live segments. |
+| The long pause, judged by disk less live segments | Tighter on pins, but blind to dead listings that pile up inside live segments, until `e2ff2f2` bounded live bytes per listing too. |
