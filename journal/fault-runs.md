@@ -99,5 +99,9 @@ end it held 75 s of log, as it should, so the paused relay pinned nothing. But u
 half in ten minutes. The test now holds two figures to the same 25%: the live segments'
 bytes per listing, and the rest of the disk. Our first replacement had only the second, and its reviewer saw that stalled merges would pass it.
 
+The rest still rose by a fifth in the last third, so we watched a pause of 15 minutes. The catalogue went from 55,000 listings to 133,000, and the
+snapshots kept from 44 s of them to 88 s. What is kept thus follows the catalogue, as the run's own exports would if they take longer over
+it, and not the pause, which had lasted ten times as long.
+
 **Power loss** was first run at `daf0559`: ten faults on six machines, among them all six at once, with no violation in 24,304 batches.
 The independent check has since repeated it.
