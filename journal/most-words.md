@@ -18,6 +18,31 @@ agree. Counting the words in the headline, where at first we only asked whether 
 That matches plain BM25 among Google's short descriptions (96.2% against 96.0%), and is 6.6 points behind among Amazon's long ones.
 The whole table is in [matching.md](../docs/matching.md#ranking).
 
+## Filters must have no say
+
+The first release counted the ten among the listings that passed the filters. That reads well, since a search within one seller then
+always finds something. But a shopper who ticked a brand with a count of 1 got 21 listings: one was fewer than ten, so words were
+given up. The oracle had the same rule, so no test objected. `NarrowingTest` now compares answers with each other instead: dropping
+a filter keeps every match and their order, and an exact count is the total after the tick. Prefixes, typos and synonyms passed it
+unchanged, since they ask only about the listing in hand.
+
+If a filter is never to add a match, the words must be given up at least as far without it as with it. That leaves few rules:
+
+| rule | outcome |
+| --- | --- |
+| Any one word matches, always | Each listing is judged alone. But every search is padded with listings that share one word, in its total, its facets and any sort by price. |
+| A fixed share of the words, as `minimum_should_match` | The same padding, less of it, and a long query with many strays finds nothing. |
+| Count the ten under some filters, such as those with no facet | The matches would depend on which facets were asked for, and a filter of the other kind still adds matches. |
+| The answer gives the number of words lacking, and the client sends it back | Right only for clients that know to. |
+| **Count the ten with no filter or exclusion** | Ships. |
+
+The losers were reasoned about, not built. The price is that a filter which is always on, such as one seller's shop, can leave nothing
+where it used to fall back.
+
+The rule costs a search nothing if it has no filter, or has ten matches with every word under its filters, since then it has ten
+without them. Any other first looks for ten unfiltered matches, which usually ends in the largest segment's first batch, and is then
+spared the levels that it used to read.
+
 ## Could another order close the gap?
 
 Yes, but not alone. From `experiments/near_order.py`, recall at 10 / at 1 among Amazon's listings, where plain BM25 has 95.7 / 71.6:

@@ -20,8 +20,13 @@ The losers were reasoned about, not built.
 So the meaning is one sentence, "as the same request would without that filter", and the oracle's version is just that. A facet whose
 field is not filtered shares the search's own matches. With a prefix, typos or synonyms, the words' look-ups are shared too.
 
-Each such facet can be cut short when the search is not, so `facet_totals` says whether it was. Under `match: "most"` it also falls
-back by itself: its counts are of the wider search, which may give up fewer words than a search for one of its values would.
+Each such facet can be cut short when the search is not, so `facet_totals` says whether it was. At first only those facets
+had an entry there, and a reader of any other had to know that `total.exact` spoke for it. Our own client and dashboard showed
+partial counts as whole. Now every facet has an entry. A flag inside `facets` would have been nearer to hand, but each facet is a
+list, which programs already read, and a flag on each value says nothing when the list is empty.
+
+Under `match: "most"` such a facet once fell back by itself, and its counts were not what a tick gave:
+see [filters and most words](most-words.md#filters-must-have-no-say).
 
 ## Ranges
 

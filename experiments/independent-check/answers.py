@@ -118,7 +118,7 @@ def matches(catalogue: Catalogue, request: dict) -> dict[str, tuple]:
     found = []
     for needed in range(len(words), 0, -1) if request.get("match") == "most" else [len(words)]:
         if len(found) < 10:
-            found += [each for each, count in had.items() if count == needed and _passes(listings[each], request)]
+            found += [each for each, count in had.items() if count == needed]
 
     def place(listing_id: str) -> tuple:
         if all(listing_id in exact for exact, _ in anywhere):
@@ -128,7 +128,7 @@ def matches(catalogue: Catalogue, request: dict) -> dict[str, tuple]:
         outside = len(words) - len(lacking) - sum(listing_id in near for _, near in headline)
         return len(lacking), typo, outside, sum(map(len, lacking))
 
-    return {each: place(each) for each in found}
+    return {each: place(each) for each in found if _passes(listings[each], request)}
 
 
 def rank(listing: dict) -> tuple:
@@ -154,7 +154,7 @@ def _facets(catalogue: Catalogue, request: dict, counted: tuple[list[dict], dict
             if name in request["filter"]:
                 wider = request | {"filter": {other: value for other, value in request["filter"].items() if other != name}}
                 listings, total = _counted(catalogue, request, matches(catalogue, wider))
-            answer["facet_totals"][name] = total
+        answer["facet_totals"][name] = total
         if "ranges" in facet:
             counts = [(each, sum(_holds(listing, name, each) for listing in listings)) for each in facet["ranges"]]
         else:

@@ -77,6 +77,10 @@ class ClientIT {
     assertThat(first.total()).isEqualTo(new Page.Total(2, true));
     assertThat(first.facet("brand")).containsExactly(new Page.Bucket("Acme", 2));
     assertThat(first.facet("price")).extracting(Page.Bucket::count).containsExactly(1L);
+    Query ticked = query.where("id", "k2").countUpTo(1);
+    assertThat(tessera.search(ticked.facets("brand")).facetTotal("brand").exact()).isTrue();
+    assertThat(tessera.search(query.countUpTo(1).facets("brand")).facetTotal("brand"))
+        .isEqualTo(new Page.Total(1, false));
     assertThat(tessera.search(Query.of("kettel tin blu").prefix().typos().matchMost()).fellBack())
         .isTrue();
 

@@ -1,5 +1,6 @@
 package tessera.acceptance;
 
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import static tessera.acceptance.Launcher.tessera;
@@ -13,6 +14,7 @@ import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.logging.Level;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -106,9 +108,25 @@ class DashboardIT {
       assertThat(browser.manage().logs().get(LogType.BROWSER).getAll())
           .noneMatch(entry -> entry.getLevel().equals(Level.SEVERE));
 
+      await("#facets small", counts -> !counts.isEmpty() && !counts.toString().contains("+"));
+      assertThat(client.write(moreKettlesThanAreCounted()).isOk()).isTrue();
+      Await.until("a partial count", PATIENCE, this::searchAgainShowsAPartialCount);
+      await("#facets h2 small", notes -> notes.contains("in the first 1,000"));
+
       cluster.nodes().getLast().kill();
       await("#tree .down .name", List.of(cluster.nodes().getLast().name())::equals);
     }
+  }
+
+  private static String moreKettlesThanAreCounted() {
+    return IntStream.range(0, 1100)
+        .mapToObj("{\"put\": {\"id\": %d, \"title\": \"Kettle\", \"price\": 5}}\n"::formatted)
+        .collect(joining());
+  }
+
+  private boolean searchAgainShowsAPartialCount() {
+    type("q", " ");
+    return browser.findElement(By.id("facets")).getText().contains("+");
   }
 
   private static void assertAlertsUseOnly(String metrics) throws Exception {

@@ -105,9 +105,10 @@ final class SearchCommand implements Callable<Integer> {
       out.println();
     }
     for (String facet : facets) {
+      String orMore = page.facetTotal(facet).exact() ? "" : "+";
       String buckets =
           page.facet(facet).stream()
-              .map(bucket -> bucket.value() + " (" + bucket.count() + ")")
+              .map(bucket -> bucket.value() + " (" + bucket.count() + orMore + ")")
               .collect(joining(", "));
       out.println(Progress.printable(facet + ": " + buckets));
     }

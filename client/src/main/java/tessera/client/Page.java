@@ -9,7 +9,10 @@ public final class Page {
   /** How many listings match. If it is not exact, there are more. */
   public record Total(long value, boolean exact) {}
 
-  /** How many of the matches have a keyword, or are in a range, which is then given as JSON. */
+  /**
+   * How many of the matches have a keyword, or are in a range, which is then given as JSON. Unless
+   * the {@linkplain #facetTotal facet's total} is exact, there may be more.
+   */
   public record Bucket(String value, long count) {}
 
   private final JsonNode json;
@@ -27,20 +30,27 @@ public final class Page {
   }
 
   public Total total() {
-    JsonNode total = json.path("total");
-    return new Total(total.path("value").asLong(), total.path("exact").asBoolean());
+    return totalOf(json.path("total"));
   }
 
   /** The commonest values of a keyword field, or a number's ranges in the order asked for. */
   public List<Bucket> facet(String field) {
-    JsonNode buckets = json.path("facets").path(field);
-    if (buckets.isMissingNode()) {
-      throw new IllegalArgumentException("the query asked for no facet of " + field);
-    }
-    return buckets
+    requireFacet(field);
+    return json.path("facets")
+        .path(field)
         .valueStream()
         .map(bucket -> new Bucket(text(bucket.path("value")), bucket.path("count").asLong()))
         .toList();
+  }
+
+  /**
+   * How many matches a facet was counted over. If that is not exact, they were only the first in
+   * rank order: the counts may be too low, and values may be missing. See {@link Query#countAll}.
+   */
+  public Total facetTotal(String field) {
+    requireFacet(field);
+    // A node of the first release leaves out a facet's total if it is the search's own.
+    return json.path("facet_totals").optional(field).map(Page::totalOf).orElseGet(this::total);
   }
 
   /** Whether some match lacks a word, which {@link Query#matchMost} allows. */
@@ -69,6 +79,16 @@ public final class Page {
   @Override
   public String toString() {
     return json.toString();
+  }
+
+  private void requireFacet(String field) {
+    if (!json.path("facets").has(field)) {
+      throw new IllegalArgumentException("the query asked for no facet of " + field);
+    }
+  }
+
+  private static Total totalOf(JsonNode total) {
+    return new Total(total.path("value").asLong(), total.path("exact").asBoolean());
   }
 
   private static String text(JsonNode value) {

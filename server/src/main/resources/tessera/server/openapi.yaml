@@ -602,7 +602,12 @@ components:
         q: {type: string, description: Words that must each be in some searched field.}
         prefix: {type: boolean, description: The last word may be the start of a word.}
         typos: {type: boolean, description: Words may be slightly misspelt.}
-        match: {type: string, enum: [all, most], description: How many of the words must match.}
+        match:
+          type: string
+          enum: [all, most]
+          description: >-
+            With `most`, words are given up until ten listings have the rest. Filters apply after
+            that, so they never add a match.
         synonyms: {type: boolean, description: "Use the cluster's synonyms. Default: true."}
         filter: {$ref: "#/components/schemas/Conditions"}
         exclude: {$ref: "#/components/schemas/Conditions"}
@@ -659,7 +664,9 @@ components:
           additionalProperties: {type: array, items: {$ref: "#/components/schemas/Bucket"}}
         facet_totals:
           type: object
-          description: What each facet that ignores its own filter was counted over.
+          description: >-
+            The matches that each facet was counted over. If they are not exact, they were only the
+            first in rank order, so its counts may be too low and values may be missing.
           additionalProperties: {$ref: "#/components/schemas/Total"}
         next: {type: string, description: The next page's `after`. Present just when this is full.}
     Total:

@@ -36,14 +36,14 @@ final class Query {
     leniency.requireFewEnough(text, words.size());
   }
 
-  private Query(Query other, List<Condition> filter) {
+  private Query(Query other, List<Condition> filter, List<Condition> exclude) {
     text = other.text;
     leniency = other.leniency;
     words = other.words;
     terms = other.terms;
     wordless = other.wordless;
     this.filter = filter;
-    exclude = other.exclude;
+    this.exclude = exclude;
     part = other.part;
   }
 
@@ -87,7 +87,17 @@ final class Query {
   }
 
   Query withoutFilterOn(Field field) {
-    return new Query(this, filter.stream().filter(entry -> !entry.field().equals(field)).toList());
+    return new Query(
+        this, filter.stream().filter(entry -> !entry.field().equals(field)).toList(), exclude);
+  }
+
+  /** Whether {@code filter} or {@code exclude} has an entry. */
+  boolean isFiltered() {
+    return !filter.isEmpty() || !exclude.isEmpty();
+  }
+
+  Query unfiltered() {
+    return new Query(this, List.of(), List.of());
   }
 
   List<Condition> exclude() {

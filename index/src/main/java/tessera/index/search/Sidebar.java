@@ -1,6 +1,5 @@
 package tessera.index.search;
 
-import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tessera.index.segment.NumericColumn;
@@ -18,10 +17,10 @@ final class Sidebar {
     facets = new Facets(batch);
   }
 
-  /** Appends {@code ,"facets":{...}} and, if any ignores its filter, {@code ,"facet_totals"}. */
+  /** Appends {@code ,"facets":{...}} and {@code ,"facet_totals":{...}}. */
   void write(List<Facet> asked, SearchRequest request, Strata strata, long count, JsonOutput out) {
     @Nullable List<Facets.Span> usual = null;
-    List<Runnable> totals = new ArrayList<>(0);
+    long[] totals = new long[asked.size()];
     out.raw(",\"facets\":{");
     for (int i = 0; i < asked.size(); i++) {
       Facet facet = asked.get(i);
@@ -42,14 +41,12 @@ final class Sidebar {
       } else {
         writeRanges(facet, spans, out);
       }
-      if (facet.ignoresOwnFilter()) {
-        totals.add(
-            () -> out.string(facet.field().name()).raw(":").total(counted, request.countUpTo));
-      }
+      totals[i] = counted;
     }
-    for (int i = 0; i < totals.size(); i++) {
-      out.raw(i == 0 ? "},\"facet_totals\":{" : ",");
-      totals.get(i).run();
+    out.raw("},\"facet_totals\":{");
+    for (int i = 0; i < totals.length; i++) {
+      out.commaUnlessFirst(i).string(asked.get(i).field().name()).raw(":");
+      out.total(totals[i], request.countUpTo);
     }
     out.raw("}");
   }

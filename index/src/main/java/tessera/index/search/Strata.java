@@ -12,9 +12,12 @@ import tessera.index.text.Synonyms;
  * All the matches of a query, in disjoint parts: the <i>exact</i> ones, which have every word
  * without a typo, and the <i>near</i> ones. Those are not looked for until they are asked for, and
  * a search that the exact ones settle never asks.
+ *
+ * <p>How many words a match may lack is decided by the words alone, among all the listings. Were it
+ * decided among those that pass the filters, a further filter could bring in new matches.
  */
 final class Strata {
-  /** With {@code match: most}, words are given up until there are this many matches. */
+  /** With {@code match: most}, words are given up until this many listings have the rest. */
   static final int ENOUGH = 10;
 
   private static final int MAX_SURVEYED = 10_000;
@@ -35,6 +38,12 @@ final class Strata {
   private final List<Matches> exact;
   private @Nullable List<Near> near;
   private boolean fellBack;
+
+  /** How many words a match may lack. It is known once {@link #near} is, if there is no filter. */
+  private int givenUp;
+
+  /** The matches of the same words with no filter, once they have been needed. */
+  private @Nullable Strata unfiltered;
 
   static Strata of(IndexView view, Query query, Batch batch, Runnable checkpoint) {
     Leniency leniency = query.leniency();
@@ -85,7 +94,9 @@ final class Strata {
 
   /** The matches of the same words under other filters. */
   Strata under(Query other) {
-    return new Strata(view, other, wordCount, wordings, batch, checkpoint);
+    Strata under = new Strata(view, other, wordCount, wordings, batch, checkpoint);
+    under.unfiltered = unfiltered;
+    return under;
   }
 
   List<Matches> exact() {
@@ -154,7 +165,8 @@ final class Strata {
     List<Near> found = query.leniency().typos() ? lacking(0) : new ArrayList<>();
     if (query.leniency().most()) {
       long count = count(exact, ENOUGH - 1) + count(matchesOf(found), ENOUGH - 1);
-      for (int missing = 1; missing < wordCount && count < ENOUGH; missing++) {
+      for (int missing = 1; missing < wordCount && count < ENOUGH && mayLack(missing); missing++) {
+        givenUp = missing;
         List<Near> level = lacking(missing);
         long more = count(matchesOf(level), ENOUGH - 1);
         level.removeIf(part -> part.matches().isKnownEmpty());
@@ -164,6 +176,22 @@ final class Strata {
       }
     }
     return found;
+  }
+
+  /**
+   * Whether the words alone would be given up this far, given that too few of this query's matches
+   * lack fewer. A search that has enough under its filters has enough without, so it never asks.
+   */
+  private boolean mayLack(int missing) {
+    if (!query.isFiltered()) {
+      return true;
+    }
+    if (unfiltered == null) {
+      unfiltered = under(query.unfiltered());
+    }
+    return unfiltered.count(unfiltered.exact, ENOUGH - 1) < ENOUGH
+        && !unfiltered.near().isEmpty()
+        && missing <= unfiltered.givenUp;
   }
 
   private List<Near> lacking(int missing) {

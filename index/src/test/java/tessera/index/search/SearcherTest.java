@@ -98,7 +98,8 @@ class SearcherTest {
         .isEqualTo(
             """
             "hits":[],"total":{"value":2,"exact":false},\
-            "facets":{"brand":[{"value":"Acme","count":1},{"value":"Bolt","count":1}]}\
+            "facets":{"brand":[{"value":"Acme","count":1},{"value":"Bolt","count":1}]},\
+            "facet_totals":{"brand":{"value":2,"exact":false}}\
             """);
   }
 

@@ -48,21 +48,22 @@ function label(value) {
   return value.gte === undefined ? `under ${value.lt}` : `${value.gte} ${value.lt ? `to ${value.lt}` : "and over"}`;
 }
 
-function choice(field, { value, count: matches }) {
+function choice(field, { value, count: matches }, exact) {
   const box = html("input", { type: "checkbox" });
   box.checked = same(filter[field], value);
   box.addEventListener("change", () => {
     filter = { ...filter, [field]: box.checked ? value : undefined };
     search();
   });
-  return html("label", {}, box, html("span", {}, label(value)), html("small", {}, count(matches)));
+  return html("label", {}, box, html("span", {}, label(value)), html("small", {}, `${count(matches)}${exact ? "" : "+"}`));
 }
 
-function facet([field, values]) {
+function facet(field, values, total) {
   // A chosen value stays in view when nothing has it, or it could never be cleared.
   const chosen = filter[field];
   const absent = chosen === undefined || values.some(({ value }) => same(value, chosen)) ? [] : [{ value: chosen, count: 0 }];
-  return html("div", {}, html("h2", {}, field), ...[...values, ...absent].map((each) => choice(field, each)));
+  const note = total.exact ? [] : [html("small", {}, `in the first ${count(total.value)}`)];
+  return html("div", {}, html("h2", {}, field, ...note), ...[...values, ...absent].map((each) => choice(field, each, total.exact)));
 }
 
 function hit(listing) {
@@ -89,7 +90,8 @@ async function search() {
     byId("found").textContent = answer.failure?.message ?? summary(answer, performance.now() - started);
     byId("hits").replaceChildren(...(answer.hits ?? []).map(hit));
     if (answer.facets) {
-      byId("facets").replaceChildren(...Object.entries(answer.facets).map(facet));
+      byId("facets").replaceChildren(
+        ...Object.entries(answer.facets).map(([field, values]) => facet(field, values, answer.facet_totals[field])));
     }
   }
 }

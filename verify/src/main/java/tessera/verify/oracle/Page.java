@@ -17,8 +17,8 @@ public record Page(ObjectNode answer, @Nullable Place next) {
   public Optional<String> differenceFrom(JsonNode actual) {
     for (String member : List.of("hits", "total", "fallback", "facets", "facet_totals")) {
       JsonNode expected = answer.path(member);
-      JsonNode found = actual.path(member);
-      boolean bothEmpty = member.equals("facets") && expected.isEmpty() && found.isEmpty();
+      JsonNode found = member.equals("facet_totals") ? facetTotals(actual) : actual.path(member);
+      boolean bothEmpty = member.startsWith("facet") && expected.isEmpty() && found.isEmpty();
       if (!bothEmpty && !Json.same(expected, found)) {
         return Optional.of(member + " should be " + expected + " but is " + found);
       }
@@ -27,5 +27,15 @@ public record Page(ObjectNode answer, @Nullable Place next) {
       return Optional.of(next != null ? "a full page has no next" : "a short page has a next");
     }
     return Optional.empty();
+  }
+
+  /**
+   * The first release, and the engines compared, leave out a facet's total if it is the search's.
+   */
+  private static JsonNode facetTotals(JsonNode actual) {
+    ObjectNode totals = Json.object();
+    actual.path("facets").propertyNames().forEach(name -> totals.set(name, actual.path("total")));
+    actual.path("facet_totals").forEachEntry(totals::set);
+    return totals;
   }
 }

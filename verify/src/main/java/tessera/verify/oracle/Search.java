@@ -48,6 +48,7 @@ record Search(
     }
     if (request.has("facets")) {
       answer.putObject("facets");
+      answer.putObject("facet_totals");
       request.path("facets").forEach(facet -> addFacet(facet, matches, answer));
     }
     boolean full = limit > 0 && hits.size() == limit;
@@ -83,8 +84,8 @@ record Search(
       ObjectNode wider = request.deepCopy().asObject();
       wider.withObjectProperty("filter").remove(name);
       covered = matcher.apply(wider);
-      answer.withObjectProperty("facet_totals").set(name, total(covered));
     }
+    answer.withObjectProperty("facet_totals").set(name, total(covered));
     if (covered.size() > countUpTo()) {
       covered = first(countUpTo(), Match.RANK_ORDER, covered.stream());
     }

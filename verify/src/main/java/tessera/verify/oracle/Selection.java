@@ -25,7 +25,7 @@ final class Selection {
   private final boolean most;
   private final List<Predicate<Item>> conditions = new ArrayList<>();
 
-  /** Every match has at least one term of each of these lists. */
+  /** Every listing that bears on the answer has at least one term of each of these lists. */
   private final List<List<Term>> required = new ArrayList<>();
 
   Selection(JsonNode request, JsonNode synonyms, Schema schema, Vocabulary vocabulary) {
@@ -49,7 +49,7 @@ final class Selection {
     for (Map.Entry<String, JsonNode> entry : request.path("filter").properties()) {
       Field field = schema.field(entry.getKey()).orElseThrow();
       conditions.add(entry(field, entry.getValue()));
-      if (field.type() == FieldType.KEYWORD) {
+      if (field.type() == FieldType.KEYWORD && !most) {
         required.add(keywords(field, entry.getValue()));
       }
     }
@@ -60,23 +60,24 @@ final class Selection {
 
   /** Takes every listing that might match. */
   List<Match> select(Stream<Item> candidates) {
-    int mayLack = most ? words.size() - 1 : 0;
-    List<Match> matches =
-        candidates
-            .filter(item -> holdsForAll(item) && (words.isEmpty() || lacked(item) <= mayLack))
-            .map(item -> new Match(item, nearness(item)))
-            .toList();
-    if (!most) {
-      return matches;
-    }
-    int lacked =
-        matches.stream()
-            .mapToInt(match -> match.nearness().wordsLacked())
-            .sorted()
-            .skip(ENOUGH_MATCHES - 1)
-            .findFirst()
-            .orElse(mayLack);
-    return matches.stream().filter(match -> match.nearness().wordsLacked() <= lacked).toList();
+    List<Item> items = candidates.toList();
+    int mayLack = most ? wordsGivenUp(items) : 0;
+    return items.stream()
+        .filter(item -> holdsForAll(item) && (words.isEmpty() || lacked(item) <= mayLack))
+        .map(item -> new Match(item, nearness(item)))
+        .toList();
+  }
+
+  /** The filters have no say in this, so they can only take matches away. */
+  private int wordsGivenUp(List<Item> items) {
+    int allButOne = words.size() - 1;
+    return items.stream()
+        .mapToInt(this::lacked)
+        .filter(lacked -> lacked <= allButOne)
+        .sorted()
+        .skip(ENOUGH_MATCHES - 1)
+        .findFirst()
+        .orElse(allButOne);
   }
 
   /** Rare terms of which every match has one; empty if any listing might match. */
