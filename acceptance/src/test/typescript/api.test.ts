@@ -55,6 +55,15 @@ test("one listing is put, patched, read and deleted", async () => {
   assert.equal(gone.error?.code, "not_found");
 });
 
+test("a listing is named by a parameter", async () => {
+  const params = { query: { id: "shop//1" } };
+  await ok(api.PUT("/v1/listings", { params, body: { stock: 1 } }));
+  await ok(api.PATCH("/v1/listings", { params, body: { stock: 2 } }));
+  const found = await ok(api.GET("/v1/listings", { params: { query: { ...params.query, ...fresh } } }));
+  assert.deepEqual(found.listing, { id: "shop//1", stock: 2 });
+  assert.deepEqual((await ok(api.DELETE("/v1/listings", { params }))).missing, []);
+});
+
 test("a search pages, counts and facets", async () => {
   const body: Schemas["SearchRequest"] = {
     q: "rad kettel",

@@ -14,7 +14,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import tessera.cluster.Service;
@@ -32,9 +31,6 @@ import tessera.server.read.Warming;
 
 /** The table of the API's paths and methods, and of the role that each needs. */
 final class Routes implements Application {
-  /** Stands for every path that goes on from it with an id. */
-  private static final String LISTINGS = "/v1/listings/";
-
   private static final int MAX_JSON_BYTES = 1 << 20;
 
   private final Map<String, Map<String, Endpoint>> byPathAndMethod = new HashMap<>();
@@ -52,18 +48,19 @@ final class Routes implements Application {
     this.metrics = metrics;
     this.gate = gate;
     var gets = new Gets(service);
-    add(SEARCH, "GET", LISTINGS, "get", exchange -> gets.get(exchange, idOf(exchange)));
+    var writes = new Writes(service);
+    // The prefix stands for every path that goes on from it with an id.
+    for (String path : List.of(ListingIds.PREFIX, ListingIds.PATH)) {
+      add(SEARCH, "GET", path, "get", exchange -> gets.get(exchange, ListingIds::take));
+      for (String method : List.of("PUT", "PATCH", "DELETE")) {
+        String verb = method.toLowerCase(Locale.ROOT);
+        add(WRITE, method, path, verb, MAX_LISTING_BYTES, single -> writes.single(single, verb));
+      }
+    }
     add(SEARCH, "GET", "/v1/search", "search", searches::search);
     add(SEARCH, "POST", "/v1/search", "search", searches::search);
     add(EXPORT, "POST", "/v1/export", "export", exports::export);
-
-    var writes = new Writes(service);
     add(WRITE, "POST", "/v1/writes", "writes", MAX_BATCH_BYTES, writes::batch);
-    for (String method : Set.of("PUT", "PATCH", "DELETE")) {
-      String verb = method.toLowerCase(Locale.ROOT);
-      Consumer<Exchange> single = exchange -> writes.single(exchange, verb, idOf(exchange));
-      add(WRITE, method, LISTINGS, verb, MAX_LISTING_BYTES, single);
-    }
 
     var backup = new BackupFiles(service);
     add(EXPORT, "POST", "/v1/backup", "backup", backup::start);
@@ -78,6 +75,8 @@ final class Routes implements Application {
     admin = new Administration(service, warming, metrics);
     add(PUBLIC, "GET", "/health/live", "live", admin::live);
     add(PUBLIC, "GET", "/health/ready", "ready", admin::ready);
+    // This is what HAProxy's health check asks, unless it is told otherwise.
+    add(PUBLIC, "OPTIONS", "/", "ready", admin::ready);
     add(SEARCH, "GET", "/v1/status", "status", admin::status);
     add(SEARCH, "GET", "/v1/cluster", "cluster", admin::cluster);
     add(SEARCH, "GET", "/v1/storage", "storage", admin::storage);
@@ -110,7 +109,7 @@ final class Routes implements Application {
   @Override
   public Endpoint endpointFor(String method, String path) {
     Map<String, Endpoint> byMethod =
-        byPathAndMethod.get(path.startsWith(LISTINGS) ? LISTINGS : path);
+        byPathAndMethod.get(path.startsWith(ListingIds.PREFIX) ? ListingIds.PREFIX : path);
     if (byMethod == null) {
       return unknown(Problem.of(NOT_FOUND, "no such path: " + path).toResponse());
     }
@@ -149,13 +148,5 @@ final class Routes implements Application {
   private Endpoint unknown(Response response) {
     return new Endpoint(
         "unknown", gate.guard(SEARCH), MAX_BATCH_BYTES, exchange -> exchange.respond(response));
-  }
-
-  private static String idOf(Exchange exchange) {
-    String id = exchange.target().pathAfter(LISTINGS);
-    if (id.isEmpty()) {
-      throw INVALID_REQUEST.because("id: the path must go on from " + LISTINGS + " with an id");
-    }
-    return id;
   }
 }

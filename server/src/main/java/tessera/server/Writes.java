@@ -32,8 +32,9 @@ final class Writes {
   }
 
   /** A batch of one {@code put}, {@code patch} or {@code delete}. */
-  void single(Exchange exchange, String verb, String id) {
+  void single(Exchange exchange, String verb) {
     Arguments arguments = Arguments.ofQuery(exchange);
+    String id = ListingIds.take(exchange, arguments);
     OptionalLong version = arguments.takeNumber("version", Long.MAX_VALUE);
     arguments.refuseRest();
     submit(exchange, Operations.batchOfOne(verb, id, version, exchange.body()));

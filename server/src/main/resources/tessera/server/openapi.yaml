@@ -82,17 +82,7 @@ paths:
         - $ref: "#/components/parameters/fresh"
         - $ref: "#/components/parameters/wait_ms"
       responses:
-        "200":
-          description: The listing. An absent one gets 404, which names its snapshot too.
-          content:
-            application/json:
-              schema:
-                type: object
-                required: [snapshot, token, listing]
-                properties:
-                  snapshot: {$ref: "#/components/schemas/Seq"}
-                  token: {$ref: "#/components/schemas/Token"}
-                  listing: {$ref: "#/components/schemas/Listing"}
+        "200": {$ref: "#/components/responses/Found"}
         default: {$ref: "#/components/responses/Problem"}
     put:
       operationId: putListing
@@ -118,6 +108,56 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
     delete:
       operationId: deleteListing
+      tags: [writes]
+      summary: Remove a listing
+      parameters:
+        - $ref: "#/components/parameters/idempotencyKey"
+        - $ref: "#/components/parameters/version"
+      responses:
+        "200": {$ref: "#/components/responses/Written"}
+        default: {$ref: "#/components/responses/Problem"}
+
+  # The same, with the id where no proxy rewrites its slashes and dots.
+  /v1/listings:
+    parameters:
+      - {name: id, in: query, required: true, schema: {type: string, minLength: 1}}
+    get:
+      operationId: getListingByParameter
+      tags: [reads]
+      summary: Read one listing
+      parameters:
+        - $ref: "#/components/parameters/fields"
+        - $ref: "#/components/parameters/token"
+        - $ref: "#/components/parameters/at"
+        - $ref: "#/components/parameters/fresh"
+        - $ref: "#/components/parameters/wait_ms"
+      responses:
+        "200": {$ref: "#/components/responses/Found"}
+        default: {$ref: "#/components/responses/Problem"}
+    put:
+      operationId: putListingByParameter
+      tags: [writes]
+      summary: Create a listing, or replace all of it
+      parameters:
+        - $ref: "#/components/parameters/idempotencyKey"
+        - $ref: "#/components/parameters/version"
+      requestBody: {$ref: "#/components/requestBodies/Fields"}
+      responses:
+        "200": {$ref: "#/components/responses/Written"}
+        default: {$ref: "#/components/responses/Problem"}
+    patch:
+      operationId: patchListingByParameter
+      tags: [writes]
+      summary: Set some of a listing's fields, and remove those that are null
+      parameters:
+        - $ref: "#/components/parameters/idempotencyKey"
+        - $ref: "#/components/parameters/version"
+      requestBody: {$ref: "#/components/requestBodies/Fields"}
+      responses:
+        "200": {$ref: "#/components/responses/Written"}
+        default: {$ref: "#/components/responses/Problem"}
+    delete:
+      operationId: deleteListingByParameter
       tags: [writes]
       summary: Remove a listing
       parameters:
@@ -472,6 +512,17 @@ components:
             additionalProperties: true
 
   responses:
+    Found:
+      description: The listing. An absent one gets 404, which names its snapshot too.
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [snapshot, token, listing]
+            properties:
+              snapshot: {$ref: "#/components/schemas/Seq"}
+              token: {$ref: "#/components/schemas/Token"}
+              listing: {$ref: "#/components/schemas/Listing"}
     Page:
       description: A page of hits.
       content:

@@ -7,6 +7,7 @@ import static tessera.index.listing.Operations.MAX_BATCH_BYTES;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -75,6 +76,40 @@ class ConnectionTest extends ServerFixture {
     var answer = exchange("DELETE /v1/search", "");
     assertProblem(answer.reply(), 405, "invalid_request", "GET, POST");
     assertThat(answer.headers()).containsEntry("Allow", "GET, POST");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "If-Match: \"7\"",
+        "If-Match: *",
+        "If-None-Match: *",
+        "If-Unmodified-Since: Sat, 29 Oct 1994 19:43:31 GMT",
+        "Content-Range: bytes 0-1/9"
+      })
+  void aConditionThatIsNotTestedRefusesTheWrite(String header) throws IOException {
+    String name = header.substring(0, header.indexOf(':'));
+    for (String method : List.of("PUT", "PATCH", "DELETE")) {
+      assertInvalid(call(method + " /v1/listings/a", "{}", header), name);
+    }
+    assertInvalid(call("POST /v1/writes", PUT, header), name);
+    assertInvalid(call("PATCH /v1/config/limits", "{\"max_lag_ms\": 900}", header), name);
+    assertThat(service.newestSeq()).isZero();
+  }
+
+  @Test
+  void aCacheMayAskButMayNotKeep() throws IOException {
+    for (String target : List.of("/v1/search", "/v1/listings/absent", "/health/ready")) {
+      var answer = exchange("GET " + target, "", "If-None-Match: \"7\"");
+      assertThat(answer.reply().status()).isIn(200, 404);
+      assertThat(answer.headers()).containsEntry("Cache-Control", "no-store");
+    }
+  }
+
+  @Test
+  void aWholeUrlNamesTheHost() throws IOException {
+    ok(call("GET HTTP://localhost:1/v1/search?limit=1", ""));
+    assertProblem(call("GET http://shop.example/v1/search", ""), 403, "forbidden", "Host");
   }
 
   @Test

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.net.SocketException;
 import java.net.http.HttpTimeoutException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -87,6 +88,25 @@ class ExportTest extends ServerFixture {
       assertThat(sent.substring(sent.lastIndexOf("{\"error\":")))
           .contains("\"status\":410", "\"code\":\"snapshot_expired\"")
           .endsWith("}}\n\r\n");
+    }
+  }
+
+  @Test
+  void withoutChunksTheErrorLineIsFollowedByAReset() throws IOException {
+    stock(5000, 2000);
+    try (Wire wire = connect().send("POST /v1/export HTTP/1.0\r\n\r\n")) {
+      assertThat(wire.head().status()).isEqualTo(200);
+      service.reclaimBefore(2);
+      awaitNoPins();
+      List<String> lines = new ArrayList<>();
+      assertThatThrownBy(
+              () -> {
+                while (true) {
+                  lines.add(wire.line());
+                }
+              })
+          .isInstanceOf(SocketException.class);
+      assertThat(lines.getLast()).contains("snapshot_expired");
     }
   }
 

@@ -25,6 +25,7 @@ class OpenApiTest extends ServerFixture {
           .forEach(described::add);
     }
     Dashboard.filesByPath().keySet().forEach(page -> described.add("GET " + page));
+    described.add("OPTIONS /");
     assertThat(described).containsExactlyInAnyOrderElementsOf(server.routes.all());
   }
 

@@ -82,7 +82,7 @@ final class Wire implements AutoCloseable {
     }
   }
 
-  private String line() throws IOException {
+  String line() throws IOException {
     var line = new ByteArrayOutputStream();
     for (int next = in.read(); next != '\n'; next = in.read()) {
       if (next < 0) {

@@ -1,9 +1,10 @@
 package tessera.server.http;
 
+import static io.netty.handler.codec.http.HttpHeaderNames.CACHE_CONTROL;
 import static io.netty.handler.codec.http.HttpHeaderNames.CONNECTION;
-import static io.netty.handler.codec.http.HttpHeaderNames.CONTENT_ENCODING;
 import static io.netty.handler.codec.http.HttpHeaderNames.CONTENT_LENGTH;
 import static io.netty.handler.codec.http.HttpHeaderNames.CONTENT_TYPE;
+import static io.netty.handler.codec.http.HttpHeaderNames.HOST;
 import static io.netty.handler.codec.http.HttpVersion.HTTP_1_1;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static tessera.index.Refusal.Code.INVALID_REQUEST;
@@ -87,6 +88,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private @Nullable Future<?> watch;
   private volatile boolean closed;
   private boolean lastRequest;
+  private volatile boolean resetsOnClose;
 
   Connection(
       Channel channel,
@@ -175,12 +177,12 @@ final class Connection extends ChannelInboundHandlerAdapter {
     if (!(failure instanceof IOException || failure.getCause() instanceof SSLException)) {
       LOG.error("Closing the connection from {}", channel.remoteAddress(), failure);
     }
-    var _ = channel.close();
+    var _ = close();
   }
 
   private void closeIfLate() {
     if (deadline.hasPassed()) {
-      var _ = channel.close();
+      var _ = close();
     }
   }
 
@@ -219,6 +221,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   private void begin(HttpRequest head) {
     Target target = Target.of(head.uri());
+    if (target.host() != null) {
+      head.headers().set(HOST, target.host());
+    }
     Endpoint endpoint = application.endpointFor(head.method().name(), target.path());
     var exchange = new Exchange(this, head, target, endpoint, budgets);
     state = new Receiving(exchange);
@@ -230,9 +235,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
         refuseEarly(exchange, denial);
         return;
       }
-      if (!head.headers().get(CONTENT_ENCODING, "identity").equalsIgnoreCase("identity")) {
-        throw INVALID_REQUEST.because("Content-Encoding: send the body uncompressed");
-      }
+      Demands.refuseUnmet(head);
       exchange.expectBody(HttpUtil.getContentLength(head, 0L));
     } catch (Refusal refusal) {
       refuseEarly(exchange, refusal);
@@ -292,6 +295,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
             : new DefaultFullHttpResponse(HTTP_1_1, status, content);
     message.headers().set(CONTENT_TYPE, response.contentType());
     message.headers().setInt(CONTENT_LENGTH, response.length());
+    message.headers().set(CACHE_CONTROL, HttpHeaderValues.NO_STORE);
     response.headers().forEach(message.headers()::set);
     if (state instanceof Discarding) {
       var _ = send(withKeepAlive(message, exchange, false), content);
@@ -327,7 +331,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
     channel.config().setOption(ChannelOption.SO_SNDBUF, STREAM_SOCKET_BYTES);
     var message = new DefaultHttpResponse(HTTP_1_1, HttpResponseStatus.OK);
     message.headers().set(CONTENT_TYPE, contentType);
+    message.headers().set(CACHE_CONTROL, HttpHeaderValues.NO_STORE);
     HttpUtil.setTransferEncodingChunked(message, takesChunks(exchange));
+    resetOnClose(!takesChunks(exchange));
     var _ = channel.write(withKeepAlive(message, exchange, outlivesStream(exchange)));
     return new ResponseStream(this, channel, exchange);
   }
@@ -336,14 +342,39 @@ final class Connection extends ChannelInboundHandlerAdapter {
     exchange.end(application, Response.OK);
     state = new Answering();
     deadline.start(limits.streamStall());
-    goOnAfter(channel.writeAndFlush(LastHttpContent.EMPTY_LAST_CONTENT), outlivesStream(exchange));
+    ChannelFuture sent = channel.writeAndFlush(LastHttpContent.EMPTY_LAST_CONTENT);
+    var _ = sent.addListener(_ -> resetOnClose(false));
+    goOnAfter(sent, outlivesStream(exchange));
   }
 
   void cutStream(Exchange exchange, Problem cause) {
     exchange.end(application, cause.code());
     state = new Answering();
     deadline.start(limits.stall());
-    goOnAfter(channel.writeAndFlush(Unpooled.EMPTY_BUFFER), false);
+    ChannelFuture sent = channel.writeAndFlush(Unpooled.EMPTY_BUFFER);
+    if (resetsOnClose) {
+      // A reset drops whatever the kernel has not sent, and the client should hear the cause.
+      var _ = sent.addListener(_ -> deadline.start(LINGER));
+    } else {
+      goOnAfter(sent, false);
+    }
+  }
+
+  /**
+   * An answer without chunks or a length looks whole however its connection is closed, unless that
+   * is by a reset. The kernel keeps to this if the process is killed.
+   */
+  private void resetOnClose(boolean wanted) {
+    if (wanted != resetsOnClose && channel.isActive()) {
+      resetsOnClose = wanted;
+      channel.config().setOption(ChannelOption.SO_LINGER, wanted ? 0 : -1);
+    }
+  }
+
+  /** A reset goes round the TLS handler, which would first announce an orderly end. */
+  ChannelFuture close() {
+    ChannelHandlerContext first = channel.pipeline().firstContext();
+    return resetsOnClose && first != null ? first.close() : channel.close();
   }
 
   /** Waiting for the socket to take the answer bounds what a client that never reads can queue. */

@@ -6,6 +6,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelFuture;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpVersion;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -13,6 +14,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /** One request, and the means to answer it once. */
 public final class Exchange {
@@ -45,6 +47,12 @@ public final class Exchange {
 
   public List<String> headers(String name) {
     return head.headers().getAll(name);
+  }
+
+  /** Whether it bears a proxy's marks. The only one that nginx leaves by default is HTTP/1.0. */
+  public boolean isProxied() {
+    return head.protocolVersion().equals(HttpVersion.HTTP_1_0)
+        || Stream.of("Via", "Forwarded", "X-Forwarded-For").anyMatch(head.headers()::contains);
   }
 
   /** Valid on the event loop, until the exchange is answered. */

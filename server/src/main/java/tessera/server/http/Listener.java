@@ -89,6 +89,12 @@ public final class Listener implements AutoCloseable {
   /** Closes the socket and every connection. The loops go on, so that work in hand can end. */
   public void disconnect() {
     if (!loops.isShuttingDown()) {
+      for (Channel channel : channels) {
+        Connection connection = channel.pipeline().get(Connection.class);
+        if (connection != null) {
+          var _ = connection.close();
+        }
+      }
       var _ = channels.close().awaitUninterruptibly();
     }
   }

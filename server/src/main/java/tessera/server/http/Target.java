@@ -9,14 +9,30 @@ import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
-/** What a request line asks for, still percent-encoded, with one character for each byte. */
-public record Target(String path, String query) {
+/**
+ * What a request line asks for, still percent-encoded, with one character for each byte.
+ *
+ * @param host given only by a target that is a whole URL
+ */
+public record Target(@Nullable String host, String path, String query) {
+  private static final Pattern URL = Pattern.compile("(?is)https?://([^/]+)(/.*)?");
+
   static Target of(String uri) {
     int mark = uri.indexOf('?');
-    return mark < 0
-        ? new Target(uri, "")
-        : new Target(uri.substring(0, mark), uri.substring(mark + 1));
+    String path = mark < 0 ? uri : uri.substring(0, mark);
+    String query = mark < 0 ? "" : uri.substring(mark + 1);
+    if (!path.startsWith("/")) {
+      Matcher url = URL.matcher(path);
+      if (url.matches()) {
+        return new Target(url.group(1), Objects.requireNonNullElse(url.group(2), "/"), query);
+      }
+    }
+    return new Target(null, path, query);
   }
 
   /** The rest of the path, decoded. In a path, a plus sign stands for itself. */

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static tessera.index.Refusal.Code.NOT_FOUND;
 
 import java.util.List;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 import tessera.cluster.ReadTerms;
 import tessera.cluster.Service;
@@ -24,11 +25,12 @@ public final class Gets {
     this.service = service;
   }
 
-  public void get(Exchange exchange, String id) {
+  public void get(Exchange exchange, BiFunction<Exchange, Arguments, String> takeId) {
     if (exchange.shed()) {
       return;
     }
     Arguments arguments = Arguments.of(exchange);
+    String id = takeId.apply(exchange, arguments);
     ReadTerms terms = Terms.take(arguments, null, /* newest= */ false);
     List<String> fields = arguments.takeTexts("fields");
     arguments.refuseRest();
