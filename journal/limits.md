@@ -57,6 +57,32 @@ its size, and the second were all refused with a message that names the limit: i
 puts and by patches, and a 64 MiB answer). The 65th export and the 4,097th connection got 429 in 10 ms or less, and a stalled body was closed after 30 s. Neither node logged a
 warning. The longer timeouts and the shared budgets were not tried again.
 
+## Limits against each other
+
+Each limit had been tried alone, and two of them disagreed. A batch could change 128 MiB of listings, a frame held 257 MiB, and twice the size
+looked like ample margin. But a searched keyword is kept three times: stored, as a whole term, and word by word. 104 listings of 1 MB of such
+brands, patched by a request of 5 KB, made a record of 306 MiB. The primary synced it, could not frame it, and so could commit nothing more. After a restart its
+log was the longest, and was adopted again. With plain tags the same batch makes 199 MiB and passes, which is how the first attempt to reproduce it failed.
+
+| option | verdict |
+| --- | --- |
+| Lower the limit on changed listings to a worst ratio | Nobody knows the worst ratio. It doubles while a field is added, and changes with each segment format. Honest batches would be refused. |
+| Split a record over frames | Any record could be shipped, but every replica must hold it whole on its heap, and the first release could not read the pieces. |
+| Measure the finished record | Exact for every kind of record and every future format. The refusal comes after the work: 3.0 s for that batch. **Chosen.** |
+
+Several batches share a record, so one that is too large is built again a batch at a time, and only the guilty batch is refused. A merge's record
+carries the changes made while it ran, and had no bound either. Such a merge is given up, and the next has those changes in its file.
+
+A directory that already holds such a record could be cured by a larger frame. That would send 306 MiB or more to replicas whose heaps nobody chose for it.
+Recovery drops it instead, with all after it. That is safe because a commit needs a standby's copy, and no standby could ever receive it. Records just under the old
+frame may or may not have been sent, so they are kept, and the frame grew by 2 MiB to be sure of carrying them. A two-node cluster that the first release had
+left unable to start served again at its first start, with the last acknowledged seq.
+
+`SizeLimits` now holds the fixed limits of a write's way, and `HeapBudget` all that follow the heap. `LimitsAgreeTest` encodes the largest messages and compares.
+
+Still open: a record is written and applied on the loop. One of 306 MiB kept a primary silent for over 1.5 s in both tries with three nodes on a busy machine, and it was
+replaced. One of 235 MiB, in a cluster of two, was committed in 3.1 s.
+
 ## Fuzzing
 
 Resealing each format's checksums in the harness would have copied every layout, and gone stale with each change. A Jazzer hook makes

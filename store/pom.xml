@@ -24,6 +24,13 @@
   <build>
     <plugins>
       <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <!-- With less, LargeRecordTest would meet the limit on indexing memory first. -->
+          <argLine>${test.jvm} -Xmx4g</argLine>
+        </configuration>
+      </plugin>
+      <plugin>
         <artifactId>maven-enforcer-plugin</artifactId>
         <configuration>
           <rules>

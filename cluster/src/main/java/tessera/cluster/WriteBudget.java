@@ -2,15 +2,13 @@ package tessera.cluster;
 
 import java.util.concurrent.atomic.AtomicLong;
 import tessera.index.Refusal.Code;
-import tessera.index.listing.Operations;
+import tessera.store.SizeLimits;
 import tessera.store.write.WriteOutcome;
 
 /** Bounds the memory of batches that are under way. Thread-safe. */
 final class WriteBudget {
   static final WriteOutcome SPENT =
       new WriteOutcome.Refused(Code.OVERLOADED, "too many writes are under way");
-
-  private static final long LIMIT_BYTES = 2L * Operations.MAX_BATCH_BYTES;
 
   /** What even the smallest batch costs to keep track of. */
   private static final long OVERHEAD_BYTES = 1024;
@@ -22,7 +20,7 @@ final class WriteBudget {
   }
 
   boolean tryTake(byte[] body) {
-    if (takenBytes.addAndGet(costBytes(body)) > LIMIT_BYTES) {
+    if (takenBytes.addAndGet(costBytes(body)) > SizeLimits.UNANSWERED_BATCH_BYTES) {
       giveBack(body);
       return false;
     }

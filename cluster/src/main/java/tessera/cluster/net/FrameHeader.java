@@ -5,6 +5,7 @@ import io.netty.handler.codec.CorruptedFrameException;
 import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;
 import tessera.store.Formats;
+import tessera.store.SizeLimits;
 
 /**
  * What precedes each body: four big-endian 32-bit words.
@@ -18,14 +19,13 @@ import tessera.store.Formats;
  */
 record FrameHeader(int bodyBytes, int bodyChecksum) {
   static final int BYTES = 16;
-  static final int MAX_BODY_BYTES = 257 << 20;
 
   private static final int MAGIC = 'T' << 16 | 'S' << 8 | 'W';
   private static final int VERSION = Formats.WIRE;
   private static final int CHECKED_BYTES = 12;
 
   FrameHeader {
-    if (bodyBytes < 0 || bodyBytes > MAX_BODY_BYTES) {
+    if (bodyBytes < 0 || bodyBytes > SizeLimits.FRAME_BYTES) {
       throw new CorruptedFrameException(
           "a frame of " + Integer.toUnsignedString(bodyBytes) + " bytes is past the limit");
     }

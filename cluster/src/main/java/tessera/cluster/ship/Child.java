@@ -14,6 +14,7 @@ import tessera.cluster.env.Message.Follow;
 import tessera.cluster.env.Message.Report;
 import tessera.cluster.env.Self;
 import tessera.cluster.group.Member;
+import tessera.store.SizeLimits;
 import tessera.store.Store;
 import tessera.store.log.LogId;
 import tessera.store.log.Position;
@@ -25,8 +26,6 @@ public final class Child {
    * more.
    */
   private static final long WINDOW_BYTES = 8 << 20;
-
-  private static final long MESSAGE_BYTES = 1 << 20;
 
   private record InFlight(Position upTo, long bytes) {}
 
@@ -172,7 +171,7 @@ public final class Child {
     Position after = sent;
     List<byte[]> records = new ArrayList<>();
     long bytes = 0;
-    while (limit.isAfter(sent) && bytes < MESSAGE_BYTES && inFlightBytes < WINDOW_BYTES) {
+    while (limit.isAfter(sent) && bytes < SizeLimits.APPEND_BYTES && inFlightBytes < WINDOW_BYTES) {
       records.add(self.store().read(sent.next()).bytes());
       sent = sent.next();
       bytes += records.getLast().length;

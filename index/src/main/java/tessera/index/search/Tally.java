@@ -7,6 +7,7 @@ import java.util.TreeSet;
 import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefHash;
+import tessera.index.HeapBudget;
 import tessera.index.Json;
 import tessera.index.schema.Field;
 
@@ -14,10 +15,8 @@ import tessera.index.schema.Field;
  * How often each value of one field occurs, by its bytes, since ordinals differ between segments.
  */
 final class Tally {
-  // Several searches count at once, so a heap under 2 GiB allows each of them less.
-  private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
-  private static final long MAX_VALUES = Math.min(2_000_000, HEAP_BYTES / 1024);
-  private static final long MAX_BYTES = Math.min(64 << 20, HEAP_BYTES / 32);
+  private static final long MAX_VALUES = HeapBudget.OF_THIS_JVM.facetValues();
+  private static final long MAX_BYTES = HeapBudget.OF_THIS_JVM.facetBytes();
 
   /** Sorts the commonest first, and ties by their bytes. */
   record Entry(BytesRef value, long count) implements Comparable<Entry> {

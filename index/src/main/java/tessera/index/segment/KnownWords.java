@@ -8,6 +8,7 @@ import java.util.concurrent.locks.ReentrantLock;
 import java.util.stream.IntStream;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
+import tessera.index.HeapBudget;
 
 /**
  * A Bloom filter of the words of many segments, and of their starts, so that a guess at a word is
@@ -19,7 +20,7 @@ import org.apache.lucene.util.BytesRefBuilder;
  */
 public final class KnownWords {
   private static final int FIRST_LONGS = 1 << 10;
-  private static final long MAX_LONGS = Runtime.getRuntime().maxMemory() / 32 / Long.BYTES;
+  private static final long MAX_LONGS = HeapBudget.OF_THIS_JVM.knownWordsBytes() / Long.BYTES;
   private static final int GROWTH = 4;
   private static final int BITS_PER_KEY = 4;
 

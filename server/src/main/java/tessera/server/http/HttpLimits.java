@@ -1,7 +1,7 @@
 package tessera.server.http;
 
 import java.time.Duration;
-import tessera.index.listing.Operations;
+import tessera.index.HeapBudget;
 
 /**
  * What clients may hold of a server, and for how long.
@@ -13,16 +13,10 @@ import tessera.index.listing.Operations;
  */
 public record HttpLimits(
     int connections, int bodyBytes, Duration idle, Duration stall, Duration streamStall) {
-  /** Twice what a connection can hold of the heap outside the budgets. */
-  private static final long HEAP_BYTES_PER_CONNECTION = 128 << 10;
-
-  /** The largest answer of a search, and the listing that takes it past that. */
-  private static final int LARGEST_ANSWER_BYTES = 68 << 20;
-
   public static final HttpLimits DEFAULT =
       new HttpLimits(
-          Math.clamp(Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_CONNECTION, 1000, 10_000),
-          Math.clamp(Runtime.getRuntime().maxMemory() / 8, Operations.MAX_BATCH_BYTES, 1 << 30),
+          HeapBudget.OF_THIS_JVM.connections(),
+          HeapBudget.OF_THIS_JVM.bodyBytes(),
           // Longer than most clients keep an idle connection, so that they are the ones to close
           // it.
           Duration.ofSeconds(120),
@@ -36,6 +30,6 @@ public record HttpLimits(
 
   /** The memory of all large answers being made, and of all answers that wait for their clients. */
   int answerBytes() {
-    return Math.max(bodyBytes, LARGEST_ANSWER_BYTES);
+    return Math.max(bodyBytes, HeapBudget.LARGEST_ANSWER_BYTES);
   }
 }

@@ -1,6 +1,7 @@
 package tessera.server.read;
 
 import java.time.Duration;
+import tessera.index.HeapBudget;
 
 /**
  * How much of a node reads may take.
@@ -17,11 +18,9 @@ public record ReadLimits(
   public static final ReadLimits DEFAULT =
       new ReadLimits(Duration.ofMillis(2), Duration.ofSeconds(10), threadsThatFit(), 256, 64);
 
-  /** As many as may run, but one for each GiB of heap: a facet of many values takes 150 MiB. */
+  /** As many as may run, and as fit in the heap. */
   private static int threadsThatFit() {
-    Runtime jvm = Runtime.getRuntime();
-    return (int)
-        Math.max(
-            2, Math.min(HeavyShare.mostThreads(jvm.availableProcessors()), jvm.maxMemory() >> 30));
+    int mayRun = HeavyShare.mostThreads(Runtime.getRuntime().availableProcessors());
+    return Math.clamp(mayRun, 2, HeapBudget.OF_THIS_JVM.searchThreads());
   }
 }

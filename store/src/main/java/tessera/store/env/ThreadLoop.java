@@ -21,6 +21,7 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tessera.index.HeapBudget;
 
 /**
  * A {@link Loop} of real threads and clocks. Its queues take all that they are given: whoever
@@ -71,8 +72,7 @@ public final class ThreadLoop implements Loop, AutoCloseable {
     int cores = Runtime.getRuntime().availableProcessors();
     return switch (lane) {
       case SYNC, COPY, UPKEEP -> 4;
-      // Analysing one listing can take 80 MiB.
-      case PARSE -> Math.max(2, Math.min(cores, (int) (Runtime.getRuntime().maxMemory() >> 28)));
+      case PARSE -> Math.max(2, Math.min(cores, HeapBudget.OF_THIS_JVM.parserThreads()));
       case FLUSH -> Math.max(2, cores);
       case MERGE -> 16;
     };
@@ -123,7 +123,7 @@ public final class ThreadLoop implements Loop, AutoCloseable {
   /** Half of what the heap leaves of the machine's memory, or the container's. */
   public static long usualIndexMemoryBytes() {
     var system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
-    return Math.max(0, system.getTotalMemorySize() - Runtime.getRuntime().maxMemory()) / 2;
+    return Math.max(0, system.getTotalMemorySize() - HeapBudget.OF_THIS_JVM.heapBytes()) / 2;
   }
 
   @Override

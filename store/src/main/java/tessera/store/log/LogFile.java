@@ -8,6 +8,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import tessera.index.segment.CorruptDataException;
+import tessera.store.SizeLimits;
 import tessera.store.env.DiskFullException;
 import tessera.store.file.DataFile;
 import tessera.store.file.Directory;
@@ -165,6 +166,11 @@ final class LogFile {
     } catch (CorruptDataException tornOrDamaged) {
       return Optional.empty();
     }
+  }
+
+  /** During recovery: whether the next record is too large ever to have been sent to a standby. */
+  boolean nextIsUnshippable() {
+    return frameLength(endOffset) > SizeLimits.FIRST_RELEASE_FRAME_BYTES;
   }
 
   /** During recovery: passes over a record that nothing needs, if it is framed. */

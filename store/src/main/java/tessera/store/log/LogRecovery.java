@@ -6,6 +6,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import tessera.index.segment.CorruptDataException;
 import tessera.store.file.DataFile;
 import tessera.store.file.Host;
@@ -13,6 +15,8 @@ import tessera.store.part.Piece;
 
 /** Finds the log that a disk holds: the longest chain of sound records after the checkpoint. */
 public final class LogRecovery {
+  private static final Logger LOG = LoggerFactory.getLogger(LogRecovery.class);
+
   private final Host host;
   private final long diskId;
   private final Map<String, DataFile> filesByName = new LinkedHashMap<>();
@@ -72,6 +76,14 @@ public final class LogRecovery {
       if (file.first() == reached) {
         scan(file, limit, log);
         reached = file.end();
+        if (reached < limit && file.nextIsUnshippable()) {
+          // A commit needs a standby's copy, so neither it nor any later record was acknowledged.
+          LOG.warn(
+              "Dropping the log from record {}: it is too large to send, so was never committed",
+              reached);
+          synced = reached - 1;
+          break;
+        }
       }
     }
     if (reached <= synced) {
@@ -108,7 +120,7 @@ public final class LogRecovery {
         return;
       }
     }
-    while (file.end() < limit) {
+    while (file.end() < limit && !file.nextIsUnshippable()) {
       Optional<LogRecord> next = file.peek();
       if (next.isEmpty()) {
         return;

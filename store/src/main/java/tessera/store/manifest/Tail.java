@@ -3,18 +3,19 @@ package tessera.store.manifest;
 import java.util.List;
 import tessera.index.segment.CorruptDataException;
 import tessera.store.Config;
+import tessera.store.SizeLimits;
 import tessera.store.env.DiskFullException;
 import tessera.store.file.Host;
 import tessera.store.log.Edit;
 import tessera.store.log.Epoch;
 import tessera.store.log.LogRecord;
 import tessera.store.log.Position;
+import tessera.store.log.RecordTooLargeException;
 import tessera.store.part.PartId;
 
 /** The end of the log at which one epoch's primary writes. Each record is staged as it is added. */
 public final class Tail {
   private static final long MAX_UNCOMMITTED_RECORDS = 256;
-  private static final long MAX_UNCOMMITTED_BYTES = 256 << 20;
 
   private final Host host;
   private final Ledger ledger;
@@ -67,7 +68,10 @@ public final class Tail {
     return new PartId(kind, epoch, ++partsMade);
   }
 
-  /** Appends an edit with the bytes of its inline parts, or throws {@link DiskFullException}. */
+  /**
+   * Appends an edit with the bytes of its inline parts, or throws {@link DiskFullException} or
+   * {@link RecordTooLargeException}.
+   */
   public void append(Edit edit, List<byte[]> parts) {
     write(edit, parts);
     if (!announcing) {
@@ -88,7 +92,8 @@ public final class Tail {
   /** Whether the standbys are so far behind that no more batches should be logged. */
   public boolean isFull() {
     long records = staged().position().value() - committed().position().value();
-    return records >= MAX_UNCOMMITTED_RECORDS || ledger.stagedBytes() >= MAX_UNCOMMITTED_BYTES;
+    return records >= MAX_UNCOMMITTED_RECORDS
+        || ledger.stagedBytes() >= SizeLimits.UNCOMMITTED_BYTES;
   }
 
   /** Rolls back what was staged. The records stay in the log, for the next epoch to judge. */
@@ -98,7 +103,12 @@ public final class Tail {
   }
 
   private void write(Edit edit, List<byte[]> parts) {
-    ledger.append(LogRecord.of(ledger.log().last(), epoch, committed().position(), edit, parts));
+    // The parts are measured first, so that those which cannot fit are not copied.
+    RecordTooLargeException.check(parts.stream().mapToLong(part -> part.length).sum());
+    LogRecord record =
+        LogRecord.of(ledger.log().last(), epoch, committed().position(), edit, parts);
+    RecordTooLargeException.check(record.bytes().length);
+    ledger.append(record);
     try {
       ledger.stage();
     } catch (CorruptDataException damage) {

@@ -20,6 +20,7 @@ import tessera.store.env.DiskFullException;
 import tessera.store.file.Host;
 import tessera.store.file.Room.Reservation;
 import tessera.store.keys.KeyRun;
+import tessera.store.log.RecordTooLargeException;
 import tessera.store.manifest.Manifest;
 import tessera.store.manifest.Tail;
 import tessera.store.merge.Merge.Stage;
@@ -134,6 +135,9 @@ public final class Merges {
         end(merge);
       } catch (DiskFullException full) {
         // It stays ready, for the next call.
+      } catch (RecordTooLargeException tooManyChanges) {
+        // The next merge of these inputs has those changes in its output, not in its record.
+        end(merge);
       } catch (CorruptDataException damage) {
         failed(merge, damage);
       }

@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.apache.lucene.util.BytesRefBuilder;
+import tessera.index.HeapBudget;
 import tessera.index.listing.Listing;
 import tessera.index.schema.Schema;
 import tessera.index.segment.Deletes;
@@ -24,8 +25,7 @@ import tessera.store.part.StoredSegment;
  * anew, in runs that are spilled to a scratch file, so the heap holds only one run.
  */
 final class Reindexing {
-  /** The heap that building one run may take: some 8 MiB of prose at most. */
-  private static final long RUN_BYTES = Math.min(128 << 20, Runtime.getRuntime().maxMemory() / 32);
+  private static final long RUN_BYTES = HeapBudget.OF_THIS_JVM.reindexingRunBytes();
 
   private final Schema from;
   private final Schema to;

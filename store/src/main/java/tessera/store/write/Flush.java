@@ -13,6 +13,7 @@ import java.util.concurrent.Callable;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import tessera.index.HeapBudget;
 import tessera.index.Refusal;
 import tessera.index.listing.Operation;
 import tessera.store.keys.KeyRuns;
@@ -30,7 +31,7 @@ import tessera.store.write.ListingChanges.InBase;
  */
 final class Flush {
   /** Short patches can rewrite long listings, so a body's size does not bound its record's. */
-  static final long MAX_BATCH_RESULT_BYTES = Math.min(128 << 20, FlushMemory.LISTING_BYTES);
+  static final long MAX_BATCH_RESULT_BYTES = HeapBudget.OF_THIS_JVM.changedListingBytes();
 
   /** No further batch joins a flush that has this much to index. */
   private static final long FULL_BYTES = 16 << 20;

@@ -4,6 +4,7 @@ import static tessera.index.Refusal.Code.TOO_LARGE;
 
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import tessera.index.HeapBudget;
 import tessera.index.listing.Listing;
 import tessera.index.schema.Schema;
 import tessera.index.segment.Document;
@@ -13,10 +14,7 @@ import tessera.index.segment.Document;
  * index, and a run of characters that each fold into several words takes 300 times.
  */
 final class FlushMemory {
-  private static final long BATCH_BYTES = Runtime.getRuntime().maxMemory() / 3;
-
-  /** The most bytes of listings that could fit, if none had a word in it. */
-  static final long LISTING_BYTES = BATCH_BYTES / Document.BUILD_COPIES;
+  private static final long BATCH_BYTES = HeapBudget.OF_THIS_JVM.indexingBytes();
 
   private static final int WORST_GROWTH = 300;
 

@@ -1,5 +1,6 @@
 package tessera.store.write;
 
+import static tessera.index.Refusal.Code.TOO_LARGE;
 import static tessera.index.Refusal.Code.UNAVAILABLE;
 
 import java.time.Duration;
@@ -14,17 +15,19 @@ import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import tessera.index.Refusal;
+import tessera.store.SizeLimits;
 import tessera.store.env.DiskFullException;
 import tessera.store.env.Loop.Lane;
 import tessera.store.file.DataFile;
 import tessera.store.file.Host;
 import tessera.store.keys.Receipt;
+import tessera.store.log.RecordTooLargeException;
 import tessera.store.manifest.Tail;
 
 /** Group commit: queues requests, and runs one {@link Flush} at a time on the staged manifest. */
 final class Flusher {
   private static final int MAX_QUEUED_LINES = 100_000;
-  private static final long MAX_QUEUED_BYTES = 64 << 20;
+  private static final long MAX_QUEUED_BYTES = SizeLimits.UNANSWERED_BATCH_BYTES;
 
   /** No further batch joins a flush of this many lines. */
   private static final int FULL_LINES = 16_384;
@@ -45,6 +48,9 @@ final class Flusher {
   private long sweptMillis = VersionTable.NOT_DELETED;
 
   private boolean lastWasAlone = true;
+
+  /** So many requests at the head of the queue get a flush each: together they were too large. */
+  private int flushedAlone;
 
   /** {@code onGap} runs when a flush has ended, and when the next has come due. */
   Flusher(Host host, Tail tail, Answers answers, LongSupplier servedMillis, Runnable onGap) {
@@ -123,6 +129,10 @@ final class Flusher {
       count(request, -1);
       taken.add(request);
       lines += request.batch().lines.size();
+      if (flushedAlone > 0) {
+        flushedAlone--;
+        break;
+      }
     }
     lastWasAlone = taken.size() == 1;
     return taken;
@@ -153,17 +163,21 @@ final class Flusher {
     }
 
     private void build() {
-      while (requests.size() > flush.verdicts().size()) {
-        Request untaken = requests.removeLast();
-        queue.addFirst(untaken);
-        count(untaken, 1);
-      }
+      requeueAfter(flush.verdicts().size());
       if (!flush.hasCommit()) {
         answer();
         return;
       }
       long millis = servedMillis.getAsLong();
       steps(files, flush.builds(tail::newPartId, millis), made -> log(made, millis));
+    }
+
+    private void requeueAfter(int kept) {
+      while (requests.size() > kept) {
+        Request untaken = requests.removeLast();
+        queue.addFirst(untaken);
+        count(untaken, 1);
+      }
     }
 
     private void log(List<Flush.Made> made, long millis) {
@@ -173,9 +187,24 @@ final class Flusher {
         refuse("the primary's disk is full");
         onGap.run();
         return;
+      } catch (RecordTooLargeException tooLarge) {
+        splitOrRefuse(tooLarge);
+        return;
       }
       sweptMillis = flush.sweptMillis();
       answer();
+    }
+
+    private void splitOrRefuse(RecordTooLargeException tooLarge) {
+      if (requests.size() == 1) {
+        String detail = "this batch's index comes to " + tooLarge.getMessage() + "; split it";
+        answers.refuse(requests.getFirst(), TOO_LARGE, detail);
+      } else {
+        flushedAlone = requests.size();
+        requeueAfter(0);
+      }
+      running = null;
+      onGap.run();
     }
 
     private void answer() {
