@@ -27,7 +27,7 @@ claimant wait for that node with that disk id, and the protocol needed no new ca
 
 A later token must get `write_lost`. A node judges that by epoch, and treats a token of a *newer* epoch as merely not reached yet. The
 backup's epoch plus one would therefore leave tokens from after a later failover at `too_stale` for ever, and two restores of one backup
-would accept each other's tokens. The backup cannot know how far the old cluster went, so the new epoch is the time in seconds. The forced
+would accept each other's tokens. The backup cannot know how far the old cluster went, so the new epoch is [the time](seqs-after-a-loss.md). The forced
 `EPOCH` record is written during the restore and not by the first primary, so that this log also beats any old disk that turns up.
 
 ## What was seen

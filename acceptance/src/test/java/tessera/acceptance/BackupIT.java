@@ -163,6 +163,52 @@ class BackupIT {
     }
   }
 
+  @Test
+  void aRestoreOfAnEarlierBackupReusesNoSeqOfAnEarlierRestore() throws Exception {
+    Path shelf = directory.resolve("backups");
+    List<Long> snapshots = new ArrayList<>();
+    try (Testbed bed = new Testbed(directory.resolve("old"), 1, Testbed.limits(5, 300, 0))) {
+      for (int i = 0; i < 2; i++) {
+        snapshots.add(bed.commit("{\"put\":{\"id\":\"x\"}}").seq());
+        takeAgain(bed.cluster.node(bed.primary()).address().http(), shelf);
+      }
+    }
+
+    List<JsonNode> earlier = List.of();
+    for (long snapshot : snapshots.reversed()) {
+      Path restored = directory.resolve("from-" + snapshot);
+      try {
+        tessera(
+            0,
+            "cluster",
+            "up",
+            "--dir",
+            restored,
+            "--replicas=1",
+            "--from",
+            shelf,
+            "--snapshot",
+            snapshot);
+        try (var client = new NodeClient(addresses(restored).getFirst())) {
+          List<JsonNode> written = new ArrayList<>();
+          for (int i = 0; i < 5; i++) {
+            written.add(client.write("{\"put\":{\"id\":\"x\"}}").json());
+          }
+          for (JsonNode lost : earlier) {
+            assertThat(client.get("x", Map.of("at", lost.path("seq").asLong())).code())
+                .isEqualTo("write_lost");
+            assertThat(client.get("x", Map.of("token", lost.path("token").asString())).code())
+                .isEqualTo("write_lost");
+          }
+          assertThat(written.getLast().path("seq").asLong()).isLessThan(1L << 53);
+          earlier = written;
+        }
+      } finally {
+        tessera(0, "cluster", "down", "--dir", restored);
+      }
+    }
+  }
+
   private static List<String> addresses(Path cluster) throws IOException {
     JsonNode file = Json.parse(Files.readAllBytes(cluster.resolve("cluster.json")));
     return file.path("nodes").findValuesAsString("http");

@@ -27,6 +27,7 @@ import tessera.cluster.replica.Mender;
 import tessera.index.Refusal.Code;
 import tessera.store.Config;
 import tessera.store.log.Epoch;
+import tessera.store.log.Jump;
 
 /**
  * What an operator asks of a node: how things stand, a handover, or a recovery by force. On the
@@ -156,6 +157,14 @@ final class Operator {
     if (workingPrimary(opinions).isPresent()
         || new Evidence(self.roster(), Opinion.witnesses(opinions)).suffices()) {
       return Optional.of("the cluster is not waiting for any node, so nothing need be given up");
+    }
+    for (Map.Entry<Member, Opinion> entry : opinions.entrySet()) {
+      if (entry.getValue().reads().newest().log() < Jump.BY_EPOCH.logFormat()) {
+        return Optional.of(
+            "upgrade "
+                + entry.getKey().name()
+                + " first, or stop it: its release cannot replay this recovery");
+      }
     }
     Map.Entry<Member, Opinion> best =
         Collections.max(

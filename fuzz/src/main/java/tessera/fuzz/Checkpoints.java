@@ -22,6 +22,7 @@ import tessera.store.file.Extent;
 import tessera.store.keys.KeyRun;
 import tessera.store.log.Edit;
 import tessera.store.log.Epoch;
+import tessera.store.log.Jump;
 import tessera.store.log.LogId;
 import tessera.store.log.Position;
 import tessera.store.manifest.CheckpointCodec;
@@ -69,7 +70,7 @@ final class Checkpoints implements Target, CheckpointCodec.Locator {
               100,
               10,
               new Edit.Reclaim(new Position(2), 1),
-              new History(List.of(new History.Term(id, 0, false))),
+              new History(List.of(new History.Term(id, 0, Jump.NONE))),
               new Manifest.Settings(
                   new Config(Shop.SCHEMA.toJson(), Limits.DEFAULT),
                   Shop.SCHEMA,

@@ -9,6 +9,7 @@ import tessera.store.Limits;
 import tessera.store.file.UnknownFormatException;
 import tessera.store.log.Edit;
 import tessera.store.log.Epoch;
+import tessera.store.log.Jump;
 import tessera.store.log.LogId;
 import tessera.store.log.LogRecord;
 import tessera.store.log.Position;
@@ -39,7 +40,7 @@ final class LogRecords implements Target {
         record(new Edit.Merge(List.of(SEGMENT), Optional.of(merged), new int[] {4}, patches)),
         record(new Edit.Reclaim(new Position(8), 3)),
         record(new Edit.Configure(new Config("{\"é\": 1}", Limits.DEFAULT))),
-        record(new Edit.Lead(true)),
+        record(new Edit.Lead(Jump.BY_EPOCH)),
         record(new Edit.Group(inline)));
   }
 

@@ -16,13 +16,15 @@ import tessera.index.text.Analysis;
  */
 public record Formats(int wire, int log, int segment, int analysis) {
   public static final int WIRE = 1;
-  public static final int LOG = 1;
+  public static final int FIRST_LOG = 1;
+  public static final int LOG = 2;
 
   /** The versions that a release reads and can write. */
   public record Range(Formats oldest, Formats newest) {
-    private static final Formats ONLY = new Formats(WIRE, LOG, Segment.FORMAT, Analysis.VERSION);
-
-    public static final Range THIS_RELEASE = new Range(ONLY, ONLY);
+    public static final Range THIS_RELEASE =
+        new Range(
+            new Formats(WIRE, FIRST_LOG, Segment.FORMAT, Analysis.VERSION),
+            new Formats(WIRE, LOG, Segment.FORMAT, Analysis.VERSION));
 
     /** Why a node of this release cannot work with these formats, if it cannot. */
     public Optional<String> objectionTo(Formats used) {

@@ -249,7 +249,8 @@ public final class Store implements AutoCloseable {
    * Begins to write in the promised epoch: appends {@code EPOCH}, and {@code CONFIG} if the log has
    * none. Until the writer is closed, nothing else may append or truncate.
    *
-   * @param forced whether committed writes may have been given up, so that seq must jump
+   * @param forced whether committed writes may have been given up, so that seq must jump. The epoch
+   *     must then be one that {@link tessera.store.log.Jump} chose.
    * @param onAppend runs after the writer has appended any further records
    */
   public Writer lead(Config initial, boolean forced, Runnable onAppend) {

@@ -181,7 +181,7 @@ class RecoveryTest {
     String log = rig.files("log").getLast();
     int offset = offsetOf(record, log);
     int checked = record.length - 2 * Integer.BYTES;
-    record[0]++;
+    record[0] = Formats.LOG + 1;
     Layouts.wrap(record).putInt(checked, Checksums.of(record, checked));
     try (RandomAccessFile file = new RandomAccessFile(rig.path.resolve(log).toFile(), "rw")) {
       file.seek(offset);

@@ -173,7 +173,7 @@ class SnapshotsTest {
     rig.writer.close();
     Token after = rig.lead(Limits.DEFAULT, true).save(put("b", 1));
 
-    assertThat(after.seq()).isEqualTo((1L << 40) + 2);
+    assertThat(after.seq()).isEqualTo(after.epoch().value() * 1000 + 1);
     assertThat(List.of(kept, after)).allMatch(snapshots::reached);
     assertRefused(WRITE_LOST, () -> snapshots.reached(lost));
     assertRefused(WRITE_LOST, () -> snapshots.at(2));

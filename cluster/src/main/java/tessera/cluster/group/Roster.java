@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import tessera.store.log.Epoch;
+import tessera.store.log.Jump;
 
 /**
  * Who leads the cluster: the part of the coordinator's record that changes.
@@ -31,9 +32,12 @@ public record Roster(
     return new Roster(epoch.next(), revision + 1, node, group, forcedIn);
   }
 
-  /** The same roster, saying that its epoch began without evidence. */
-  public Roster forced() {
-    return new Roster(epoch, revision, claimant, group, epoch);
+  /**
+   * A claim that goes on without evidence. Its epoch is far on, since the new seq follows from it.
+   */
+  public Roster forcedBy(Member node, long wallMillis) {
+    Epoch forced = Jump.forcedAfter(epoch, wallMillis);
+    return new Roster(forced, revision + 1, node, group, forced);
   }
 
   public Roster with(Group next) {

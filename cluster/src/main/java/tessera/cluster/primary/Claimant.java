@@ -1,6 +1,7 @@
 package tessera.cluster.primary;
 
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -73,8 +74,11 @@ public final class Claimant implements Post {
     this.self = parts.self();
     this.forced = forced;
     this.repeat = new Pace(self, Duration.ofMillis(100));
-    Roster next = record.record().roster().claimedBy(self.member());
-    this.claim = forced ? next.forced() : next;
+    Roster roster = record.record().roster();
+    this.claim =
+        forced
+            ? roster.forcedBy(self.member(), self.loop().wallMillis())
+            : roster.claimedBy(self.member());
     this.movedAt = self.now();
     LOG.info("Claiming epoch {}{}", claim.epoch(), forced ? " by force" : "");
     parts
@@ -236,7 +240,7 @@ public final class Claimant implements Post {
   }
 
   private void chooseLog(Versioned record) {
-    Member holder = byBestLog().getFirst();
+    Member holder = holderOfBestLog();
     LogId end = Objects.requireNonNull(answers.get(holder)).last();
     if (end.compareTo(self.store().last()) <= 0) {
       lead(record);
@@ -271,6 +275,17 @@ public final class Claimant implements Post {
               end,
               new Subscription(self, adopting.holder(), true, parts.host()::committed));
     }
+  }
+
+  /** Equal holders take turns by epoch, so that one which cannot send stalls only one claim. */
+  private Member holderOfBestLog() {
+    LogEnd best = answers.get(byBestLog().getFirst());
+    List<Member> holders =
+        answers.keySet().stream()
+            .filter(node -> Objects.equals(answers.get(node), best))
+            .sorted(Comparator.comparing(Member::name))
+            .toList();
+    return holders.get(Math.floorMod(claim.epoch().value(), holders.size()));
   }
 
   private List<Member> byBestLog() {

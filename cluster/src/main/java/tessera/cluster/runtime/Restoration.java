@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import tessera.cluster.group.ClusterRecord;
@@ -17,6 +16,7 @@ import tessera.store.Tuning;
 import tessera.store.env.FileDisk;
 import tessera.store.env.ThreadLoop;
 import tessera.store.log.Epoch;
+import tessera.store.log.Jump;
 
 /**
  * Turns a directory of an image's files into the first node of a cluster. Its log opens a forced
@@ -73,9 +73,7 @@ public final class Restoration {
     store.join(clusterId);
     store.install(image);
     Config config = store.config().orElseThrow();
-    // The old cluster may have gone through any number of epochs, and restores, since the image.
-    Epoch epoch =
-        new Epoch(Math.max(image.at().epoch().next().value(), Instant.now().getEpochSecond()));
+    Epoch epoch = Jump.restoredAfter(image.at().epoch(), loop.wallMillis());
     store.promise(epoch);
     store.lead(config, /* forced= */ true, () -> {}).close();
     store.syncNow();

@@ -28,6 +28,7 @@ final class OneHistory implements Invariant {
 
   private final Cluster cluster;
   private final List<Entry> entries = new ArrayList<>();
+  private final List<Entry> everCommitted = new ArrayList<>();
   private final Map<LogId, Integer> checksums = new HashMap<>();
   private final Map<Machine, LogId> checked = new HashMap<>();
 
@@ -87,10 +88,9 @@ final class OneHistory implements Invariant {
     if (roster.claimant() == null && roster.forcedIn().isAfter(forcedIn)) {
       forcedIn = roster.forcedIn();
       Store kept = cluster.primary().store();
-      entries.removeIf(
-          entry ->
-              entry.id().position().isAfter(kept.last().position())
-                  || !kept.epochAt(entry.id().position()).equals(entry.id().epoch()));
+      // The log that is kept may hold records that an earlier recovery gave up.
+      entries.clear();
+      everCommitted.stream().filter(entry -> kept.contains(entry.id())).forEach(entries::add);
       surelyKeptSeq = seqOf(seqs.floorEntry(last().position()));
       maybeKeptSeq = seqOf(seqs.ceilingEntry(last().position()));
     }
@@ -111,6 +111,7 @@ final class OneHistory implements Invariant {
               .formatted(machine, id, other.firstOn(), other.id()));
     }
     entries.add(new Entry(id, machine.name()));
+    everCommitted.add(entries.getLast());
     cluster.world().note(() -> "commits " + id + " as the first to do so");
   }
 

@@ -2,6 +2,7 @@ package tessera.sim.world;
 
 import java.lang.foreign.Arena;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.EnumSet;
@@ -18,6 +19,8 @@ import tessera.store.env.Loop;
  * goes on in between.
  */
 public final class SimulatedLoop implements Loop {
+  private static final Instant WALL_CLOCK_START = Instant.parse("2030-01-01T00:00:00Z");
+
   private static final long TASK_NANOS = 10_000;
   private static final List<Long> INDEX_MEMORY_BYTES =
       List.of(0L, 32L << 10, Long.MAX_VALUE, Long.MAX_VALUE);
@@ -60,6 +63,11 @@ public final class SimulatedLoop implements Loop {
   @Override
   public long elapsedNanos() {
     return world.nanos() + elapsedOffsetNanos;
+  }
+
+  @Override
+  public long wallMillis() {
+    return WALL_CLOCK_START.plusNanos(elapsedNanos()).toEpochMilli();
   }
 
   @Override

@@ -23,7 +23,8 @@ class RolloutTest extends Scenario {
   private static final Formats OLD = Formats.Range.THIS_RELEASE.newest();
   private static final Formats NEW =
       new Formats(OLD.wire(), OLD.log(), OLD.segment() + 1, OLD.analysis());
-  private static final Formats.Range NEXT_RELEASE = new Formats.Range(OLD, NEW);
+  private static final Formats.Range NEXT_RELEASE =
+      new Formats.Range(Formats.Range.THIS_RELEASE.oldest(), NEW);
   private static final Duration LONG_ENOUGH = ofMinutes(2);
 
   @ParameterizedTest

@@ -19,6 +19,11 @@ public interface Loop {
   /** Time that advances by the larger of the monotonic and the wall clock's advance. Any thread. */
   long elapsedNanos();
 
+  /** The wall clock, in milliseconds since 1970. It may be wrong, and may go back. Any thread. */
+  default long wallMillis() {
+    return System.currentTimeMillis();
+  }
+
   /**
    * Runs a task on the loop, in the order of these calls. Any thread. A task that throws ends the
    * process.

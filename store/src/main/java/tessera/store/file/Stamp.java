@@ -29,8 +29,8 @@ public record Stamp(int magic, int version, int values) {
   }
 
   /**
-   * Gives nothing if the bytes are torn or damaged. A sound stamp of another version is no damage,
-   * and must not be repaired by starting afresh, so it throws.
+   * Gives nothing if the bytes are torn or damaged. Earlier versions are read too. A sound stamp of
+   * an unknown version is no damage, and must not be repaired by starting afresh, so it throws.
    */
   public Optional<long[]> decode(byte[] bytes) {
     ByteBuffer in = Layouts.wrap(bytes);
@@ -39,7 +39,7 @@ public record Stamp(int magic, int version, int values) {
       return Optional.empty();
     }
     int found = in.getInt();
-    if (found != version) {
+    if (found < 1 || found > version) {
       throw new UnknownFormatException("the data", found, version);
     }
     long[] numbers = new long[values];

@@ -5,6 +5,7 @@ import java.util.Optional;
 import java.util.stream.Stream;
 import tessera.index.segment.PatchSet;
 import tessera.store.Config;
+import tessera.store.Formats;
 import tessera.store.part.Part;
 import tessera.store.part.PartId;
 
@@ -13,6 +14,11 @@ public sealed interface Edit {
   /** The parts that it introduces. The inline ones follow it in the record, in this order. */
   default List<Part> parts() {
     return List.of();
+  }
+
+  /** The first version of the log that can express it, which is the one that its record has. */
+  default int logFormat() {
+    return Formats.FIRST_LOG;
   }
 
   /**
@@ -67,8 +73,13 @@ public sealed interface Edit {
 
   record Configure(Config config) implements Edit {}
 
-  /** Opens an epoch. If it is forced, committed writes may have been given up. */
-  record Lead(boolean forced) implements Edit {}
+  /** Opens an epoch. If seq jumps, committed writes may have been given up. */
+  record Lead(Jump jump) implements Edit {
+    @Override
+    public int logFormat() {
+      return jump.logFormat();
+    }
+  }
 
   record Group(byte[] group) implements Edit {}
 }

@@ -30,7 +30,7 @@ import tessera.store.part.PartId;
  *             synonyms synonymsSince
  *             maxLag pinLease maxPinAge maxPinnedBytes nodesPerDisk keepDeletes    times in ns
  *             wire log segment analysis                                versions
- * EPOCH   = 5 forced:i8
+ * EPOCH   = 5 jump:i8
  * GROUP   = 6 bytes
  *
  * part      = partId length crc32c:i32 inline:i8
@@ -59,9 +59,9 @@ public final class EditCodec {
         out.writeVLong(seq);
       }
       case Edit.Configure(Config config) -> writeConfig(out, config);
-      case Edit.Lead(boolean forced) -> {
+      case Edit.Lead(Jump jump) -> {
         out.writeByte(EPOCH);
-        out.writeByte((byte) (forced ? 1 : 0));
+        jump.write(out);
       }
       case Edit.Group(byte[] group) -> {
         out.writeByte(GROUP);
@@ -78,7 +78,7 @@ public final class EditCodec {
       case MERGE -> readMerge(in);
       case RECLAIM -> new Edit.Reclaim(new Position(in.readVLong()), in.readVLong());
       case CONFIG -> new Edit.Configure(readConfig(in));
-      case EPOCH -> new Edit.Lead(in.readByte() != 0);
+      case EPOCH -> new Edit.Lead(Jump.read(in));
       case GROUP -> new Edit.Group(Prefixed.bytes(in));
       default -> throw new IOException("unknown record type " + type);
     };

@@ -28,7 +28,6 @@ import tessera.store.part.Part;
 public final class LogRecord {
   static final int TRAILER_BYTES = 2 * Integer.BYTES;
 
-  private static final byte VERSION = Formats.LOG;
   private static final int MAGIC = 0x43525354; // "TSRC"
 
   private final byte[] bytes;
@@ -41,8 +40,8 @@ public final class LogRecord {
   private LogRecord(byte[] bytes) throws IOException {
     ByteArrayDataInput in = new ByteArrayDataInput(bytes);
     byte version = in.readByte();
-    if (version != VERSION) {
-      throw new UnknownFormatException("a log record", version, VERSION);
+    if (version < Formats.FIRST_LOG || version > Formats.LOG) {
+      throw new UnknownFormatException("a log record", version, Formats.LOG);
     }
     this.bytes = bytes;
     this.id = new LogId(new Epoch(in.readVLong()), new Position(in.readVLong()));
@@ -80,7 +79,7 @@ public final class LogRecord {
       LogId previous, Epoch epoch, Position knownCommitted, Edit edit, List<byte[]> parts) {
     try {
       ByteBuffersDataOutput head = new ByteBuffersDataOutput();
-      head.writeByte(VERSION);
+      head.writeByte((byte) edit.logFormat());
       head.writeVLong(epoch.value());
       head.writeVLong(previous.position().next().value());
       head.writeVLong(previous.epoch().value());

@@ -20,6 +20,7 @@ import tessera.index.segment.CorruptDataException;
 import tessera.index.segment.Deletes;
 import tessera.index.segment.LiveSegment;
 import tessera.index.segment.PatchSet;
+import tessera.store.Formats;
 import tessera.store.file.Checksums;
 import tessera.store.file.DataFile;
 import tessera.store.file.Extent;
@@ -29,6 +30,7 @@ import tessera.store.keys.KeyRun;
 import tessera.store.log.Edit;
 import tessera.store.log.EditCodec;
 import tessera.store.log.Epoch;
+import tessera.store.log.Jump;
 import tessera.store.log.LogId;
 import tessera.store.log.Position;
 import tessera.store.part.Part;
@@ -43,7 +45,7 @@ import tessera.store.part.StoredSegment;
  * file    = logId seq turnoverBytes servedMillis RECLAIM CONFIG GROUP? term...
  *           (placed deletes patches)... placed... footer   segments of both kinds, then runs of keys
  * logId   = epoch position
- * term    = logId seqBefore forced:i8
+ * term    = logId seqBefore jump:i8
  * placed  = part logFile:string offset                     "" and 0 for a file of its own
  * deletes = the gaps between the deleted positions, ascending
  * patches = the bytes of a {@link PatchSet}: each live listing's newest values
@@ -54,7 +56,7 @@ import tessera.store.part.StoredSegment;
  * in a log file, which makes it the same bytes on every node.
  */
 public final class CheckpointCodec {
-  private static final Stamp FOOTER = new Stamp(0x50435354, 1, 1); // "TSCP"
+  private static final Stamp FOOTER = footer(Formats.LOG);
   private static final long BLOCK_BYTES = 1 << 16;
 
   /** Finds the parts that a checkpoint names. */
@@ -98,7 +100,7 @@ public final class CheckpointCodec {
     for (KeyRun run : manifest.keyRuns()) {
       writePlaced(out, run, use);
     }
-    stream.write(FOOTER.encode(stream.written().checksum()));
+    stream.write(footer(manifest.history().logFormat()).encode(stream.written().checksum()));
     return stream.written();
   }
 
@@ -121,6 +123,10 @@ public final class CheckpointCodec {
     } catch (IOException malformed) {
       throw new UncheckedIOException(malformed);
     }
+  }
+
+  private static Stamp footer(int logFormat) {
+    return new Stamp(0x50435354, logFormat, 1); // "TSCP"
   }
 
   /** A buffer cannot pass 2 GiB, and the patches of a large index can. */
@@ -185,14 +191,14 @@ public final class CheckpointCodec {
     for (History.Term term : history.terms()) {
       writeId(out, term.start());
       out.writeVLong(term.seqBefore());
-      out.writeByte((byte) (term.forced() ? 1 : 0));
+      term.jump().write(out);
     }
   }
 
   private static History readHistory(DataInput in) throws IOException {
     List<History.Term> terms = new ArrayList<>();
     for (int left = in.readVInt(); left > 0; left--) {
-      terms.add(new History.Term(readId(in), in.readVLong(), in.readByte() != 0));
+      terms.add(new History.Term(readId(in), in.readVLong(), Jump.read(in)));
     }
     return new History(List.copyOf(terms));
   }

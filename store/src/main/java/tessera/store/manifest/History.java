@@ -3,15 +3,14 @@ package tessera.store.manifest;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
+import tessera.store.Formats;
 import tessera.store.log.Epoch;
+import tessera.store.log.Jump;
 import tessera.store.log.LogId;
 import tessera.store.log.Position;
 
 /** The epochs that a log has passed through, oldest first. */
 public record History(List<Term> terms) {
-  /** How far a forced recovery moves seq, so that no seq that it gave up is used again. */
-  public static final long FORCED_JUMP = 1L << 40;
-
   static final History EMPTY = new History(List.of());
 
   /**
@@ -20,20 +19,25 @@ public record History(List<Term> terms) {
    * @param start its first record
    * @param seqBefore the last seq that it inherited
    */
-  public record Term(LogId start, long seqBefore, boolean forced) {
+  public record Term(LogId start, long seqBefore, Jump jump) {
     /** The seq of the snapshot that it opens with. */
     long openingSeq() {
-      return forced ? seqBefore + FORCED_JUMP : seqBefore;
+      return jump.openingSeq(start.epoch(), seqBefore);
     }
 
     /** The first seq that belongs to it. The snapshot after a jump does. */
     long firstSeq() {
-      return forced ? openingSeq() : seqBefore + 1;
+      return jump == Jump.NONE ? seqBefore + 1 : openingSeq();
     }
   }
 
   History with(Term term) {
     return new History(Stream.concat(terms.stream(), Stream.of(term)).toList());
+  }
+
+  /** The first version of the log that can express it. */
+  int logFormat() {
+    return terms.stream().mapToInt(term -> term.jump.logFormat()).max().orElse(Formats.FIRST_LOG);
   }
 
   public Epoch epochAt(Position position) {

@@ -144,7 +144,7 @@ final class Replay {
   }
 
   private void lead(Edit.Lead lead) {
-    History.Term term = new History.Term(record.id(), seq, lead.forced());
+    History.Term term = new History.Term(record.id(), seq, lead.jump());
     history = history.with(term);
     seq = term.openingSeq();
   }

@@ -8,6 +8,7 @@ import tessera.store.env.DiskFullException;
 import tessera.store.file.Host;
 import tessera.store.log.Edit;
 import tessera.store.log.Epoch;
+import tessera.store.log.Jump;
 import tessera.store.log.LogRecord;
 import tessera.store.log.Position;
 import tessera.store.log.RecordTooLargeException;
@@ -42,7 +43,7 @@ public final class Tail {
     Tail tail = new Tail(host, ledger, epoch, onAppend);
     try {
       ledger.stage();
-      tail.write(new Edit.Lead(forced), List.of());
+      tail.write(new Edit.Lead(forced ? Jump.BY_EPOCH : Jump.NONE), List.of());
       if (!ledger.staged().isReadable()) {
         tail.write(new Edit.Configure(initial), List.of());
       }

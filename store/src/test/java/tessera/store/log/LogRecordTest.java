@@ -35,7 +35,8 @@ class LogRecordTest {
             new Edit.Merge(List.of(SEGMENT), Optional.of(LARGE), new int[] {4, 5}, PATCHES),
             new Edit.Reclaim(new Position(8), 3),
             new Edit.Configure(new Config("{\"é\":1}", Limits.DEFAULT)),
-            new Edit.Lead(true),
+            new Edit.Lead(Jump.FIXED),
+            new Edit.Lead(Jump.BY_EPOCH),
             new Edit.Group(new byte[] {1, 2}));
     for (Edit edit : edits) {
       LogRecord record = LogRecord.decode(encode(edit, List.of()).bytes());
@@ -47,6 +48,12 @@ class LogRecordTest {
       assertThat(record.needs())
           .isEqualTo(Optional.of(LARGE.blob()).filter(_ -> edit instanceof Edit.Merge));
     }
+  }
+
+  @Test
+  void aRecordHasTheFirstVersionThatCanExpressIt() {
+    assertThat(encode(new Edit.Lead(Jump.NONE), List.of()).bytes()).startsWith(1);
+    assertThat(encode(new Edit.Lead(Jump.BY_EPOCH), List.of()).bytes()).startsWith(2);
   }
 
   @Test

@@ -1,0 +1,99 @@
+package tessera.sim.scenario;
+
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import tessera.cluster.Service;
+import tessera.index.Refusal;
+import tessera.index.Refusal.Code;
+import tessera.sim.cluster.Machine;
+import tessera.store.Formats;
+import tessera.store.Token;
+
+/** A forced recovery issues no seq that an earlier history issued, even one that no node knows. */
+class ForcedRecoveryTest extends Scenario {
+  @Test
+  void aSecondRecoveryFromTheOldGroupReusesNoSeqOfTheFirst() {
+    start(5);
+    Token kept = cluster.save(W).token();
+    cluster.awaitHealthy();
+    List<Machine> replicas = cluster.replicas();
+
+    List<Token> lost = recoverAndWrite(replicas, "lost");
+    List<Token> later = recoverAndWrite(List.of(s1, s2), "later");
+
+    assertThat(later.getFirst().seq())
+        .as("the first seq of the second recovery")
+        .isGreaterThan(lost.getLast().seq());
+    assertLost(List.of(s1, s2), lost);
+    assertRecoversWithout("lost0");
+    assertLost(cluster.machines(), lost);
+    assertThat(cluster.machines())
+        .allSatisfy(each -> assertThat(refusalOf(each, after(kept))).isEmpty());
+  }
+
+  @Test
+  void recoveriesThatAlternateBetweenTwoPairsEachStartAboveAllBefore() {
+    start(5);
+    List<List<Machine>> pairs = List.of(cluster.replicas(), List.of(s1, s2));
+    List<Token> issued = new ArrayList<>();
+    List<Token> ofTheOtherPair = List.of();
+    for (int turn = 0; turn < 5; turn++) {
+      List<Machine> pair = pairs.get(turn % 2);
+      List<Token> written = recoverAndWrite(pair, "turn" + turn + "-");
+      assertLost(pair, ofTheOtherPair);
+      issued.addAll(written);
+      ofTheOtherPair = written;
+    }
+
+    assertThat(issued.stream().map(Token::seq).toList()).isSorted().doesNotHaveDuplicates();
+    assertThat(issued.getLast().seq()).as("a seq that JSON holds exactly").isLessThan(1L << 53);
+  }
+
+  @Test
+  void aNodeThatCouldNotReplayTheRecoveryMustBeUpgradedFirst() {
+    start(5);
+    List<Machine> replicas = cluster.replicas();
+    Machine old = replicas.getLast();
+    Formats released = Formats.Range.THIS_RELEASE.oldest();
+    old.install(new Formats.Range(released, released));
+    leaveOnly(replicas);
+
+    assertThatExceptionOfType(Refusal.class)
+        .isThrownBy(() -> cluster.await(replicas.getFirst().call(Service::forceRecovery)))
+        .withMessageContaining("upgrade " + old.name());
+    old.install(Formats.Range.THIS_RELEASE);
+    recoverAndWrite(replicas, W);
+    assertRecoversWith(W + 0);
+  }
+
+  private List<Token> recoverAndWrite(List<Machine> survivors, String prefix) {
+    leaveOnly(survivors);
+    cluster.await(survivors.getFirst().call(Service::forceRecovery));
+    cluster.await("the survivors serve", () -> survivors.stream().allMatch(Machine::isServing));
+    List<Token> written =
+        IntStream.range(0, 7).mapToObj(n -> cluster.save(prefix + n).token()).toList();
+    cluster.runFor(ofSeconds(1));
+    return written;
+  }
+
+  private void leaveOnly(List<Machine> survivors) {
+    cluster.running().forEach(Machine::kill);
+    survivors.forEach(Machine::start);
+    cluster.runFor(A_WHILE);
+  }
+
+  private void assertLost(List<Machine> machines, List<Token> lost) {
+    for (Machine machine : machines) {
+      for (Token token : lost) {
+        assertThat(refusalOf(machine, at(token))).as("at %s", token).contains(Code.WRITE_LOST);
+        assertThat(refusalOf(machine, after(token))).as("%s", token).contains(Code.WRITE_LOST);
+      }
+    }
+  }
+}

@@ -1,0 +1,87 @@
+package tessera.store.log;
+
+import java.io.IOException;
+import org.apache.lucene.store.DataInput;
+import org.apache.lucene.store.DataOutput;
+
+/**
+ * How seq moves when an epoch opens.
+ *
+ * <p>After a forced recovery or a restore it must pass every seq that was given up, and the log
+ * that survives may never have seen those. So the new seq is computed from the new epoch, and the
+ * epoch is chosen from what outlives a lost log: the coordinator's record, and the time.
+ */
+public enum Jump {
+  /** Nothing was given up, and seq goes on without a gap. */
+  NONE(1),
+
+  /** What log format 1 did, which repeats seqs after a second loss. It is only ever replayed. */
+  FIXED(1),
+
+  /** To a thousand times the epoch. */
+  BY_EPOCH(2);
+
+  private static final long FIXED_SEQS = 1L << 40;
+
+  /** With an epoch that counts milliseconds, this leaves room for a million batches a second. */
+  private static final long SEQS_PER_EPOCH = 1_000;
+
+  /** Leaves room for 10^13 batches, or for nine of the fixed jumps. */
+  private static final long FORCED_EPOCHS = 10_000_000_000L;
+
+  /** Its seqs stay below 2^53, which JSON readers hold exactly. As a time it is in 2223. */
+  private static final long LAST_RESTORED_EPOCH = 8_000_000_000_000L;
+
+  private final int logFormat;
+
+  Jump(int logFormat) {
+    this.logFormat = logFormat;
+  }
+
+  /**
+   * The epoch of a forced recovery, given the coordinator's. It stops short at the time if it would
+   * pass it, so that a later restore still comes after it. That happens only in a cluster that was
+   * itself restored; any other does not depend on the clock.
+   */
+  public static Epoch forcedAfter(Epoch known, long wallMillis) {
+    long far = known.value() + FORCED_EPOCHS;
+    return new Epoch(wallMillis > known.value() ? Math.min(far, wallMillis) : far);
+  }
+
+  /**
+   * The epoch of a restore, given the backup's. The old cluster may have gone through any number of
+   * epochs and restores since, and only the time is known to be past them all.
+   */
+  public static Epoch restoredAfter(Epoch known, long wallMillis) {
+    if (wallMillis > LAST_RESTORED_EPOCH) {
+      throw new IllegalArgumentException("this machine's clock is centuries ahead; set it first");
+    }
+    return new Epoch(Math.max(forcedAfter(known, wallMillis).value(), wallMillis));
+  }
+
+  /** The seq of the snapshot that the epoch opens with. */
+  public long openingSeq(Epoch epoch, long seqBefore) {
+    return switch (this) {
+      case NONE -> seqBefore;
+      case FIXED -> seqBefore + FIXED_SEQS;
+      case BY_EPOCH -> Math.max(epoch.value() * SEQS_PER_EPOCH, seqBefore + 1);
+    };
+  }
+
+  /** The first version of the log that has it. */
+  public int logFormat() {
+    return logFormat;
+  }
+
+  public void write(DataOutput out) throws IOException {
+    out.writeByte((byte) ordinal());
+  }
+
+  public static Jump read(DataInput in) throws IOException {
+    byte code = in.readByte();
+    if (code < 0 || code >= values().length) {
+      throw new IOException("unknown jump " + code);
+    }
+    return values()[code];
+  }
+}
