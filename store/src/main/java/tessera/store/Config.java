@@ -19,7 +19,7 @@ public record Config(
     Formats formats) {
   /** A new cluster's. */
   public Config(String schema, Limits limits) {
-    this(schema, 0, null, SynonymRules.NONE, limits, Formats.Range.THIS_RELEASE.oldest());
+    this(schema, 0, null, SynonymRules.NONE, limits, Formats.Range.THIS_RELEASE.newest());
   }
 
   public Config withFormats(Formats next) {

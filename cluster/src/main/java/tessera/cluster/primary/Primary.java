@@ -29,6 +29,7 @@ import tessera.cluster.post.Parts;
 import tessera.cluster.post.Post;
 import tessera.cluster.ship.Child;
 import tessera.store.Blob;
+import tessera.store.Config;
 import tessera.store.Store;
 import tessera.store.log.Position;
 import tessera.store.read.Snapshot;
@@ -83,9 +84,10 @@ public final class Primary implements Post {
     this.confirming = new Pace(self, Duration.ofMillis(50));
     this.inviting = new Pace(self, Duration.ofMillis(200));
     this.reclaiming = new Pace(self, Duration.ofMillis(250));
+    Config initial = claim.record().config();
     this.writer =
         store.lead(
-            claim.record().config().withFormats(self.reads().oldest()),
+            initial.withFormats(initial.formats().min(self.reads().newest())),
             roster.forcedIn().equals(roster.epoch()),
             this::onAppend);
     this.formats = new FormatChoice(parts, writer);

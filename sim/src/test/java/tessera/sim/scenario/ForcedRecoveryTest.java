@@ -11,6 +11,8 @@ import org.junit.jupiter.api.Test;
 import tessera.cluster.Service;
 import tessera.index.Refusal;
 import tessera.index.Refusal.Code;
+import tessera.sim.cluster.Cluster;
+import tessera.sim.cluster.Layout;
 import tessera.sim.cluster.Machine;
 import tessera.store.Formats;
 import tessera.store.Token;
@@ -57,11 +59,15 @@ class ForcedRecoveryTest extends Scenario {
 
   @Test
   void aNodeThatCouldNotReplayTheRecoveryMustBeUpgradedFirst() {
-    start(5);
+    Formats released = Formats.Range.THIS_RELEASE.oldest();
+    cluster = new Cluster(world, Layout.of(5));
+    cluster.machines().forEach(each -> each.install(new Formats.Range(released, released)));
+    cluster.machines().forEach(Machine::start);
+    cluster.awaitHealthy();
+    cluster.runFor(ofSeconds(1));
     List<Machine> replicas = cluster.replicas();
     Machine old = replicas.getLast();
-    Formats released = Formats.Range.THIS_RELEASE.oldest();
-    old.install(new Formats.Range(released, released));
+    replicas.getFirst().install(Formats.Range.THIS_RELEASE);
     leaveOnly(replicas);
 
     assertThatExceptionOfType(Refusal.class)
@@ -69,6 +75,7 @@ class ForcedRecoveryTest extends Scenario {
         .withMessageContaining("upgrade " + old.name());
     old.install(Formats.Range.THIS_RELEASE);
     recoverAndWrite(replicas, W);
+    cluster.machines().forEach(each -> each.install(Formats.Range.THIS_RELEASE));
     assertRecoversWith(W + 0);
   }
 

@@ -1,6 +1,7 @@
 package tessera.store.log;
 
 import java.io.IOException;
+import java.util.stream.Stream;
 import org.apache.lucene.store.DataInput;
 import org.apache.lucene.store.DataOutput;
 
@@ -13,13 +14,13 @@ import org.apache.lucene.store.DataOutput;
  */
 public enum Jump {
   /** Nothing was given up, and seq goes on without a gap. */
-  NONE(1),
+  NONE(0, 1),
 
   /** What log format 1 did, which repeats seqs after a second loss. It is only ever replayed. */
-  FIXED(1),
+  FIXED(1, 1),
 
   /** To a thousand times the epoch. */
-  BY_EPOCH(2);
+  BY_EPOCH(2, 2);
 
   private static final long FIXED_SEQS = 1L << 40;
 
@@ -32,9 +33,11 @@ public enum Jump {
   /** Its seqs stay below 2^53, which JSON readers hold exactly. As a time it is in 2223. */
   private static final long LAST_RESTORED_EPOCH = 8_000_000_000_000L;
 
+  private final byte code;
   private final int logFormat;
 
-  Jump(int logFormat) {
+  Jump(int code, int logFormat) {
+    this.code = (byte) code;
     this.logFormat = logFormat;
   }
 
@@ -74,14 +77,14 @@ public enum Jump {
   }
 
   public void write(DataOutput out) throws IOException {
-    out.writeByte((byte) ordinal());
+    out.writeByte(code);
   }
 
   public static Jump read(DataInput in) throws IOException {
     byte code = in.readByte();
-    if (code < 0 || code >= values().length) {
-      throw new IOException("unknown jump " + code);
-    }
-    return values()[code];
+    return Stream.of(values())
+        .filter(jump -> jump.code == code)
+        .findAny()
+        .orElseThrow(() -> new IOException("unknown jump " + code));
   }
 }
