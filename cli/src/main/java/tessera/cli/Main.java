@@ -2,9 +2,11 @@ package tessera.cli;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -48,6 +50,10 @@ public final class Main {
   private static final int MISUSED = 2;
   private static final int INTERRUPTED = 130;
   private static final int STOP_PATIENCE_SECONDS = 30;
+  private static final Pattern URL = Pattern.compile("[A-Za-z][A-Za-z0-9+.-]*://");
+
+  /** As scp and rsync name a folder: {@code host:/backups} or {@code user@host:backups}. */
+  private static final Pattern REMOTE = Pattern.compile("\\w[\\w.-]*(:/|@[\\w.-]+:)");
 
   @Option(
       names = {"-h", "--help"},
@@ -94,6 +100,7 @@ public final class Main {
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setUsageHelpWidth(100)
         .setUsageHelpLongOptionsMaxWidth(32)
+        .registerConverter(Path.class, converter(Main::localPath))
         .registerConverter(Address.class, converter(Address::parse))
         .registerConverter(Duration.class, converter(Units::parseDuration))
         .registerConverter(Units.Size.class, converter(Units::parseSize))
@@ -109,6 +116,29 @@ public final class Main {
         throw new TypeConversionException(e.getMessage());
       }
     };
+  }
+
+  /**
+   * Java would take {@code s3://bucket} for a folder named {@code s3:} in the working directory.
+   */
+  private static Path localPath(String text) {
+    if (URL.matcher(text).lookingAt()) {
+      throw new IllegalArgumentException(
+          text + " is a URL, and only local paths are read and written: mount or copy it");
+    }
+    if (text.equals("~") || text.startsWith("~/")) {
+      throw new IllegalArgumentException(
+          "the shell has not expanded the ~ in " + text + ": write $HOME");
+    }
+    if (text.isEmpty()) {
+      throw new IllegalArgumentException("the path is empty: write . for the working directory");
+    }
+    if (REMOTE.matcher(text).lookingAt()) {
+      throw new IllegalArgumentException(
+          "%s names another machine, and only local paths are read and written: mount it, or write ./%<s"
+              .formatted(text));
+    }
+    return Path.of(text);
   }
 
   private static int misused(ParameterException misuse, String[] arguments) {
