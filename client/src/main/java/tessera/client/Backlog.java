@@ -65,8 +65,13 @@ final class Backlog {
     List<Entry> batch = new ArrayList<>();
     Long name = queued.element().number;
     long bytes = 0;
-    while (!queued.isEmpty() && batch.size() < MAX_BATCH_OPERATIONS && bytes < batchBytes) {
+    int lines = 0;
+    while (!queued.isEmpty() && bytes < batchBytes) {
       Operation next = queued.element().operation;
+      lines += next.lines();
+      if (lines > MAX_BATCH_OPERATIONS && !batch.isEmpty()) {
+        break;
+      }
       Long holder = batchById.putIfAbsent(next.id(), name);
       if (holder != null && !holder.equals(name)) {
         break;

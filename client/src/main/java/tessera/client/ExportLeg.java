@@ -5,11 +5,13 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Optional;
 import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonParser;
 import tools.jackson.databind.JsonNode;
 
 /** The part of an export that one node sends, as typed lines. */
 final class ExportLeg implements AutoCloseable {
   private static final String LISTING = "{\"listing\":";
+  private static final String VERSIONS = "{\"versions\":";
 
   sealed interface Line {}
 
@@ -54,10 +56,10 @@ final class ExportLeg implements AutoCloseable {
   Line next() throws IOException {
     String line = upcoming.isEmpty() ? readLine() : upcoming;
     upcoming = "";
-    if (line.startsWith(LISTING)) {
+    if (line.startsWith(LISTING) || line.startsWith(VERSIONS)) {
       // A proxy may end a cut response as if it were whole. Another line proves that this one is.
       upcoming = readLine();
-      return new Item(new Listing(line.substring(LISTING.length(), line.length() - 1)));
+      return new Item(listing(line));
     }
     JsonNode json = parse(line);
     if (json.has("error")) {
@@ -79,6 +81,23 @@ final class ExportLeg implements AutoCloseable {
       closed = true;
       node.exports.decrementAndGet();
       response.close();
+    }
+  }
+
+  /** The listing keeps its own text, and so every value as it was written. */
+  private static Listing listing(String line) {
+    if (line.startsWith(LISTING)) {
+      return new Listing(line.substring(LISTING.length(), line.length() - 1), null);
+    }
+    try (JsonParser parser = Reply.JSON.createParser(line)) {
+      parser.nextToken();
+      parser.nextValue();
+      parser.skipChildren();
+      int end = (int) parser.currentLocation().getCharOffset();
+      parser.nextValue();
+      int start = (int) parser.currentTokenLocation().getCharOffset();
+      Versions versions = Versions.parse(line.substring(VERSIONS.length(), end));
+      return new Listing(line.substring(start, line.length() - 1), versions);
     }
   }
 

@@ -2,8 +2,10 @@ package tessera.client;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.NoSuchElementException;
+import java.util.Set;
 import java.util.Spliterator;
 import java.util.Spliterators;
 import java.util.concurrent.Future;
@@ -25,6 +27,7 @@ public final class ExportStream implements Iterable<Listing>, AutoCloseable {
   private final long snapshot;
   private final String token;
   private final Future<?> renewal;
+  private final Set<String> deletesSinceCursor = new HashSet<>();
   private Query query;
   private ExportLeg leg;
   private long givenSinceCursor;
@@ -108,6 +111,7 @@ public final class ExportStream implements Iterable<Listing>, AutoCloseable {
       } else if (line instanceof ExportLeg.Cursor cursor) {
         query = query.after(cursor.text());
         givenSinceCursor = toSkip;
+        deletesSinceCursor.clear();
       } else {
         whole = true;
         close();
@@ -119,7 +123,13 @@ public final class ExportStream implements Iterable<Listing>, AutoCloseable {
   }
 
   private void take(Listing listing) {
-    if (toSkip > 0) {
+    if (listing.isDeleted()) {
+      // These are not counted off, since one may expire between two responses.
+      if (deletesSinceCursor.add(listing.id())) {
+        ahead = listing;
+        route.progressed();
+      }
+    } else if (toSkip > 0) {
       toSkip--;
     } else {
       ahead = listing;

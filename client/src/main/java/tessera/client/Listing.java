@@ -11,19 +11,34 @@ import tools.jackson.databind.JsonNode;
 public final class Listing {
   // An export's listings are often only passed on, so they are parsed when first asked about.
   private final @Nullable String text;
+  private final @Nullable Versions versions;
   private volatile @Nullable JsonNode json;
 
   Listing(JsonNode json) {
     this.text = null;
+    this.versions = null;
     this.json = json;
   }
 
-  Listing(String text) {
+  Listing(String text, @Nullable Versions versions) {
     this.text = text;
+    this.versions = versions;
   }
 
   public String id() {
     return json().path("id").asString();
+  }
+
+  /** Its versions, if it has any and comes from an export {@link Query#withVersions}. */
+  public Optional<Versions> versions() {
+    return Optional.ofNullable(versions);
+  }
+
+  /**
+   * Whether it is a remembered delete, from an export {@link Query#withDeleted}. It has only an id.
+   */
+  public boolean isDeleted() {
+    return versions != null && versions.isDeleted();
   }
 
   /** Binds the listing to a record or a bean, ignoring the fields that it lacks. */

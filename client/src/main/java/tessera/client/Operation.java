@@ -1,9 +1,12 @@
 package tessera.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -16,12 +19,14 @@ import tools.jackson.databind.node.ObjectNode;
 public final class Operation {
   private final String id;
 
-  /** Its line, but for the ending. */
+  /** Its line, but for the ending. That of a {@link #restore} has other lines before it. */
   private final byte[] verbAndListing;
 
   private final String ending;
+  private final int lines;
 
-  private Operation(String id, byte[] verbAndListing, String ending) {
+  private Operation(String id, byte[] verbAndListing, String ending, int lines) {
+    this.lines = lines;
     this.id = id;
     this.verbAndListing = verbAndListing;
     this.ending = ending;
@@ -36,6 +41,7 @@ public final class Operation {
     byte[] line = Reply.JSON.writeValueAsBytes(Reply.JSON.createObjectNode().set(verb, members));
     this.verbAndListing = Arrays.copyOf(line, line.length - 1);
     this.ending = "}";
+    this.lines = 1;
   }
 
   /** Creates the listing, or replaces all of it. */
@@ -43,13 +49,38 @@ public final class Operation {
     return new Operation("put", tree(listing));
   }
 
-  /** Sets the top-level fields that the changes name, and removes those that are null. */
+  /**
+   * Sets the top-level fields that the changes name. A null in a {@code Map} or a {@code JsonNode}
+   * removes its field. A null member of a record or a bean leaves its field as it is, since such an
+   * object cannot leave a member out.
+   */
   public static Operation patch(String id, Object changes) {
     ObjectNode members = Reply.JSON.createObjectNode().put("id", id);
-    if (!members.setAll(tree(changes)).path("id").asString("").equals(id)) {
+    ObjectNode named = tree(changes);
+    if (!(changes instanceof Map || changes instanceof JsonNode || changes instanceof Listing)) {
+      named = Reply.JSON.createObjectNode().setAll(named).removeNulls();
+    }
+    if (!members.setAll(named).path("id").asString("").equals(id)) {
       throw new IllegalArgumentException("a patch cannot change the id " + id);
     }
     return new Operation("patch", members);
+  }
+
+  /** A patch that removes these top-level fields. */
+  public static Operation remove(String id, String... fields) {
+    ObjectNode nulls = Reply.JSON.createObjectNode();
+    Arrays.stream(fields).forEach(nulls::putNull);
+    return patch(id, nulls);
+  }
+
+  /**
+   * Puts an exported listing, or deletes a deleted one, and gives it the versions that it had. What
+   * the cluster has of a later version stays. It takes several lines of one batch.
+   */
+  public static Operation restore(Object listing, Versions versions) {
+    List<Operation> steps = versions.steps(put(listing).id, tree(listing));
+    String text = steps.stream().map(Operation::toString).collect(joining("\n"));
+    return new Operation(steps.get(0).id, text.getBytes(UTF_8), "", steps.size());
   }
 
   public static Operation delete(String id) {
@@ -66,7 +97,10 @@ public final class Operation {
     if (version < 0) {
       throw new IllegalArgumentException("a version cannot be negative");
     }
-    return new Operation(id, verbAndListing, ",\"version\":" + version + "}");
+    if (ending.isEmpty()) {
+      throw new IllegalStateException("a restored listing has its versions already");
+    }
+    return new Operation(id, verbAndListing, ",\"version\":" + version + "}", lines);
   }
 
   public String id() {
@@ -77,6 +111,11 @@ public final class Operation {
   @Override
   public String toString() {
     return new String(verbAndListing, UTF_8) + ending;
+  }
+
+  /** How many of a batch's lines it takes. */
+  public int lines() {
+    return lines;
   }
 
   int sizeBytes() {

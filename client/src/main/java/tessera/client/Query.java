@@ -65,36 +65,37 @@ public final class Query {
     return with("match", "most");
   }
 
+  /** A query has one sort, and its ties are in rank order. */
   public Query ascending(String field) {
-    return with("sort", field + ":asc");
+    return once("sort", field + ":asc");
   }
 
   public Query descending(String field) {
-    return with("sort", field + ":desc");
+    return once("sort", field + ":desc");
   }
 
   public Query limit(int hits) {
     return with("limit", hits);
   }
 
-  /** Returns only these fields of each listing, and its id. */
+  /** Returns only these fields of each listing, those of earlier calls, and its id. */
   public Query fields(String... names) {
-    return with("fields", names);
+    return withMore("fields", List.of(names));
   }
 
   /** Adds facets of keyword fields. */
   public Query facets(String... fields) {
-    return withFacets(List.of(fields));
+    return withMore("facets", List.of(fields));
   }
 
   /** Adds a facet that counts a number or a time in each of the ranges. */
   public Query facet(String field, Range... ranges) {
-    return withFacets(List.of(facetOf(field, ranges)));
+    return withMore("facets", List.of(facetOf(field, ranges)));
   }
 
   /** As {@link #facet}, as if {@link #where} did not name the field. A keyword takes no ranges. */
   public Query sidebarFacet(String field, Range... ranges) {
-    return withFacets(List.of(facetOf(field, ranges).put("ignore_own_filter", true)));
+    return withMore("facets", List.of(facetOf(field, ranges).put("ignore_own_filter", true)));
   }
 
   public Query facetLimit(int values) {
@@ -131,7 +132,17 @@ public final class Query {
 
   /** Exports only one of so many disjoint slices, counted from 0. */
   public Query part(int index, int parts) {
-    return with("part", List.of(index, parts));
+    return once("part", List.of(index, parts));
+  }
+
+  /** Exports each listing with its {@link Listing#versions}. */
+  public Query withVersions() {
+    return with("versions", true);
+  }
+
+  /** Exports the remembered deletes after the listings, whatever the words and filters are. */
+  public Query withDeleted() {
+    return with("deleted", true);
   }
 
   /** Sets any member of the HTTP API's request. Null removes it. */
@@ -162,9 +173,18 @@ public final class Query {
     return ranges.length == 0 ? facet : facet.set("ranges", Reply.JSON.valueToTree(ranges));
   }
 
-  private Query withFacets(List<?> more) {
-    return with(
-        "facets", Stream.concat(members.path("facets").valueStream(), more.stream()).toList());
+  /** For members of which a caller might expect a second to narrow the first, not replace it. */
+  private Query once(String member, Object value) {
+    if (members.has(member)) {
+      throw new IllegalArgumentException(
+          "a query has one %s, and this one's is %s already"
+              .formatted(member, members.get(member)));
+    }
+    return with(member, value);
+  }
+
+  private Query withMore(String member, List<?> more) {
+    return with(member, Stream.concat(members.path(member).valueStream(), more.stream()).toList());
   }
 
   private Query withEntry(String member, String field, Collection<?> values) {

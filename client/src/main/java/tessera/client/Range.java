@@ -48,6 +48,9 @@ public final class Range {
   }
 
   private Range with(String relation, Object bound) {
+    if (bounds.has("lt") || bounds.has("lte")) {
+      throw new IllegalArgumentException("the range " + this + " has an upper bound already");
+    }
     return new Range(bounds.deepCopy().set(relation, Reply.JSON.valueToTree(bound)));
   }
 }

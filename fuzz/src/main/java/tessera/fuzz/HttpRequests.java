@@ -19,6 +19,7 @@ import java.util.regex.Pattern;
 import tessera.cluster.IoTotals;
 import tessera.cluster.Service;
 import tessera.index.segment.IndexView;
+import tessera.index.segment.LiveSegment;
 import tessera.server.Entrance;
 import tessera.server.HttpServer;
 import tessera.store.Config;
@@ -35,6 +36,11 @@ final class HttpRequests implements Target {
   private static final Pattern CURSOR = Pattern.compile("\"next\":\"([\\w-]+)\"");
 
   private record Fixed(Token token, IndexView index, boolean isRevoked) implements Snapshot {
+    @Override
+    public List<LiveSegment> versions() {
+      return List.of();
+    }
+
     @Override
     public long listingsToIndex() {
       return 0;

@@ -746,6 +746,23 @@ components:
               minItems: 2
               maxItems: 2
               description: "`[i, n]`: only the i-th of n disjoint slices, from 0."
+            versions: {type: boolean, description: A listing that has versions comes with them.}
+            deleted:
+              type: boolean
+              description: The part's remembered deletes follow the listings, whatever `q` and the filters say.
+    Versions:
+      type: object
+      properties:
+        deleted: {type: boolean, const: true, description: The listing is deleted and has only its id.}
+        whole: {type: integer, format: int64, description: The version of the last put or delete.}
+        fields:
+          type: object
+          description: The versions of the fields that newer patches have set or removed.
+          additionalProperties: {type: integer, format: int64}
+        held:
+          type: object
+          description: Those fields' values, while the listing is deleted.
+          additionalProperties: true
     ExportLine:
       oneOf:
         - type: object
@@ -753,7 +770,11 @@ components:
           properties:
             snapshot: {$ref: "#/components/schemas/Seq"}
             token: {$ref: "#/components/schemas/Token"}
-        - {type: object, required: [listing], properties: {listing: {$ref: "#/components/schemas/Listing"}}}
+        - type: object
+          required: [listing]
+          properties:
+            listing: {$ref: "#/components/schemas/Listing"}
+            versions: {$ref: "#/components/schemas/Versions"}
         - {type: object, required: [cursor], properties: {cursor: {type: string}}}
         - type: object
           required: [done, count]
@@ -820,6 +841,7 @@ components:
         limits: {$ref: "#/components/schemas/Limits"}
         schema: {$ref: "#/components/schemas/Schema"}
         schema_since: {$ref: "#/components/schemas/Seq"}
+        has_versions: {type: boolean, description: Whether any listing or remembered delete has a version.}
         adding:
           type: [object, "null"]
           description: The fields that are being added, if any.

@@ -299,6 +299,11 @@ final class FakeService implements Service {
     }
 
     @Override
+    public List<LiveSegment> versions() {
+      return List.of();
+    }
+
+    @Override
     public long listingsToIndex() {
       return 4;
     }

@@ -9,7 +9,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
+import java.util.StringJoiner;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.apache.lucene.store.ByteArrayDataInput;
 import org.apache.lucene.store.DataOutput;
 import org.apache.lucene.store.OutputStreamDataOutput;
@@ -112,6 +114,30 @@ public final class FieldVersions {
     Collections.sort(changes);
     var patch = new Operation.Patch(put.line(), put.version(), put.id(), Member.encode(changes));
     return new Operation.Put(put.line(), put.version(), put.listing().patched(patch));
+  }
+
+  /** As an export gives them. A field that is no newer than the whole makes no difference. */
+  public String toJson(boolean deleted) {
+    var members = new StringJoiner(",", "{", "}");
+    var fields = new StringJoiner(",", "\"fields\":{", "}").setEmptyValue("");
+    var held = new StringJoiner(",", "\"held\":{", "}").setEmptyValue("");
+    newer.forEach(
+        (name, field) -> {
+          if (field.version > whole) {
+            fields.add("\"" + name + "\":" + field.version);
+            if (field.value.length > 0) {
+              held.add("\"" + name + "\":" + field.value.utf8ToString());
+            }
+          }
+        });
+    Stream.of(
+            deleted ? "\"deleted\":true" : "",
+            whole < 0 ? "" : "\"whole\":" + whole,
+            fields.toString(),
+            held.toString())
+        .filter(member -> !member.isEmpty())
+        .forEach(members::add);
+    return members.toString();
   }
 
   public byte[] encode(Schema schema) {

@@ -62,6 +62,12 @@ public final class Export {
     request.fields.write(stored.get(), json);
   }
 
+  /** The id of the listing that {@link #advance()} last reached. */
+  public void id(BytesRefBuilder into) {
+    Hit hit = Objects.requireNonNull(last, "no listing has been reached");
+    hit.segment().id(hit.position(), into);
+  }
+
   /**
    * Throws if what it has produced came from damaged bytes. Call it before any of that is sent, and
    * when another method has thrown, since damage can make them throw anything.

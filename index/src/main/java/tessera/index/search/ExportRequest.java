@@ -1,6 +1,7 @@
 package tessera.index.search;
 
 import java.util.List;
+import org.apache.lucene.util.BytesRef;
 import tessera.index.Json;
 import tessera.index.Refusal;
 import tessera.index.listing.Projection;
@@ -31,6 +32,11 @@ public final class ExportRequest {
    */
   public static ExportRequest parse(JsonNode body, Schema schema) {
     return new ExportRequest(new Body(body, MEMBERS), schema);
+  }
+
+  /** Whether an id is in the slice that the request's {@code part} names. */
+  public boolean isInPart(BytesRef id) {
+    return query.part().contains(id);
   }
 
   /**

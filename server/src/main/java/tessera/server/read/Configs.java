@@ -66,6 +66,7 @@ public final class Configs {
         .put("keep_deletes_ms", limits.keepDeletes().toMillis());
     json.set("schema", Json.MAPPER.readTree(config.schema()));
     json.put("schema_since", config.schemaSince());
+    json.put("has_versions", read.versions().stream().anyMatch(rows -> rows.liveCount() > 0));
     if (config.nextSchema() == null) {
       json.putNull("adding");
     } else {

@@ -1,10 +1,19 @@
 package tessera.server.read;
 
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.BytesRefBuilder;
 import org.jspecify.annotations.Nullable;
+import tessera.index.Json;
+import tessera.index.listing.FieldVersions;
 import tessera.index.search.Export;
 import tessera.index.search.ExportRequest;
 import tessera.index.search.Place;
 import tessera.index.segment.IndexView;
+import tessera.index.segment.LiveSegment;
+import tessera.server.read.ExportVersions.Tombstone;
 import tessera.store.Token;
 
 /** The text of one export response, produced a slice at a time. */
@@ -15,22 +24,38 @@ final class ExportLines {
   /** Bounds a slice that finds few matches, so that exports take turns and notice revocation. */
   private static final long SLICE_NANOS = 2_000_000;
 
-  private record Progress(@Nullable Place place, long count) {}
+  /** Whether listings come with their versions, and whether the remembered deletes follow them. */
+  record Extras(boolean versions, boolean deleted) {}
+
+  /** The tombstone is null until the listings have ended. */
+  private record Progress(@Nullable Place place, @Nullable Tombstone tombstone, long count) {}
 
   private final ExportRequest request;
+  private final Extras extras;
+  private final BytesRefBuilder id = new BytesRefBuilder();
   private final Token snapshot;
   private final HeavyShare share;
   private final Answer slice = new Answer();
   private Progress sent;
   private Progress produced;
   private @Nullable Export export;
+  private @Nullable Tombstone tombstone;
+  private long count;
   private boolean done;
 
-  ExportLines(ExportRequest request, @Nullable Place after, Token snapshot, HeavyShare share) {
+  ExportLines(
+      ExportRequest request,
+      Extras extras,
+      @Nullable Cursor after,
+      Token snapshot,
+      HeavyShare share) {
     this.share = share;
     this.request = request;
     this.snapshot = snapshot;
-    this.sent = new Progress(after, 0);
+    this.extras = extras;
+    Tombstone reached = after != null && extras.deleted ? Tombstone.decode(after.place()) : null;
+    Place place = after == null || reached != null ? null : request.place(after.place());
+    this.sent = new Progress(place, reached, 0);
     this.produced = sent;
   }
 
@@ -40,43 +65,56 @@ final class ExportLines {
   }
 
   /** The next whole lines, if any were found in time. Valid until the next call. */
-  Answer nextSlice(IndexView view) {
+  Answer nextSlice(IndexView view, List<LiveSegment> versionRows) {
     if (export == null) {
       export = new Export(view, request, sent.place());
     }
     slice.clear();
-    long count;
+    count = sent.count();
+    tombstone = sent.tombstone();
+    var versions =
+        new ExportVersions(
+            extras.versions || extras.deleted ? versionRows : List.of(),
+            extras.deleted ? view.segments() : List.of(),
+            view.schema());
     try (var turns = new Turns(share, System.nanoTime())) {
-      count = fill(export, sent.count(), turns);
+      fill(export, versions, turns);
     } catch (RuntimeException failure) {
       export.confirm();
       throw failure;
+    } finally {
+      versions.confirm();
     }
     if (slice.length() > 0) {
       export.confirm();
     }
-    produced = new Progress(export.place().orElse(null), count);
+    produced = new Progress(export.place().orElse(null), tombstone, count);
     return slice;
   }
 
-  private long fill(Export export, long countBefore, Turns turns) {
-    long count = countBefore;
+  private void fill(Export export, ExportVersions versions, Turns turns) {
     turns.giveWay(System.nanoTime());
     long startNanos = System.nanoTime();
     for (long now = startNanos;
         !done && slice.length() < SLICE_BYTES && now - startNanos < SLICE_NANOS;
         now = System.nanoTime()) {
       turns.giveWay(now);
+      if (tombstone != null) {
+        advanceAmongDeletes(versions, tombstone);
+        continue;
+      }
       switch (export.advance()) {
-        case LISTING -> appendListing(export, ++count);
+        case LISTING -> appendListing(export, versions);
         case WORKING -> {}
         case DONE -> {
-          slice.append("{\"done\":true,\"count\":" + count + "}\n");
-          done = true;
+          if (extras.deleted) {
+            tombstone = Tombstone.BEFORE_ALL;
+          } else {
+            appendDone();
+          }
         }
       }
     }
-    return count;
   }
 
   void markSent() {
@@ -94,13 +132,54 @@ final class ExportLines {
     return done;
   }
 
-  private void appendListing(Export export, long count) {
-    slice.append("{\"listing\":");
-    export.write(slice.json());
-    slice.append("}\n");
-    if (count % LISTINGS_PER_CURSOR == 0) {
-      var cursor = new Cursor(snapshot, export.place().orElseThrow().encode());
-      slice.append("{\"cursor\":\"").append(cursor.encode()).append("\"}\n");
+  private void appendListing(Export export, ExportVersions versions) {
+    FieldVersions own = null;
+    if (extras.versions) {
+      export.id(id);
+      own = versions.ofListing(id.get());
     }
+    openListing(own, /* deleted= */ false);
+    export.write(slice.json());
+    closeListing(() -> export.place().orElseThrow().encode());
+  }
+
+  private void advanceAmongDeletes(ExportVersions versions, Tombstone after) {
+    Tombstone next = versions.next(after);
+    if (next == null) {
+      appendDone();
+      return;
+    }
+    tombstone = next;
+    FieldVersions own = request.isInPart(next.id()) ? versions.of(next) : null;
+    if (own != null) {
+      openListing(own, /* deleted= */ true);
+      byte[] listing = Json.MAPPER.writeValueAsBytes(Map.of("id", next.id().utf8ToString()));
+      slice.json().append(listing, 0, listing.length);
+      closeListing(next::encode);
+    }
+  }
+
+  private void openListing(@Nullable FieldVersions versions, boolean deleted) {
+    if (versions == null) {
+      slice.append("{\"listing\":");
+    } else {
+      slice.append("{\"versions\":").json().append(new BytesRef(versions.toJson(deleted)));
+      slice.append(",\"listing\":");
+    }
+  }
+
+  private void closeListing(Supplier<byte[]> place) {
+    slice.append("}\n");
+    if (++count % LISTINGS_PER_CURSOR == 0) {
+      slice
+          .append("{\"cursor\":\"")
+          .append(new Cursor(snapshot, place.get()).encode())
+          .append("\"}\n");
+    }
+  }
+
+  private void appendDone() {
+    slice.append("{\"done\":true,\"count\":" + count + "}\n");
+    done = true;
   }
 }

@@ -69,7 +69,7 @@ final class ExportStream {
   private void produce() {
     Runnable next;
     try {
-      Answer slice = lines.nextSlice(read.index());
+      Answer slice = lines.nextSlice(read.index(), read.versions());
       next = () -> deliver(slice);
     } catch (Throwable failure) {
       next = () -> interrupt(failure);

@@ -7,7 +7,6 @@ import org.jspecify.annotations.Nullable;
 import tessera.cluster.ReadTerms;
 import tessera.cluster.Service;
 import tessera.index.search.ExportRequest;
-import tessera.index.search.Place;
 import tessera.server.http.Arguments;
 import tessera.server.http.Exchange;
 import tools.jackson.databind.JsonNode;
@@ -33,13 +32,15 @@ public final class Exports implements AutoCloseable {
     Arguments arguments = Arguments.of(exchange);
     Cursor cursor = Terms.takeCursor(arguments);
     ReadTerms terms = Terms.take(arguments, cursor, /* newest= */ false);
-    Read.start(service, exchange, terms, read -> admit(read, arguments.rest(), cursor));
+    var extras =
+        new ExportLines.Extras(arguments.takeFlag("versions"), arguments.takeFlag("deleted"));
+    Read.start(service, exchange, terms, read -> admit(read, arguments.rest(), extras, cursor));
   }
 
-  private void admit(Read read, JsonNode members, @Nullable Cursor cursor) {
+  private void admit(
+      Read read, JsonNode members, ExportLines.Extras extras, @Nullable Cursor cursor) {
     ExportRequest request = ExportRequest.parse(members, read.index().schema());
-    Place after = cursor == null ? null : request.place(cursor.place());
-    var lines = new ExportLines(request, after, read.token(), share);
+    var lines = new ExportLines(request, extras, cursor, read.token(), share);
     if (!slots.tryAcquire()) {
       throw OVERLOADED.because("this node is running its limit of " + maxExports + " exports");
     }

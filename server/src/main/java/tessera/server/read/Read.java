@@ -12,6 +12,7 @@ import tessera.cluster.ReadTerms;
 import tessera.cluster.Service;
 import tessera.index.segment.CorruptDataException;
 import tessera.index.segment.IndexView;
+import tessera.index.segment.LiveSegment;
 import tessera.server.http.Exchange;
 import tessera.server.http.Problem;
 import tessera.server.http.Response;
@@ -115,6 +116,10 @@ final class Read {
 
   Config config() {
     return snapshot.config();
+  }
+
+  List<LiveSegment> versions() {
+    return snapshot.versions();
   }
 
   long listingsToIndex() {

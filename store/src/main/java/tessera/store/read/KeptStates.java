@@ -23,6 +23,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.index.Refusal;
 import tessera.index.segment.IndexView;
+import tessera.index.segment.LiveSegment;
 import tessera.store.Config;
 import tessera.store.Inventory;
 import tessera.store.Token;
@@ -30,6 +31,7 @@ import tessera.store.file.DataFile;
 import tessera.store.log.Epoch;
 import tessera.store.log.Position;
 import tessera.store.manifest.Manifest;
+import tessera.store.part.StoredSegment;
 
 /**
  * Every committed state from the reclaim point on. The methods of {@link Snapshots} are for any
@@ -261,6 +263,11 @@ public final class KeptStates implements Snapshots {
     @Override
     public Config config() {
       return state.manifest().config();
+    }
+
+    @Override
+    public List<LiveSegment> versions() {
+      return state.manifest().versions().stream().map(StoredSegment::live).toList();
     }
 
     @Override

@@ -1,6 +1,8 @@
 package tessera.store.read;
 
+import java.util.List;
 import tessera.index.segment.IndexView;
+import tessera.index.segment.LiveSegment;
 import tessera.store.Config;
 import tessera.store.Token;
 
@@ -12,6 +14,11 @@ public interface Snapshot extends AutoCloseable {
   Token token();
 
   IndexView index();
+
+  /**
+   * The segments that hold the listings' versions and the remembered deletes, a row for each id.
+   */
+  List<LiveSegment> versions();
 
   /** The configuration that was in force in this state. */
   Config config();

@@ -1,0 +1,92 @@
+package tessera.client;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** What an export says of one listing's versions, for {@link Operation#restore}. Immutable. */
+public final class Versions {
+  private static final Set<String> MEMBERS = Set.of("deleted", "whole", "fields", "held");
+
+  private final JsonNode json;
+
+  private Versions(JsonNode json) {
+    this.json = json;
+  }
+
+  /** Reads what {@link #toString} gave, or throws an {@code IllegalArgumentException}. */
+  public static Versions parse(String text) {
+    JsonNode json;
+    try {
+      json = Reply.JSON.readTree(text);
+    } catch (JacksonException e) {
+      throw new IllegalArgumentException("the versions are not JSON", e);
+    }
+    if (!json.isObject()
+        || !MEMBERS.containsAll(json.propertyNames())
+        || !json.optional("deleted").map(JsonNode::isBoolean).orElse(true)
+        || !json.optional("whole").map(Versions::isVersion).orElse(true)
+        || !json.optional("fields").map(JsonNode::isObject).orElse(true)
+        || !json.path("fields").valueStream().allMatch(Versions::isVersion)) {
+      throw new IllegalArgumentException("the versions are not as an export writes them");
+    }
+    return new Versions(json);
+  }
+
+  /** Whether they are those of a delete that the cluster remembers. */
+  public boolean isDeleted() {
+    return json.path("deleted").asBoolean(false);
+  }
+
+  /** Their JSON, on one line. */
+  @Override
+  public String toString() {
+    return json.toString();
+  }
+
+  /** The writes that give a listing these versions. */
+  List<Operation> steps(String id, ObjectNode listing) {
+    long whole = json.path("whole").asLong(-1);
+    List<Operation> patches = patches(id, isDeleted() ? json.path("held") : listing);
+    List<Operation> steps = new ArrayList<>();
+    if (!isDeleted()) {
+      steps.add(at(whole, Operation.put(listing)));
+      steps.addAll(patches);
+    } else if (patches.isEmpty()) {
+      steps.add(at(whole, Operation.delete(id)));
+    } else {
+      // Only a listing that exists takes patches, so it is put just before the delete's version.
+      // There is none before 0, so there the put sets the version and the delete leaves it.
+      steps.add(at(whole > 0 ? whole - 1 : whole, Operation.put(Map.of("id", id))));
+      steps.addAll(patches);
+      steps.add(at(whole > 0 ? whole : -1, Operation.delete(id)));
+    }
+    return steps;
+  }
+
+  /** One for each version. A field that has a version and no value was removed. */
+  private List<Operation> patches(String id, JsonNode values) {
+    Map<Long, ObjectNode> byVersion = new TreeMap<>();
+    for (Map.Entry<String, JsonNode> field : json.path("fields").properties()) {
+      byVersion
+          .computeIfAbsent(field.getValue().longValue(), version -> Reply.JSON.createObjectNode())
+          .set(field.getKey(), values.get(field.getKey()));
+    }
+    return byVersion.entrySet().stream()
+        .map(each -> Operation.patch(id, each.getValue()).version(each.getKey()))
+        .toList();
+  }
+
+  private static Operation at(long version, Operation operation) {
+    return version < 0 ? operation : operation.version(version);
+  }
+
+  private static boolean isVersion(JsonNode value) {
+    return value.isIntegralNumber() && value.canConvertToLong() && value.longValue() >= 0;
+  }
+}

@@ -1,0 +1,48 @@
+package tessera.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.Collections;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+/** What a caller builds says all that the caller said, and no more. */
+class RequestsTest {
+  record Changes(@Nullable String id, @Nullable String title, @Nullable Integer stock) {}
+
+  @Test
+  void aRecordsNullMembersAreLeftOutOfAPatch() {
+    assertThat(Operation.patch("a", new Changes("a", null, 2)))
+        .hasToString("{\"patch\":{\"id\":\"a\",\"stock\":2}}");
+    assertThat(Operation.patch("a", new Changes(null, null, 2)))
+        .hasToString("{\"patch\":{\"id\":\"a\",\"stock\":2}}");
+  }
+
+  @Test
+  void aFieldIsRemovedOnlyByName() {
+    String removal = "{\"patch\":{\"id\":\"a\",\"title\":null}}";
+    assertThat(Operation.patch("a", Collections.singletonMap("title", null))).hasToString(removal);
+    assertThat(Operation.remove("a", "title")).hasToString(removal);
+  }
+
+  @Test
+  void aSecondCallNeverDropsTheFirst() {
+    assertThatThrownBy(() -> Query.all().ascending("price").descending("created"))
+        .hasMessageContaining("one sort");
+    assertThatThrownBy(() -> Query.all().part(0, 2).part(1, 2)).hasMessageContaining("one part");
+    assertThatThrownBy(() -> Range.below(5).andBelow(9)).hasMessageContaining("upper bound");
+    assertThat(Query.all().fields("title").fields("price"))
+        .hasToString("{\"fields\":[\"title\",\"price\"]}");
+  }
+
+  @Test
+  void aBatchIsBoundedByItsLinesAndNotByItsOperations() {
+    var backlog = new Backlog(1);
+    Versions versions = Versions.parse("{\"whole\":1,\"fields\":{\"a\":2,\"b\":3}}");
+    for (int n = 0; n < 5000; n++) {
+      var unused = backlog.add(Operation.restore(Collections.singletonMap("id", n), versions));
+    }
+    assertThat(backlog.takeBatch()).hasSize(10_000 / 3);
+  }
+}
