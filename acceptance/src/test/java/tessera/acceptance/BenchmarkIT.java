@@ -11,6 +11,7 @@ import org.junit.jupiter.api.io.TempDir;
 import tessera.bench.cluster.LocalCluster;
 import tessera.bench.engine.TesseraEngine;
 import tessera.bench.http.Http;
+import tessera.bench.measure.Catalogue;
 import tessera.bench.measure.Load;
 import tessera.bench.measure.Mix;
 import tessera.bench.measure.Result;
@@ -22,13 +23,13 @@ class BenchmarkIT {
       throws Exception {
     var load =
         new Load(
-            Mix.FLASH,
-            5_000,
+            new Catalogue(Mix.FLASH, 5_000),
             100,
             1,
             0,
             50,
             "",
+            false,
             new Load.Besides(1, 5_000, 1),
             new Load.Features(Pattern.compile(".*"), Duration.ofMillis(40)),
             Duration.ofSeconds(1),

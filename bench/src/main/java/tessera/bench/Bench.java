@@ -9,6 +9,8 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.ParseResult;
 import picocli.CommandLine.ScopeType;
 import picocli.CommandLine.TypeConversionException;
+import tessera.bench.aged.AgedCommand;
+import tessera.bench.compare.CapacityCommand;
 import tessera.bench.compare.CompareCommand;
 import tessera.bench.compare.GrowCommand;
 import tessera.bench.compare.RunCommand;
@@ -26,7 +28,9 @@ import tessera.bench.search.SearchCommand;
     scope = ScopeType.INHERIT,
     subcommands = {
       WorkloadCommand.class,
+      CapacityCommand.class,
       RunCommand.class,
+      AgedCommand.class,
       SearchCommand.class,
       CompareCommand.class,
       GrowCommand.class,

@@ -10,26 +10,31 @@ import java.io.OutputStreamWriter;
 import java.io.Writer;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
-import tessera.bench.workload.Workload;
+import tessera.bench.compare.CatalogueOptions;
+import tessera.bench.measure.Catalogue;
+import tessera.bench.measure.Scenario;
 
-@Command(name = "workload", description = "Prints lines of the reference workload as NDJSON.")
+@Command(name = "workload", description = "Prints lines of a workload as NDJSON.")
 final class WorkloadCommand implements Callable<Integer> {
   enum Kind {
     LISTINGS,
     WRITES,
-    QUERIES
+    QUERIES,
+    SCHEMA
   }
 
-  @Parameters(paramLabel = "KIND", description = "listings, writes or queries")
+  @Parameters(
+      paramLabel = "KIND",
+      description = "listings, writes or queries; or schema, for tessera init --schema")
   Kind kind;
 
   @Option(names = "--seed")
   long seed = 1;
 
-  @Option(names = "--listings", description = "The size of the catalogue.")
-  long listings = 1_000_000;
+  @Mixin CatalogueOptions workload;
 
   @Option(names = "--from", description = "The number of the first line.")
   long from = 0;
@@ -39,17 +44,20 @@ final class WorkloadCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    Workload workload = new Workload(seed, listings);
+    Catalogue catalogue = workload.catalogue();
+    Scenario scenario = catalogue.scenario(seed);
+    long end = from + (kind == Kind.SCHEMA ? 1 : count);
     // System.out would swallow the error that says that the reader has gone.
     try (Writer out =
         new BufferedWriter(
             new OutputStreamWriter(new FileOutputStream(FileDescriptor.out), UTF_8))) {
-      for (long n = from; n < from + count; n++) {
+      for (long n = from; n < end; n++) {
         out.write(
             switch (kind) {
-              case LISTINGS -> workload.listing(n);
-              case WRITES -> workload.write(n);
-              case QUERIES -> workload.query(n);
+              case LISTINGS -> scenario.load(n).object();
+              case WRITES -> scenario.update(n).line();
+              case QUERIES -> scenario.query(n).line();
+              case SCHEMA -> catalogue.schema().toJson();
             });
         out.write('\n');
       }

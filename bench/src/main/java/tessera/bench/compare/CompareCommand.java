@@ -14,6 +14,8 @@ import picocli.CommandLine.ParameterException;
 import tessera.bench.compare.Rig.Contender;
 import tessera.bench.engine.LuceneEngine;
 import tessera.bench.engine.OpenSearchEngine;
+import tessera.bench.measure.Catalogue;
+import tessera.bench.measure.Load;
 
 /** {@code tessera-bench compare}. */
 @Command(
@@ -58,28 +60,39 @@ public final class CompareCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
+    Load load = traffic.load(0, 1);
+    Catalogue catalogue = load.catalogue();
     List<Contender> contenders = new ArrayList<>();
-    contenders.add(rig.tessera("tessera", Rig.HOME, rig.javaOptions));
+    contenders.add(rig.tessera("tessera", Rig.HOME, rig.javaOptions, catalogue));
     peers.forEach(
         peer ->
             contenders.add(
                 new Contender(
-                    peer.name().toLowerCase(Locale.ROOT), peerJavaOptions, starter(peer))));
+                    peer.name().toLowerCase(Locale.ROOT),
+                    peerJavaOptions,
+                    starter(peer, catalogue))));
     if (checkout != null) {
-      contenders.add(rig.tessera("other", checkout, peerJavaOptions));
+      contenders.add(rig.tessera("other", checkout, peerJavaOptions, catalogue));
     }
     if (contenders.size() == 1) {
       throw new ParameterException(rig.spec.commandLine(), "Give --against or --against-checkout");
     }
-    return rig.alternate(contenders, rounds, traffic);
+    Runs runs = rig.alternate(contenders, rounds, traffic.describe(), Rig.Trial.of(load));
+    return rig.report(runs, Table.brief(runs));
   }
 
-  private Rig.Starter starter(Peer peer) {
+  private Rig.Starter starter(Peer peer, Catalogue catalogue) {
     return (http, site) ->
         switch (peer) {
           case OPENSEARCH ->
               OpenSearchEngine.start(
-                  http, site, Rig.HOME, alone ? 0 : rig.replicas, prefixLetters, peerJavaOptions);
+                  http,
+                  site,
+                  Rig.HOME,
+                  alone ? 0 : rig.replicas,
+                  prefixLetters,
+                  peerJavaOptions,
+                  catalogue.schema());
           case LUCENE -> LuceneEngine.start(http, site, Rig.HOME, peerJavaOptions);
         };
   }

@@ -25,7 +25,6 @@ import tessera.bench.http.Http;
 import tessera.bench.measure.Load;
 import tessera.bench.measure.Result;
 import tessera.bench.measure.Run;
-import tessera.bench.workload.Workload;
 
 /** {@code tessera-bench grow}. */
 @Command(
@@ -103,9 +102,11 @@ public final class GrowCommand implements Callable<Integer> {
               : measure(load, directory, others.node, others.coordinators);
       int wrong = result.faults().size();
       curves.add(
-          new Curves.Size(label, load.listings(), result.figures(), result.checked(), wrong));
+          new Curves.Size(
+              label, load.catalogue().listings(), result.figures(), result.checked(), wrong));
       Files.writeString(
-          out.resolve(label + "-" + load.listings() + ".csv"), Seconds.csv(result.timeline()));
+          out.resolve(label + "-" + load.catalogue().listings() + ".csv"),
+          Seconds.csv(result.timeline()));
       return result.faults();
     } finally {
       IOUtils.rm(directory);
@@ -135,7 +136,7 @@ public final class GrowCommand implements Callable<Integer> {
             "--http=" + address.http(),
             "--peer=" + host + ":" + (port + 1),
             "--insecure"));
-    Path log = out.resolve(label + "-" + load.listings() + ".log");
+    Path log = out.resolve(label + "-" + load.catalogue().listings() + ".log");
     try (var http = new Http();
         var subject = new Subject(http, new LocalProcess(address, data, command, log))) {
       subject.start();
@@ -143,7 +144,7 @@ public final class GrowCommand implements Callable<Integer> {
       var fleet = new Fleet(http, TesseraEngine.find(http, node));
       var trials =
           new Trials(
-              fleet, subject, new Workload(seed, load.listings()), classTime, System.err::println);
+              fleet, subject, load.catalogue().scenario(seed), classTime, System.err::println);
       return new Run(fleet, load, seed, System.err::println).run(save -> trials.perform(save, cap));
     }
   }

@@ -3,18 +3,15 @@ package tessera.bench.compare;
 import java.time.Duration;
 import java.util.regex.Pattern;
 import picocli.CommandLine.ITypeConverter;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Spec;
 import tessera.bench.measure.Load;
-import tessera.bench.measure.Mix;
 
 /** The flags that say what traffic to send. */
 final class LoadOptions {
-  private static final int PACED_BATCH_SIZE = 100;
-  private static final int FLAT_OUT_BATCH_SIZE = 1_000;
-
   static final class Rate implements ITypeConverter<Double> {
     @Override
     public Double convert(String text) {
@@ -25,11 +22,7 @@ final class LoadOptions {
   @Spec(Spec.Target.MIXEE)
   CommandSpec spec;
 
-  @Option(names = "--workload", description = "reference, churn, flash, long or versioned.")
-  Mix mix = Mix.REFERENCE;
-
-  @Option(names = "--listings", description = "How many to load first.")
-  long listings = 4_000_000;
+  @Mixin CatalogueOptions workload;
 
   @Option(
       names = "--updates",
@@ -38,7 +31,7 @@ final class LoadOptions {
       description = "A second, or max.")
   double updatesPerSecond;
 
-  @Option(names = "--batch", description = "Updates in a request; 0 for 100, or 1,000 at max.")
+  @Option(names = "--batch", description = "Updates in a request; 0 for the workload's own.")
   int batchSize;
 
   @Option(names = "--in-flight", description = "Unanswered updates at max; 0 to suit the engine.")
@@ -50,10 +43,11 @@ final class LoadOptions {
       description = "A second over all replicas, or max.")
   double searchesPerSecond;
 
-  @Option(
-      names = "--class",
-      description = "Send only keywords, filtered, sorted, faceted, browse or get.")
+  @Option(names = "--class", description = "Send only this class of search.")
   String queryClass = "";
+
+  @Option(names = "--steady", description = "Leave out the market's swells and rushes.")
+  boolean steady;
 
   @Option(names = "--exports", description = "Running at once over all replicas, for 30 s each.")
   int exports;
@@ -86,21 +80,21 @@ final class LoadOptions {
   Duration duration = Duration.ofSeconds(90);
 
   Load load(int slice, int slices) {
-    if (listings < 1 || batchSize < 0 || exportRate < 1 || duration.toSeconds() < 1) {
+    if (batchSize < 0 || exportRate < 1 || duration.toSeconds() < 1) {
       throw new ParameterException(
-          spec.commandLine(), "--listings, --batch, --export-rate or --duration is too small");
+          spec.commandLine(), "--batch, --export-rate or --duration is too small");
     }
     if (slice < 0 || slice >= slices) {
       throw new ParameterException(spec.commandLine(), "--slice must be from 0 to --slices - 1");
     }
     return new Load(
-        mix,
-        listings,
+        workload.catalogue(),
         updatesPerSecond,
-        batchSize(),
+        batchSize,
         updatesInFlight,
         searchesPerSecond,
         queryClass,
+        steady,
         new Load.Besides(exports, exportRate, heavySearches),
         new Load.Features(features, each),
         Duration.ofSeconds(warmUp.toSeconds()),
@@ -109,19 +103,14 @@ final class LoadOptions {
         slices);
   }
 
-  private int batchSize() {
-    int usual = Double.isFinite(updatesPerSecond) ? PACED_BATCH_SIZE : FLAT_OUT_BATCH_SIZE;
-    return batchSize > 0 ? batchSize : usual;
-  }
-
   /** Runs are shown together just when they agree in this. */
   String describe() {
-    return "%s, %s listings, updates %s by %d%s, searches %s%s%s%s, %d+%d s%s"
+    return "%s%s, updates %s%s%s, searches %s%s%s%s, %d+%d s%s"
         .formatted(
-            mix,
-            Table.number((double) listings),
+            workload.describe(),
+            steady ? ", steady" : "",
             rate(updatesPerSecond),
-            batchSize(),
+            batchSize > 0 ? " by " + batchSize : "",
             updatesInFlight > 0 ? " with " + updatesInFlight + " in flight" : "",
             rate(searchesPerSecond),
             queryClass.isEmpty() ? "" : " " + queryClass,

@@ -5,6 +5,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
+import java.util.function.Consumer;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -17,6 +18,7 @@ import tessera.bench.engine.Engine;
 import tessera.bench.engine.Site;
 import tessera.bench.engine.TesseraEngine;
 import tessera.bench.http.Http;
+import tessera.bench.measure.Catalogue;
 import tessera.bench.measure.Load;
 import tessera.bench.measure.Result;
 import tessera.bench.measure.Run;
@@ -30,6 +32,15 @@ final class Rig {
   /** Starts an engine, with nothing in it. */
   interface Starter {
     Engine start(Http http, Site site) throws IOException, InterruptedException;
+  }
+
+  /** Loads and measures an engine that has just started. */
+  interface Trial {
+    Result run(Engine engine, long seed, Consumer<String> progress) throws InterruptedException;
+
+    static Trial of(Load load) {
+      return (engine, seed, progress) -> new Run(engine, load, seed, progress).run();
+    }
   }
 
   record Contender(String name, String javaOptions, Security security, Starter starter) {
@@ -60,6 +71,11 @@ final class Rig {
   @Option(names = "--java-options", description = "For this checkout's nodes, after -Xmx4g.")
   String javaOptions = "";
 
+  @Option(
+      names = "--first-port",
+      description = "The servers take free ones from here on; 0 for anywhere.")
+  int firstPort;
+
   @Option(names = "--scratch", description = "Where the engines keep their data during a run.")
   Path scratch = Path.of(System.getProperty("java.io.tmpdir"));
 
@@ -75,22 +91,24 @@ final class Rig {
 
   @Mixin SecretsOption secrets;
 
-  Contender tessera(String name, Path checkout, String options) throws IOException {
+  Contender tessera(String name, Path checkout, String options, Catalogue catalogue)
+      throws IOException {
     return new Contender(
         name,
         options,
         secrets.security(),
-        (http, site) -> TesseraEngine.start(http, site, checkout, replicas, options));
+        (http, site) ->
+            TesseraEngine.start(http, site, checkout, replicas, options, catalogue.schema()));
   }
 
-  /** Runs each in turn, so many times, each time on a new cluster. Returns the exit code. */
-  int alternate(List<Contender> contenders, int rounds, LoadOptions traffic)
+  /** Runs each in turn, so many times, each time on a new cluster. */
+  Runs alternate(List<Contender> contenders, int rounds, String traffic, Trial trial)
       throws IOException, InterruptedException {
     if (List.of(rounds, replicas, primaryCores, replicaCores, driverCores).stream()
         .anyMatch(n -> n < 1)) {
       throw new ParameterException(spec.commandLine(), "Runs, replicas and cores must be above 0");
     }
-    Load load = traffic.load(0, 1);
+
     Cores cores = Cores.divide(primaryCores, replicaCores, driverCores);
     cores.pinDriver();
     String layout =
@@ -98,29 +116,34 @@ final class Rig {
             .formatted(
                 primaryCores, replicas, replicaCores, cores.areShared(replicas) ? " shared" : "");
     String names = String.join(" v ", contenders.stream().map(Contender::describe).toList());
-    Runs runs = open(String.join(", ", names, traffic.describe(), layout));
+    Runs runs = open(String.join(", ", names, traffic, layout));
     for (int round = 0; round < rounds; round++) {
       for (Contender contender : contenders) {
         Path logs =
             out.resolve("logs").resolve(contender.name + "-" + runs.of(contender.name).size());
         try (var http = new Http(contender.security);
-            var site = new Site(scratch, logs, cores)) {
-          measure(contender.name, contender.starter.start(http, site), load, runs);
+            var site = new Site(scratch, logs, cores, firstPort)) {
+          measure(contender.name, contender.starter.start(http, site), trial, runs);
         }
       }
     }
-    return report(runs);
+    return runs;
   }
 
   Runs open(String setting) throws IOException {
     return new Runs(Files.createDirectories(out).resolve("runs.jsonl"), setting);
   }
 
-  void measure(String name, Engine engine, Load load, Runs runs)
+  void measure(String name, Engine engine, Trial trial, Runs runs)
       throws IOException, InterruptedException {
     long runSeed = seed + runs.of(name).size();
-    Result result =
-        new Run(engine, load, runSeed, line -> System.err.println(name + ": " + line)).run();
+    Consumer<String> progress = line -> System.err.println(name + ": " + line);
+    progress.accept(
+        "primary "
+            + whereIs(engine.primary())
+            + ", first replica "
+            + whereIs(engine.readers().getFirst()));
+    Result result = trial.run(engine, runSeed, progress);
     for (Result earlier : runs.all()) {
       result = result.checkedAgainst(earlier);
     }
@@ -134,10 +157,14 @@ final class Rig {
     Files.writeString(out.resolve("plot.svg"), Plot.svg(runs));
   }
 
+  private static String whereIs(Engine.Server server) {
+    return server.http() + (server.pid().isPresent() ? " pid " + server.pid().getAsLong() : "");
+  }
+
   /** Prints the table, and returns 1 if any answer was wrong. */
-  int report(Runs runs) {
+  int report(Runs runs, String table) {
     System.err.println("Every figure, the plot and the logs are in " + out);
-    System.out.print(Table.brief(runs));
+    System.out.print(table);
     return runs.all().stream().allMatch(run -> run.faults().isEmpty()) ? 0 : 1;
   }
 }

@@ -1,6 +1,7 @@
 package tessera.bench.compare;
 
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.Callable;
@@ -26,6 +27,9 @@ public final class RunCommand implements Callable<Integer> {
   @Mixin LoadOptions traffic;
   @Mixin Rig rig;
 
+  @Option(names = "--home", paramLabel = "DIR", description = "The checkout or release to start.")
+  Path home = Rig.HOME;
+
   @Option(names = "--runs")
   int rounds = 1;
 
@@ -50,17 +54,19 @@ public final class RunCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
+    Load load = node == null ? traffic.load(0, 1) : traffic.load(slice, slices);
     if (node == null) {
-      return rig.alternate(List.of(rig.tessera(NAME, Rig.HOME, rig.javaOptions)), rounds, traffic);
+      var tessera = rig.tessera(NAME, home, rig.javaOptions, load.catalogue());
+      Runs runs = rig.alternate(List.of(tessera), rounds, traffic.describe(), Rig.Trial.of(load));
+      return rig.report(runs, Table.brief(runs));
     }
-    Load load = traffic.load(slice, slices);
     try (var http = new Http(rig.secrets.security())) {
       Engine engine = alone ? alone(http, node) : new Fleet(http, TesseraEngine.find(http, node));
       String layout =
           ", %d replicas, slice %d of %d".formatted(engine.replicas().size(), slice, slices);
       Runs runs = rig.open(traffic.describe() + layout);
-      rig.measure(NAME, engine, load, runs);
-      return rig.report(runs);
+      rig.measure(NAME, engine, Rig.Trial.of(load), runs);
+      return rig.report(runs, Table.brief(runs));
     }
   }
 

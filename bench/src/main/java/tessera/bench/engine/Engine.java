@@ -41,6 +41,7 @@ public interface Engine {
   /**
    * A server's own account of itself. NaN stands for what it does not tell.
    *
+   * @param deadShare of the segments' positions, those whose listing is deleted or replaced
    * @param indexBytes the segments that a search reads, deleted listings included
    * @param fileBytes those, the log, unfinished merges and whatever old readers keep
    */
@@ -51,9 +52,10 @@ public interface Engine {
       double receivedBytes,
       double segments,
       double listings,
+      double deadShare,
       double indexBytes,
       double fileBytes) {
-    public static final Stats UNKNOWN = new Stats(NaN, NaN, NaN, NaN, NaN, NaN, NaN, NaN);
+    public static final Stats UNKNOWN = new Stats(NaN, NaN, NaN, NaN, NaN, NaN, NaN, NaN, NaN);
   }
 
   Server primary();

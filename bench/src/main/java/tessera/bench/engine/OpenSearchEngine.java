@@ -15,6 +15,9 @@ import tessera.bench.http.Http;
 import tessera.bench.http.Request;
 import tessera.bench.workload.Workload;
 import tessera.client.Reply;
+import tessera.index.schema.Field;
+import tessera.index.schema.FieldType;
+import tessera.index.schema.Schema;
 import tessera.verify.oracle.Json;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
@@ -27,9 +30,16 @@ public record OpenSearchEngine(Http http, Server primary, List<Server> replicas)
    * Starts a new cluster.
    *
    * @param prefixLetters starts of words up to so long are indexed as terms; 0 for none
+   * @param schema the default one, perhaps with more times
    */
   public static Engine start(
-      Http http, Site site, Path checkout, int replicas, int prefixLetters, String javaOptions)
+      Http http,
+      Site site,
+      Path checkout,
+      int replicas,
+      int prefixLetters,
+      String javaOptions,
+      Schema schema)
       throws IOException, InterruptedException {
     int firstPort = site.ports(2 * (replicas + 1));
     List<Server> nodes = new ArrayList<>();
@@ -52,7 +62,7 @@ public record OpenSearchEngine(Http http, Server primary, List<Server> replicas)
     var engine = new OpenSearchEngine(http, nodes.getFirst(), nodes.subList(1, nodes.size()));
     site.await("the nodes to join", () -> engine.isHealthy("wait_for_nodes=" + nodes.size()));
     // The primary is placed by making it alone, on the node that the index names.
-    engine.put(INDEX, index(prefixLetters).toString());
+    engine.put(INDEX, index(prefixLetters, schema).toString());
     engine.put(
         INDEX + "/_settings",
         "{\"index.routing.allocation.require._name\":null,\"index.number_of_replicas\":%d}"
@@ -61,13 +71,18 @@ public record OpenSearchEngine(Http http, Server primary, List<Server> replicas)
     return engine;
   }
 
-  private static JsonNode index(int prefixLetters) throws IOException {
+  private static JsonNode index(int prefixLetters, Schema schema) throws IOException {
     JsonNode index;
     try (InputStream file = OpenSearchEngine.class.getResourceAsStream("opensearch-index.json")) {
       index = Json.parse(new String(requireNonNull(file).readAllBytes(), UTF_8));
     }
     ArrayNode rules = index.withArray("/settings/analysis/filter/rules/synonyms");
     Workload.synonyms().forEach(words -> rules.add(String.join(",", words)));
+    for (Field field : schema.fields()) {
+      if (field.type() == FieldType.TIME) {
+        index.withObject("/mappings/properties/" + field.name()).put("type", "date");
+      }
+    }
     if (prefixLetters > 0) {
       for (String field : List.of("head", "all")) {
         index
@@ -155,13 +170,16 @@ public record OpenSearchEngine(Http http, Server primary, List<Server> replicas)
             "/_nodes/_local/stats/indices,transport/store,segments,docs,translog"
                 + "?include_segment_file_sizes=true");
     JsonNode node = http.call(server.http(), request).json().required("nodes").iterator().next();
+    double live = node.requiredAt("/indices/docs/count").asDouble();
+    double dead = node.requiredAt("/indices/docs/deleted").asDouble();
     return new Stats(
         Double.NaN,
         Double.NaN,
         Double.NaN,
         node.requiredAt("/transport/rx_size_in_bytes").asDouble(),
         node.requiredAt("/indices/segments/count").asDouble(),
-        node.requiredAt("/indices/docs/count").asDouble(),
+        live,
+        dead / (live + dead),
         node.requiredAt("/indices/segments/file_sizes")
             .valueStream()
             .mapToDouble(kind -> kind.required("size_in_bytes").asDouble())

@@ -31,6 +31,7 @@ public final class Proc {
           own.receivedBytes(),
           own.segments(),
           own.listings(),
+          own.deadShare(),
           own.indexBytes(),
           own.fileBytes());
     } catch (IOException e) {

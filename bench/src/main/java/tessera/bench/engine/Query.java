@@ -22,6 +22,12 @@ public record Query(String kind, String argument) {
     return new Query(GET, id);
   }
 
+  /** What {@link #of} takes. */
+  public String line() {
+    String member = isGet() ? "\"id\":\"" + argument + "\"" : "\"search\":" + argument;
+    return "{\"class\":\"" + kind + "\"," + member + "}";
+  }
+
   public boolean isGet() {
     return kind.equals(GET);
   }

@@ -27,10 +27,14 @@ public final class Site implements AutoCloseable {
   private final Cores cores;
   private final List<Process> processes = new CopyOnWriteArrayList<>();
   private final Thread clearOnExit = new Thread(this::clear);
-  private int nextPort = ThreadLocalRandom.current().nextInt(FIRST_PORT, END_PORT - 1000);
+  private int nextPort;
 
-  /** Makes a directory of its own under {@code scratch}. */
-  public Site(Path scratch, Path logs, Cores cores) throws IOException {
+  /** Makes a directory of its own under {@code scratch}. A first port of 0 is drawn at random. */
+  public Site(Path scratch, Path logs, Cores cores, int firstPort) throws IOException {
+    nextPort =
+        firstPort > 0
+            ? firstPort
+            : ThreadLocalRandom.current().nextInt(FIRST_PORT, END_PORT - 1000);
     this.directory = Files.createTempDirectory(Files.createDirectories(scratch), "tessera-bench-");
     this.logs = Files.createDirectories(logs);
     this.cores = cores;

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static java.util.stream.Collectors.joining;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -17,6 +18,7 @@ import tessera.bench.cluster.Security;
 import tessera.bench.http.Http;
 import tessera.bench.http.Request;
 import tessera.client.Reply;
+import tessera.index.schema.Schema;
 import tools.jackson.databind.JsonNode;
 
 /** A Tessera cluster, or anything else that speaks its protocol. */
@@ -31,10 +33,11 @@ public record TesseraEngine(
   private static final int SATURATING_UPDATES = 32_000;
 
   /** Starts a new cluster with the launcher of the given checkout. */
-  public static Engine start(Http http, Site site, Path checkout, int replicas, String javaOptions)
+  public static Engine start(
+      Http http, Site site, Path checkout, int replicas, String javaOptions, Schema schema)
       throws IOException, InterruptedException {
     String launcher = checkout.resolve("bin/tessera").toAbsolutePath().toString();
-    String coordinators = startCoordinators(site, launcher, http.security());
+    String coordinators = startCoordinators(site, launcher, http.security(), schema);
     List<Server> nodes = new ArrayList<>();
     for (int i = 0; i <= replicas; i++) {
       int port = site.ports(2);
@@ -73,8 +76,8 @@ public record TesseraEngine(
     return new TesseraEngine(http, primaries.getFirst(), replicas, true, SATURATING_UPDATES);
   }
 
-  private static String startCoordinators(Site site, String launcher, Security security)
-      throws IOException {
+  private static String startCoordinators(
+      Site site, String launcher, Security security, Schema schema) throws IOException {
     List<String> members = new ArrayList<>();
     for (int i = 0; i < COORDINATORS; i++) {
       members.add(Site.loopback(site.ports(PORTS_PER_COORDINATOR)));
@@ -89,9 +92,16 @@ public record TesseraEngine(
               List.of(
                   launcher, "coordinator", "--id=" + id, "--ensemble=" + ensemble, data, "--new")));
     }
+    Path file = Files.writeString(Path.of(site.data("schema.json")), schema.toJson());
     site.startHelper(
         "init",
-        security.addTo(List.of(launcher, "init", "--coordinators=" + ensemble, "--timeout=5m")));
+        security.addTo(
+            List.of(
+                launcher,
+                "init",
+                "--coordinators=" + ensemble,
+                "--schema=" + file,
+                "--timeout=5m")));
     return ensemble;
   }
 
@@ -168,10 +178,7 @@ public record TesseraEngine(
   /** A node that is down or paused tells nothing, and the run goes on. */
   @Override
   public Stats stats(Server server) {
-    Reply reply =
-        http.send(server.http(), Request.get("/metrics"))
-            .completeOnTimeout(Http.NO_ANSWER, STATS_TIMEOUT_SECONDS, SECONDS)
-            .join();
+    Reply reply = ask(server, "/metrics");
     if (!reply.isOk()) {
       return Stats.UNKNOWN;
     }
@@ -189,7 +196,26 @@ public record TesseraEngine(
         metrics.getOrDefault("tessera_peer_received_bytes_total", Double.NaN),
         metrics.getOrDefault("tessera_segments", Double.NaN),
         metrics.getOrDefault("tessera_listings", Double.NaN),
+        server.equals(primary) ? deadShare() : Double.NaN,
         metrics.getOrDefault("tessera_segment_bytes", Double.NaN),
         metrics.getOrDefault("tessera_disk_bytes", Double.NaN));
+  }
+
+  /** Every node has the same segments, so the primary speaks for all. */
+  private double deadShare() {
+    Reply reply = ask(primary, "/v1/storage");
+    double live = 0;
+    double dead = 0;
+    for (JsonNode segment : reply.isOk() ? reply.json().path("segments") : List.<JsonNode>of()) {
+      live += segment.path("listings").asDouble(Double.NaN);
+      dead += segment.path("deleted").asDouble(Double.NaN);
+    }
+    return dead / (live + dead);
+  }
+
+  private Reply ask(Server server, String path) {
+    return http.send(server.http(), Request.get(path))
+        .completeOnTimeout(Http.NO_ANSWER, STATS_TIMEOUT_SECONDS, SECONDS)
+        .join();
   }
 }

@@ -18,13 +18,11 @@ import java.util.stream.Stream;
 import tessera.bench.engine.Engine;
 import tessera.bench.engine.Query;
 import tessera.bench.engine.Update;
-import tessera.bench.workload.Workload;
+import tessera.bench.measure.Scenario;
 
 /** Puts the subject through everything whose cost might grow with the catalogue. */
 public final class Trials {
   private static final String MIX = "mix";
-  private static final List<String> KINDS =
-      Stream.concat(Workload.CLASSES.stream(), Stream.of(MIX)).toList();
   private static final int SEARCHES_AT_ONCE = 16;
   private static final double MIB = 1 << 20;
 
@@ -32,7 +30,8 @@ public final class Trials {
 
   private final Engine engine;
   private final Subject subject;
-  private final Workload workload;
+  private final Scenario scenario;
+  private final List<String> kinds;
   private final Duration classTime;
   private final Consumer<String> progress;
   private final Map<String, Double> figures = new LinkedHashMap<>();
@@ -43,12 +42,13 @@ public final class Trials {
   public Trials(
       Engine engine,
       Subject subject,
-      Workload workload,
+      Scenario scenario,
       Duration classTime,
       Consumer<String> progress) {
     this.engine = engine;
     this.subject = subject;
-    this.workload = workload;
+    this.scenario = scenario;
+    kinds = Stream.concat(scenario.classes().stream(), Stream.of(MIX)).toList();
     this.classTime = classTime;
     this.progress = progress;
   }
@@ -84,13 +84,13 @@ public final class Trials {
   private void search(String prefix) {
     searchFor(classTime.multipliedBy(3), MIX);
     List<Spell> spells =
-        KINDS.stream().map(kind -> time(() -> searchFor(classTime, kind))).toList();
+        kinds.stream().map(kind -> time(() -> searchFor(classTime, kind))).toList();
     // Last, when the compiler has finished with the searches.
     double restingCores = time(this::rest).cores();
     put(prefix + "cores without searches", restingCores);
-    for (int i = 0; i < KINDS.size(); i++) {
+    for (int i = 0; i < kinds.size(); i++) {
       Spell spell = spells.get(i);
-      String name = prefix + KINDS.get(i);
+      String name = prefix + kinds.get(i);
       put(name + " CPU µs", 1e6 * (spell.cores() - restingCores) / spell.servedPerSecond());
       put(name + " served/s", spell.servedPerSecond());
     }
@@ -122,7 +122,7 @@ public final class Trials {
     long served = 0;
     while (System.nanoTime() - endNanos < 0) {
       long n = nextQuery.getAndIncrement();
-      Query query = Query.of(kind.equals(MIX) ? workload.query(n) : workload.query(n, kind));
+      Query query = kind.equals(MIX) ? scenario.query(n) : scenario.query(n, kind);
       if (engine.read(subject.server(), query).join().served()) {
         served++;
       }

@@ -1,11 +1,12 @@
 package tessera.bench.measure;
 
+import java.util.Arrays;
 import tessera.bench.engine.Update;
 
 /**
- * Which of the workload's categories are watched, and which words belong to one category alone. A
- * listing never changes its category, so a search that names a watched category, or one of its own
- * words, can match only watched listings.
+ * Which reference categories are watched, and which words belong to one category alone. A listing
+ * never changes its category, so a search that names a watched category, or one of its own words,
+ * can match only watched listings.
  */
 final class Aisles {
   private static final int WATCHED_ONE_IN = 64;
@@ -25,6 +26,13 @@ final class Aisles {
   /** Whether the compact JSON of a listing, or of a search's filter, names a watched category. */
   static boolean holds(String json) {
     return isWatched(new Update(json).text("category"));
+  }
+
+  /** Whether a search names a watched category, or has one of its own words. */
+  static boolean confines(String search) {
+    return holds(search)
+        || Arrays.stream(new Update(search).text("q").split(" ", -1))
+            .anyMatch(word -> isWatched(categoryOf(word)));
   }
 
   /** The only category whose listings have the word, or an empty string. */

@@ -13,12 +13,10 @@ import tessera.bench.engine.Update;
  * What one search is made up from: a listing of the catalogue that it is to find, and chance.
  *
  * @param another gives further listings, at a few microseconds each
+ * @param common the words that most listings have
  */
-record Draw(Update listing, SplittableRandom random, Supplier<Update> another) {
-  /** The words that most listings have, the commonest first. */
-  private static final List<String> COMMON_WORDS =
-      List.of("bada", "dada", "fada", "gada", "hada", "jada", "kada", "lada");
-
+record Draw(
+    Update listing, SplittableRandom random, Supplier<Update> another, List<String> common) {
   /** The value of one of the listing's keyword or text fields. */
   String text(String field) {
     return listing.text(field);
@@ -27,11 +25,11 @@ record Draw(Update listing, SplittableRandom random, Supplier<Update> another) {
   /** So many of the words in these fields of the listing. */
   String words(int count, String... fields) {
     String text = Stream.of(fields).map(this::text).collect(joining(" "));
-    return someOf(count, List.of(text.split(" ", -1)));
+    return someOf(count, List.of(text.strip().split(" ", -1)));
   }
 
   String commonWords(int count) {
-    return someOf(count, COMMON_WORDS);
+    return someOf(count, common);
   }
 
   /** A word that only one listing has. */

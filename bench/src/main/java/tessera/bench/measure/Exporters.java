@@ -67,11 +67,12 @@ final class Exporters implements Sender {
   }
 
   /** Reads to the end, or until told not to go on after so many listings. */
-  static Sample.Export read(Scan scan, String request, LongPredicate goOn) throws IOException {
+  static Sample.Export read(Scan scan, Sample sample, String request, LongPredicate goOn)
+      throws IOException {
     List<String> watched = new ArrayList<>();
     for (long count = 1; ; count++) {
       String listing = scan.next();
-      if (listing != null && Aisles.holds(listing)) {
+      if (listing != null && sample.holds(listing)) {
         watched.add(listing);
       }
       if (listing == null || !goOn.test(count)) {
@@ -85,7 +86,7 @@ final class Exporters implements Sender {
       Server replica = engine.readers().get(started.getAndIncrement() % engine.readers().size());
       try (Scan scan = engine.export(replica, request)) {
         long startNanos = System.nanoTime();
-        Sample.Export export = read(scan, request, count -> keepPace(startNanos, count));
+        Sample.Export export = read(scan, sample, request, count -> keepPace(startNanos, count));
         if (engine.hasSnapshots()) {
           sample.keep(export);
         }

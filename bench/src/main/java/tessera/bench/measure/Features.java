@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 import tessera.bench.workload.Typist;
-import tessera.bench.workload.Workload;
 
 /**
  * Every use of the API that is timed by itself. To add one, add a line here, and teach {@code
@@ -21,20 +20,23 @@ final class Features {
   private Features() {}
 
   /** Those whose whole name matches. */
-  static List<Feature> matching(Pattern names) {
-    return all().stream().filter(feature -> names.matcher(feature.name()).matches()).toList();
+  static List<Feature> matching(Pattern names, Scenario scenario) {
+    return all(scenario).stream()
+        .filter(feature -> names.matcher(feature.name()).matches())
+        .toList();
   }
 
-  private static List<Feature> all() {
+  private static List<Feature> all(Scenario scenario) {
     List<Feature> all = new ArrayList<>();
-    Workload.CLASSES.forEach(name -> all.add(new Feature.OfMix(name)));
+    scenario.classes().forEach(name -> all.add(new Feature.OfMix(name)));
     all.addAll(words());
     all.addAll(filters());
     all.addAll(sorts());
     all.addAll(pagesAndCounts());
     Typist.searches().forEach((name, members) -> all.add(typed(name, members)));
     all.add(new Feature.Export("export", "{}"));
-    all.add(new Feature.Export("export-filtered", json("'q':'gada','filter':{'stock':{'gt':0}}")));
+    String filtered = q(scenario.commonWords().get(3)) + ",'filter':{'stock':{'gt':0}}";
+    all.add(new Feature.Export("export-filtered", json(filtered)));
     // The rules stay once they are set, so this comes last.
     all.add(typed(SYNONYMS, Typist::withSynonyms));
     return all;

@@ -88,6 +88,8 @@ final class Figures {
     int third = Math.max(1, timeline.size() / 3);
     List<Moment> early = timeline.subList(0, third);
     List<Moment> late = timeline.subList(timeline.size() - third, timeline.size());
+    put("segments", mean(timeline, Stats::segments));
+    put("dead %", 100 * mean(timeline, Stats::deadShare));
     put("segments early", mean(early, Stats::segments));
     put("segments late", mean(late, Stats::segments));
     put("index MiB early", mean(early, Stats::indexBytes) / MIB);

@@ -4,9 +4,10 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongFunction;
@@ -14,29 +15,32 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sends numbered requests at a steady rate, however long earlier ones take. Each is made up before
+ * Sends numbered requests as they fall due, however long earlier ones take. Each is made up before
  * it is due, on one of a few threads. Past a bound on those in flight they go late, but their due
  * times stand. Flat out, a request is due as soon as there is room for it.
  */
-final class Flow implements Sender {
+public final class Flow implements Sender {
   private static final long STOP_CHECK_MILLIS = 100;
   private static final long DRAIN_SECONDS = 120;
 
   /** A request that is ready to go. */
-  interface Ready {
+  public interface Ready {
     CompletableFuture<?> send(long dueNanos);
   }
 
-  /** An infinite rate is flat out, and a rate of zero sends nothing. */
-  record Pace(double perSecond, int maxInFlight, long count) {}
+  /** The arrivals belong to one flow, which uses them up. */
+  public record Pace(Arrivals arrivals, int maxInFlight, long count) {}
+
+  private record Turn(long number, long dueNanos) {}
 
   private final Pace pace;
   private final LongFunction<Ready> maker;
   private final Semaphore slots;
   private final List<Thread> threads;
   private final long startNanos = System.nanoTime();
-  private final AtomicLong nextNumber = new AtomicLong();
+  private final Queue<Turn> abandoned = new ConcurrentLinkedQueue<>();
   private final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
+  private long nextNumber;
   private volatile boolean stopping;
 
   /** For requests that take long to make, on a thread for each core. */
@@ -45,13 +49,13 @@ final class Flow implements Sender {
   }
 
   /** A thread that oversleeps sends all that is due by then, so fewer threads cost less. */
-  Flow(Pace pace, int threadCount, LongFunction<Ready> maker) {
+  public Flow(Pace pace, int threadCount, LongFunction<Ready> maker) {
     this.pace = pace;
     this.maker = maker;
     slots = new Semaphore(pace.maxInFlight);
     threads =
         Stream.generate(() -> Thread.ofPlatform().daemon().unstarted(this::run))
-            .limit(pace.perSecond > 0 ? threadCount : 0)
+            .limit(pace.arrivals.isEmpty() ? 0 : threadCount)
             .toList();
     threads.forEach(Thread::start);
   }
@@ -75,19 +79,33 @@ final class Flow implements Sender {
     stopping = true;
   }
 
+  @Override
+  public long unsent(Timings.Window window) {
+    if (pace.arrivals.isEmpty() || pace.arrivals.isFlatOut()) {
+      return 0;
+    }
+    Stream<Turn> untaken =
+        Stream.generate(this::nextTurn).takeWhile(turn -> turn.dueNanos - window.endNanos() < 0);
+    return Stream.concat(abandoned.stream(), untaken)
+        .filter(turn -> turn.number < pace.count && window.holds(turn.dueNanos))
+        .count();
+  }
+
+  private synchronized Turn nextTurn() {
+    return new Turn(nextNumber++, startNanos + pace.arrivals.nextNanos());
+  }
+
   private void run() {
     try {
-      for (long n = nextNumber.getAndIncrement();
-          n < pace.count;
-          n = nextNumber.getAndIncrement()) {
-        Ready request = maker.apply(n);
-        long dueNanos = startNanos + (long) (1e9 * (double) n / pace.perSecond);
-        if (!awaitTurn(dueNanos)) {
+      for (Turn turn = nextTurn(); turn.number < pace.count; turn = nextTurn()) {
+        Ready request = maker.apply(turn.number);
+        if (!awaitTurn(turn.dueNanos)) {
+          abandoned.add(turn);
           return;
         }
         var _ =
             request
-                .send(Double.isInfinite(pace.perSecond) ? System.nanoTime() : dueNanos)
+                .send(pace.arrivals.isFlatOut() ? System.nanoTime() : turn.dueNanos)
                 .whenComplete((_, thrown) -> finished(thrown));
       }
     } catch (InterruptedException | RuntimeException e) {

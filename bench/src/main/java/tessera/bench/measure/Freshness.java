@@ -30,25 +30,24 @@ final class Freshness implements AutoCloseable {
 
   private final Engine engine;
   private final Sample sample;
-  private final String prefix;
-  private final List<Watch> watches;
+
+  private final List<Poller> pollers;
   private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
 
-  Freshness(Engine engine, Sample sample, String prefix, Timings.Window window) {
+  Freshness(Engine engine, Sample sample, Timings.Window window) {
     this.engine = engine;
     this.sample = sample;
-    this.prefix = prefix;
-    watches =
-        engine.readers().stream().map(server -> new Watch(server, new Timings(window))).toList();
+
+    pollers =
+        engine.readers().stream().map(server -> new Poller(server, new Timings(window))).toList();
   }
 
   double probesPerSecond() {
-    return Math.min(PROBES_PER_SECOND, MOST_SEARCHES_PER_SECOND / watches.size());
+    return Math.min(PROBES_PER_SECOND, MOST_SEARCHES_PER_SECOND / pollers.size());
   }
 
   /** A probe that is refused is not timed: this is the freshness of what was accepted. */
-  Flow.Ready probe(long number) {
-    var probe = new Probe(prefix + number);
+  Flow.Ready probe(Probe probe) {
     return dueNanos ->
         sample
             .write(List.of(probe.put()), probe.word())
@@ -57,8 +56,8 @@ final class Freshness implements AutoCloseable {
 
   /** The highest figure of any replica. */
   double worst(ToDoubleFunction<Timings> figure) {
-    return watches.stream()
-        .map(watch -> watch.timings)
+    return pollers.stream()
+        .map(poller -> poller.timings)
         .mapToDouble(figure)
         .filter(value -> !Double.isNaN(value))
         .max()
@@ -72,11 +71,11 @@ final class Freshness implements AutoCloseable {
 
   private CompletableFuture<Void> timeEverywhere(Probe probe, Ack ack, long dueNanos) {
     return CompletableFuture.allOf(
-        watches.stream()
+        pollers.stream()
             .filter(_ -> ack.saved())
             .map(
-                watch ->
-                    CompletableFuture.runAsync(() -> watch.time(probe, ack, dueNanos), threads))
+                poller ->
+                    CompletableFuture.runAsync(() -> poller.time(probe, ack, dueNanos), threads))
             .toArray(CompletableFuture<?>[]::new));
   }
 
@@ -84,13 +83,13 @@ final class Freshness implements AutoCloseable {
    * One replica's probes. So as not to bury a stale replica in searches, only the oldest is polled
    * for; the others are tried again whenever one is found.
    */
-  private final class Watch {
+  private final class Poller {
     private final Server server;
     private final Timings timings;
     private final NavigableSet<Long> pendingDueNanos = new TreeSet<>();
     private final AtomicLong ended = new AtomicLong();
 
-    Watch(Server server, Timings timings) {
+    Poller(Server server, Timings timings) {
       this.server = server;
       this.timings = timings;
     }

@@ -6,21 +6,22 @@ import java.util.regex.Pattern;
 /**
  * What one driver sends in a run. An infinite rate means flat out.
  *
- * @param batchSize updates in a request
+ * @param batchSize updates in a request; 0 for the workload's own sizes
  * @param updatesInFlight when flat out; 0 for the engine's own choice
  * @param queryClass the only class of query to send, or an empty string for all
+ * @param steady whether the workload's swells and rushes are left out
  * @param besides what runs beside the searches
  * @param features what is timed afterwards, while the updates go on
  * @param slice which of the drivers this is, from 0. The first loads the catalogue.
  */
 public record Load(
-    Mix mix,
-    long listings,
+    Catalogue catalogue,
     double updatesPerSecond,
     int batchSize,
     int updatesInFlight,
     double searchesPerSecond,
     String queryClass,
+    boolean steady,
     Besides besides,
     Features features,
     Duration warmUp,
@@ -35,5 +36,25 @@ public record Load(
   public record Besides(int exports, double exportRate, int heavySearches) {}
 
   /** The features whose whole names match, each for so long. */
-  public record Features(Pattern names, Duration each) {}
+  public record Features(Pattern names, Duration each) {
+    public static final Features NONE = new Features(Pattern.compile(""), Duration.ZERO);
+  }
+
+  /** The same at other rates, for other times. What runs beside the searches stops with them. */
+  Load at(double updates, double searches, Duration newWarmUp, Duration newDuration) {
+    return new Load(
+        catalogue,
+        updates,
+        batchSize,
+        updatesInFlight,
+        searches,
+        queryClass,
+        steady,
+        searches > 0 ? besides : new Besides(0, besides.exportRate, 0),
+        features,
+        newWarmUp,
+        newDuration,
+        slice,
+        slices);
+  }
 }

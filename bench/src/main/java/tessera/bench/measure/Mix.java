@@ -1,7 +1,9 @@
 package tessera.bench.measure;
 
-/** The kinds of write traffic. Searches are the same in all. */
+/** The workloads. All but the first have the reference workload's listings and searches. */
 public enum Mix {
+  /** {@link tessera.bench.workload.Market}, which has variants of its own. */
+  MARKET,
   /** 70% price and stock patches, 20% edits, 5% new listings and 5% deletes. */
   REFERENCE,
   /** 45% new listings, 45% deletes of the oldest, and 10% of the reference mix. */

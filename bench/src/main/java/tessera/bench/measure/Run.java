@@ -45,18 +45,25 @@ public final class Run {
   private final Load load;
   private final long seed;
   private final Consumer<String> progress;
-  private final Market market;
+  private final Scenario scenario;
+  private final Feed feed;
   private final Sample sample;
   private final Tour tour;
+  private Map<String, Long> digests = Map.of();
 
   public Run(Engine engine, Load load, long seed, Consumer<String> progress) {
     this.engine = engine;
     this.load = load;
     this.seed = seed;
     this.progress = progress;
-    market = new Market(load.mix(), seed, load.listings());
-    sample = new Sample(engine, market.saleId());
-    tour = new Tour(engine, load.features(), market, sample);
+    scenario = load.catalogue().scenario(seed);
+    feed = new Feed(scenario, load.slice(), load.slices());
+
+    sample = new Sample(engine, load.catalogue().schema(), scenario, scenario.alsoWatched());
+    tour = new Tour(engine, load.features(), scenario, sample);
+    if (!load.queryClass().isEmpty() && !scenario.classes().contains(load.queryClass())) {
+      throw new IllegalArgumentException("the classes of search are " + scenario.classes());
+    }
   }
 
   /** What is measured after the window, while the updates go on. */
@@ -70,42 +77,71 @@ public final class Run {
   }
 
   public Result run(Encore encore) throws InterruptedException {
+    double loadedPerSecond = load();
+    Stats loaded = stats(engine.primary());
+    digests = tour.digests();
+    Spell spell =
+        spell(
+            load,
+            figures -> {
+              tour.time().forEach(figures::put);
+              encore
+                  .perform(
+                      update -> insist(List.of(update), "encore-" + update.id(), MAX_TRIES).join())
+                  .forEach(figures::put);
+              figures.put("first load/s", loadedPerSecond);
+              figures.addLoaded(loaded);
+            });
+    return finish(spell.figures(), spell.timeline());
+  }
+
+  /** Returns the listings acknowledged a second, once every replica has them. */
+  double load() throws InterruptedException {
     double loadedPerSecond = load.slice() == 0 ? loadCatalogue() : Double.NaN;
     awaitEverywhere(LOADED);
-    Stats loaded = stats(engine.primary());
-    Map<String, Long> digests = tour.digests();
+    return loadedPerSecond;
+  }
 
-    long startNanos = System.nanoTime() + load.warmUp().toNanos();
-    var window = new Timings.Window(startNanos, startNanos + load.duration().toNanos());
-    List<Moment> timeline;
-    Figures figures;
-    try (var traffic = new Traffic(engine, load, market, sample, window)) {
-      timeline = watch(traffic, startNanos);
-      traffic.finishReads();
-      Map<String, Double> featureFigures = tour.time();
-      Map<String, Double> more =
-          encore.perform(
-              update -> insist(List.of(update), "encore-" + update.id(), MAX_TRIES).join());
-      traffic.finishWrites();
-      figures = new Figures(timeline.stream().filter(moment -> moment.seconds() >= 0).toList());
-      if (load.updatesPerSecond() > 0) {
-        figures.addWrites(traffic);
-      }
-      if (load.searchesPerSecond() > 0) {
-        figures.addSearches(traffic);
-      }
-      figures.addBesides(load.besides(), traffic);
-      featureFigures.forEach(figures::put);
-      figures.addProcesses(traffic);
-      more.forEach(figures::put);
-    }
-    figures.put("first load/s", loadedPerSecond);
-    figures.addLoaded(loaded);
-    figures.addIndex();
+  /** Sends traffic for its warm-up and its duration, and waits for the last answers. */
+  Spell spell(Load sent) throws InterruptedException {
+    return spell(sent, _ -> {});
+  }
 
+  /** Checks the answers of all the spells. */
+  Result finish(Map<String, Double> figures, List<Moment> timeline) throws InterruptedException {
     List<Optional<String>> checks = load.slice() == 0 ? check() : List.of();
     List<String> faults = checks.stream().flatMap(Optional::stream).toList();
-    return new Result(seed, figures.byName(), timeline, checks.size(), faults, digests);
+    return new Result(seed, figures, timeline, checks.size(), faults, digests);
+  }
+
+  /** Adds figures of its own after the searches have stopped, while the updates go on. */
+  private interface Afterwards {
+    void addTo(Figures figures) throws InterruptedException;
+  }
+
+  private Spell spell(Load sent, Afterwards afterwards) throws InterruptedException {
+    long startNanos = System.nanoTime() + sent.warmUp().toNanos();
+    var window = new Timings.Window(startNanos, startNanos + sent.duration().toNanos());
+    try (var traffic = new Traffic(engine, sent, feed, sample, window)) {
+      List<Moment> timeline = watch(traffic, sent, startNanos);
+      List<Moment> measured = timeline.stream().filter(moment -> moment.seconds() >= 0).toList();
+      traffic.finishReads();
+      var later = new Figures(measured);
+      afterwards.addTo(later);
+      traffic.finishWrites();
+      var figures = new Figures(measured);
+      if (sent.updatesPerSecond() > 0) {
+        figures.addWrites(traffic);
+      }
+      if (sent.searchesPerSecond() > 0) {
+        figures.addSearches(traffic);
+      }
+      figures.addBesides(sent.besides(), traffic);
+      figures.addProcesses(traffic);
+      later.byName().forEach(figures::put);
+      figures.addIndex();
+      return new Spell(figures.byName(), timeline);
+    }
   }
 
   /** Returns the listings acknowledged a second. */
@@ -116,22 +152,22 @@ public final class Run {
     }
     long startNanos = System.nanoTime();
     double startCpuSeconds = driverCpuSeconds();
-    writeAll("load-", load.listings(), market::load);
+    writeAll("load-", load.catalogue().listings(), scenario::load);
     double seconds = (double) (System.nanoTime() - startNanos) / 1e9;
     double driverCores = (driverCpuSeconds() - startCpuSeconds) / seconds;
     progress.accept(
         "loaded %,d listings in %.1f s, the driver using %.1f cores"
-            .formatted(load.listings(), seconds, driverCores));
+            .formatted(load.catalogue().listings(), seconds, driverCores));
     engine.loaded();
     insist(List.of(LOADED.put()), LOADED.word(), MAX_TRIES).join();
-    return (double) load.listings() / seconds;
+    return (double) load.catalogue().listings() / seconds;
   }
 
   private void writeAll(String keyPrefix, long count, LongFunction<Update> update)
       throws InterruptedException {
     var pace =
         new Flow.Pace(
-            Double.POSITIVE_INFINITY,
+            Arrivals.even(Double.POSITIVE_INFINITY),
             Math.ceilDiv(engine.saturatingUpdates(), LOAD_BATCH_SIZE),
             Math.ceilDiv(count, LOAD_BATCH_SIZE));
     LongFunction<Flow.Ready> batch =
@@ -182,13 +218,14 @@ public final class Run {
   }
 
   /** Takes the counters once a second, until the measured window ends. */
-  private List<Moment> watch(Traffic traffic, long startNanos) throws InterruptedException {
+  private List<Moment> watch(Traffic traffic, Load sent, long startNanos)
+      throws InterruptedException {
     List<Moment> timeline = new ArrayList<>();
-    for (long second = -load.warmUp().toSeconds();
-        second <= load.duration().toSeconds();
+    for (long second = -sent.warmUp().toSeconds();
+        second <= sent.duration().toSeconds();
         second++) {
       long earlyNanos = startNanos + SECONDS.toNanos(second) - System.nanoTime();
-      boolean isEdge = second == 0 || second == load.duration().toSeconds();
+      boolean isEdge = second == 0 || second == sent.duration().toSeconds();
       if (earlyNanos < 0 && !isEdge) {
         // A server was slow to give its figures, which must not make the run longer.
         continue;
@@ -197,7 +234,7 @@ public final class Run {
       var moment =
           new Moment(
               (double) (System.nanoTime() - startNanos) / 1e9,
-              traffic.acks.everServed() * load.batchSize(),
+              traffic.savedUpdates.sum(),
               traffic.searches.everServed(),
               traffic.exporters.listings(),
               traffic.acks.takeRecent(),
@@ -208,7 +245,8 @@ public final class Run {
                   .gather(Gatherers.mapConcurrent(ASKED_AT_ONCE, this::stats))
                   .toList());
       timeline.add(moment);
-      if (second % MOMENTS_PER_PROGRESS_LINE == 0) {
+      if (second % MOMENTS_PER_PROGRESS_LINE == 0
+          && (second != 0 || sent.warmUp().toSeconds() > MOMENTS_PER_PROGRESS_LINE)) {
         progress.accept(
             "%4d s: %,d updates, %,d searches, %.0f segments"
                 .formatted(
@@ -241,7 +279,7 @@ public final class Run {
     Stream<Query> searches =
         LongStream.iterate(FIRST_QUERY_AT_REST, n -> n + 1)
             .limit(READS_AT_REST * 1_000L)
-            .mapToObj(market::query)
+            .mapToObj(scenario::query)
             .filter(sample::covers)
             .limit(READS_AT_REST);
     Stream<Query> gets = sample.recentIds(READS_AT_REST).stream().map(Query::get);

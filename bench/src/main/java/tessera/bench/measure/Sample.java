@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -25,17 +24,18 @@ import tessera.bench.engine.Update;
 import tessera.index.schema.Schema;
 import tessera.verify.oracle.Json;
 import tessera.verify.oracle.Oracle;
+import tessera.verify.oracle.Page;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.MissingNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
- * Follows every write to the listings of the {@linkplain Aisles watched categories}, so that an
- * oracle that holds only those can give the exact answer to any read that can touch no others.
+ * Follows every write to the {@linkplain Watch watched} listings, so that an oracle that holds only
+ * those can give the exact answer to any read that can touch no others.
  */
 final class Sample {
-  private static final int MAX_READS = 20_000;
+  private static final int MAX_READS = 5_000;
   private static final int MAX_EXPORTS = 6;
 
   /** The watched part of a batch, with the moments, by count of events, that it was in flight. */
@@ -48,7 +48,8 @@ final class Sample {
 
   private final Engine engine;
   private final Set<String> watchedIds = ConcurrentHashMap.newKeySet();
-  private final Oracle oracle = new Oracle(Schema.listings());
+  private final Watch watch;
+  private final Oracle oracle;
   private final List<Written> written = new ArrayList<>();
   private final Reservoir<Read> reads = new Reservoir<>(MAX_READS);
   private final Reservoir<Export> exports = new Reservoir<>(MAX_EXPORTS);
@@ -56,9 +57,16 @@ final class Sample {
   private long savedBatches;
   private long lastSeq;
 
-  Sample(Engine engine, String alsoWatchedId) {
+  Sample(Engine engine, Schema schema, Watch watch, List<String> alsoWatchedIds) {
     this.engine = engine;
-    watchedIds.add(alsoWatchedId);
+    this.watch = watch;
+    oracle = new Oracle(schema);
+    watchedIds.addAll(alsoWatchedIds);
+  }
+
+  /** Whether the compact JSON is that of a watched listing. */
+  boolean holds(String listing) {
+    return watch.holds(listing);
   }
 
   /** Every write must go through here. */
@@ -89,13 +97,7 @@ final class Sample {
 
   /** Whether the oracle's few listings are all that the answer can depend on. */
   boolean covers(Query query) {
-    if (query.isGet()) {
-      return watchedIds.contains(query.argument());
-    }
-    var members = new Update(query.argument());
-    return Aisles.isWatched(members.text("category"))
-        || Arrays.stream(members.text("q").split(" ", -1))
-            .anyMatch(word -> Aisles.isWatched(Aisles.categoryOf(word)));
+    return query.isGet() ? watchedIds.contains(query.argument()) : watch.confines(query.argument());
   }
 
   /** Offers the answer to a covered read, to be checked later. */
@@ -150,6 +152,7 @@ final class Sample {
     return Stream.concat(
             reads.stream().map(read -> fault(read.query, read.answer)),
             exports.stream().map(this::fault))
+        .parallel()
         .toList();
   }
 
@@ -159,7 +162,7 @@ final class Sample {
         oracle
             .export(
                 engine.hasSnapshots() ? export.snapshot : oracle.seq(), Json.parse(export.request))
-            .filter(listing -> Aisles.isWatched(listing.path("category").asString("")))
+            .filter(listing -> watch.holds(listing.toString()))
             .iterator();
     for (String listing : export.listings) {
       JsonNode should = expected.hasNext() ? expected.next() : MissingNode.getInstance();
@@ -184,19 +187,33 @@ final class Sample {
       expected = Json.object();
       oracle.get(snapshot, query.argument()).ifPresent(listing -> expected.set("listing", listing));
     } else {
-      expected = oracle.search(snapshot, Json.parse(query.argument())).answer();
+      expected = page(snapshot, Json.parse(query.argument())).answer();
     }
     // Past the bound on counting, the peers take their facets from other matches than Tessera does.
     boolean facetsAgreed = engine.hasSnapshots() || expected.at("/total/exact").asBoolean(true);
+    // Nor do they put exact matches before those with a typo.
+    boolean orderAgreed = engine.hasSnapshots() || !query.argument().contains("\"typos\"");
     for (String member : List.of("listing", "hits", "total", "facets")) {
       JsonNode should = emptyAsMissing(expected.path(member));
       JsonNode is = emptyAsMissing(actual.path(member));
-      if (!Json.same(should, is) && (facetsAgreed || !member.equals("facets"))) {
+      boolean agreed =
+          switch (member) {
+            case "facets" -> facetsAgreed;
+            case "hits" -> orderAgreed;
+            default -> true;
+          };
+      if (agreed && !Json.same(should, is)) {
         return Optional.of(
             "%s: %s should be %s but is %s".formatted(query.argument(), member, should, is));
       }
     }
     return Optional.empty();
+  }
+
+  /** A cursor is taken to be that of the search's first page, in the same snapshot. */
+  private Page page(long snapshot, JsonNode search) {
+    Page first = oracle.search(snapshot, search);
+    return search.has("after") ? oracle.search(snapshot, search, first.next()) : first;
   }
 
   private static JsonNode emptyAsMissing(JsonNode value) {
@@ -211,7 +228,7 @@ final class Sample {
   }
 
   private boolean watch(Update update) {
-    if (Aisles.holds(update.line())) {
+    if (watch.holds(update.line())) {
       watchedIds.add(update.id());
       return true;
     }

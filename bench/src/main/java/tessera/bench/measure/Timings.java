@@ -44,13 +44,9 @@ final class Timings {
     }
   }
 
-  /** At the end: those that were due at this rate, and never sent, are misses too. */
-  void expect(double perSecond) {
-    if (Double.isFinite(perSecond)) {
-      long due = (long) (perSecond * (double) (window.endNanos - window.startNanos) / 1e9);
-      // The edges of the window can fall either side of a request.
-      unsent = Math.max(0, due - 1 - servedMicros.getTotalCount() - refusedMicros.getTotalCount());
-    }
+  /** At the end: those that were due in the window, and never sent, are misses too. */
+  void addUnsent(long count) {
+    unsent += count;
   }
 
   /** Served so far, in the window or not. */

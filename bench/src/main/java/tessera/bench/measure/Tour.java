@@ -37,6 +37,7 @@ import tools.jackson.databind.node.ObjectNode;
  */
 final class Tour {
   private static final int CHECKED_SEARCHES = 8;
+  private static final int MAX_DRAWS = 100_000;
   private static final int CHECKED_LISTINGS = 20_000;
   private static final int IN_FLIGHT_OF_MIX = 64;
 
@@ -51,17 +52,18 @@ final class Tour {
 
   private final Engine engine;
   private final Server replica;
-  private final Market market;
+  private final Scenario scenario;
   private final Sample sample;
   private final List<Feature> features;
   private final Duration each;
+  private final Pages pages = new Pages();
 
-  Tour(Engine engine, Load.Features wanted, Market market, Sample sample) {
+  Tour(Engine engine, Load.Features wanted, Scenario scenario, Sample sample) {
     this.engine = engine;
     this.replica = engine.readers().getFirst();
-    this.market = market;
+    this.scenario = scenario;
     this.sample = sample;
-    this.features = Features.matching(wanted.names());
+    this.features = Features.matching(wanted.names(), scenario);
     this.each = wanted.each();
     if (features.isEmpty() && !wanted.names().pattern().isEmpty()) {
       throw new IllegalArgumentException("no feature's name matches " + wanted.names());
@@ -74,7 +76,7 @@ final class Tour {
     for (Feature feature : features) {
       if (feature instanceof Feature.Search search && search.compared()) {
         LongStream.range(0, CHECKED_SEARCHES)
-            .mapToObj(n -> search.body().apply(market.draw(n)))
+            .mapToObj(n -> search.body().apply(scenario.draw(n)))
             .forEach(body -> answers.put(body, walk(search, body, () -> {})));
         answers.values().forEach(Tour::await);
       }
@@ -101,13 +103,13 @@ final class Tour {
                     longer,
                     IN_FLIGHT_OF_MIX,
                     served,
-                    n -> read(market.query(n, kind), served::increment));
+                    n -> read(pages.orSecondPage(scenario.query(n, kind)), served::increment));
             case Feature.Search search ->
                 rate(
                     each,
                     search.inFlight(),
                     served,
-                    n -> walk(search, search.body().apply(market.draw(n)), served::increment));
+                    n -> walk(search, search.body().apply(scenario.draw(n)), served::increment));
             case Feature.Export(String _, String request) -> {
               var exporter = new Exporters(engine, sample, request, 1, Double.POSITIVE_INFINITY);
               yield rate(longer, exporter, exporter::listings);
@@ -131,8 +133,9 @@ final class Tour {
         case Feature.Search search -> {
           if (search.compared() || engine.hasSnapshots()) {
             LongStream.iterate(0, n -> n + 1)
-                .mapToObj(market::draw)
-                .filter(draw -> Aisles.holds(draw.listing().line()))
+                .mapToObj(scenario::draw)
+                .limit(MAX_DRAWS)
+                .filter(draw -> scenario.confines(confined(Json.object(), draw).toString()))
                 .limit(CHECKED_SEARCHES)
                 .forEach(draw -> checks.add(check(search, draw)));
           }
@@ -179,13 +182,14 @@ final class Tour {
     long count = (long) Math.ceil(perSecond * (double) each.toNanos() / 1e9);
     LongFunction<Flow.Ready> maker =
         n -> {
-          var query = new Query(search.name(), search.body().apply(market.draw(FIRST_PACED + n)));
+          var query = new Query(search.name(), search.body().apply(scenario.draw(FIRST_PACED + n)));
           return dueNanos ->
               engine
                   .read(replica, query)
                   .thenAccept(answer -> timings.record(dueNanos, answer.served()));
         };
-    try (var flow = new Flow(new Flow.Pace(perSecond, MAX_PACED_IN_FLIGHT, count), maker)) {
+    try (var flow =
+        new Flow(new Flow.Pace(Arrivals.even(perSecond), MAX_PACED_IN_FLIGHT, count), maker)) {
       flow.join();
     }
     return timings.millisAt(99);
@@ -196,6 +200,7 @@ final class Tour {
         .read(replica, query)
         .thenApply(
             answer -> {
+              pages.answered(query, answer);
               if (answer.served()) {
                 onServed.run();
               }
@@ -238,16 +243,21 @@ final class Tour {
   }
 
   private Optional<String> check(Feature.Search search, Draw draw) {
-    var confined = (ObjectNode) Json.parse(search.body().apply(draw));
-    confined.withObject("/filter").put("category", draw.text("category"));
+    ObjectNode confined = confined((ObjectNode) Json.parse(search.body().apply(draw)), draw);
     Answer answer = await(walk(search, confined.toString(), () -> {}));
     confined.put("limit", search.pages() * confined.path("limit").asInt(20));
     return sample.fault(new Query(search.name(), confined.toString()), answer);
   }
 
+  private static ObjectNode confined(ObjectNode search, Draw draw) {
+    search.withObject("/filter").put("category", draw.text("category"));
+    return search;
+  }
+
   private Optional<String> check(Feature.Export export) {
     try (Scan scan = engine.export(replica, export.request())) {
-      return sample.fault(Exporters.read(scan, export.request(), n -> n < CHECKED_LISTINGS));
+      return sample.fault(
+          Exporters.read(scan, sample, export.request(), n -> n < CHECKED_LISTINGS));
     } catch (IOException e) {
       return Optional.of(export.name() + " failed: " + e.getMessage());
     }

@@ -1,5 +1,8 @@
 package tessera.bench.workload;
 
+import static tessera.bench.workload.Chance.scatter;
+import static tessera.bench.workload.Chance.zipf;
+
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -42,11 +45,11 @@ public final class Workload {
       long created,
       int popularity) {}
 
-  private final long seed;
+  private final Chance chance;
   private final long catalog;
 
   public Workload(long seed, long catalog) {
-    this.seed = seed;
+    this.chance = new Chance(seed);
     this.catalog = catalog;
   }
 
@@ -59,7 +62,7 @@ public final class Workload {
    * Revisions of one listing keep its category, brand, seller and age; text, price and rank move.
    */
   private Listing listing(long n, long revision) {
-    SplittableRandom fixed = random(1, n, 0);
+    SplittableRandom fixed = chance.of(1, n, 0);
     int category = (int) scatter(zipf(fixed, CATEGORIES, 0.8), CATEGORIES);
     long brand =
         (long) department(category) * BRANDS_PER_DEPARTMENT
@@ -70,7 +73,7 @@ public final class Workload {
     double usualCents = usualCents(category) * Math.exp(0.7 * fixed.nextGaussian());
     double usualPopularity = Math.exp(6 + 2 * fixed.nextGaussian());
 
-    SplittableRandom r = random(2, n, revision);
+    SplittableRandom r = chance.of(2, n, revision);
     List<String> title = words(r, category, 6 + r.nextInt(9), 0.40);
     if (r.nextInt(10) < 3) {
       title.add("m" + Long.toString(r.nextLong(2_000_000_000L), 36) + "0");
@@ -96,7 +99,7 @@ public final class Workload {
    * 70% price or stock patches, 20% edits, 5% new listings, 5% deletes. Half go to hot listings.
    */
   public String write(long n) {
-    SplittableRandom r = random(3, n, 0);
+    SplittableRandom r = chance.of(3, n, 0);
     int kind = r.nextInt(100);
     long target = pick(r);
     if (kind < 40) {
@@ -121,7 +124,7 @@ public final class Workload {
    * the wrong order.
    */
   public String versionedWrite(long n) {
-    return withVersion(write(n), FIRST_VERSION + 16 * (n + random(7, n, 0).nextInt(50_000)) + 1);
+    return withVersion(write(n), FIRST_VERSION + 16 * (n + chance.of(7, n, 0).nextInt(50_000)) + 1);
   }
 
   public static String withVersion(String line, long version) {
@@ -130,13 +133,13 @@ public final class Workload {
 
   /** One request with its class. 70% of searches repeat with Zipf skew; 30% are drawn afresh. */
   public String query(long n) {
-    SplittableRandom draw = random(4, n, 0);
+    SplittableRandom draw = chance.of(4, n, 0);
     return draw.nextInt(10) == 0 ? get(draw) : search(draw, Workload::classInMix);
   }
 
   /** A request of one of the {@link #CLASSES}, drawn as the mix's are. */
   public String query(long n, String kind) {
-    SplittableRandom draw = random(4, n, 0);
+    SplittableRandom draw = chance.of(4, n, 0);
     return kind.equals("get") ? get(draw) : search(draw, _ -> kind);
   }
 
@@ -155,7 +158,7 @@ public final class Workload {
 
   private String search(SplittableRandom draw, Function<SplittableRandom, String> kindOf) {
     SplittableRandom r =
-        draw.nextInt(10) < 7 ? random(5, zipf(draw, REPEATED_QUERIES, 0.9), 0) : draw;
+        draw.nextInt(10) < 7 ? chance.of(5, zipf(draw, REPEATED_QUERIES, 0.9), 0) : draw;
     Listing wanted = listing(r.nextLong(catalog), 0);
     String q = "\"q\":\"" + keywords(r, wanted) + "\",";
     String kind = kindOf.apply(r);
@@ -282,7 +285,7 @@ public final class Workload {
   }
 
   private double usualCents(int category) {
-    return Math.exp(7.8 + 1.1 * random(6, category, 0).nextGaussian());
+    return Math.exp(7.8 + 1.1 * chance.of(6, category, 0).nextGaussian());
   }
 
   private static int department(int category) {
@@ -297,29 +300,7 @@ public final class Workload {
     return "L" + Long.toUnsignedString(n * 0x9E3779B97F4A7C15L, 36);
   }
 
-  private static String money(long cents) {
+  static String money(long cents) {
     return cents / 100 + (cents % 100 < 10 ? ".0" : ".") + cents % 100;
-  }
-
-  private static long scatter(long rank, long size) {
-    return rank * 2_654_435_761L % size;
-  }
-
-  /** A rank in [0, size), by the inverse of the continuous power law. */
-  private static long zipf(SplittableRandom r, long size, double skew) {
-    double u = r.nextDouble();
-    double x =
-        skew == 1.0
-            ? Math.pow(size + 1.0, u)
-            : Math.pow(1 + u * (Math.pow(size + 1.0, 1 - skew) - 1), 1 / (1 - skew));
-    return Math.min(size - 1, (long) x - 1);
-  }
-
-  private SplittableRandom random(int stream, long n, long revision) {
-    return new SplittableRandom(mix(mix(mix(seed * 31 + stream) + n) + revision));
-  }
-
-  private static long mix(long value) {
-    return new SplittableRandom(value).nextLong();
   }
 }

@@ -14,6 +14,7 @@ import tessera.bench.engine.Engine.Outcome;
 import tessera.bench.engine.Query;
 import tessera.bench.engine.Scan;
 import tessera.bench.engine.Update;
+import tessera.index.schema.Schema;
 import tessera.verify.oracle.Json;
 
 class SampleTest {
@@ -61,7 +62,12 @@ class SampleTest {
   }
 
   private Sample twoOverlappingPuts(boolean snapshots, long firstSeq, long secondSeq) {
-    var sample = new Sample(new Unanswering(snapshots, acks), "another");
+    var sample =
+        new Sample(
+            new Unanswering(snapshots, acks),
+            Schema.listings(),
+            new ReferenceScenario(Mix.REFERENCE, 1, 100),
+            List.of());
     for (int stock : new int[] {10, 20}) {
       var put = Update.put("{\"id\":\"a\",\"category\":\"c1\",\"stock\":" + stock + "}");
       var _ = sample.write(List.of(put), "key" + stock);

@@ -26,7 +26,7 @@ class TimingsTest {
       timings.record(startNanos, true);
       timings.record(startNanos - 1, true);
     }
-    timings.expect(1_000);
-    assertThat(timings.missedPercent()).isBetween(49.9, 50.0);
+    timings.addUnsent(500);
+    assertThat(timings.missedPercent()).isEqualTo(50);
   }
 }

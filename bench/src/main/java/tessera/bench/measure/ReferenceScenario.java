@@ -5,14 +5,19 @@ import static java.util.stream.Collectors.joining;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.DoubleUnaryOperator;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import tessera.bench.engine.Query;
 import tessera.bench.engine.Update;
 import tessera.bench.workload.Workload;
 
-/** A mix's listings, updates and queries. Each is a pure function of the seed and its number. */
-final class Market {
+/** The reference {@link Workload}, and the mixes that differ from it in their updates. */
+final class ReferenceScenario extends Scenario {
+  private static final int PACED_BATCH_SIZE = 100;
+  private static final int FLAT_OUT_BATCH_SIZE = 1_000;
+  private static final List<String> COMMON_WORDS =
+      List.of("bada", "dada", "fada", "gada", "hada", "jada", "kada", "lada");
   private static final int REFERENCE_ONE_IN = 10;
   private static final int SALE_LISTINGS = 20;
 
@@ -32,7 +37,7 @@ final class Market {
   /** About 14 MB of descriptions, less the words that belong to one category. */
   private final String prose;
 
-  Market(Mix mix, long seed, long listings) {
+  ReferenceScenario(Mix mix, long seed, long listings) {
     this.mix = mix;
     this.seed = seed;
     this.listings = listings;
@@ -46,24 +51,26 @@ final class Market {
             .collect(joining(" "));
   }
 
-  /** The id of a listing that a flash sale writes to all the time. */
-  String saleId() {
-    return saleIds.getLast();
+  /** A listing that a flash sale writes to all the time. */
+  @Override
+  List<String> alsoWatched() {
+    return List.of(saleIds.getLast());
   }
 
-  /** Puts the catalogue's n-th listing. */
-  Update load(long n) {
+  @Override
+  public Update load(long n) {
     return switch (mix) {
-      case REFERENCE, CHURN, FLASH -> plain(n);
+      case MARKET, REFERENCE, CHURN, FLASH -> plain(n);
       case LONG -> lengthened(plain(n), random(~n));
       case VERSIONED -> new Update(Workload.withVersion(plain(n).line(), Workload.FIRST_VERSION));
     };
   }
 
-  Update update(long n) {
+  @Override
+  public Update update(long n) {
     boolean background = n % REFERENCE_ONE_IN == 0;
     return switch (mix) {
-      case REFERENCE -> reference(n);
+      case MARKET, REFERENCE -> reference(n);
       case CHURN -> background ? reference(n) : churn(n - n / REFERENCE_ONE_IN - 1);
       case FLASH -> background ? reference(n) : sale(random(n));
       case LONG -> lengthened(reference(n), random(n));
@@ -71,28 +78,61 @@ final class Market {
     };
   }
 
-  Query query(long n) {
+  @Override
+  public Query query(long n) {
     return Query.of(workload.query(n));
   }
 
-  Query query(long n, String kind) {
+  @Override
+  public Query query(long n, String kind) {
     return Query.of(workload.query(n, kind));
   }
 
+  @Override
   Draw draw(long n) {
     SplittableRandom random = random(n).split();
     Supplier<Update> listing = () -> plain(random.nextLong(listings));
-    return new Draw(listing.get(), random, listing);
+    return new Draw(listing.get(), random, listing, COMMON_WORDS);
   }
 
-  /** By turns: facets and a count of every listing in stock, and a page of 1,000 whole listings. */
-  Query heavyQuery(long n) {
-    String members =
-        n % 2 == 0
-            ? "\"facets\":[\"brand\",\"category\"],\"count_up_to\":\"all\""
-            : "\"sort\":\"price:asc\",\"limit\":1000";
-    String filter = "{\"stock\":{\"gt\":0},\"price\":{\"gt\":" + n % 1_000 / 100.0 + "}}";
-    return new Query("heavy", "{\"filter\":" + filter + "," + members + "}");
+  @Override
+  public List<String> classes() {
+    return Workload.CLASSES;
+  }
+
+  @Override
+  public boolean holds(String json) {
+    return Aisles.holds(json);
+  }
+
+  @Override
+  public boolean confines(String search) {
+    return Aisles.confines(search);
+  }
+
+  @Override
+  int batchSize(long n, boolean flatOut) {
+    return flatOut ? FLAT_OUT_BATCH_SIZE : PACED_BATCH_SIZE;
+  }
+
+  @Override
+  boolean arrivesAtRandom() {
+    return false;
+  }
+
+  @Override
+  DoubleUnaryOperator updateSwell() {
+    return _ -> 1;
+  }
+
+  @Override
+  DoubleUnaryOperator searchSwell() {
+    return _ -> 1;
+  }
+
+  @Override
+  List<String> commonWords() {
+    return COMMON_WORDS;
   }
 
   private Update plain(long n) {

@@ -12,12 +12,12 @@ import org.junit.jupiter.params.provider.EnumSource;
 import tessera.bench.engine.Update;
 import tessera.verify.oracle.Json;
 
-class MarketTest {
+class ReferenceScenarioTest {
   private static final int LISTINGS = 2_000;
 
   /** The sampled check is exact only while this holds. */
   @ParameterizedTest
-  @EnumSource
+  @EnumSource(names = "MARKET", mode = EnumSource.Mode.EXCLUDE)
   void aCategorysOwnWordsAreInNoOtherCategory(Mix mix) {
     int ownWords = 0;
     for (Update update : updates(mix, 5_000)) {
@@ -37,9 +37,9 @@ class MarketTest {
 
   @Test
   void churnDeletesListingsThatAreThereAndKeepsTheSize() {
-    var market = new Market(Mix.CHURN, 1, LISTINGS);
+    var scenario = new ReferenceScenario(Mix.CHURN, 1, LISTINGS);
     Set<String> live = new HashSet<>();
-    LongStream.range(0, LISTINGS).forEach(n -> live.add(market.load(n).id()));
+    LongStream.range(0, LISTINGS).forEach(n -> live.add(scenario.load(n).id()));
     int deleted = 0;
     for (Update update : updates(Mix.CHURN, 10_000)) {
       if (update.verb().equals("put")) {
@@ -54,10 +54,10 @@ class MarketTest {
 
   @Test
   void longDescriptionsAreAKilobyteWithATail() {
-    var market = new Market(Mix.LONG, 1, LISTINGS);
+    var scenario = new ReferenceScenario(Mix.LONG, 1, LISTINGS);
     int[] bytes =
         LongStream.range(0, 20_000)
-            .mapToInt(n -> market.load(n).text("description").length())
+            .mapToInt(n -> scenario.load(n).text("description").length())
             .sorted()
             .toArray();
     assertThat(bytes[bytes.length / 2]).isBetween(900, 1_100);
@@ -65,6 +65,8 @@ class MarketTest {
   }
 
   private static List<Update> updates(Mix mix, int count) {
-    return LongStream.range(0, count).mapToObj(new Market(mix, 1, LISTINGS)::update).toList();
+    return LongStream.range(0, count)
+        .mapToObj(new ReferenceScenario(mix, 1, LISTINGS)::update)
+        .toList();
   }
 }

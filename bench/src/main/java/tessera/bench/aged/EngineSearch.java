@@ -1,0 +1,54 @@
+package tessera.bench.aged;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.Optional;
+import org.apache.lucene.util.BytesRefBuilder;
+import org.jspecify.annotations.Nullable;
+import tessera.bench.engine.Query;
+import tessera.bench.workload.Market;
+import tessera.index.Json;
+import tessera.index.listing.Projection;
+import tessera.index.schema.Schema;
+import tessera.index.search.Place;
+import tessera.index.search.SearchRequest;
+import tessera.index.search.Searcher;
+import tessera.store.read.Snapshot;
+
+/** Answers reads on one thread, from the request's bytes to the answer's. */
+final class EngineSearch {
+  private final Schema schema;
+  private final Searcher searcher = new Searcher();
+  private final BytesRefBuilder answer = new BytesRefBuilder();
+
+  EngineSearch(Schema schema) {
+    this.schema = schema;
+  }
+
+  /**
+   * Returns the nanoseconds that the read took.
+   *
+   * @param turnPage whether a search that shoppers follow further is timed on its second page
+   */
+  long time(Snapshot snapshot, Query query, boolean turnPage) {
+    byte[] request = query.argument().getBytes(UTF_8);
+    Place after =
+        turnPage && query.kind().equals(Market.PAGED)
+            ? search(snapshot, request, null).orElse(null)
+            : null;
+    long startNanos = System.nanoTime();
+    if (query.isGet()) {
+      answer.clear();
+      searcher.get(snapshot.index(), request, Projection.all(schema), answer);
+    } else {
+      search(snapshot, request, after);
+    }
+    return System.nanoTime() - startNanos;
+  }
+
+  private Optional<Place> search(Snapshot snapshot, byte[] body, @Nullable Place after) {
+    answer.clear();
+    SearchRequest request = SearchRequest.parse(Json.read(body), schema);
+    return searcher.search(snapshot.index(), request, after, () -> {}, answer);
+  }
+}

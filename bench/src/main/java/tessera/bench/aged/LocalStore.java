@@ -1,0 +1,115 @@
+package tessera.bench.aged;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import tessera.index.schema.Schema;
+import tessera.store.Config;
+import tessera.store.Inventory;
+import tessera.store.Limits;
+import tessera.store.Store;
+import tessera.store.Tuning;
+import tessera.store.env.FileDisk;
+import tessera.store.env.ThreadLoop;
+import tessera.store.read.Snapshot;
+import tessera.store.write.Batch;
+import tessera.store.write.WriteOutcome;
+import tessera.store.write.Writer;
+
+/**
+ * A primary's store with no standby: a record is committed once it is synced, and a merge is logged
+ * as soon as it is done. Thread-safe.
+ */
+final class LocalStore implements AutoCloseable {
+  private static final Duration TICK = Duration.ofMillis(20);
+
+  private final Schema schema;
+  private final ThreadLoop loop;
+  private final Store store;
+  private final Writer writer;
+  private final CompletableFuture<Boolean> serving = new CompletableFuture<>();
+
+  private LocalStore(FileDisk disk, ThreadLoop loop, Schema schema) {
+    this.schema = schema;
+    this.loop = loop;
+    store = Store.open(disk, loop, new SecureRandom(), Tuning.DEFAULT, ThreadLoop::halt);
+    if (store.clusterId() == 0) {
+      store.join(1);
+    }
+    store.promise(store.promised().next());
+    writer = store.lead(new Config(schema.toJson(), Limits.DEFAULT), false, this::commit);
+    writer.start();
+    commit();
+    loop.schedule(TICK, this::tend);
+  }
+
+  /** Opens what the directory holds, if anything, and returns once it can be searched. */
+  static LocalStore open(Path directory, Schema schema) throws IOException {
+    FileDisk disk = FileDisk.open(directory);
+    var loop = new ThreadLoop("store", ThreadLoop.usualIndexMemoryBytes(), ThreadLoop::halt);
+    LocalStore opened =
+        CompletableFuture.supplyAsync(() -> new LocalStore(disk, loop, schema), loop::execute)
+            .join();
+    opened.serving.join();
+    return opened;
+  }
+
+  /** Parses the batch on this thread. The future says whether it was saved or refused. */
+  CompletableFuture<Boolean> write(byte[] ndjson) {
+    Batch batch = Batch.parse(ndjson, null, schema);
+    var outcome = new CompletableFuture<WriteOutcome>();
+    loop.execute(() -> writer.submit(batch, outcome::complete));
+    return outcome.thenApply(WriteOutcome.Saved.class::isInstance);
+  }
+
+  Snapshot newest() {
+    return store.snapshots().newest();
+  }
+
+  /** Whether segments are still being copied into memory, as they are after a start. */
+  boolean isLoading() {
+    return onLoop(store::isLoading);
+  }
+
+  /** Such as "31 segments, 24% dead, 2,100 MiB". */
+  String describe() {
+    long live = 0;
+    long dead = 0;
+    long bytes = 0;
+    Inventory inventory = onLoop(store::inventory);
+    for (Inventory.Segment segment : inventory.segments()) {
+      live += segment.listings();
+      dead += segment.deleted();
+      bytes += segment.bytes();
+    }
+    return "%d segments, %d%% dead, %,d MiB"
+        .formatted(inventory.segments().size(), 100 * dead / Math.max(1, live + dead), bytes >> 20);
+  }
+
+  /** Stops the loop. The files are left as a crash would leave them, which loses nothing saved. */
+  @Override
+  public void close() {
+    loop.close();
+  }
+
+  private <T> T onLoop(Supplier<T> task) {
+    return CompletableFuture.supplyAsync(task, loop::execute).join();
+  }
+
+  private void commit() {
+    store.sync(
+        () -> {
+          store.commit(store.durable());
+          serving.complete(true);
+        });
+  }
+
+  private void tend() {
+    writer.offers().forEach(writer::logMerge);
+    writer.reclaim(store.snapshots().takeOldestUsed());
+    loop.schedule(TICK, this::tend);
+  }
+}

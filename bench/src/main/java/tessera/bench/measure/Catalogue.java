@@ -1,0 +1,36 @@
+package tessera.bench.measure;
+
+import java.util.Locale;
+import java.util.Set;
+import java.util.TreeSet;
+import tessera.bench.workload.Variant;
+import tessera.index.schema.Schema;
+
+/**
+ * Which workload a run has, and how large.
+ *
+ * @param variants of the market; the other mixes have none
+ */
+public record Catalogue(Mix mix, Set<Variant> variants, long listings) {
+  public Catalogue(Mix mix, long listings) {
+    this(mix, Set.of(), listings);
+  }
+
+  public Scenario scenario(long seed) {
+    return mix == Mix.MARKET
+        ? new MarketScenario(seed, listings, variants)
+        : new ReferenceScenario(mix, seed, listings);
+  }
+
+  public Schema schema() {
+    return variants.contains(Variant.INDEXED)
+        ? Schema.listings().with("{\"updated_at\":{\"type\":\"time\"}}")
+        : Schema.listings();
+  }
+
+  /** Such as {@code market [long, sale]}. */
+  public String name() {
+    return (mix + (variants.isEmpty() ? "" : " " + new TreeSet<>(variants)))
+        .toLowerCase(Locale.ROOT);
+  }
+}

@@ -1,0 +1,64 @@
+package tessera.bench.measure;
+
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.LongStream;
+import tessera.bench.engine.Query;
+import tessera.bench.engine.Update;
+
+/**
+ * One driver's place in a scenario. It lasts through all the spells of traffic in a run, so that
+ * none replays another's requests, and drivers of other slices get other requests. Thread-safe.
+ */
+final class Feed {
+  record Batch(List<Update> updates, String idempotencyKey) {}
+
+  private final Scenario scenario;
+  private final int slice;
+  private final int slices;
+  private final Pages pages = new Pages();
+  private final AtomicLong updates = new AtomicLong();
+  private final AtomicLong queries = new AtomicLong();
+  private final AtomicLong probes = new AtomicLong();
+
+  Feed(Scenario scenario, int slice, int slices) {
+    this.scenario = scenario;
+    this.slice = slice;
+    this.slices = slices;
+  }
+
+  Scenario scenario() {
+    return scenario;
+  }
+
+  Pages pages() {
+    return pages;
+  }
+
+  Batch nextBatch(int size) {
+    long from = updates.getAndAdd(size);
+    return new Batch(
+        LongStream.range(from, from + size).map(this::sliced).mapToObj(scenario::update).toList(),
+        "write-" + sliced(from));
+  }
+
+  /** Takes a class of query, or an empty string for the mix. */
+  Query nextQuery(String kind) {
+    long n = sliced(queries.getAndIncrement());
+    return pages.orSecondPage(kind.isEmpty() ? scenario.query(n) : scenario.query(n, kind));
+  }
+
+  Probe nextProbe() {
+    return new Probe("probe" + slice + "n" + probes.getAndIncrement());
+  }
+
+  /** A number that no other spell or slice has, to seed its arrivals. */
+  long place() {
+    return sliced(updates.get() + queries.get());
+  }
+
+  /** The number, among all the drivers' requests, of this one's n-th. */
+  private long sliced(long n) {
+    return n * slices + slice;
+  }
+}

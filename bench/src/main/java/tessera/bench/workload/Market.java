@@ -1,0 +1,152 @@
+package tessera.bench.workload;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
+
+import java.util.List;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import tessera.bench.workload.MarketListings.Product;
+
+/**
+ * The {@code market} workload: a marketplace's catalogue, updates and searches, with the untidiness
+ * of real ones. Every line is a pure function of the seed and its number, so it holds nothing for a
+ * listing, and any thread may use it.
+ */
+public final class Market {
+  /** The class whose searches are followed to their second page. */
+  public static final String PAGED = "paged";
+
+  /** The classes of search in the mix. */
+  public static final List<String> CLASSES =
+      List.of(
+          "keywords",
+          "filtered",
+          "sorted",
+          "faceted",
+          "typing",
+          "category",
+          "shop",
+          PAGED,
+          "count");
+
+  public static final int MIN_LISTINGS = 2;
+
+  private static final int MAX_BATCH_SIZE = 1_000;
+  private static final double GOLDEN_RATIO = 0.6180339887498949;
+
+  /** A body for {@code POST /v1/search}, and which of the {@link #CLASSES} it is in. */
+  public record Search(String kind, String body) {}
+
+  private final Traits traits;
+
+  private final Vocabulary vocabulary;
+  private final Watchlist watchlist;
+  private final MarketListings listings;
+  private final MarketWrites writes;
+  private final MarketSearches searches;
+
+  /** An ordinary day. */
+  public Market(long seed, long size) {
+    this(seed, size, Set.of());
+  }
+
+  public Market(long seed, long size, Set<Variant> variants) {
+    if (size < MIN_LISTINGS) {
+      throw new IllegalArgumentException("a market has at least " + MIN_LISTINGS + " listings");
+    }
+
+    var chance = new Chance(seed);
+    traits = new Traits(chance);
+    vocabulary = new Vocabulary(chance, traits);
+    watchlist = new Watchlist(size);
+    listings =
+        new MarketListings(chance, traits, vocabulary, watchlist, size, Set.copyOf(variants));
+    writes = new MarketWrites(chance, traits, listings, Set.copyOf(variants));
+    searches = new MarketSearches(chance, traits, vocabulary, listings, Set.copyOf(variants));
+  }
+
+  /** The n-th listing of the first load, as JSON. */
+  public String listing(long n) {
+    Product product = loaded(n);
+    return listings.json(product, 0, 0, product.usualCents(), 0);
+  }
+
+  /** The id of {@link #listing}. */
+  public String id(long n) {
+    return listings.id(loaded(n), 0);
+  }
+
+  /** The n-th update, as a line of a batch. */
+  public String write(long n) {
+    return writes.write(n);
+  }
+
+  /**
+   * How many updates the n-th batch holds: 1 to 1,000, and mostly few. The sizes are spread evenly
+   * over their distribution, so that even a short run has the mean.
+   */
+  public int batchSize(long n) {
+    return 1 + (int) Chance.zipf((double) n * GOLDEN_RATIO % 1, MAX_BATCH_SIZE, traits.batchSkew);
+  }
+
+  /** Gives one batch after another as NDJSON, from the first update on. For one thread. */
+  public Supplier<byte[]> batches() {
+    return new Supplier<>() {
+      private long number;
+      private long end;
+
+      @Override
+      public byte[] get() {
+        long from = end;
+        end += batchSize(number++);
+        return LongStream.range(from, end)
+            .mapToObj(writes::write)
+            .collect(joining("\n"))
+            .getBytes(UTF_8);
+      }
+    };
+  }
+
+  /** The n-th search of the mix. */
+  public Search search(long n) {
+    return searches.search(n);
+  }
+
+  /** A search of one of the {@link #CLASSES}, drawn as the mix's are. */
+  public Search search(long n, String kind) {
+    return searches.search(n, kind);
+  }
+
+  /** A search's body with the cursor that its first page gave. */
+  public static String nextPage(String body, String cursorJson) {
+    return body.substring(0, body.length() - 1) + ",\"after\":" + cursorJson + "}";
+  }
+
+  /** The rate of updates so long after the start, as a multiple of the usual rate. */
+  public double swell(double seconds) {
+    return 1 + traits.swell * Math.sin(2 * Math.PI * seconds / traits.swellPeriodSeconds);
+  }
+
+  /** The same for searches, which also have a rush now and then. */
+  public double swellOrRush(double seconds) {
+    double intoPeriod = (seconds + traits.rushPeriodSeconds / 3) % traits.rushPeriodSeconds;
+    return intoPeriod < traits.rushSeconds ? traits.rush : swell(seconds);
+  }
+
+  /** So many of the words that most listings have. */
+  public List<String> commonWords(int count) {
+    return IntStream.range(0, count).mapToObj(vocabulary::shared).toList();
+  }
+
+  public Watchlist watchlist() {
+    return watchlist;
+  }
+
+  /** Listings are not loaded in the order that they are deleted in, nor the hot ones together. */
+  private Product loaded(long n) {
+    return listings.product(Chance.scatter(n % listings.count, listings.count));
+  }
+}

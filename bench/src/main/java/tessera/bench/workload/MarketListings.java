@@ -1,0 +1,225 @@
+package tessera.bench.workload;
+
+import static tessera.bench.workload.Chance.happens;
+import static tessera.bench.workload.Chance.oneOf;
+import static tessera.bench.workload.Chance.zipf;
+import static tessera.bench.workload.Workload.money;
+
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+
+/**
+ * The market's catalogue. It has a fixed number of products, and one listing of each at a time.
+ * When that is deleted the product's next generation is listed, under a new id, so the catalogue
+ * keeps its size and the searches keep finding things however long the writes go on.
+ */
+final class MarketListings {
+  static final int CATEGORIES = 2_000;
+  static final List<String> CONDITIONS =
+      List.of("new", "new", "new", "new", "used", "used", "refurbished");
+
+  /** Under {@link Variant#RELIST}, seller 0 has every product whose number this divides. */
+  static final int LARGE_SELLER_ONE_IN = 10;
+
+  private static final long OPENING_SECONDS =
+      Instant.parse("2026-01-01T00:00:00Z").getEpochSecond();
+  private static final long UPDATES_PER_MILLISECOND = 60;
+  private static final int TAGS = 2_000;
+  private static final double WATCHED_WORDS_SHARE = 0.2;
+
+  /**
+   * What all the listings of a product have in common.
+   *
+   * @param secondCategory -1 for none
+   * @param brand empty for none
+   * @param priced false if it is listed without a price
+   */
+  record Product(
+      long number,
+      int category,
+      int secondCategory,
+      long seller,
+      String brand,
+      String condition,
+      boolean priced,
+      long usualCents,
+      double usualPopularity,
+      boolean watched) {}
+
+  final long count;
+
+  /** The products numbered below this are the hot ones. They are popular, and never deleted. */
+  final long hotCount;
+
+  private final Chance chance;
+  private final Traits traits;
+  private final Vocabulary vocabulary;
+  private final Watchlist watchlist;
+  private final Set<Variant> variants;
+
+  MarketListings(
+      Chance chance,
+      Traits traits,
+      Vocabulary vocabulary,
+      Watchlist watchlist,
+      long count,
+      Set<Variant> variants) {
+    this.chance = chance;
+    this.traits = traits;
+    this.vocabulary = vocabulary;
+    this.watchlist = watchlist;
+    this.count = count;
+    this.variants = variants;
+    hotCount = Math.max(1, (long) ((double) count * traits.hotListings));
+  }
+
+  Product product(long number) {
+    SplittableRandom r = chance.of(10, number, 0);
+    int category = anyCategory(r);
+    int second =
+        happens(r, traits.twoCategories) ? (category + 1 + r.nextInt(20)) % CATEGORIES : -1;
+    long seller = anySeller(r);
+    if (variants.contains(Variant.RELIST) && number % LARGE_SELLER_ONE_IN == 0) {
+      seller = 0;
+    }
+    double categoryCents = Math.exp(7.8 + 1.1 * chance.of(11, category, 0).nextGaussian());
+    double logPopularity = (number < hotCount ? 6 : 2) + traits.popularitySpread * r.nextGaussian();
+    return new Product(
+        number,
+        category,
+        second,
+        seller,
+        happens(r, traits.noBrand) ? "" : vocabulary.brand(r, category),
+        oneOf(r, CONDITIONS),
+        !happens(r, traits.noPrice),
+        Math.round(categoryCents * Math.exp(0.7 * r.nextGaussian())),
+        Math.exp(logPopularity),
+        watchlist.has(category) || watchlist.has(seller) || (second >= 0 && watchlist.has(second)));
+  }
+
+  int anyCategory(SplittableRandom r) {
+    return (int) zipf(r, CATEGORIES, traits.categorySkew);
+  }
+
+  long anySeller(SplittableRandom r) {
+    return 1 + zipf(r, Math.max(100, count / 200), traits.sellerSkew);
+  }
+
+  String id(Product product, long generation) {
+    long scrambled = (generation * count + product.number + 1) * 0x9E3779B97F4A7C15L;
+    return "L" + Long.toUnsignedString(scrambled, 36) + (product.watched ? Watchlist.ID_MARK : "");
+  }
+
+  /**
+   * A whole listing.
+   *
+   * @param revision of its text; 0 is the product's own
+   * @param now the number of the update that writes it
+   */
+  String json(Product product, long generation, long revision, long cents, long now) {
+    SplittableRandom r = chance.of(12, product.number, now);
+    StringBuilder json = new StringBuilder(640);
+    json.append("{\"id\":\"").append(id(product, generation));
+    json.append("\",\"title\":\"").append(String.join(" ", title(product, revision)));
+    if (!product.brand.isEmpty()) {
+      json.append("\",\"brand\":\"").append(product.brand);
+    }
+    if (!variants.contains(Variant.SHORT)) {
+      json.append("\",\"description\":\"");
+      appendDescription(json, product, revision);
+    }
+    json.append("\",\"category\":");
+    if (product.secondCategory < 0) {
+      json.append("\"c").append(product.category).append('"');
+    } else {
+      json.append("[\"c").append(product.category);
+      json.append("\",\"c").append(product.secondCategory).append("\"]");
+    }
+    json.append(",\"seller\":\"s").append(product.seller);
+    json.append("\",\"condition\":\"").append(product.condition).append('"');
+    if (!variants.contains(Variant.SHORT)) {
+      json.append(",\"tags\":").append(tags(chance.of(13, product.number, revision)));
+    }
+    if (product.priced) {
+      json.append(",\"price\":").append(price(cents));
+    }
+    json.append(",\"stock\":").append(stock(r));
+    json.append(",\"created\":\"").append(created(product, generation));
+    json.append("\",\"popularity\":").append((long) product.usualPopularity);
+    return json.append(updatedAt(now)).append('}').toString();
+  }
+
+  /** A revision changes one word and adds another. */
+  List<String> title(Product product, long revision) {
+    SplittableRandom r = chance.of(14, product.number, 0);
+    int length = variants.contains(Variant.SHORT) ? 4 + r.nextInt(4) : 6 + r.nextInt(10);
+    List<String> words = new ArrayList<>(length + 2);
+    while (words.size() < length) {
+      words.add(word(r, product, traits.topicalWords));
+    }
+    if (revision > 0) {
+      SplittableRandom edit = chance.of(14, product.number, revision);
+      words.set(edit.nextInt(length), word(edit, product, traits.topicalWords));
+      words.add(word(edit, product, traits.topicalWords));
+    }
+    if (happens(r, 0.3)) {
+      words.add("m" + Integer.toHexString(r.nextInt()) + "0");
+    }
+    return words;
+  }
+
+  String tags(SplittableRandom r) {
+    StringBuilder tags = new StringBuilder("[\"t").append(zipf(r, TAGS, 1.0));
+    for (int more = r.nextInt(3); more > 0; more--) {
+      tags.append("\",\"t").append(zipf(r, TAGS, 1.0));
+    }
+    return tags.append("\"]").toString();
+  }
+
+  int stock(SplittableRandom r) {
+    return happens(r, traits.outOfStock) ? 0 : 1 + (int) zipf(r, 500, 1.0);
+  }
+
+  static String price(long cents) {
+    return money(Math.max(49, cents));
+  }
+
+  /** The member that every write ends with, after its comma. */
+  static String updatedAt(long now) {
+    return ",\"updated_at\":\""
+        + Instant.ofEpochMilli(OPENING_SECONDS * 1_000 + now / UPDATES_PER_MILLISECOND)
+        + '"';
+  }
+
+  /** Each generation is newer than all of the one before, and in order of listing. */
+  private Instant created(Product product, long generation) {
+    return Instant.ofEpochSecond(
+        generation == 0
+            ? OPENING_SECONDS - chance.of(15, product.number, 0).nextLong(90_000_000)
+            : OPENING_SECONDS + ((generation - 1) * count + product.number) / 3_000);
+  }
+
+  private void appendDescription(StringBuilder json, Product product, long revision) {
+    SplittableRandom r = chance.of(16, product.number, revision);
+    double mean =
+        variants.contains(Variant.LONG) ? traits.longDescriptionWords : traits.descriptionWords;
+    // This log-normal has a mean of one.
+    double length = mean * Math.min(10, Math.exp(0.6 * r.nextGaussian() - 0.18));
+    json.append(word(r, product, 0));
+    for (int i = 1; i < length; i++) {
+      json.append(' ').append(word(r, product, traits.topicalWords / 2));
+    }
+  }
+
+  private String word(SplittableRandom r, Product product, double topicalShare) {
+    if (product.watched && happens(r, WATCHED_WORDS_SHARE)) {
+      return vocabulary.anyWatched(r);
+    }
+    return happens(r, topicalShare)
+        ? vocabulary.topical(r, product.category)
+        : vocabulary.anyShared(r);
+  }
+}

@@ -1,0 +1,17 @@
+package tessera.bench.workload;
+
+/** Departures from the {@link Market}'s ordinary day. */
+public enum Variant {
+  /** Descriptions are 2 KB on average. */
+  LONG,
+  /** Listings have a short title and no description or tags, so that hundreds of millions fit. */
+  SHORT,
+  /** {@code updated_at} is a field of the schema, and some searches sort by it. */
+  INDEXED,
+  /** Half the updates are a seller's, who deletes a tenth of the catalogue and lists it again. */
+  RELIST,
+  /** Half the updates cut every price in turn, and then put every price back. */
+  SALE,
+  /** Half the updates give every listing in turn a new popularity. */
+  REFRESH
+}
