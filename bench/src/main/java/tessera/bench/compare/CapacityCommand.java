@@ -48,7 +48,7 @@ public final class CapacityCommand implements Callable<Integer> {
   @Option(names = "--exports", description = "Running beside the searches, at 20,000 a second.")
   int exports;
 
-  @Option(names = "--age", description = "How long the updates run alone, after the load.")
+  @Option(names = "--age", description = "How long the updates run first, with few searches.")
   Duration age = Duration.ofSeconds(90);
 
   @Option(names = "--warm-up", description = "How long searches then run flat out, unmeasured.")

@@ -20,6 +20,9 @@ public final class Capacity {
   /** A rate of searches is not held if it starves the updates of more than this share. */
   private static final double UPDATES_SHORTFALL = 0.05;
 
+  /** Searches flat out would starve a cold JVM's compiler, so a few run while the index ages. */
+  private static final double LIGHT_RATE_PER_CORE = 200;
+
   /** Of the flat-out rate. */
   private static final double FIRST_TRY = 0.7;
 
@@ -43,7 +46,7 @@ public final class Capacity {
   /**
    * What to measure, and for how long.
    *
-   * @param age how long the updates run alone, for the segments to reach their steady state
+   * @param age how long the updates run with few searches, for the segments to reach their steady state
    * @param warm how long searches then run flat out, for the compiler
    * @param tries how many rates the bisection tries
    * @param stay how long the cluster is kept busy for a profiler, after the phases with both kinds
@@ -77,7 +80,8 @@ public final class Capacity {
   public Result run() throws InterruptedException {
     double loadedPerSecond = run.load();
     double updates = load.updatesPerSecond();
-    Spell aged = spell("ageing", updates, 0, Duration.ZERO, plan.age);
+    Duration lastThird = Duration.ofSeconds(Math.ceilDiv(plan.age.toSeconds(), 3));
+    Spell aged = spell("ageing", updates, LIGHT_RATE_PER_CORE * cores, plan.age.minus(lastThird), lastThird);
     Spell warmed = spell("warming", updates, FLAT_OUT, Duration.ZERO, plan.warm);
     Spell flat = plan.phases.contains(Phase.FLAT) ? flatOut() : warmed;
     double held = plan.phases.contains(Phase.HELD) ? held(flat.figure("searches/s")) : 0;
@@ -94,7 +98,7 @@ public final class Capacity {
       Spell top = spell("top", FLAT_OUT, 0, load.duration().dividedBy(2), load.duration());
       copy(top, "top: ", "updates/s", "primary cores", "driver cores", "shipped B/update");
     }
-    copy(aged, "no searches: ", "ack p99 ms", "searchable p99 ms", "replica cores");
+    copy(aged, "light: ", "ack p99 ms", "searchable p99 ms", "replica cores");
     put(
         "shipped B/update",
         shippedPerUpdate(besideUpdates.isEmpty() ? List.of(aged) : besideUpdates));
