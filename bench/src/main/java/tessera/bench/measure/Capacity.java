@@ -46,7 +46,8 @@ public final class Capacity {
   /**
    * What to measure, and for how long.
    *
-   * @param age how long the updates run with few searches, for the segments to reach their steady state
+   * @param age how long the updates run with few searches, for the segments to reach their steady
+   *     state
    * @param warm how long searches then run flat out, for the compiler
    * @param tries how many rates the bisection tries
    * @param stay how long the cluster is kept busy for a profiler, after the phases with both kinds
@@ -81,7 +82,8 @@ public final class Capacity {
     double loadedPerSecond = run.load();
     double updates = load.updatesPerSecond();
     Duration lastThird = Duration.ofSeconds(Math.ceilDiv(plan.age.toSeconds(), 3));
-    Spell aged = spell("ageing", updates, LIGHT_RATE_PER_CORE * cores, plan.age.minus(lastThird), lastThird);
+    Spell aged =
+        spell("ageing", updates, LIGHT_RATE_PER_CORE * cores, plan.age.minus(lastThird), lastThird);
     Spell warmed = spell("warming", updates, FLAT_OUT, Duration.ZERO, plan.warm);
     Spell flat = plan.phases.contains(Phase.FLAT) ? flatOut() : warmed;
     double held = plan.phases.contains(Phase.HELD) ? held(flat.figure("searches/s")) : 0;
@@ -98,7 +100,7 @@ public final class Capacity {
       Spell top = spell("top", FLAT_OUT, 0, load.duration().dividedBy(2), load.duration());
       copy(top, "top: ", "updates/s", "primary cores", "driver cores", "shipped B/update");
     }
-    copy(aged, "light: ", "ack p99 ms", "searchable p99 ms", "replica cores");
+    copy(aged, "light: ", "ack p99 ms", "searchable p99 ms", "primary cores", "replica cores");
     put(
         "shipped B/update",
         shippedPerUpdate(besideUpdates.isEmpty() ? List.of(aged) : besideUpdates));
