@@ -5,8 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
+import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tessera.client.Reply;
 import tessera.server.http.HttpLimits;
 import tessera.server.read.ReadLimits;
@@ -75,6 +79,35 @@ class BudgetsTest extends ServerFixture {
       assertThat(unread.send(Wire.request("POST /v1/search", LARGE_PAGE)).head().status())
           .isEqualTo(200);
       await("the room to come back", () -> largePage().isOk());
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {10, (1 << 20) - 10})
+  void slowUploadsLeaveRoomForOtherWriters(int sentBytes) throws IOException {
+    restart(new HttpLimits(20, 8 << 20, AMPLE, AMPLE, AMPLE), ReadLimits.DEFAULT);
+    String head = Wire.request("POST /v1/writes", "", "Content-Length: " + (1 << 20));
+    List<Wire> slow = new ArrayList<>();
+    try {
+      while (slow.size() < 8) {
+        slow.add(connect().send(head + " ".repeat(sentBytes)));
+      }
+      pause(Duration.ofSeconds(4));
+      ok(client.write("{\"put\": {\"id\": \"a\"}}" + " ".repeat(500_000)));
+    } finally {
+      for (Wire wire : slow) {
+        wire.close();
+      }
+    }
+  }
+
+  @Test
+  void aSlowUploadIsTaken() throws IOException {
+    try (Wire wire = connect()) {
+      wire.send(Wire.request("POST /v1/writes", "", "Content-Length: 200020"));
+      wire.send(" ".repeat(100_000));
+      pause(Duration.ofSeconds(4));
+      ok(wire.send("{\"put\": {\"id\": \"a\"}}" + " ".repeat(100_000)).reply());
     }
   }
 

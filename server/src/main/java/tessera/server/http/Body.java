@@ -5,9 +5,13 @@ import static tessera.index.Refusal.Code.TOO_LARGE;
 
 import io.netty.buffer.ByteBuf;
 import java.util.Arrays;
-import java.util.concurrent.Semaphore;
+import org.jspecify.annotations.Nullable;
+import tessera.index.Refusal;
 
-/** One request's body, whose memory is counted against a budget that all connections share. */
+/**
+ * One request's body, whose memory is counted against a budget that all connections share. It takes
+ * memory as its bytes arrive, since a length costs nothing to declare.
+ */
 final class Body {
   /**
    * Bodies this small are bounded by the number of connections instead, so that a flood of writes
@@ -15,41 +19,59 @@ final class Body {
    */
   private static final int UNCOUNTED_BYTES = 8 << 10;
 
+  private static final int GROWTH = 4;
   private static final byte[] EMPTY = {};
 
-  private final int maxBytes;
+  private final Budgets budgets;
   private final Allowance allowance;
+  private @Nullable Allowance whileSlow;
+  private int maxBytes;
   private byte[] bytes = EMPTY;
   private int length;
 
-  Body(int maxBytes, Semaphore budgetBytes) {
+  Body(int maxBytes, Budgets budgets) {
     this.maxBytes = maxBytes;
-    this.allowance = new Allowance(budgetBytes);
+    this.budgets = budgets;
+    this.allowance = new Allowance(budgets.bodyBytes());
   }
 
-  /** Makes room for this many bytes in all, or throws {@code too_large} or {@code overloaded}. */
-  void reserve(long neededBytes) {
-    if (neededBytes <= bytes.length) {
-      return;
+  /** Throws {@code too_large} or {@code overloaded} if there is no point in sending this many. */
+  void expect(long declaredBytes) {
+    requireWithinLimit(declaredBytes);
+    if (declaredBytes > UNCOUNTED_BYTES && declaredBytes > budgets.bodyBytes().availablePermits()) {
+      throw tooMany();
     }
-    if (neededBytes > maxBytes) {
-      throw TOO_LARGE.because("this request's body may have at most " + maxBytes + " bytes");
-    }
-    int capacity = Math.clamp(2L * bytes.length, (int) neededBytes, maxBytes);
-    if (capacity > UNCOUNTED_BYTES && !allowance.resize(capacity)) {
-      throw OVERLOADED.because("this node is holding too many large requests");
-    }
-    bytes = Arrays.copyOf(bytes, capacity);
+    maxBytes = (int) declaredBytes;
   }
 
+  /** Throws {@code too_large} or {@code overloaded}. */
   void append(ByteBuf piece) {
     int count = piece.readableBytes();
-    reserve((long) length + count);
+    long neededBytes = (long) length + count;
+    if (neededBytes > bytes.length) {
+      requireWithinLimit(neededBytes);
+      int capacity = Math.clamp((long) GROWTH * bytes.length, (int) neededBytes, maxBytes);
+      reserve(capacity);
+      bytes = Arrays.copyOf(bytes, capacity);
+    }
     piece.readBytes(bytes, length, count);
     length += count;
   }
 
+  /**
+   * Counts it, until it is whole, against the part of the budget that slow uploads may hold. Throws
+   * {@code overloaded} if they have it all.
+   */
+  void markSlow() {
+    if (whileSlow == null) {
+      whileSlow = new Allowance(budgets.slowBodyBytes());
+      reserve(bytes.length);
+    }
+  }
+
+  /** Call it once the body is whole. */
   byte[] bytes() {
+    releaseSlowShare();
     if (bytes.length != length) {
       bytes = Arrays.copyOf(bytes, length);
     }
@@ -58,8 +80,37 @@ final class Body {
 
   /** Safe to repeat. */
   void release() {
+    releaseSlowShare();
     allowance.release();
     bytes = EMPTY;
     length = 0;
+  }
+
+  private void releaseSlowShare() {
+    if (whileSlow != null) {
+      whileSlow.release();
+    }
+  }
+
+  private void requireWithinLimit(long neededBytes) {
+    if (neededBytes > maxBytes) {
+      throw TOO_LARGE.because("this request's body may have at most " + maxBytes + " bytes");
+    }
+  }
+
+  private void reserve(int capacity) {
+    if (capacity <= UNCOUNTED_BYTES) {
+      return;
+    }
+    if (whileSlow != null && !whileSlow.resize(capacity)) {
+      throw OVERLOADED.because("this node is holding too many slow uploads");
+    }
+    if (!allowance.resize(capacity)) {
+      throw tooMany();
+    }
+  }
+
+  private static Refusal tooMany() {
+    return OVERLOADED.because("this node is holding too many large requests");
   }
 }

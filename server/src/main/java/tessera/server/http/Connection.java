@@ -38,6 +38,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.Future;
+import java.util.function.BooleanSupplier;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -50,6 +51,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   /** How long a refused client may be silent before its connection is closed. */
   private static final Duration LINGER = Duration.ofSeconds(1);
+
+  /** How long a connection may be idle while the server is nearly out of them. */
+  private static final Duration CROWDED_IDLE = Duration.ofSeconds(5);
 
   /** Left to itself the kernel takes megabytes, and a stream runs far ahead of its reader. */
   private static final int STREAM_SOCKET_BYTES = 128 << 10;
@@ -79,6 +83,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private final HttpLimits limits;
   private final Budgets budgets;
   private final Pressure pressure;
+  private final BooleanSupplier crowded;
   private final Deadline deadline = new Deadline();
 
   /** What a client sent ahead. Reading and decoding stop while it holds anything. */
@@ -95,7 +100,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
       Application application,
       HttpLimits limits,
       Budgets budgets,
-      Pressure pressure) {
+      Pressure pressure,
+      BooleanSupplier crowded) {
+    this.crowded = crowded;
     this.channel = channel;
     this.application = application;
     this.limits = limits;
@@ -135,7 +142,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   public void channelActive(ChannelHandlerContext context) {
     deadline.start(limits.idle());
     long period = Math.min(LINGER.toNanos(), limits.stall().toNanos() / 4);
-    watch = loop().scheduleWithFixedDelay(this::closeIfLate, period, period, NANOSECONDS);
+    watch = loop().scheduleWithFixedDelay(this::watch, period, period, NANOSECONDS);
   }
 
   @Override
@@ -180,9 +187,18 @@ final class Connection extends ChannelInboundHandlerAdapter {
     var _ = close();
   }
 
-  private void closeIfLate() {
-    if (deadline.hasPassed()) {
+  private void watch() {
+    if (deadline.hasPassed()
+        || (state instanceof Waiting
+            && deadline.hasRunFor(CROWDED_IDLE)
+            && crowded.getAsBoolean())) {
       var _ = close();
+    } else if (state instanceof Receiving(Exchange exchange)) {
+      try {
+        exchange.checkPace();
+      } catch (Refusal refusal) {
+        refuseEarly(exchange, refusal);
+      }
     }
   }
 
@@ -236,7 +252,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
         return;
       }
       Demands.refuseUnmet(head);
-      exchange.expectBody(HttpUtil.getContentLength(head, 0L));
+      if (HttpUtil.isContentLengthSet(head)) {
+        exchange.expectBody(HttpUtil.getContentLength(head));
+      }
     } catch (Refusal refusal) {
       refuseEarly(exchange, refusal);
       return;

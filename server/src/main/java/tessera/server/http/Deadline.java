@@ -33,6 +33,11 @@ final class Deadline {
     running = false;
   }
 
+  /** Whether it was started over this long ago, and has had no credit. */
+  boolean hasRunFor(Duration time) {
+    return running && System.nanoTime() - (dueNanos - patienceNanos) > time.toNanos();
+  }
+
   boolean hasPassed() {
     return running && System.nanoTime() - dueNanos > 0;
   }

@@ -21,6 +21,8 @@ public final class Exchange {
   private static final Response SHED =
       Problem.of(OVERLOADED, "this node is sent more reads than it can answer").toResponse();
 
+  private static final long SLOW_UPLOAD_NANOS = TimeUnit.SECONDS.toNanos(2);
+
   private final Connection connection;
   private final HttpRequest head;
   private final Target target;
@@ -36,7 +38,7 @@ public final class Exchange {
     this.head = head;
     this.target = target;
     this.endpoint = endpoint;
-    this.body = new Body(endpoint.maxBodyBytes(), budgets.bodyBytes());
+    this.body = new Body(endpoint.maxBodyBytes(), budgets);
     this.arguments = new Allowance(budgets.argumentBytes());
     this.answer = new Allowance(budgets.answerBytes());
   }
@@ -144,7 +146,14 @@ public final class Exchange {
   }
 
   void expectBody(long bytes) {
-    body.reserve(bytes);
+    body.expect(bytes);
+  }
+
+  /** Call it now and then while the body arrives. Throws {@code overloaded}. */
+  void checkPace() {
+    if (System.nanoTime() - startNanos > SLOW_UPLOAD_NANOS) {
+      body.markSlow();
+    }
   }
 
   void reserveArguments(int bytes) {

@@ -1,5 +1,7 @@
 package tessera.server.http;
 
+import com.sun.management.UnixOperatingSystemMXBean;
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import tessera.index.HeapBudget;
 
@@ -15,13 +17,37 @@ public record HttpLimits(
     int connections, int bodyBytes, Duration idle, Duration stall, Duration streamStall) {
   public static final HttpLimits DEFAULT =
       new HttpLimits(
-          HeapBudget.OF_THIS_JVM.connections(),
+          connectionsThatFit(),
           HeapBudget.OF_THIS_JVM.bodyBytes(),
           // Longer than most clients keep an idle connection, so that they are the ones to close
           // it.
           Duration.ofSeconds(120),
           Duration.ofSeconds(30),
           Duration.ofMinutes(5));
+
+  /** A node that cannot open its own files stops, so clients may have only half of the handles. */
+  private static int connectionsThatFit() {
+    int inHeap = HeapBudget.OF_THIS_JVM.connections();
+    if (ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean unix) {
+      long sockets = unix.getMaxFileDescriptorCount() / 2;
+      return sockets > 0 ? Math.clamp(sockets - overflowOf(sockets), 1, inHeap) : inHeap;
+    }
+    return inHeap;
+  }
+
+  private static int overflowOf(long connections) {
+    return Math.clamp(connections / 8, 8, 256);
+  }
+
+  /** How many connections past the limit are told of it. Any more are closed without a word. */
+  int overflowConnections() {
+    return overflowOf(connections);
+  }
+
+  /** The part of {@link #bodyBytes} that uploads which take seconds may hold. */
+  int slowBodyBytes() {
+    return bodyBytes / 4 * 3;
+  }
 
   /** The memory of the parsed arguments of all unanswered requests that have many. */
   int argumentBytes() {

@@ -5,6 +5,8 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
@@ -15,10 +17,12 @@ import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.handler.codec.http.HttpResponseEncoder;
+import io.netty.util.AttributeKey;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
@@ -28,11 +32,13 @@ import tessera.cluster.net.Encryption;
 /** A listening socket, its connections, and one event loop for each core. */
 public final class Listener implements AutoCloseable {
   private static final int LOOPS = Runtime.getRuntime().availableProcessors();
+  private static final AttributeKey<Semaphore> SLOTS = AttributeKey.valueOf("slots");
+
   private final Encryption encryption;
   private final Application application;
   private final HttpLimits limits;
   private final Semaphore connectionSlots;
-  private final Semaphore overflowSlots = new Semaphore(Overflow.CONNECTIONS);
+  private final Semaphore overflowSlots;
   private final Budgets budgets;
   private final EventLoopGroup loops;
 
@@ -53,6 +59,7 @@ public final class Listener implements AutoCloseable {
     this.application = application;
     this.limits = limits;
     this.connectionSlots = new Semaphore(limits.connections());
+    this.overflowSlots = new Semaphore(limits.overflowConnections());
     this.budgets = new Budgets(limits);
     this.loops = loopsOf("http", LOOPS);
     this.channels = new DefaultChannelGroup(loops.next(), /* stayClosed= */ true);
@@ -129,36 +136,55 @@ public final class Listener implements AutoCloseable {
         .group(acceptor, loops)
         .channel(NioServerSocketChannel.class)
         .option(ChannelOption.SO_REUSEADDR, true)
+        .handler(
+            new ChannelInboundHandlerAdapter() {
+              @Override
+              public void channelRead(ChannelHandlerContext context, Object accepted) {
+                if (admit((Channel) accepted)) {
+                  context.fireChannelRead(accepted);
+                }
+              }
+            })
         .childHandler(
             new ChannelInitializer<>() {
               @Override
               protected void initChannel(Channel channel) {
-                accept(channel);
+                serve(channel);
               }
             });
   }
 
-  private void accept(Channel channel) {
-    if (connectionSlots.tryAcquire()) {
-      serve(channel, connectionSlots, application, limits);
-    } else if (overflowSlots.tryAcquire()) {
-      var overflow = new Overflow(application, limits);
-      serve(channel, overflowSlots, overflow, overflow.limits());
-    } else {
-      var _ = channel.close();
+  /** On the accepting thread, or sockets on their way to a busy loop would not be bounded. */
+  private boolean admit(Channel channel) {
+    for (Semaphore slots : List.of(connectionSlots, overflowSlots)) {
+      if (slots.tryAcquire()) {
+        channel.attr(SLOTS).set(slots);
+        return true;
+      }
     }
+    channel.unsafe().closeForcibly();
+    return false;
   }
 
-  private void serve(Channel channel, Semaphore slots, Application served, HttpLimits terms) {
+  private void serve(Channel channel) {
+    Semaphore slots = channel.attr(SLOTS).get();
     var _ = channel.closeFuture().addListener(_ -> slots.release());
     encryption.addTo(channel);
     Pressure pressure =
         pressures.computeIfAbsent(
             channel.eventLoop(), loop -> new Pressure(loop, idleLoops, System::nanoTime));
-    var connection = new Connection(channel, served, terms, budgets, pressure);
+    var overflow = new Overflow(application, limits);
+    var connection =
+        slots.equals(connectionSlots)
+            ? new Connection(channel, application, limits, budgets, pressure, this::isCrowded)
+            : new Connection(channel, overflow, overflow.limits(), budgets, pressure, () -> false);
     channel
         .pipeline()
         .addLast(new RequestDecoder(connection::wantsMore), new HttpResponseEncoder(), connection);
     channels.add(channel);
+  }
+
+  private boolean isCrowded() {
+    return connectionSlots.availablePermits() <= limits.connections() / 8;
   }
 }

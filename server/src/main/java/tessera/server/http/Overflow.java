@@ -6,13 +6,10 @@ import java.time.Duration;
 
 /** Serves the connections that come past the limit: it tells each why, and has it closed. */
 record Overflow(Application usual, HttpLimits usualLimits) implements Application {
-  /** Any more are closed without a word. */
-  static final int CONNECTIONS = 256;
-
   private static final Duration PATIENCE = Duration.ofSeconds(1);
 
   HttpLimits limits() {
-    return new HttpLimits(CONNECTIONS, 0, PATIENCE, PATIENCE, PATIENCE);
+    return new HttpLimits(usualLimits.overflowConnections(), 0, PATIENCE, PATIENCE, PATIENCE);
   }
 
   @Override
