@@ -21,7 +21,7 @@ import tessera.bench.workload.Workload;
 import tessera.index.Json;
 import tessera.index.listing.Projection;
 import tessera.index.schema.Schema;
-import tessera.index.search.SearchRequest;
+import tessera.index.search.request.SearchRequest;
 import tessera.index.search.Searcher;
 import tessera.index.segment.IndexView;
 import tessera.store.Blob;

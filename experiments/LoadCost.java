@@ -13,13 +13,13 @@ import tessera.bench.workload.Workload;
 import tessera.index.listing.Operation;
 import tessera.index.listing.Operations;
 import tessera.index.schema.Schema;
-import tessera.index.segment.Deletes;
-import tessera.index.segment.Document;
+import tessera.index.updates.Deletes;
+import tessera.index.write.Document;
 import tessera.index.segment.IdFinder;
 import tessera.index.segment.LiveSegment;
 import tessera.index.segment.Segment;
-import tessera.index.segment.SegmentBuilder;
-import tessera.index.segment.SegmentMerger;
+import tessera.index.write.SegmentBuilder;
+import tessera.index.write.SegmentMerger;
 
 /**
  * The processor time of each step of a first load, on one warm thread, with no network or log. The

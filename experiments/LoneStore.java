@@ -18,7 +18,7 @@ import tessera.cluster.ReadTerms;
 import tessera.cluster.Role;
 import tessera.cluster.Service;
 import tessera.index.schema.Schema;
-import tessera.index.segment.CorruptDataException;
+import tessera.index.io.CorruptDataException;
 import tessera.server.Entrance;
 import tessera.server.HttpServer;
 import tessera.store.Config;

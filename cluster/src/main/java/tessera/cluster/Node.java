@@ -59,7 +59,7 @@ import tessera.cluster.replica.Replica;
 import tessera.cluster.ship.Children;
 import tessera.cluster.ship.Fetcher;
 import tessera.cluster.ship.FileService;
-import tessera.index.segment.CorruptDataException;
+import tessera.index.io.CorruptDataException;
 import tessera.store.Image;
 import tessera.store.Store;
 import tessera.store.env.DiskFullException;

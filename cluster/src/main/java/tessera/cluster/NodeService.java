@@ -6,7 +6,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tessera.cluster.post.Parts;
 import tessera.cluster.post.Post;
-import tessera.index.segment.CorruptDataException;
+import tessera.index.io.CorruptDataException;
 import tessera.store.ConfigChange;
 import tessera.store.read.Snapshot;
 import tessera.store.write.WriteOutcome;

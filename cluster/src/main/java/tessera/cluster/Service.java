@@ -2,7 +2,7 @@ package tessera.cluster;
 
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
-import tessera.index.segment.CorruptDataException;
+import tessera.index.io.CorruptDataException;
 import tessera.store.ConfigChange;
 import tessera.store.read.Snapshot;
 import tessera.store.write.WriteOutcome;

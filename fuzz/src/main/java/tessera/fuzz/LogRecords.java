@@ -2,8 +2,8 @@ package tessera.fuzz;
 
 import java.util.List;
 import java.util.Optional;
-import tessera.index.segment.CorruptDataException;
-import tessera.index.segment.PatchSet;
+import tessera.index.io.CorruptDataException;
+import tessera.index.updates.PatchSet;
 import tessera.store.Config;
 import tessera.store.Limits;
 import tessera.store.file.UnknownFormatException;

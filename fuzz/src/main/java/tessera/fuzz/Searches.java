@@ -10,8 +10,8 @@ import org.apache.lucene.util.BytesRefBuilder;
 import tessera.index.Json;
 import tessera.index.Refusal;
 import tessera.index.search.Export;
-import tessera.index.search.ExportRequest;
-import tessera.index.search.SearchRequest;
+import tessera.index.search.request.ExportRequest;
+import tessera.index.search.request.SearchRequest;
 import tessera.index.segment.IndexView;
 import tools.jackson.databind.JsonNode;
 

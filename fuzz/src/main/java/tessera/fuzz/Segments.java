@@ -5,10 +5,10 @@ import java.io.OutputStream;
 import java.lang.foreign.Arena;
 import java.util.List;
 import tessera.index.Json;
-import tessera.index.search.SearchRequest;
+import tessera.index.search.request.SearchRequest;
 import tessera.index.segment.IndexView;
 import tessera.index.segment.Segment;
-import tessera.index.segment.SegmentMerger;
+import tessera.index.write.SegmentMerger;
 
 /**
  * Searching and merging a malformed segment throws, or ends. Behind sound checksums the readers do

@@ -16,15 +16,15 @@ import tessera.index.listing.Listing;
 import tessera.index.listing.Operation;
 import tessera.index.listing.Operations;
 import tessera.index.schema.Schema;
-import tessera.index.search.Place;
-import tessera.index.search.SearchRequest;
 import tessera.index.search.Searcher;
-import tessera.index.segment.Deletes;
-import tessera.index.segment.Document;
+import tessera.index.search.request.SearchAfter;
+import tessera.index.search.request.SearchRequest;
 import tessera.index.segment.IndexView;
 import tessera.index.segment.LiveSegment;
 import tessera.index.segment.Segment;
-import tessera.index.segment.SegmentBuilder;
+import tessera.index.updates.Deletes;
+import tessera.index.write.Document;
+import tessera.index.write.SegmentBuilder;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
 
@@ -95,10 +95,11 @@ final class Shop {
   }
 
   /** Fails unless the answer is JSON. */
-  static Optional<Place> search(IndexView view, SearchRequest request, @Nullable Place after) {
+  static Optional<SearchAfter> search(
+      IndexView view, SearchRequest request, @Nullable SearchAfter after) {
     var json = new BytesRefBuilder();
     json.append((byte) '{');
-    Optional<Place> next = new Searcher().search(view, request, after, () -> {}, json);
+    Optional<SearchAfter> next = new Searcher().search(view, request, after, () -> {}, json);
     json.append((byte) '}');
     requireJson(json);
     return next;

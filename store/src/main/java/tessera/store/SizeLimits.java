@@ -5,7 +5,7 @@ import tessera.index.listing.Operations;
 /**
  * The fixed limits on a write's way from a client to every replica. Whatever one stage lets through
  * must fit the next: a record that is logged and cannot be shipped blocks all that follow it.
- * Limits that depend on the heap are in {@link tessera.index.HeapBudget}.
+ * Limits that depend on the heap are in {@link tessera.index.memory.HeapBudget}.
  */
 public final class SizeLimits {
   /** The batches that a node has taken and the primary has not answered. */

@@ -10,9 +10,9 @@ import tessera.bench.workload.Market;
 import tessera.index.Json;
 import tessera.index.listing.Projection;
 import tessera.index.schema.Schema;
-import tessera.index.search.Place;
-import tessera.index.search.SearchRequest;
 import tessera.index.search.Searcher;
+import tessera.index.search.request.SearchAfter;
+import tessera.index.search.request.SearchRequest;
 import tessera.store.read.Snapshot;
 
 /** Answers reads on one thread, from the request's bytes to the answer's. */
@@ -32,7 +32,7 @@ final class EngineSearch {
    */
   long time(Snapshot snapshot, Query query, boolean turnPage) {
     byte[] request = query.argument().getBytes(UTF_8);
-    Place after =
+    SearchAfter after =
         turnPage && query.kind().equals(Market.PAGED)
             ? search(snapshot, request, null).orElse(null)
             : null;
@@ -46,7 +46,8 @@ final class EngineSearch {
     return System.nanoTime() - startNanos;
   }
 
-  private Optional<Place> search(Snapshot snapshot, byte[] body, @Nullable Place after) {
+  private Optional<SearchAfter> search(
+      Snapshot snapshot, byte[] body, @Nullable SearchAfter after) {
     answer.clear();
     SearchRequest request = SearchRequest.parse(Json.read(body), schema);
     return searcher.search(snapshot.index(), request, after, () -> {}, answer);

@@ -10,14 +10,14 @@ import tessera.index.Json;
 import tessera.index.listing.Operation;
 import tessera.index.listing.Operations;
 import tessera.index.schema.Schema;
-import tessera.index.search.SearchRequest;
 import tessera.index.search.Searcher;
-import tessera.index.segment.Deletes;
-import tessera.index.segment.Document;
+import tessera.index.search.request.SearchRequest;
 import tessera.index.segment.IndexView;
 import tessera.index.segment.LiveSegment;
 import tessera.index.segment.Segment;
-import tessera.index.segment.SegmentBuilder;
+import tessera.index.updates.Deletes;
+import tessera.index.write.Document;
+import tessera.index.write.SegmentBuilder;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Products in one segment of Tessera's, under the default schema. None has a popularity. */

@@ -21,9 +21,9 @@ import tessera.bench.workload.Typist;
 import tessera.index.Json;
 import tessera.index.listing.Projection;
 import tessera.index.search.Export;
-import tessera.index.search.ExportRequest;
-import tessera.index.search.Place;
-import tessera.index.search.SearchRequest;
+import tessera.index.search.request.ExportRequest;
+import tessera.index.search.request.SearchAfter;
+import tessera.index.search.request.SearchRequest;
 import tools.jackson.databind.JsonNode;
 
 /** Times each kind of request that the API allows and the mix lacks, drawn anew every time. */
@@ -170,7 +170,7 @@ final class Features {
   private final class DeepPage implements Supplier<Search> {
     private final String members;
     private final int depth;
-    private @Nullable Place after;
+    private @Nullable SearchAfter after;
 
     DeepPage(String members, int depth) {
       this.members = members;
@@ -189,7 +189,7 @@ final class Features {
       return json -> search(request, json);
     }
 
-    private Optional<Place> search(SearchRequest request, BytesRefBuilder json) {
+    private Optional<SearchAfter> search(SearchRequest request, BytesRefBuilder json) {
       return index.searcher.search(index.view, request, after, () -> {}, json);
     }
   }

@@ -22,17 +22,17 @@ import tessera.index.listing.Operation;
 import tessera.index.listing.Operations;
 import tessera.index.schema.Field;
 import tessera.index.schema.Schema;
-import tessera.index.search.SearchRequest;
 import tessera.index.search.Searcher;
-import tessera.index.segment.Deletes;
-import tessera.index.segment.Document;
+import tessera.index.search.request.SearchRequest;
 import tessera.index.segment.IndexView;
 import tessera.index.segment.LiveSegment;
-import tessera.index.segment.PatchSet;
-import tessera.index.segment.Patches;
 import tessera.index.segment.Segment;
-import tessera.index.segment.SegmentBuilder;
-import tessera.index.segment.SegmentMerger;
+import tessera.index.updates.Deletes;
+import tessera.index.updates.PatchSet;
+import tessera.index.updates.Patches;
+import tessera.index.write.Document;
+import tessera.index.write.SegmentBuilder;
+import tessera.index.write.SegmentMerger;
 import tools.jackson.databind.JsonNode;
 
 /** The catalogue in Tessera's segments, which are built once and kept as files. */

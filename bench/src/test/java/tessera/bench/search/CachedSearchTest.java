@@ -18,9 +18,9 @@ import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import tessera.bench.search.Contestant.Search;
 import tessera.index.Json;
-import tessera.index.search.SearchRequest;
+import tessera.index.io.BlockCache;
 import tessera.index.search.Searcher;
-import tessera.index.segment.BlockCache;
+import tessera.index.search.request.SearchRequest;
 
 /**
  * A block that is not in the cache reads as zeros. So with the cache emptied before each search, a

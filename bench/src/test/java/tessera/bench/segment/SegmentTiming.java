@@ -16,12 +16,12 @@ import tessera.index.listing.Listing;
 import tessera.index.listing.Operation;
 import tessera.index.listing.Operations;
 import tessera.index.schema.Schema;
-import tessera.index.segment.Deletes;
-import tessera.index.segment.Document;
 import tessera.index.segment.LiveSegment;
 import tessera.index.segment.Segment;
-import tessera.index.segment.SegmentBuilder;
-import tessera.index.segment.SegmentMerger;
+import tessera.index.updates.Deletes;
+import tessera.index.write.Document;
+import tessera.index.write.SegmentBuilder;
+import tessera.index.write.SegmentMerger;
 
 /**
  * Measures what a listing of the reference workload costs in segments of each size given: its

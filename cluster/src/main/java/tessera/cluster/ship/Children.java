@@ -20,7 +20,7 @@ import tessera.cluster.env.Message.Report;
 import tessera.cluster.env.Self;
 import tessera.cluster.fresh.Freshness;
 import tessera.cluster.group.Member;
-import tessera.index.segment.CorruptDataException;
+import tessera.index.io.CorruptDataException;
 import tessera.store.Blob;
 import tessera.store.log.Position;
 

@@ -11,7 +11,7 @@ import tessera.cluster.env.Message.Follow;
 import tessera.cluster.env.Message.Leave;
 import tessera.cluster.env.Self;
 import tessera.cluster.group.Member;
-import tessera.index.segment.CorruptDataException;
+import tessera.index.io.CorruptDataException;
 import tessera.store.Blob;
 import tessera.store.Config;
 import tessera.store.Store;

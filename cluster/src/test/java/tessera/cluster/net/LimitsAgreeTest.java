@@ -15,8 +15,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tessera.cluster.env.Message;
 import tessera.cluster.env.Network.Envelope;
-import tessera.index.HeapBudget;
 import tessera.index.listing.Operations;
+import tessera.index.memory.HeapBudget;
 import tessera.store.SizeLimits;
 import tessera.store.log.Position;
 

@@ -6,6 +6,16 @@ import java.util.Objects;
 import java.util.Optional;
 import org.apache.lucene.util.BytesRefBuilder;
 import org.jspecify.annotations.Nullable;
+import tessera.index.search.collect.Hit;
+import tessera.index.search.collect.RankMerge;
+import tessera.index.search.fuzzy.MatchTiers;
+import tessera.index.search.plan.DocBatch;
+import tessera.index.search.plan.DocFilter;
+import tessera.index.search.plan.Matches;
+import tessera.index.search.plan.Plan;
+import tessera.index.search.request.ExportRequest;
+import tessera.index.search.request.SearchAfter;
+import tessera.index.search.request.Slice;
 import tessera.index.segment.IndexView;
 import tessera.index.segment.Reading;
 
@@ -25,14 +35,14 @@ public final class Export {
 
   private final IndexView view;
   private final ExportRequest request;
-  private final Batch batch = new Batch();
+  private final DocBatch batch = new DocBatch();
   private final BytesRefBuilder stored = new BytesRefBuilder();
-  private @Nullable Place after;
+  private @Nullable SearchAfter after;
   private Reading reading;
   private @Nullable RankMerge merge;
   private @Nullable Hit last;
 
-  public Export(IndexView view, ExportRequest request, @Nullable Place after) {
+  public Export(IndexView view, ExportRequest request, @Nullable SearchAfter after) {
     this.view = view;
     this.request = request;
     this.after = after;
@@ -58,14 +68,14 @@ public final class Export {
   /** Appends the listing that {@link #advance()} last reached, as a JSON object on one line. */
   public void write(BytesRefBuilder json) {
     Hit hit = Objects.requireNonNull(last, "no listing has been reached");
-    hit.live().stored(hit.position(), stored);
+    hit.live().stored(hit.doc(), stored);
     request.fields.write(stored.get(), json);
   }
 
   /** The id of the listing that {@link #advance()} last reached. */
   public void id(BytesRefBuilder into) {
     Hit hit = Objects.requireNonNull(last, "no listing has been reached");
-    hit.segment().id(hit.position(), into);
+    hit.segment().id(hit.doc(), into);
   }
 
   /**
@@ -87,14 +97,14 @@ public final class Export {
   }
 
   /** The place after the last listing reached; before the first, the one that it started from. */
-  public Optional<Place> place() {
-    return Optional.ofNullable(last == null ? after : Place.after(last, request.fingerprint));
+  public Optional<SearchAfter> place() {
+    return Optional.ofNullable(last == null ? after : last.searchAfter(request.fingerprint));
   }
 
   private RankMerge plan() {
     List<RankMerge.Lane> lanes = new ArrayList<>();
     for (Matches matches :
-        Strata.of(view.with(reading.segments()), request.query, batch, () -> {}).all()) {
+        MatchTiers.of(view.with(reading.segments()), request.query, batch, () -> {}).all()) {
       lanes.add(new RankMerge.Lane(matches.plan, sliced(matches.plan), after));
     }
     return new RankMerge(lanes, batch);
@@ -102,20 +112,20 @@ public final class Export {
 
   /** The slice is taken last, so that every part agrees on which listings match. */
   private RankMerge.Source sliced(Plan plan) {
-    Part part = request.query.part();
+    Slice part = request.query.part();
     if (part.count() == 1) {
       return plan::read;
     }
     BytesRefBuilder id = new BytesRefBuilder();
-    Sieve inPart =
-        Sieve.where(
-            position -> {
-              plan.segment().id(position, id);
+    DocFilter inPart =
+        DocFilter.where(
+            doc -> {
+              plan.segment().id(doc, id);
               return part.contains(id.get());
             });
     return (from, to, want, into) -> {
       int next = plan.read(from, to, want, into);
-      into.count = inPart.keep(into.positions, into.count);
+      into.count = inPart.keep(into.docs, into.count);
       return next;
     };
   }

@@ -7,16 +7,27 @@ import org.apache.lucene.util.BytesRefBuilder;
 import org.jspecify.annotations.Nullable;
 import tessera.index.Refusal;
 import tessera.index.listing.Projection;
+import tessera.index.search.answer.JsonOutput;
+import tessera.index.search.collect.GradedPage;
+import tessera.index.search.collect.Hit;
+import tessera.index.search.collect.RankedPage;
+import tessera.index.search.facet.FacetWriter;
+import tessera.index.search.fuzzy.MatchTiers;
+import tessera.index.search.plan.DocBatch;
+import tessera.index.search.request.Order;
+import tessera.index.search.request.SearchAfter;
+import tessera.index.search.request.SearchRequest;
+import tessera.index.search.sort.SortedPage;
 import tessera.index.segment.IndexView;
 import tessera.index.segment.LiveSegment;
 import tessera.index.segment.Prefetcher;
 
 /** Answers searches and gets for one thread, reusing its buffers. */
 public final class Searcher {
-  private final Batch batch = new Batch();
-  private final long[] values = new long[Batch.CAPACITY];
+  private final DocBatch batch = new DocBatch();
+  private final long[] values = new long[DocBatch.CAPACITY];
   private final BytesRefBuilder stored = new BytesRefBuilder();
-  private final Sidebar sidebar = new Sidebar(batch, values);
+  private final FacetWriter sidebar = new FacetWriter(batch, values);
 
   /**
    * Appends {@code "hits":[...],"total":{...}} and whatever other members the request asks for. If
@@ -27,10 +38,10 @@ public final class Searcher {
    * @return where the next page starts, if this one is full
    * @throws Refusal if the answer would be too large
    */
-  public Optional<Place> search(
+  public Optional<SearchAfter> search(
       IndexView view,
       SearchRequest request,
-      @Nullable Place after,
+      @Nullable SearchAfter after,
       Runnable checkpoint,
       BytesRefBuilder json) {
     return view.read(readers -> answer(readers, request, after, checkpoint, json));
@@ -41,13 +52,13 @@ public final class Searcher {
     return view.read(readers -> find(readers, id, fields, json));
   }
 
-  private Optional<Place> answer(
+  private Optional<SearchAfter> answer(
       IndexView view,
       SearchRequest request,
-      @Nullable Place after,
+      @Nullable SearchAfter after,
       Runnable checkpoint,
       BytesRefBuilder json) {
-    Strata strata = Strata.of(view, request.query, batch, checkpoint);
+    MatchTiers strata = MatchTiers.of(view, request.query, batch, checkpoint);
     if (request.facets.isPresent() || !(request.order instanceof Order.ByValue)) {
       strata.survey(request.countUpTo);
     }
@@ -65,15 +76,15 @@ public final class Searcher {
     }
     return hits.isEmpty() || hits.size() < request.limit
         ? Optional.empty()
-        : Optional.of(Place.after(hits.getLast(), request.fingerprint()));
+        : Optional.of(hits.getLast().searchAfter(request.fingerprint()));
   }
 
   private boolean find(IndexView view, byte[] id, Projection fields, BytesRefBuilder json) {
     for (LiveSegment live : view.segments()) {
-      int position = live.find(id);
-      if (position >= 0) {
-        live.segment().expectStored(position);
-        write(live, position, fields, json);
+      int doc = live.find(id);
+      if (doc >= 0) {
+        live.segment().expectStored(doc);
+        write(live, doc, fields, json);
         return true;
       }
     }
@@ -81,7 +92,7 @@ public final class Searcher {
   }
 
   private List<Hit> page(
-      Strata strata, SearchRequest request, @Nullable Place after, Runnable checkpoint) {
+      MatchTiers strata, SearchRequest request, @Nullable SearchAfter after, Runnable checkpoint) {
     return switch (request.order) {
       case Order.ByValue order ->
           new SortedPage(order, request.limit, batch, values, checkpoint)
@@ -93,7 +104,7 @@ public final class Searcher {
     };
   }
 
-  private List<Hit> bestMatches(Strata strata, int limit, @Nullable Place after) {
+  private List<Hit> bestMatches(MatchTiers strata, int limit, @Nullable SearchAfter after) {
     if (GradedPage.holds(after)) {
       return new GradedPage(limit, batch).collect(strata.near(), after);
     }
@@ -107,22 +118,22 @@ public final class Searcher {
   private void writeHits(List<Hit> hits, Projection fields, JsonOutput out, BytesRefBuilder json) {
     List<LiveSegment> segments = new ArrayList<>(hits.size());
     for (Hit hit : hits) {
-      batch.positions[segments.size()] = hit.position();
+      batch.docs[segments.size()] = hit.doc();
       segments.add(hit.live());
-      hit.live().segment().expectStored(hit.position());
+      hit.live().segment().expectStored(hit.doc());
     }
-    Prefetcher.stored(segments, batch.positions);
+    Prefetcher.stored(segments, batch.docs);
     out.raw("\"hits\":[");
     for (int i = 0; i < hits.size(); i++) {
       out.commaUnlessFirst(i);
-      write(segments.get(i), batch.positions[i], fields, json);
+      write(segments.get(i), batch.docs[i], fields, json);
       out.requireRoom();
     }
     out.raw("]");
   }
 
-  private void write(LiveSegment live, int position, Projection fields, BytesRefBuilder json) {
-    live.stored(position, stored);
+  private void write(LiveSegment live, int doc, Projection fields, BytesRefBuilder json) {
+    live.stored(doc, stored);
     fields.write(stored.get(), json);
   }
 }

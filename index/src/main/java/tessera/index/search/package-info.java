@@ -2,17 +2,17 @@
  * Which listings of a snapshot match a request, and in what order?
  *
  * <p>An answer is a pure function of the request and the snapshot. It never depends on how the
- * listings are divided among segments: order comes from values and ids, never from positions or
- * corpus statistics.
+ * listings are divided among segments: order comes from values and ids, never from docs or corpus
+ * statistics.
  *
  * <p>A request's {@code Query} becomes one {@code Plan} for each segment: the rarest {@code Clause}
- * lists candidates a batch at a time, and each {@code Sieve} thins them. The count, the page and
- * the facets are separate passes over those {@code Matches}. Whatever is in rank order comes from a
- * {@code RankMerge}; an order by value comes from a {@code SortedPage}.
+ * lists candidates a batch at a time, and each {@code DocFilter} thins them. The count, the page
+ * and the facets are separate passes over those {@code Matches}. Whatever is in rank order comes
+ * from a {@code RankMerge}; an order by value comes from a {@code SortedPage}.
  *
- * <p>With a prefix, typos or synonyms each word is {@code Sought} in several ways, and its {@code
- * Holders} stand in a plan as one clause. {@code Strata} divides the matches into exact and near
- * ones, with several plans for a segment; a {@code GradedPage} orders the near ones.
+ * <p>With a prefix, typos or synonyms each word is {@code QueryTerm} in several ways, and its
+ * {@code UnionPostings} stand in a plan as one clause. {@code MatchTiers} divides the matches into
+ * exact and near ones, with several plans for a segment; a {@code GradedPage} orders the near ones.
  *
  * <p>Requests and places are immutable. A {@link tessera.index.search.Searcher} belongs to one
  * thread; an {@link tessera.index.search.Export} may move between threads. The caller keeps the

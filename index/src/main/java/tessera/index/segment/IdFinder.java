@@ -2,6 +2,7 @@ package tessera.index.segment;
 
 import java.util.Arrays;
 import java.util.List;
+import tessera.index.io.HashIndex;
 
 /**
  * Finds where many ids are live, as {@link LiveSegment#find} would in each segment in turn.
@@ -17,7 +18,7 @@ public final class IdFinder {
 
   private final List<byte[]> ids;
   private final int[] segments;
-  private final int[] positions;
+  private final int[] docs;
 
   // For the ids of a chunk that are not yet found: which they are, and their hashes.
   private final int[] sought = new int[CHUNK];
@@ -32,7 +33,7 @@ public final class IdFinder {
   public IdFinder(List<LiveSegment> within, List<byte[]> ids) {
     this.ids = ids;
     segments = new int[ids.size()];
-    positions = new int[ids.size()];
+    docs = new int[ids.size()];
     Arrays.fill(segments, NOWHERE);
     for (int from = 0; from < ids.size(); from += CHUNK) {
       int count = Math.min(CHUNK, ids.size() - from);
@@ -52,8 +53,8 @@ public final class IdFinder {
     return segments[idIndex];
   }
 
-  public int position(int idIndex) {
-    return positions[idIndex];
+  public int doc(int idIndex) {
+    return docs[idIndex];
   }
 
   /** Returns how many are still sought. */
@@ -69,10 +70,10 @@ public final class IdFinder {
     for (int c = candidateCount - 1; c >= 0; c--) {
       int i = candidates[c];
       int id = sought[i];
-      int position = live.segment().findFrom(slots[c], hashes[i], ids.get(id));
-      if (position >= 0 && live.isLive(position)) {
+      int doc = live.segment().findFrom(slots[c], hashes[i], ids.get(id));
+      if (doc >= 0 && live.isLive(doc)) {
         segments[id] = segment;
-        positions[id] = position;
+        docs[id] = doc;
         sought[i] = sought[--left];
         hashes[i] = hashes[left];
       }

@@ -5,6 +5,9 @@ import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
 import org.apache.lucene.util.IntsRefBuilder;
 import org.apache.lucene.util.StringHelper;
+import tessera.index.postings.Postings;
+import tessera.index.terms.Term;
+import tessera.index.terms.TermDictionary;
 
 /** A walk through one segment's words, in order of their UTF-8. One thread uses it. */
 public final class Lexicon {
@@ -45,8 +48,8 @@ public final class Lexicon {
 
   /**
    * Takes the lists of all the words with a start, as {@link #skipToStart} finds them. Most are so
-   * short that just their members are added to a pool, each as its position times two, plus one if
-   * the word is in a headline field there. This ends the walk.
+   * short that just their members are added to a pool, each as its doc times two, plus one if the
+   * word is in a headline field there. This ends the walk.
    */
   public void gather(BytesRef start, IntsRefBuilder pool, Consumer<Postings> longer) {
     for (boolean more = skipToStart(start); more; more = cursor.nextWithStart(sought)) {

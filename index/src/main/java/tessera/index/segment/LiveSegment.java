@@ -5,8 +5,14 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import org.apache.lucene.util.BytesRefBuilder;
+import tessera.index.columns.NumericColumn;
 import tessera.index.listing.Numeral;
 import tessera.index.schema.Field;
+import tessera.index.updates.Deletes;
+import tessera.index.updates.PatchSet;
+import tessera.index.updates.PatchedColumn;
+import tessera.index.updates.Patches;
+import tessera.index.updates.Slot;
 
 /**
  * A segment as one snapshot sees it: less the first {@code deleted} of its deletes, and with its
@@ -18,7 +24,7 @@ public record LiveSegment(
   /** Receives the present value of a patched number. */
   @FunctionalInterface
   public interface PatchVisitor {
-    void visit(int position, Numeral numeral);
+    void visit(int doc, Numeral numeral);
   }
 
   /** A segment with no patches yet. The memory of any that follow is left to the collector. */
@@ -41,19 +47,19 @@ public record LiveSegment(
     return segment.size() - deleted;
   }
 
-  public boolean isLive(int position) {
-    return !deletes.contains(position, deleted);
+  public boolean isLive(int doc) {
+    return !deletes.contains(doc, deleted);
   }
 
-  /** Keeps the live positions of a batch. */
+  /** Keeps the live docs of a batch. */
   public int keepLive(int[] batch, int count) {
     return deletes.removeFrom(batch, count, deleted);
   }
 
-  /** The position of the live listing with this id, or -1. */
+  /** The doc of the live listing with this id, or -1. */
   public int find(byte[] id) {
-    int position = segment.find(id);
-    return position >= 0 && isLive(position) ? position : -1;
+    int doc = segment.find(id);
+    return doc >= 0 && isLive(doc) ? doc : -1;
   }
 
   /** As {@link Segment#numbers}, with this snapshot's values. */
@@ -64,21 +70,21 @@ public record LiveSegment(
   }
 
   /** As {@link Segment#stored}, with this snapshot's values. */
-  public void stored(int position, BytesRefBuilder into) {
-    segment.stored(position, into);
+  public void stored(int doc, BytesRefBuilder into) {
+    segment.stored(doc, into);
     for (PatchedColumn column : patches.columns()) {
-      long slot = column.slot(position, patched);
+      long slot = column.slot(doc, patched);
       if (Slot.stamp(slot) != 0) {
-        numeral(column, position, slot).writeInto(into);
+        numeral(column, doc, slot).writeInto(into);
       }
     }
   }
 
-  /** Visits each number of a live listing that was patched after a stamp, by field and position. */
+  /** Visits each number of a live listing that was patched after a stamp, by field and doc. */
   public void forEachPatchAfter(int stamp, PatchVisitor visitor) {
     patches
         .touched(stamp, patched)
-        .forEach((ordinal, positions) -> visit(ordinal, positions, stamp, visitor));
+        .forEach((ordinal, docs) -> visit(ordinal, docs, stamp, visitor));
   }
 
   /** The patches that turn the written segment into this one: the same bytes on every node. */
@@ -89,8 +95,8 @@ public record LiveSegment(
   }
 
   /** Adds a new value to a set that is meant for this segment. */
-  public void addPatch(int position, Numeral numeral, PatchSet.Builder to) {
-    to.add(position, segment.numbers(numeral.field()).get(position), numeral);
+  public void addPatch(int doc, Numeral numeral, PatchSet.Builder to) {
+    to.add(doc, segment.numbers(numeral.field()).get(doc), numeral);
   }
 
   /** See {@link Segment#reader}. */
@@ -100,13 +106,13 @@ public record LiveSegment(
 
   private PatchSet gatherPatches() {
     PatchSet.Builder all = new PatchSet.Builder();
-    forEachPatchAfter(0, (position, numeral) -> addPatch(position, numeral, all));
+    forEachPatchAfter(0, (doc, numeral) -> addPatch(doc, numeral, all));
     return all.build();
   }
 
-  private void visit(int ordinal, BitSet positions, int after, PatchVisitor visitor) {
+  private void visit(int ordinal, BitSet docs, int after, PatchVisitor visitor) {
     PatchedColumn column = Objects.requireNonNull(patches.column(ordinal));
-    for (int at = positions.nextSetBit(0); at >= 0; at = positions.nextSetBit(at + 1)) {
+    for (int at = docs.nextSetBit(0); at >= 0; at = docs.nextSetBit(at + 1)) {
       long slot = column.slot(at, patched);
       if (Slot.stamp(slot) > after && isLive(at)) {
         visitor.visit(at, numeral(column, at, slot));
@@ -114,9 +120,9 @@ public record LiveSegment(
     }
   }
 
-  private Numeral numeral(PatchedColumn column, int position, long slot) {
+  private Numeral numeral(PatchedColumn column, int doc, long slot) {
     Field field = segment.schema().fields().get(column.ordinal());
-    long value = segment.numbers(field).get(position) + Slot.move(slot);
+    long value = segment.numbers(field).get(doc) + Slot.move(slot);
     return new Numeral(field, value, Slot.decimals(slot));
   }
 }

@@ -9,14 +9,18 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+import tessera.index.columns.NumericColumn;
 import tessera.index.schema.Field;
+import tessera.index.updates.PatchedColumn;
+import tessera.index.updates.Slot;
+import tessera.index.updates.UndoJournal;
 
 /**
- * The positions of one field's patches, by the value that each was given. With it, a narrow range
- * need not look at every value that a patch could have moved there.
+ * The docs of one field's patches, by the value that each was given. With it, a narrow range need
+ * not look at every value that a patch could have moved there.
  *
  * <p>Searches that want it build it, a piece each, so it costs writes nothing. Nothing is ever
- * taken out: a position is listed under every value that it has had, and so serves every snapshot.
+ * taken out: a doc is listed under every value that it has had, and so serves every snapshot.
  */
 public final class PatchIndex {
   /** About 3 ms of work. */
@@ -25,8 +29,8 @@ public final class PatchIndex {
   /** Values that agree in this many leading bits share a bucket. */
   private static final int LEADING_BITS = 9;
 
-  private static final int MIN_BLOCK_POSITIONS = 16;
-  private static final int MAX_BLOCK_POSITIONS = 16_384;
+  private static final int MIN_BLOCK_DOCS = 16;
+  private static final int MAX_BLOCK_DOCS = 16_384;
 
   private final PatchedColumn column;
   private final UndoJournal journal;
@@ -38,15 +42,15 @@ public final class PatchIndex {
   private int read;
   private int goal;
 
-  PatchIndex(PatchedColumn column, UndoJournal journal, Arena arena) {
+  public PatchIndex(PatchedColumn column, UndoJournal journal, Arena arena) {
     this.column = column;
     this.journal = journal;
     this.arena = arena;
   }
 
   /**
-   * Arrays of ints that hold every position which the snapshot sees patched into one of the ranges,
-   * and others, in no order and perhaps twice. Null if the index is not ready.
+   * Arrays of ints that hold every doc which the snapshot sees patched into one of the ranges, and
+   * others, in no order and perhaps twice. Null if the index is not ready.
    */
   public static @Nullable List<MemorySegment> find(
       LiveSegment live, Field field, long[] mins, long[] maxes) {
@@ -83,23 +87,23 @@ public final class PatchIndex {
     for (int end = read + Math.min(goal - read, ENTRIES_PER_CALL); read < end; read++) {
       int entry = read + 1;
       if (journal.ordinal(entry) == column.ordinal()) {
-        int position = journal.position(entry);
+        int doc = journal.doc(entry);
         long overwritten = journal.overwritten(entry);
         if (Slot.stamp(overwritten) > complete) {
-          add(values, position, overwritten);
+          add(values, doc, overwritten);
         }
-        long slot = column.slot(position, goal);
+        long slot = column.slot(doc, goal);
         if (Slot.stamp(slot) == entry) {
-          add(values, position, slot);
+          add(values, doc, slot);
         }
       }
     }
     complete = read == goal ? goal : complete;
   }
 
-  private void add(NumericColumn values, int position, long slot) {
-    long value = values.written(position) + Slot.move(slot);
-    buckets.computeIfAbsent(key(value), _ -> new Bucket()).add(position);
+  private void add(NumericColumn values, int doc, long slot) {
+    long value = values.written(doc) + Slot.move(slot);
+    buckets.computeIfAbsent(key(value), _ -> new Bucket()).add(doc);
   }
 
   /** The value rounded down to its leading bits, which never falls as the value rises. */
@@ -108,20 +112,20 @@ public final class PatchIndex {
     return value & (-1L << Math.max(0, width - LEADING_BITS));
   }
 
-  /** Positions off the heap. What has been written is never changed, so it needs no lock. */
+  /** Docs off the heap. What has been written is never changed, so it needs no lock. */
   private final class Bucket {
     private final List<MemorySegment> full = new ArrayList<>();
-    private MemorySegment last = arena.allocate(JAVA_INT, MIN_BLOCK_POSITIONS);
+    private MemorySegment last = arena.allocate(JAVA_INT, MIN_BLOCK_DOCS);
     private int lastCount;
 
-    void add(int position) {
+    void add(int doc) {
       if (lastCount * JAVA_INT.byteSize() == last.byteSize()) {
-        MemorySegment next = arena.allocate(JAVA_INT, Math.min(2 * lastCount, MAX_BLOCK_POSITIONS));
+        MemorySegment next = arena.allocate(JAVA_INT, Math.min(2 * lastCount, MAX_BLOCK_DOCS));
         full.add(last);
         last = next;
         lastCount = 0;
       }
-      last.setAtIndex(JAVA_INT, lastCount++, position);
+      last.setAtIndex(JAVA_INT, lastCount++, doc);
     }
 
     void addBlocksTo(List<MemorySegment> blocks) {

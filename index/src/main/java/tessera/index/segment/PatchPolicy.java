@@ -1,6 +1,7 @@
 package tessera.index.segment;
 
 import java.util.List;
+import tessera.index.columns.NumericColumn;
 import tessera.index.listing.Numeral;
 import tessera.index.schema.Field;
 import tessera.index.schema.FieldType;
@@ -9,7 +10,8 @@ import tessera.index.schema.FieldType;
  * Which changes are made in place. The others re-index their listing, with the same answers.
  *
  * <p>Some cannot be: a field that the listing lacks, a listing that might grow past its size limit,
- * and a move too long for a {@link Slot}. The other rules keep searches quick and memory bounded.
+ * and a move too long for a {@link tessera.index.updates.Slot}. The other rules keep searches quick
+ * and memory bounded.
  */
 public final class PatchPolicy {
   /** A value may move by one part in this many, so that sorted prefixes stay nearly in order. */
@@ -35,31 +37,31 @@ public final class PatchPolicy {
   private PatchPolicy() {}
 
   /** Whether a live listing takes all these values in place. */
-  public static boolean allows(LiveSegment live, int position, List<Numeral> numerals) {
+  public static boolean allows(LiveSegment live, int doc, List<Numeral> numerals) {
     long room = SPARE_ENTRIES + MAX_ENTRIES_PER_LISTING * live.segment().size();
-    if (live.patched() >= Math.min(room, MAX_ENTRIES) || live.segment().isLarge(position)) {
+    if (live.patched() >= Math.min(room, MAX_ENTRIES) || live.segment().isLarge(doc)) {
       return false;
     }
     for (Numeral numeral : numerals) {
-      if (!allows(live, position, numeral)) {
+      if (!allows(live, doc, numeral)) {
         return false;
       }
     }
     return true;
   }
 
-  private static boolean allows(LiveSegment live, int position, Numeral numeral) {
+  private static boolean allows(LiveSegment live, int doc, Numeral numeral) {
     Field field = numeral.field();
     NumericColumn column = live.numbers(field);
-    if (!column.has(position)) {
+    if (!column.has(doc)) {
       return false;
     }
     // A merge under way writes the present value, and carries the new one over as a move from it.
     // With both in the band that move is at most twice as long, however many merges follow.
-    long written = column.written(position);
+    long written = column.written(doc);
     return isInBand(field, written, numeral.value())
-        && isInBand(field, written, column.get(position))
-        && live.patches().depth(field.ordinal(), position, live.patched()) < MAX_DEPTH;
+        && isInBand(field, written, column.get(doc))
+        && live.patches().depth(field.ordinal(), doc, live.patched()) < MAX_DEPTH;
   }
 
   private static boolean isInBand(Field field, long written, long value) {

@@ -3,7 +3,14 @@ package tessera.index.segment;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.util.List;
+import tessera.index.columns.KeywordColumn;
+import tessera.index.io.HashIndex;
+import tessera.index.io.Loads;
+import tessera.index.postings.Postings;
 import tessera.index.schema.Field;
+import tessera.index.terms.Term;
+import tessera.index.terms.TermDictionary;
+import tessera.index.updates.PatchedColumn;
 
 /**
  * Brings into the cache what several look-ups are about to read.
@@ -36,41 +43,41 @@ public final class Prefetcher {
   public static void values(Segment segment, KeywordColumn column, int[] ordinals, int count) {
     Loads loads = new Loads();
     for (int i = 0; i < count; i++) {
-      int block = column.termNumber(ordinals[i]) >>> TermDictionaryWriter.BLOCK_SHIFT;
+      int block = column.termNumber(ordinals[i]) >>> TermDictionary.BLOCK_SHIFT;
       segment.dictionary().addBlock(block, BLOCK_LINES, loads);
     }
     loads.fetch();
   }
 
-  /** For {@link LiveSegment#stored} of each position, in the segment at the same index. */
-  public static void stored(List<LiveSegment> segments, int[] positions) {
+  /** For {@link LiveSegment#stored} of each doc, in the segment at the same index. */
+  public static void stored(List<LiveSegment> segments, int[] docs) {
     Loads loads = new Loads();
     for (int i = 0; i < segments.size(); i++) {
       Segment segment = segments.get(i).segment();
-      segment.listings().addStart(positions[i], loads);
+      segment.listings().addStart(docs[i], loads);
       List<Field> fields = segment.schema().fields();
       for (PatchedColumn column : segments.get(i).patches().columns()) {
         // Later snapshots share the patches, and may have fields that this one lacks.
         if (column.ordinal() < fields.size()) {
-          column.addSlot(positions[i], loads);
-          segment.numbers(fields.get(column.ordinal())).addCode(positions[i], loads);
+          column.addSlot(docs[i], loads);
+          segment.numbers(fields.get(column.ordinal())).addCode(docs[i], loads);
         }
       }
     }
     loads.fetch();
-    listings(segments, positions);
+    listings(segments, docs);
   }
 
   /** A line of each listing at a time, since each listing's first also misses the page tables. */
-  private static void listings(List<LiveSegment> segments, int[] positions) {
+  private static void listings(List<LiveSegment> segments, int[] docs) {
     MemorySegment[] files = new MemorySegment[segments.size()];
     long[] starts = new long[files.length];
     long[] lasts = new long[files.length];
     for (int i = 0; i < files.length; i++) {
       Segment segment = segments.get(i).segment();
       files[i] = segment.bytes().file();
-      starts[i] = segment.listings().offsetOf(positions[i]);
-      lasts[i] = segment.listings().offsetOf(positions[i] + 1) - 1;
+      starts[i] = segment.listings().offsetOf(docs[i]);
+      lasts[i] = segment.listings().offsetOf(docs[i] + 1) - 1;
     }
     int sum = 0;
     for (long ahead = 0; ahead < LISTING_LINES * Loads.LINE_BYTES; ahead += Loads.LINE_BYTES) {

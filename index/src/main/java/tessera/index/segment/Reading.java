@@ -2,6 +2,7 @@ package tessera.index.segment;
 
 import java.util.ArrayList;
 import java.util.List;
+import tessera.index.io.CheckedBytes;
 
 /**
  * One thread's use of some segments, whose result counts only once it is {@linkplain #confirm
@@ -34,7 +35,9 @@ public final class Reading {
     }
   }
 
-  /** As {@link #of}, for work that is short enough to use the {@link BlockCache}. */
+  /**
+   * As {@link #of}, for work that is short enough to use the {@link tessera.index.io.BlockCache}.
+   */
   public static <T, E extends Exception> T briefly(List<LiveSegment> segments, Work<T, E> work)
       throws E {
     if (areLoaded(segments)) {
@@ -58,7 +61,10 @@ public final class Reading {
     return inPlace;
   }
 
-  /** Throws {@link CorruptDataException} unless all that has been read so far was sound. */
+  /**
+   * Throws {@link tessera.index.io.CorruptDataException} unless all that has been read so far was
+   * sound.
+   */
   public void confirm() {
     if (inPlace) {
       segments.forEach(live -> live.segment().bytes().confirm());

@@ -8,20 +8,38 @@ import java.util.Objects;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
 import org.jspecify.annotations.Nullable;
+import tessera.index.columns.KeywordColumn;
+import tessera.index.columns.NumericColumn;
+import tessera.index.io.BytesColumn;
+import tessera.index.io.CheckedBytes;
+import tessera.index.io.HashIndex;
+import tessera.index.io.HugePages;
+import tessera.index.io.Packed;
+import tessera.index.io.SegmentOutput;
+import tessera.index.io.Varints;
 import tessera.index.listing.Listing;
+import tessera.index.postings.ListContext;
+import tessera.index.postings.Postings;
+import tessera.index.postings.SortOrders;
+import tessera.index.postings.SortedPrefix;
 import tessera.index.schema.Field;
 import tessera.index.schema.FieldType;
 import tessera.index.schema.Schema;
+import tessera.index.terms.Term;
+import tessera.index.terms.TermDictionary;
 import tessera.index.text.Analysis;
 
 /**
  * An immutable set of listings in rank order. Thread-safe. Any method here, or of what it returns,
- * throws {@link CorruptDataException} if it meets a damaged block. Whatever reads more than a value
- * or two does so within a {@link Reading}.
+ * throws {@link tessera.index.io.CorruptDataException} if it meets a damaged block. Whatever reads
+ * more than a value or two does so within a {@link Reading}.
  */
 public final class Segment {
   /** The version of the format that is written and read. */
   public static final int FORMAT = SegmentOutput.VERSION;
+
+  /** The codec of stored listings in which long values are compressed. */
+  public static final int PACKED_VALUES = 1;
 
   private final CheckedBytes bytes;
   private final Schema schema;
@@ -37,7 +55,7 @@ public final class Segment {
   private final KeywordColumn[] keywords;
   private final TermDictionary dictionary;
 
-  /** Opens the sections in the order in which {@link SegmentWriter} describes them. */
+  /** Opens the sections in the order in which {@code SegmentWriter} describes them. */
   private Segment(CheckedBytes bytes, Schema schema) {
     this.bytes = bytes;
     this.schema = schema;
@@ -45,7 +63,7 @@ public final class Segment {
     expect(contents, Analysis.VERSION, "analysis version");
     expect(contents, schema.fingerprint(), "schema fingerprint");
     size = contents.nextInt();
-    expect(contents, SegmentWriter.PACKED_VALUES, "codec");
+    expect(contents, PACKED_VALUES, "codec");
     stored = new StoredListings(contents);
     ids = new BytesColumn(contents);
     idIndex = new HashIndex(contents);
@@ -69,7 +87,7 @@ public final class Segment {
   /**
    * Opens in time independent of the segment's size.
    *
-   * @param name what a {@link CorruptDataException} calls it
+   * @param name what a {@link tessera.index.io.CorruptDataException} calls it
    * @param bytes exactly the segment, off the heap, at any alignment
    * @throws IllegalArgumentException if it is sound, but of another schema or analysis
    */
@@ -91,7 +109,7 @@ public final class Segment {
     return bytes.file().byteSize();
   }
 
-  /** The position of the listing with this id, deleted or not, or -1. A miss is cheap. */
+  /** The doc of the listing with this id, deleted or not, or -1. A miss is cheap. */
   public int find(byte[] id) {
     int hash = HashIndex.hash(id, 0, id.length);
     return findFrom(idIndex.nextSlot(hash, HashIndex.NONE), hash, id);
@@ -100,9 +118,9 @@ public final class Segment {
   /** As {@link #find}, given the id's hash and its first slot in the index. */
   int findFrom(int firstSlot, int hash, byte[] id) {
     for (int slot = firstSlot; slot != HashIndex.NONE; slot = idIndex.nextSlot(hash, slot)) {
-      int position = idIndex.place(slot);
-      if (ids.compare(position, id, 0, id.length) == 0) {
-        return position;
+      int doc = idIndex.place(slot);
+      if (ids.compare(doc, id, 0, id.length) == 0) {
+        return doc;
       }
     }
     return -1;
@@ -112,23 +130,26 @@ public final class Segment {
    * Replaces the builder's content with a listing's {@linkplain Listing#stored() stored form}, as
    * it was written. A snapshot reads {@link LiveSegment#stored}.
    */
-  public void stored(int position, BytesRefBuilder into) {
-    stored.get(Objects.checkIndex(position, size), into);
+  public void stored(int doc, BytesRefBuilder into) {
+    stored.get(Objects.checkIndex(doc, size), into);
   }
 
-  /** Call it before reading a stored listing, unless as part of a scan. See {@link Paging}. */
-  public void expectStored(int position) {
-    stored.expect(Objects.checkIndex(position, size));
+  /**
+   * Call it before reading a stored listing, unless as part of a scan. See {@link
+   * tessera.index.io.Paging}.
+   */
+  public void expectStored(int doc) {
+    stored.expect(Objects.checkIndex(doc, size));
   }
 
   /** Replaces the builder's content with a listing's id, as UTF-8. */
-  public void id(int position, BytesRefBuilder into) {
-    ids.get(Objects.checkIndex(position, size), into);
+  public void id(int doc, BytesRefBuilder into) {
+    ids.get(Objects.checkIndex(doc, size), into);
   }
 
-  /** The sortable value of the rank field, which never rises with the position. */
-  public long rank(int position) {
-    return ranks.get(Objects.checkIndex(position, size));
+  /** The sortable value of the rank field, which never rises with the doc. */
+  public long rank(int doc) {
+    return ranks.get(Objects.checkIndex(doc, size));
   }
 
   /** Sets {@code into[i]} to the {@link #rank} of {@code batch[i]}. */
@@ -137,14 +158,14 @@ public final class Segment {
   }
 
   /** Negative if the first listing comes before the second in rank order; 0 for equal keys. */
-  public static int compareRankOrder(Segment a, int positionA, Segment b, int positionB) {
-    int byRank = Long.compare(b.rank(positionB), a.rank(positionA));
-    return byRank != 0 ? byRank : a.ids.compare(positionA, b.ids, positionB);
+  public static int compareRankOrder(Segment a, int docA, Segment b, int docB) {
+    int byRank = Long.compare(b.rank(docB), a.rank(docA));
+    return byRank != 0 ? byRank : a.ids.compare(docA, b.ids, docB);
   }
 
   /**
-   * The first position that comes strictly after this key in rank order, or {@link #size()}. An
-   * empty id gives the first position whose rank is at most {@code rank}.
+   * The first doc that comes strictly after this key in rank order, or {@link #size()}. An empty id
+   * gives the first doc whose rank is at most {@code rank}.
    */
   public int firstAfter(long rank, BytesRef id) {
     int low = 0;
@@ -168,7 +189,7 @@ public final class Segment {
     return dictionary.postings(term);
   }
 
-  /** As {@link Postings#best}, for the list of all positions. */
+  /** As {@link Postings#best}, for the list of all docs. */
   public @Nullable SortedPrefix best(Field field, boolean descending) {
     int prefixSize = SortedPrefix.sizeFor(size, false);
     return SortedPrefix.open(listContext, prefixesOffset, prefixSize, field, descending);
@@ -200,8 +221,8 @@ public final class Segment {
   }
 
   /** See {@link Listing#isLarge}. */
-  boolean isLarge(int position) {
-    return large.get(Objects.checkIndex(position, size)) != 0;
+  public boolean isLarge(int doc) {
+    return large.get(Objects.checkIndex(doc, size)) != 0;
   }
 
   Schema schema() {
@@ -212,7 +233,7 @@ public final class Segment {
     return bytes;
   }
 
-  TermDictionary dictionary() {
+  public TermDictionary dictionary() {
     return dictionary;
   }
 
@@ -228,7 +249,7 @@ public final class Segment {
     return stored;
   }
 
-  TermDictionary.Cursor terms() {
+  public TermDictionary.Cursor terms() {
     return dictionary.cursor();
   }
 

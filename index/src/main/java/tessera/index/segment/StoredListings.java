@@ -8,6 +8,13 @@ import java.util.zip.CRC32C;
 import org.apache.lucene.util.BitUtil;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
+import tessera.index.io.CheckedBytes;
+import tessera.index.io.CorruptDataException;
+import tessera.index.io.Loads;
+import tessera.index.io.Longs;
+import tessera.index.io.Packed;
+import tessera.index.io.SegmentOutput;
+import tessera.index.io.Varints;
 
 /**
  * The stored listings. They are most of a segment and a search reads few, so they stay in the file
@@ -17,7 +24,7 @@ import org.apache.lucene.util.BytesRefBuilder;
  * section   each listing and its u32 CRC32C; {@link Packed} offset of each, and the end of the last
  * </pre>
  */
-final class StoredListings {
+public final class StoredListings {
   private final CheckedBytes bytes;
   private final MemorySegment file;
   private final Packed starts;
@@ -28,51 +35,52 @@ final class StoredListings {
     starts = Packed.open(contents);
   }
 
-  static void write(SegmentOutput out, int size, IntFunction<BytesRef> listings, Longs starts)
+  public static void write(
+      SegmentOutput out, int size, IntFunction<BytesRef> listings, Longs starts)
       throws IOException {
     starts.set(0, out.offset());
-    for (int position = 0; position < size; position++) {
-      BytesRef listing = listings.apply(position);
+    for (int doc = 0; doc < size; doc++) {
+      BytesRef listing = listings.apply(doc);
       out.writeBytes(listing);
       out.writeLowBytes(checksum(listing.bytes, listing.offset, listing.length), Integer.BYTES);
-      starts.set(position + 1L, out.offset());
+      starts.set(doc + 1L, out.offset());
     }
     out.beginIndex();
     Packed.write(out, size + 1, starts.get(size), starts::get);
   }
 
-  void get(int position, BytesRefBuilder into) {
-    long start = starts.get(position);
-    int length = lengthOf(position, start);
+  void get(int doc, BytesRefBuilder into) {
+    long start = starts.get(doc);
+    int length = lengthOf(doc, start);
     into.growNoCopy(length + Integer.BYTES);
     MemorySegment.copy(file, ValueLayout.JAVA_BYTE, start, into.bytes(), 0, length + Integer.BYTES);
     if (checksum(into.bytes(), 0, length) != (int) BitUtil.VH_LE_INT.get(into.bytes(), length)) {
-      throw new CorruptDataException(bytes.name(), "listing " + position + " fails its checksum");
+      throw new CorruptDataException(bytes.name(), "listing " + doc + " fails its checksum");
     }
     into.setLength(length);
   }
 
-  void expect(int position) {
+  void expect(int doc) {
     if (bytes.paging().isDue()) {
-      long start = starts.get(position);
-      bytes.paging().fetch(start, lengthOf(position, start) + Integer.BYTES);
+      long start = starts.get(doc);
+      bytes.paging().fetch(start, lengthOf(doc, start) + Integer.BYTES);
     }
   }
 
-  void addStart(int position, Loads loads) {
-    starts.addTo(loads, position);
+  void addStart(int doc, Loads loads) {
+    starts.addTo(loads, doc);
   }
 
-  long offsetOf(int position) {
-    return starts.get(position);
+  long offsetOf(int doc) {
+    return starts.get(doc);
   }
 
-  private int lengthOf(int position, long start) {
-    long end = starts.get(position + 1);
+  private int lengthOf(int doc, long start) {
+    long end = starts.get(doc + 1);
     int length = (int) (end - start) - Integer.BYTES;
     // A reader in place learns only afterwards that the starts were damaged.
     if (start < 0 || length < 0 || end > file.byteSize()) {
-      throw new CorruptDataException(bytes.name(), "listing " + position + " is out of bounds");
+      throw new CorruptDataException(bytes.name(), "listing " + doc + " is out of bounds");
     }
     return length;
   }

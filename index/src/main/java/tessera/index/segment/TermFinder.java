@@ -5,6 +5,11 @@ import java.lang.foreign.ValueLayout;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import tessera.index.io.HashIndex;
+import tessera.index.io.Loads;
+import tessera.index.postings.Postings;
+import tessera.index.terms.Term;
+import tessera.index.terms.TermDictionary;
 
 /**
  * Looks up several terms in several segments. One thread uses it, briefly.

@@ -12,6 +12,22 @@ import java.util.List;
  *     spelling to finish or to get wrong
  */
 public record QueryWord(String word, String typed, boolean spelt) {
+  private static final int ONE_TYPO_FROM_LETTERS = 5;
+  private static final int TWO_TYPOS_FROM_LETTERS = 9;
+  private static final int MAX_LETTERS_WITH_TYPOS = 40;
+
+  /** How many edits may separate it from the word that was meant: 0, 1 or 2. */
+  public int maxTypos() {
+    int letters = typed.length();
+    if (!spelt
+        || letters < ONE_TYPO_FROM_LETTERS
+        || letters > MAX_LETTERS_WITH_TYPOS
+        || Alphabets.of(typed).isEmpty()) {
+      return 0;
+    }
+    return letters < TWO_TYPOS_FROM_LETTERS ? 1 : 2;
+  }
+
   /** In order, repeats included. */
   public static List<QueryWord> allOf(String query) {
     List<QueryWord> words = new ArrayList<>();

@@ -16,18 +16,18 @@ import org.apache.lucene.util.BytesRefBuilder;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import tessera.index.io.CheckedBytes;
+import tessera.index.io.CorruptDataException;
 import tessera.index.listing.Operation;
 import tessera.index.listing.Operations;
 import tessera.index.listing.Projection;
 import tessera.index.schema.Schema;
-import tessera.index.segment.CheckedBytes;
-import tessera.index.segment.CorruptDataException;
-import tessera.index.segment.Deletes;
-import tessera.index.segment.Document;
 import tessera.index.segment.IndexView;
 import tessera.index.segment.LiveSegment;
 import tessera.index.segment.Segment;
-import tessera.index.segment.SegmentBuilder;
+import tessera.index.updates.Deletes;
+import tessera.index.write.Document;
+import tessera.index.write.SegmentBuilder;
 
 /** A byte that goes bad after it was verified, even in the middle of a read, is never served. */
 class LateDamageTest {

@@ -15,9 +15,10 @@ import tessera.index.Json;
 import tessera.index.listing.Numeral;
 import tessera.index.schema.Field;
 import tessera.index.schema.Schema;
+import tessera.index.search.plan.DocBatch;
 import tessera.index.segment.IndexView;
 import tessera.index.segment.LiveSegment;
-import tessera.index.segment.PatchSet;
+import tessera.index.updates.PatchSet;
 import tools.jackson.databind.JsonNode;
 
 /** Narrow ranges of a field whose values patches have moved far. */
@@ -63,7 +64,7 @@ class PatchedRangeTest {
     JsonNode answer = Json.read(("{" + json.get().utf8ToString() + "}").getBytes(UTF_8));
     assertThat(answer.path("hits").findValuesAsString("id")).isEqualTo(expected);
     assertThat(answer.at("/total/value").intValue()).isEqualTo(expected.size());
-    assertThat(batches.get()).isLessThan(LISTINGS / Batch.CAPACITY / 2);
+    assertThat(batches.get()).isLessThan(LISTINGS / DocBatch.CAPACITY / 2);
   }
 
   private Snapshot unpatched() {
@@ -83,8 +84,8 @@ class PatchedRangeTest {
     var set = new PatchSet.Builder();
     for (int id = 0; id < LISTINGS; id += id < 1_000 ? 1 : random.nextInt(1, 100)) {
       stock[id] = id < 1_000 ? stock[id] + random.nextInt(-1, 2) : random.nextInt(-1_100, 1_100);
-      int position = before.live.find(Integer.toString(id).getBytes(UTF_8));
-      before.live.addPatch(position, new Numeral(STOCK, stock[id], 0), set);
+      int doc = before.live.find(Integer.toString(id).getBytes(UTF_8));
+      before.live.addPatch(doc, new Numeral(STOCK, stock[id], 0), set);
     }
     before.live.patches().apply(set.build());
     return new Snapshot(before.live.newest(), stock);

@@ -14,6 +14,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 import tessera.index.Json;
 import tessera.index.Refusal;
 import tessera.index.schema.Schema;
+import tessera.index.search.request.ExportRequest;
+import tessera.index.search.request.SearchRequest;
 
 class RequestsTest {
   static SearchRequest search(String body) {

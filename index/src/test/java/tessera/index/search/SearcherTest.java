@@ -28,12 +28,16 @@ import tessera.index.Json;
 import tessera.index.listing.Operation;
 import tessera.index.listing.Operations;
 import tessera.index.schema.Schema;
-import tessera.index.segment.Deletes;
-import tessera.index.segment.Document;
+import tessera.index.search.facet.Tally;
+import tessera.index.search.plan.DocBatch;
+import tessera.index.search.request.SearchRequest;
+import tessera.index.search.request.Slice;
 import tessera.index.segment.IndexView;
 import tessera.index.segment.LiveSegment;
 import tessera.index.segment.Segment;
-import tessera.index.segment.SegmentBuilder;
+import tessera.index.updates.Deletes;
+import tessera.index.write.Document;
+import tessera.index.write.SegmentBuilder;
 import tools.jackson.databind.JsonNode;
 
 /** The rules by example, and what an oracle cannot see: cursors' checks and the work done. */
@@ -147,7 +151,7 @@ class SearcherTest {
     AtomicInteger batches = new AtomicInteger();
     searcher.search(WAREHOUSE, search(body), null, batches::incrementAndGet, json);
     assertThat(answer().path("hits")).hasSize(20);
-    assertThat(batches.get()).isLessThan(40_000 / Batch.CAPACITY / 2);
+    assertThat(batches.get()).isLessThan(40_000 / DocBatch.CAPACITY / 2);
   }
 
   @Test
@@ -174,17 +178,19 @@ class SearcherTest {
     for (Export.Step step; (step = export.advance()) != Export.Step.DONE; ) {
       steps.add(step);
     }
-    assertThat(steps).containsOnly(Export.Step.WORKING).hasSizeGreaterThan(40_000 / Batch.CAPACITY);
+    assertThat(steps)
+        .containsOnly(Export.Step.WORKING)
+        .hasSizeGreaterThan(40_000 / DocBatch.CAPACITY);
     assertThat(export.place()).isEmpty();
   }
 
   @Test
   void partsAreEvenAndFixed() {
-    Part part = new Part(3, 8);
+    Slice part = new Slice(3, 8);
     assertThat(IntStream.range(0, 80_000).filter(n -> part.contains(new BytesRef("a" + n))).count())
         .isBetween(9_500L, 10_500L);
     // MurmurHash3's 32-bit hash of "hello", with seed 0, is 0x248bfa47.
-    assertThat(new Part(0xfa47, 65_536).contains(new BytesRef("hello"))).isTrue();
+    assertThat(new Slice(0xfa47, 65_536).contains(new BytesRef("hello"))).isTrue();
   }
 
   @Test

@@ -18,8 +18,12 @@ import org.apache.lucene.util.BytesRefBuilder;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import tessera.index.io.CorruptDataException;
+import tessera.index.io.SegmentOutput;
 import tessera.index.listing.Listing;
 import tessera.index.schema.Schema;
+import tessera.index.updates.Deletes;
+import tessera.index.write.SegmentMerger;
 
 /** A damaged segment gives the right answer or {@link CorruptDataException}, and nothing else. */
 class DamageTest {
@@ -82,7 +86,7 @@ class DamageTest {
             PostingsModel.checkFilter(
                 random.ints(1_000, 0, size).toArray(),
                 (batch, n) -> segment.numbers(SyntheticSource.STOCK).keepInRange(batch, n, 1, 1),
-                position -> position % 2 == 0);
+                doc -> doc % 2 == 0);
     List<Boolean> answered = new ArrayList<>();
     for (int from = 0; from < bytes.length; from += SegmentOutput.BLOCK_BYTES) {
       answered.add(isAnswered(withBlockRuined(bytes, from, random), check));
@@ -125,10 +129,10 @@ class DamageTest {
     int refused = 0;
     for (int at = 0; at < bytes.length; at++) {
       bytes[at] ^= (byte) 0xFF;
-      for (int position = 0; position < segment.size(); position++) {
-        sound.stored(position, expected);
+      for (int doc = 0; doc < segment.size(); doc++) {
+        sound.stored(doc, expected);
         try {
-          segment.stored(position, actual);
+          segment.stored(doc, actual);
           assertThat(actual.get()).as("with byte %d flipped", at).isEqualTo(expected.get());
         } catch (CorruptDataException found) {
           refused++;

@@ -8,6 +8,8 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.apache.lucene.util.BytesRef;
 import org.junit.jupiter.api.Test;
+import tessera.index.search.fuzzy.KnownWords;
+import tessera.index.terms.Term;
 
 class KnownWordsTest {
   private static final int LESSON = 100;

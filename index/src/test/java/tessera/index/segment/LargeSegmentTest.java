@@ -26,6 +26,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import tessera.index.updates.Deletes;
+import tessera.index.write.SegmentMerger;
 
 /** The shapes that only a large segment has: many windows, wide members, offsets past 32 bits. */
 class LargeSegmentTest {
@@ -75,8 +77,8 @@ class LargeSegmentTest {
     int size = 4_200;
     byte[] mostlyZeros = new byte[1 << 20];
     IntFunction<BytesRef> stored =
-        position -> {
-          ByteBuffer.wrap(mostlyZeros).putInt(position % 100 == 99 ? position : 0);
+        doc -> {
+          ByteBuffer.wrap(mostlyZeros).putInt(doc % 100 == 99 ? doc : 0);
           return new BytesRef(mostlyZeros);
         };
     Random random = new Random(1);
@@ -88,10 +90,10 @@ class LargeSegmentTest {
 
       assertThat(segment.sizeBytes()).isGreaterThan(1L << 32);
       BytesRefBuilder found = new BytesRefBuilder();
-      for (int position : new int[] {0, 2_099, 4_095, 4_099, size - 1}) {
-        segment.stored(position, found);
-        assertThat(found.get()).isEqualTo(stored.apply(position));
-        assertThat(segment.find(SyntheticSource.bigEndian(position).bytes)).isEqualTo(position);
+      for (int doc : new int[] {0, 2_099, 4_095, 4_099, size - 1}) {
+        segment.stored(doc, found);
+        assertThat(found.get()).isEqualTo(stored.apply(doc));
+        assertThat(segment.find(SyntheticSource.bigEndian(doc).bytes)).isEqualTo(doc);
       }
       checkAll(words, segment, random);
 
@@ -142,10 +144,10 @@ class LargeSegmentTest {
     return lists;
   }
 
-  private static PostingsModel list(IntStream positions, Random random) {
+  private static PostingsModel list(IntStream docs, Random random) {
     double headlineShare = new double[] {0, 0.3, 0.3, 1}[random.nextInt(4)];
     PostingsModel model = new PostingsModel();
-    positions.forEach(position -> model.add(position, random.nextDouble() < headlineShare));
+    docs.forEach(doc -> model.add(doc, random.nextDouble() < headlineShare));
     return model;
   }
 

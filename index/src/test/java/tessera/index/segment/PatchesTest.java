@@ -15,11 +15,18 @@ import java.util.stream.IntStream;
 import org.apache.lucene.util.BytesRefBuilder;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import tessera.index.columns.NumericColumn;
+import tessera.index.io.HugePages;
 import tessera.index.listing.Numeral;
 import tessera.index.listing.Operation;
 import tessera.index.listing.Operations;
 import tessera.index.schema.Field;
 import tessera.index.schema.Schema;
+import tessera.index.updates.Deletes;
+import tessera.index.updates.Drift;
+import tessera.index.updates.PatchSet;
+import tessera.index.write.Document;
+import tessera.index.write.SegmentBuilder;
 
 class PatchesTest {
   private static final Schema SCHEMA = Schema.listings();
@@ -28,7 +35,7 @@ class PatchesTest {
 
   private final SplittableRandom random = new SplittableRandom(1);
 
-  /** A snapshot, and the stock that it must show at each position. */
+  /** A snapshot, and the stock that it must show at each doc. */
   private record State(LiveSegment live, long[] stock) {
     long[] read() {
       long[] values = new long[stock.length];
@@ -158,9 +165,9 @@ class PatchesTest {
   void aSetLongerThanOneRunLosesNothing() {
     State state = fresh(70_000);
     PatchSet.Builder set = new PatchSet.Builder();
-    for (int position = state.stock.length - 1; position >= 0; position--) {
-      state.stock[position] = random.nextInt(1_000);
-      state.live.addPatch(position, new Numeral(STOCK, state.stock[position], 0), set);
+    for (int doc = state.stock.length - 1; doc >= 0; doc--) {
+      state.stock[doc] = random.nextInt(1_000);
+      state.live.addPatch(doc, new Numeral(STOCK, state.stock[doc], 0), set);
     }
     state.live.patches().apply(set.build());
 
@@ -203,9 +210,9 @@ class PatchesTest {
     assertThat(allows(live.newest(), PRICE, 8_000)).isFalse();
   }
 
-  /** What the index has under the stock that a position shows. */
-  private static @Nullable List<Integer> indexed(State state, int position) {
-    long[] value = {state.stock[position]};
+  /** What the index has under the stock that a doc shows. */
+  private static @Nullable List<Integer> indexed(State state, int doc) {
+    long[] value = {state.stock[doc]};
     List<MemorySegment> blocks = PatchIndex.find(state.live, STOCK, value, value);
     return blocks == null
         ? null

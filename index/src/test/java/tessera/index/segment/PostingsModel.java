@@ -8,17 +8,18 @@ import java.util.Random;
 import java.util.function.IntPredicate;
 import java.util.function.ToIntBiFunction;
 import java.util.stream.IntStream;
+import tessera.index.postings.Postings;
 
 /** What one term's postings must be, and a check of every operation against that. */
-record PostingsModel(BitSet members, BitSet headline) {
+public record PostingsModel(BitSet members, BitSet headline) {
   PostingsModel() {
     this(new BitSet(), new BitSet());
   }
 
-  void add(int position, boolean inHeadline) {
-    members.set(position);
+  void add(int doc, boolean inHeadline) {
+    members.set(doc);
     if (inHeadline) {
-      headline.set(position);
+      headline.set(doc);
     }
   }
 
@@ -32,14 +33,15 @@ record PostingsModel(BitSet members, BitSet headline) {
     }
     int[] probes = probes(segmentSize, random);
     checkFilter(probes, postings::keep, members::get);
-    checkFilter(probes, postings::remove, position -> !members.get(position));
+    checkFilter(probes, postings::remove, doc -> !members.get(doc));
     checkFilter(probes, postings::keepHeadline, headline::get);
     if (postings.isDense()) {
       checkWords(postings, segmentSize, random);
     }
   }
 
-  static void checkFilter(int[] batch, ToIntBiFunction<int[], Integer> filter, IntPredicate kept) {
+  public static void checkFilter(
+      int[] batch, ToIntBiFunction<int[], Integer> filter, IntPredicate kept) {
     int[] copy = batch.clone();
     int count = filter.applyAsInt(copy, copy.length);
     assertThat(Arrays.copyOf(copy, count)).isEqualTo(Arrays.stream(batch).filter(kept).toArray());

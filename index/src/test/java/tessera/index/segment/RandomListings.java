@@ -15,6 +15,8 @@ import tessera.index.listing.Listing;
 import tessera.index.listing.Operation;
 import tessera.index.listing.Operations;
 import tessera.index.schema.Schema;
+import tessera.index.write.Document;
+import tessera.index.write.SegmentBuilder;
 
 /** Seeded listings that lean towards the format's edges: ties, gaps, extremes and long keys. */
 final class RandomListings {

@@ -23,11 +23,17 @@ import java.util.stream.IntStream;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
 import org.apache.lucene.util.IntsRefBuilder;
+import tessera.index.columns.KeywordColumn;
+import tessera.index.columns.NumericColumn;
 import tessera.index.listing.Listing;
+import tessera.index.postings.Postings;
+import tessera.index.postings.SortedPrefix;
 import tessera.index.schema.Field;
 import tessera.index.schema.FieldType;
 import tessera.index.schema.Schema;
+import tessera.index.terms.Term;
 import tessera.index.text.Analysis;
+import tessera.index.updates.Deletes;
 
 /** What a segment of some listings must answer, worked out naively, and a check of all of it. */
 final class SegmentModel {
@@ -47,7 +53,7 @@ final class SegmentModel {
         numbers.put(field, listings.stream().map(listing -> listing.number(field)).toList());
       } else if (field.type() != FieldType.ID) {
         keywords.put(field, new TreeMap<>());
-        IntStream.range(0, size()).forEach(position -> invert(field, position));
+        IntStream.range(0, size()).forEach(doc -> invert(field, doc));
       }
     }
   }
@@ -105,13 +111,13 @@ final class SegmentModel {
     return listing.number(SCHEMA.rank()).orElseThrow();
   }
 
-  private void invert(Field field, int position) {
-    for (String value : listings.get(position).strings(field)) {
+  private void invert(Field field, int doc) {
+    for (String value : listings.get(doc).strings(field)) {
       if (field.type() == FieldType.KEYWORD) {
-        modelOf(keywords.get(field), new BytesRef(value)).add(position, false);
+        modelOf(keywords.get(field), new BytesRef(value)).add(doc, false);
       }
       if (field.searched()) {
-        Analysis.indexWords(value, word -> modelOf(words, word).add(position, field.headline()));
+        Analysis.indexWords(value, word -> modelOf(words, word).add(doc, field.headline()));
       }
     }
   }
@@ -122,9 +128,9 @@ final class SegmentModel {
 
   private void checkStored(Segment segment) {
     BytesRefBuilder stored = new BytesRefBuilder();
-    for (int position = 0; position < size(); position++) {
-      segment.stored(position, stored);
-      assertThat(stored.get()).isEqualTo(new BytesRef(listings.get(position).packed()));
+    for (int doc = 0; doc < size(); doc++) {
+      segment.stored(doc, stored);
+      assertThat(stored.get()).isEqualTo(new BytesRef(listings.get(doc).packed()));
     }
   }
 
@@ -140,24 +146,24 @@ final class SegmentModel {
 
   private void checkIds(Segment segment) {
     BytesRefBuilder found = new BytesRefBuilder();
-    for (int position = 0; position < size(); position++) {
-      byte[] id = listings.get(position).id();
-      assertThat(segment.find(id)).isEqualTo(position);
+    for (int doc = 0; doc < size(); doc++) {
+      byte[] id = listings.get(doc).id();
+      assertThat(segment.find(id)).isEqualTo(doc);
       assertThat(segment.find(Arrays.copyOf(id, id.length + 1))).isEqualTo(-1);
-      segment.id(position, found);
+      segment.id(doc, found);
       assertThat(found.get()).isEqualTo(new BytesRef(id));
     }
   }
 
   private void checkRankOrder(Segment segment, Random random) {
-    for (int position = 0; position < size(); position++) {
-      long rank = segment.rank(position);
-      assertThat(rank).isEqualTo(numbers.get(SCHEMA.rank()).get(position).orElseThrow());
-      BytesRef id = new BytesRef(listings.get(position).id());
-      assertThat(segment.firstAfter(rank, id)).isEqualTo(position + 1);
+    for (int doc = 0; doc < size(); doc++) {
+      long rank = segment.rank(doc);
+      assertThat(rank).isEqualTo(numbers.get(SCHEMA.rank()).get(doc).orElseThrow());
+      BytesRef id = new BytesRef(listings.get(doc).id());
+      assertThat(segment.firstAfter(rank, id)).isEqualTo(doc + 1);
       int other = random.nextInt(size());
-      assertThat(Integer.signum(Segment.compareRankOrder(segment, position, segment, other)))
-          .isEqualTo(Integer.compare(position, other));
+      assertThat(Integer.signum(Segment.compareRankOrder(segment, doc, segment, other)))
+          .isEqualTo(Integer.compare(doc, other));
     }
     long rank = segment.rank(random.nextInt(size()));
     assertThat(segment.firstAfter(rank, new BytesRef()))

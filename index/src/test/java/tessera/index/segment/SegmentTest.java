@@ -22,6 +22,8 @@ import org.junit.jupiter.params.provider.MethodSource;
 import tessera.index.listing.Listing;
 import tessera.index.listing.Operations;
 import tessera.index.schema.Schema;
+import tessera.index.updates.Deletes;
+import tessera.index.write.SegmentMerger;
 
 class SegmentTest {
   private static final Schema SCHEMA = RandomListings.SCHEMA;
@@ -63,7 +65,7 @@ class SegmentTest {
             IntStream.range(0, 3).filter(each -> segments.get(each).find(id) >= 0).findFirst();
         assertThat(found.segment(i)).isEqualTo(first.orElse(IdFinder.NOWHERE));
         if (first.isPresent()) {
-          assertThat(found.position(i)).isEqualTo(segments.get(first.getAsInt()).find(id));
+          assertThat(found.doc(i)).isEqualTo(segments.get(first.getAsInt()).find(id));
         }
       }
     }
@@ -83,7 +85,7 @@ class SegmentTest {
         LiveSegment input = withSomeDeleted(listings, random, arena);
         IntStream.range(0, listings.size())
             .filter(input::isLive)
-            .forEach(position -> live.add(listings.get(position)));
+            .forEach(doc -> live.add(listings.get(doc)));
         contents.add(listings);
         inputs.add(input);
       }
@@ -93,12 +95,12 @@ class SegmentTest {
       assertThat(moves.size()).isEqualTo(live.size());
       assertThat(out.toByteArray())
           .isEqualTo(live.isEmpty() ? new byte[0] : RandomListings.build(live));
-      Map<Listing, Integer> positions = new HashMap<>();
-      inRankOrder(live).forEach(listing -> positions.put(listing, positions.size()));
+      Map<Listing, Integer> docs = new HashMap<>();
+      inRankOrder(live).forEach(listing -> docs.put(listing, docs.size()));
       for (int input = 0; input < inputs.size(); input++) {
-        for (int position = 0; position < contents.get(input).size(); position++) {
-          assertThat(moves.moved(input, position))
-              .isEqualTo(positions.getOrDefault(contents.get(input).get(position), -1));
+        for (int doc = 0; doc < contents.get(input).size(); doc++) {
+          assertThat(moves.moved(input, doc))
+              .isEqualTo(docs.getOrDefault(contents.get(input).get(doc), -1));
         }
       }
     }
@@ -165,9 +167,9 @@ class SegmentTest {
   /** Some of the deletes come after the snapshot, which must not see them. */
   private static LiveSegment withSomeDeleted(List<Listing> listings, Random random, Arena arena) {
     LiveSegment whole = whole(listings, arena);
-    List<Integer> positions = new ArrayList<>(IntStream.range(0, listings.size()).boxed().toList());
-    Collections.shuffle(positions, random);
-    positions.forEach(whole.deletes()::add);
+    List<Integer> docs = new ArrayList<>(IntStream.range(0, listings.size()).boxed().toList());
+    Collections.shuffle(docs, random);
+    docs.forEach(whole.deletes()::add);
     int deleted = random.nextInt(5) == 0 ? listings.size() : random.nextInt(listings.size());
     return new LiveSegment(whole.segment(), whole.deletes(), random.nextInt(4) == 0 ? 0 : deleted);
   }

@@ -8,13 +8,17 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.IntFunction;
 import org.apache.lucene.util.BytesRef;
+import tessera.index.postings.PostingList;
 import tessera.index.schema.Field;
+import tessera.index.terms.Term;
+import tessera.index.write.SegmentSource;
+import tessera.index.write.SegmentWriter;
 
 /**
  * Made-up postings and stored bytes, for segments larger than real listings could fill in a test.
  */
-final class SyntheticSource implements Source {
-  /** One at even positions, and absent at odd ones. */
+final class SyntheticSource implements SegmentSource {
+  /** One at even docs, and absent at odd ones. */
   static final Field STOCK = RandomListings.SCHEMA.field("stock").orElseThrow();
 
   private final int size;
@@ -48,26 +52,26 @@ final class SyntheticSource implements Source {
   }
 
   @Override
-  public BytesRef id(int position) {
-    return bigEndian(position);
+  public BytesRef id(int doc) {
+    return bigEndian(doc);
   }
 
   @Override
-  public BytesRef stored(int position) {
-    return stored.apply(position);
+  public BytesRef stored(int doc) {
+    return stored.apply(doc);
   }
 
   @Override
-  public boolean isLarge(int position) {
+  public boolean isLarge(int doc) {
     return false;
   }
 
   @Override
-  public OptionalLong number(Field field, int position) {
+  public OptionalLong number(Field field, int doc) {
     if (field.equals(RandomListings.SCHEMA.rank())) {
-      return OptionalLong.of(-position);
+      return OptionalLong.of(-doc);
     }
-    return field.equals(STOCK) && position % 2 == 0 ? OptionalLong.of(1) : OptionalLong.empty();
+    return field.equals(STOCK) && doc % 2 == 0 ? OptionalLong.of(1) : OptionalLong.empty();
   }
 
   @Override

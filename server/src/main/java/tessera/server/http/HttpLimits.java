@@ -3,7 +3,7 @@ package tessera.server.http;
 import com.sun.management.UnixOperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
-import tessera.index.HeapBudget;
+import tessera.index.memory.HeapBudget;
 
 /**
  * What clients may hold of a server, and for how long.

@@ -9,8 +9,8 @@ import org.jspecify.annotations.Nullable;
 import tessera.index.Json;
 import tessera.index.listing.FieldVersions;
 import tessera.index.search.Export;
-import tessera.index.search.ExportRequest;
-import tessera.index.search.Place;
+import tessera.index.search.request.ExportRequest;
+import tessera.index.search.request.SearchAfter;
 import tessera.index.segment.IndexView;
 import tessera.index.segment.LiveSegment;
 import tessera.server.read.ExportVersions.Tombstone;
@@ -28,7 +28,7 @@ final class ExportLines {
   record Extras(boolean versions, boolean deleted) {}
 
   /** The tombstone is null until the listings have ended. */
-  private record Progress(@Nullable Place place, @Nullable Tombstone tombstone, long count) {}
+  private record Progress(@Nullable SearchAfter place, @Nullable Tombstone tombstone, long count) {}
 
   private final ExportRequest request;
   private final Extras extras;
@@ -54,7 +54,7 @@ final class ExportLines {
     this.snapshot = snapshot;
     this.extras = extras;
     Tombstone reached = after != null && extras.deleted ? Tombstone.decode(after.place()) : null;
-    Place place = after == null || reached != null ? null : request.place(after.place());
+    SearchAfter place = after == null || reached != null ? null : request.place(after.place());
     this.sent = new Progress(place, reached, 0);
     this.produced = sent;
   }

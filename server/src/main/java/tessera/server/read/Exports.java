@@ -6,7 +6,7 @@ import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 import tessera.cluster.ReadTerms;
 import tessera.cluster.Service;
-import tessera.index.search.ExportRequest;
+import tessera.index.search.request.ExportRequest;
 import tessera.server.http.Arguments;
 import tessera.server.http.Exchange;
 import tools.jackson.databind.JsonNode;

@@ -10,7 +10,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tessera.cluster.ReadTerms;
 import tessera.cluster.Service;
-import tessera.index.segment.CorruptDataException;
+import tessera.index.io.CorruptDataException;
 import tessera.index.segment.IndexView;
 import tessera.index.segment.LiveSegment;
 import tessera.server.http.Exchange;

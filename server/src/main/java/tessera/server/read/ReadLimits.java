@@ -1,7 +1,7 @@
 package tessera.server.read;
 
 import java.time.Duration;
-import tessera.index.HeapBudget;
+import tessera.index.memory.HeapBudget;
 
 /**
  * How much of a node reads may take.

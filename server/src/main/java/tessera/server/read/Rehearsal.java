@@ -11,8 +11,8 @@ import tessera.index.Json;
 import tessera.index.listing.Projection;
 import tessera.index.schema.Field;
 import tessera.index.schema.FieldType;
-import tessera.index.search.Place;
-import tessera.index.search.SearchRequest;
+import tessera.index.search.request.SearchAfter;
+import tessera.index.search.request.SearchRequest;
 import tessera.index.segment.IndexView;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
@@ -53,7 +53,7 @@ final class Rehearsal {
     workspace
         .searcher()
         .search(view, request, null, () -> {}, workspace.answer().json())
-        .ifPresent(Place::encode);
+        .ifPresent(SearchAfter::encode);
   }
 
   private ObjectNode searchFor(JsonNode wanted) {

@@ -6,8 +6,8 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import tessera.cluster.ReadTerms;
 import tessera.cluster.Service;
-import tessera.index.search.Place;
-import tessera.index.search.SearchRequest;
+import tessera.index.search.request.SearchAfter;
+import tessera.index.search.request.SearchRequest;
 import tessera.server.http.Arguments;
 import tessera.server.http.Exchange;
 import tools.jackson.databind.JsonNode;
@@ -19,7 +19,7 @@ import tools.jackson.databind.JsonNode;
  * wait behind a count of the catalogue.
  */
 public final class Searches implements AutoCloseable {
-  private record Page(SearchRequest request, @Nullable Place after) {}
+  private record Page(SearchRequest request, @Nullable SearchAfter after) {}
 
   /** Unwinds a search whose time is up. */
   private static final class OutOfTime extends RuntimeException {
@@ -122,7 +122,7 @@ public final class Searches implements AutoCloseable {
             checkpoint.run();
             read.exchange().reserveAnswer(bytes);
           });
-      Optional<Place> next =
+      Optional<SearchAfter> next =
           workspace
               .searcher()
               .search(read.index(), page.request(), page.after(), checkpoint, answer.json());

@@ -15,7 +15,7 @@ import org.slf4j.LoggerFactory;
 import tessera.cluster.ReadTerms;
 import tessera.cluster.Service;
 import tessera.index.Refusal;
-import tessera.index.segment.CorruptDataException;
+import tessera.index.io.CorruptDataException;
 import tessera.index.segment.IndexView;
 import tessera.index.segment.LiveSegment;
 import tessera.store.read.Snapshot;

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 import tessera.cluster.ReadTerms;
 import tessera.index.Refusal;
 import tessera.index.search.Export;
-import tessera.index.search.Place;
+import tessera.index.search.request.SearchAfter;
 import tessera.sim.probe.Reader;
 import tessera.store.Token;
 import tessera.store.read.Snapshot;
@@ -23,7 +23,7 @@ final class SlowExport {
   private static final int LISTINGS_PER_STEP = 3;
 
   /** Where an export can go on, on any node. */
-  record Cursor(String text, Token snapshot, Place place) {}
+  record Cursor(String text, Token snapshot, SearchAfter place) {}
 
   private final Market market;
   private final Visit visit;

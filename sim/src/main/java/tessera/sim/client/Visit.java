@@ -8,7 +8,7 @@ import java.util.function.Function;
 import tessera.cluster.ReadTerms;
 import tessera.cluster.Service;
 import tessera.index.Refusal;
-import tessera.index.segment.CorruptDataException;
+import tessera.index.io.CorruptDataException;
 import tessera.sim.cluster.Machine;
 import tessera.sim.world.SimulatedLoop;
 import tessera.sim.world.Violation;

@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
-import tessera.index.segment.CorruptDataException;
+import tessera.index.io.CorruptDataException;
 import tessera.sim.world.SimulatedDisk;
 import tessera.store.Blob;
 import tessera.store.Image;

@@ -9,10 +9,10 @@ import org.apache.lucene.util.BytesRefBuilder;
 import org.jspecify.annotations.Nullable;
 import tessera.index.listing.Projection;
 import tessera.index.search.Export;
-import tessera.index.search.ExportRequest;
-import tessera.index.search.Place;
-import tessera.index.search.SearchRequest;
 import tessera.index.search.Searcher;
+import tessera.index.search.request.ExportRequest;
+import tessera.index.search.request.SearchAfter;
+import tessera.index.search.request.SearchRequest;
 import tessera.index.segment.IndexView;
 import tessera.verify.oracle.Json;
 import tools.jackson.databind.JsonNode;
@@ -28,7 +28,7 @@ public final class Reader {
   public ObjectNode search(IndexView view, JsonNode request) {
     BytesRefBuilder json = new BytesRefBuilder();
     json.append((byte) '{');
-    Optional<Place> next =
+    Optional<SearchAfter> next =
         searcher.search(view, SearchRequest.parse(request, view.schema()), null, () -> {}, json);
     json.append((byte) '}');
     ObjectNode answer = (ObjectNode) parse(json);
@@ -43,7 +43,7 @@ public final class Reader {
         : Optional.empty();
   }
 
-  public static Export export(IndexView view, JsonNode request, @Nullable Place after) {
+  public static Export export(IndexView view, JsonNode request, @Nullable SearchAfter after) {
     return new Export(view, ExportRequest.parse(request, view.schema()), after);
   }
 

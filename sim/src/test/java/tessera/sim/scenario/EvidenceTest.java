@@ -20,7 +20,7 @@ import tessera.cluster.env.Message.Fenced;
 import tessera.cluster.env.Message.Follow;
 import tessera.index.Refusal;
 import tessera.index.Refusal.Code;
-import tessera.index.segment.CorruptDataException;
+import tessera.index.io.CorruptDataException;
 import tessera.sim.cluster.Machine;
 import tessera.sim.world.SimulatedCoordinator.Fate;
 import tessera.sim.world.SimulatedCoordinator.Kind;

@@ -16,7 +16,7 @@ import tessera.cluster.Service;
 import tessera.cluster.env.Message.AskChunk;
 import tessera.cluster.env.Message.Chunk;
 import tessera.index.Refusal;
-import tessera.index.segment.CorruptDataException;
+import tessera.index.io.CorruptDataException;
 import tessera.sim.cluster.Cluster;
 import tessera.sim.cluster.Machine;
 import tessera.sim.world.SimulatedDisk.Backup;

@@ -1,7 +1,7 @@
 package tessera.store.blob;
 
 import org.jspecify.annotations.Nullable;
-import tessera.index.segment.CorruptDataException;
+import tessera.index.io.CorruptDataException;
 import tessera.store.Blob;
 import tessera.store.file.Checksums;
 import tessera.store.file.DataFile;

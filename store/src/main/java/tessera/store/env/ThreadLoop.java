@@ -21,7 +21,7 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import tessera.index.HeapBudget;
+import tessera.index.memory.HeapBudget;
 
 /**
  * A {@link Loop} of real threads and clocks. Its queues take all that they are given: whoever

@@ -1,7 +1,7 @@
 package tessera.store.file;
 
 import java.util.concurrent.atomic.AtomicLong;
-import tessera.index.segment.BlockCache;
+import tessera.index.io.BlockCache;
 
 /**
  * The memory for verified copies. Segments that are loaded whole may take three quarters, and the

@@ -6,8 +6,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import tessera.index.segment.CheckedBytes;
-import tessera.index.segment.HugePages;
+import tessera.index.io.CheckedBytes;
+import tessera.index.io.HugePages;
 import tessera.store.env.Disk;
 
 /**

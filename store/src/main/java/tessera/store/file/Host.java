@@ -1,7 +1,7 @@
 package tessera.store.file;
 
 import java.util.function.Consumer;
-import tessera.index.segment.CorruptDataException;
+import tessera.index.io.CorruptDataException;
 import tessera.store.Tuning;
 import tessera.store.env.DiskFullException;
 

@@ -13,7 +13,7 @@ import java.util.List;
 import java.util.Optional;
 import org.apache.lucene.store.ByteArrayDataInput;
 import tessera.index.Prefixed;
-import tessera.index.segment.CorruptDataException;
+import tessera.index.io.CorruptDataException;
 import tessera.store.file.Checksums;
 import tessera.store.file.Extent;
 import tessera.store.file.Stamp;

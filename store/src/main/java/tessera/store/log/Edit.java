@@ -3,7 +3,7 @@ package tessera.store.log;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
-import tessera.index.segment.PatchSet;
+import tessera.index.updates.PatchSet;
 import tessera.store.Config;
 import tessera.store.Formats;
 import tessera.store.part.Part;

@@ -10,7 +10,7 @@ import java.util.Optional;
 import org.apache.lucene.store.DataInput;
 import org.apache.lucene.store.DataOutput;
 import tessera.index.Prefixed;
-import tessera.index.segment.PatchSet;
+import tessera.index.updates.PatchSet;
 import tessera.store.Config;
 import tessera.store.Formats;
 import tessera.store.Limits;

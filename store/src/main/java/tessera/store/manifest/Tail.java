@@ -1,7 +1,7 @@
 package tessera.store.manifest;
 
 import java.util.List;
-import tessera.index.segment.CorruptDataException;
+import tessera.index.io.CorruptDataException;
 import tessera.store.Config;
 import tessera.store.SizeLimits;
 import tessera.store.env.DiskFullException;

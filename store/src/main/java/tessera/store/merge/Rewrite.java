@@ -4,7 +4,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.lang.foreign.Arena;
 import java.util.List;
-import tessera.index.segment.PatchSet;
+import tessera.index.updates.PatchSet;
 import tessera.store.file.DataFile;
 import tessera.store.keys.KeyRun;
 import tessera.store.keys.KeyRuns;

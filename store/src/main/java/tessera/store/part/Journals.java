@@ -1,9 +1,9 @@
 package tessera.store.part;
 
 import org.jspecify.annotations.Nullable;
-import tessera.index.segment.CheckedBytes;
-import tessera.index.segment.Deletes;
-import tessera.index.segment.Patches;
+import tessera.index.io.CheckedBytes;
+import tessera.index.updates.Deletes;
+import tessera.index.updates.Patches;
 
 /** All that changes about a segment once it is written, and the bytes that it changes. */
 public record Journals(

@@ -1,7 +1,7 @@
 package tessera.store.upkeep;
 
 import java.util.List;
-import tessera.index.segment.CheckedBytes;
+import tessera.index.io.CheckedBytes;
 import tessera.store.env.Loop.Lane;
 import tessera.store.file.Host;
 import tessera.store.manifest.Manifest;

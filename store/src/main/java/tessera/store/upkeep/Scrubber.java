@@ -7,7 +7,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.zip.CRC32C;
-import tessera.index.segment.CorruptDataException;
+import tessera.index.io.CorruptDataException;
 import tessera.store.env.Loop.Lane;
 import tessera.store.file.Extent;
 import tessera.store.file.Host;

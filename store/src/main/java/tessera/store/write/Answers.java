@@ -10,7 +10,7 @@ import java.util.Queue;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import tessera.index.Refusal;
-import tessera.index.segment.CorruptDataException;
+import tessera.index.io.CorruptDataException;
 import tessera.store.file.Host;
 import tessera.store.keys.Receipt;
 import tessera.store.keys.RequestKey;

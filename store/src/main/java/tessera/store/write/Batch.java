@@ -8,7 +8,7 @@ import tessera.index.listing.Numeral;
 import tessera.index.listing.Operation;
 import tessera.index.listing.Operations;
 import tessera.index.schema.Schema;
-import tessera.index.segment.Document;
+import tessera.index.write.Document;
 import tessera.store.keys.RequestKey;
 
 /** One write request, analysed, or with the reason why it could not be. */

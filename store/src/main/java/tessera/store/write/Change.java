@@ -5,8 +5,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tessera.index.listing.Listing;
 import tessera.index.listing.Numeral;
-import tessera.index.segment.Document;
 import tessera.index.segment.IdFinder;
+import tessera.index.write.Document;
 
 /**
  * Where an id is live in a flush's base manifest, and what the flush has made of it: a listing that

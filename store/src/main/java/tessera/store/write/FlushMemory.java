@@ -4,10 +4,10 @@ import static tessera.index.Refusal.Code.TOO_LARGE;
 
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import tessera.index.HeapBudget;
 import tessera.index.listing.Listing;
+import tessera.index.memory.HeapBudget;
 import tessera.index.schema.Schema;
-import tessera.index.segment.Document;
+import tessera.index.write.Document;
 
 /**
  * Keeps a flush within the heap. Bytes say little about that: prose takes some 17 times its size to

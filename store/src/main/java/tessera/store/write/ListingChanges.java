@@ -17,13 +17,13 @@ import tessera.index.listing.Listing;
 import tessera.index.listing.Numeral;
 import tessera.index.listing.Operation;
 import tessera.index.schema.Schema;
-import tessera.index.segment.Document;
 import tessera.index.segment.IdFinder;
 import tessera.index.segment.LiveSegment;
 import tessera.index.segment.PatchPolicy;
-import tessera.index.segment.PatchSet;
 import tessera.index.segment.Reading;
-import tessera.index.segment.SegmentBuilder;
+import tessera.index.updates.PatchSet;
+import tessera.index.write.Document;
+import tessera.index.write.SegmentBuilder;
 import tessera.store.log.Edit;
 import tessera.store.manifest.Manifest;
 import tessera.store.part.Editions;
@@ -63,7 +63,7 @@ final class ListingChanges {
     IdFinder found = new IdFinder(readers, share.stream().map(line -> line.id().bytes()).toList());
     List<InBase> inBase = new ArrayList<>(share.size());
     for (int i = 0; i < share.size(); i++) {
-      Change untouched = Change.untouched(found.segment(i), found.position(i));
+      Change untouched = Change.untouched(found.segment(i), found.doc(i));
       inBase.add(new InBase(untouched, takes(untouched, share.get(i).numerals(), readers)));
     }
     return inBase;

@@ -12,8 +12,8 @@ import tessera.index.schema.Schema;
 import tessera.index.segment.IdFinder;
 import tessera.index.segment.LiveSegment;
 import tessera.index.segment.Reading;
-import tessera.index.segment.Rows;
 import tessera.index.segment.Segment;
+import tessera.index.write.Rows;
 import tessera.store.manifest.Manifest;
 import tessera.store.part.StoredSegment;
 
@@ -75,11 +75,11 @@ final class VersionTable {
     for (int i = 0; i < ids.size(); i++) {
       if (found.segment(i) != IdFinder.NOWHERE) {
         Segment segment = readers.get(found.segment(i)).segment();
-        Entry entry = forgotten(found.segment(i), found.position(i));
-        long deletedMillis = segment.rank(found.position(i));
+        Entry entry = forgotten(found.segment(i), found.doc(i));
+        long deletedMillis = segment.rank(found.doc(i));
         if (deletedMillis == NOT_DELETED || deletedMillis >= keptFromMillis) {
-          segment.expectStored(found.position(i));
-          segment.stored(found.position(i), row);
+          segment.expectStored(found.doc(i));
+          segment.stored(found.doc(i), row);
           entry = entry.with(FieldVersions.decode(row.get(), schema), deletedMillis);
         }
         entries.put(ids.get(i), entry);

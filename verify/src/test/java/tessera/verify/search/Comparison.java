@@ -13,10 +13,10 @@ import java.util.function.Supplier;
 import org.apache.lucene.util.BytesRefBuilder;
 import tessera.index.listing.Projection;
 import tessera.index.search.Export;
-import tessera.index.search.ExportRequest;
-import tessera.index.search.Place;
-import tessera.index.search.SearchRequest;
 import tessera.index.search.Searcher;
+import tessera.index.search.request.ExportRequest;
+import tessera.index.search.request.SearchAfter;
+import tessera.index.search.request.SearchRequest;
 import tessera.index.segment.IndexView;
 import tessera.verify.oracle.Json;
 import tessera.verify.oracle.Oracle;
@@ -37,13 +37,13 @@ final class Comparison {
   /** Follows cursors to the end or to the given number of pages, each in the snapshot supplied. */
   void search(ObjectNode body, int maxPages, Supplier<Snapshot> snapshots) {
     SearchRequest request = SearchRequest.parse(body, SCHEMA);
-    Place after = null;
+    SearchAfter after = null;
     Page expected = null;
     for (int page = 0; page < maxPages && (page == 0 || after != null); page++) {
       Snapshot snapshot = snapshots.get();
       expected = oracle.search(snapshot.seq(), body, page == 0 ? null : expected.next());
       BytesRefBuilder json = new BytesRefBuilder();
-      Optional<Place> next = searcher.search(snapshot.view(), request, after, () -> {}, json);
+      Optional<SearchAfter> next = searcher.search(snapshot.view(), request, after, () -> {}, json);
       String answer = "{" + json.get().utf8ToString() + (next.isPresent() ? ",\"next\":1}" : "}");
       assertThat(expected.differenceFrom(Json.parse(answer)))
           .as("page %d of %s", page, body)
@@ -100,7 +100,7 @@ final class Comparison {
         export.write(json);
         listings.add(parse(json));
         if (listings.size() % stretch == 0) {
-          Place cursor = request.place(export.place().orElseThrow().encode());
+          SearchAfter cursor = request.place(export.place().orElseThrow().encode());
           export = new Export(views.get(), request, cursor);
         }
       }

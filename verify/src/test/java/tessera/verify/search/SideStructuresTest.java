@@ -16,7 +16,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
-import tessera.index.segment.ValueCode;
+import tessera.index.columns.ValueCode;
 import tessera.verify.oracle.Json;
 import tessera.verify.search.Catalogue.Snapshot;
 import tools.jackson.databind.node.ArrayNode;

@@ -1,0 +1,90 @@
+package tessera.index.io;
+
+import java.io.IOException;
+import java.util.function.IntFunction;
+import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.BytesRefBuilder;
+
+/**
+ * A string of bytes for each doc.
+ *
+ * <pre>
+ * section   the strings, end to end; {@link Packed} start of each, and the end of the last
+ * contents  offset of the strings, then the starts' own
+ * </pre>
+ */
+public final class BytesColumn {
+  private final CheckedBytes bytes;
+  private final long offset;
+  private final Packed starts;
+
+  public BytesColumn(Varints.Reader contents) {
+    bytes = contents.bytes();
+    offset = contents.nextLong();
+    starts = Packed.open(contents);
+  }
+
+  public static void write(SegmentOutput out, int size, IntFunction<BytesRef> strings, Longs starts)
+      throws IOException {
+    long offset = out.offset();
+    out.describe(offset);
+    starts.set(0, 0);
+    for (int doc = 0; doc < size; doc++) {
+      out.writeBytes(strings.apply(doc));
+      starts.set(doc + 1L, out.offset() - offset);
+    }
+    Packed.write(out, size + 1, starts.get(size), starts::get);
+  }
+
+  public void get(int doc, BytesRefBuilder into) {
+    long start = starts.get(doc);
+    into.clear();
+    bytes.appendTo(into, offset + start, requireFrom(start, doc));
+  }
+
+  public void addStart(int doc, Loads loads) {
+    starts.addTo(loads, doc);
+  }
+
+  public void addString(int doc, Loads loads) {
+    loads.add(bytes, offset + starts.get(doc));
+  }
+
+  /** Compares a doc's string with a key, by unsigned bytes. */
+  public int compare(int doc, byte[] key, int keyFrom, int keyLength) {
+    long start = starts.get(doc);
+    int length = requireFrom(start, doc);
+    int limit = Math.min(length, keyLength);
+    int same = bytes.commonPrefix(offset + start, key, keyFrom, limit);
+    return same == limit
+        ? length - keyLength
+        : bytes.byteAt(offset + start + same) - Byte.toUnsignedInt(key[keyFrom + same]);
+  }
+
+  /** Compares a doc's string with one of another column, by unsigned bytes. */
+  public int compare(int doc, BytesColumn other, int otherDoc) {
+    long start = starts.get(doc);
+    long otherStart = other.starts.get(otherDoc);
+    int length = requireFrom(start, doc);
+    int otherLength = other.requireFrom(otherStart, otherDoc);
+    for (int i = 0; i < Math.min(length, otherLength); i++) {
+      int difference =
+          bytes.byteAt(offset + start + i) - other.bytes.byteAt(other.offset + otherStart + i);
+      if (difference != 0) {
+        return difference;
+      }
+    }
+    return length - otherLength;
+  }
+
+  /** Verifies a doc's string and returns its length. */
+  private int requireFrom(long start, int doc) {
+    long end = starts.get(doc + 1);
+    // A reader in place learns only afterwards that the starts were damaged.
+    if (end < start || offset + end > bytes.memory().byteSize()) {
+      throw new CorruptDataException(bytes.name(), "string " + doc + " is out of bounds");
+    }
+    bytes.require(offset + start, end - start);
+    return (int) (end - start);
+  }
+}

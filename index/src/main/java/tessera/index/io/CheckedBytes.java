@@ -1,0 +1,250 @@
+package tessera.index.io;
+
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.nio.ByteOrder;
+import java.util.Objects;
+import java.util.function.IntSupplier;
+import org.apache.lucene.search.DocIdSetIterator;
+import org.apache.lucene.util.BytesRefBuilder;
+import org.apache.lucene.util.SparseFixedBitSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A segment's bytes, read so that damage to its file reaches no answer.
+ *
+ * <p>A mapped page can change at any moment: it is evicted and read back from a disk that has
+ * rotted, or something writes to the file. So a checksum speaks only for the moment it was taken,
+ * and there are three safe ways to read:
+ *
+ * <ul>
+ *   <li>{@linkplain #load Loaded}: from a verified copy in the process's own memory, with no more
+ *       checks. The copy leaves out the stored listings, which have checksums of their own.
+ *   <li>{@linkplain #cacheIn Cached}: the same, but a block is copied when it is required, and may
+ *       be evicted later. Only for a brief reader.
+ *   <li>In place: through a {@linkplain #reader reader}, which verifies each block before its first
+ *       use and {@linkplain #confirm again} after its last.
+ * </ul>
+ *
+ * <p>The getters check nothing: code first {@linkplain #require requires} every byte that can
+ * affect its answer. Bytes that are neither loaded nor a reader's are verified at every such call.
+ */
+public final class CheckedBytes {
+  private static final ValueLayout.OfChar U16 =
+      ValueLayout.JAVA_CHAR_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
+  static final ValueLayout.OfInt U32 =
+      ValueLayout.JAVA_INT_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
+  public static final ValueLayout.OfLong U64 =
+      ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
+
+  /** Gives the memory for a copy. */
+  @FunctionalInterface
+  public interface Memory {
+    /** {@link HugePages} of this size, or null if what they will cost cannot be spared. */
+    @Nullable MemorySegment take(long sizeBytes, long costBytes);
+  }
+
+  private final Blocks blocks;
+  private final MemorySegment file;
+  private final IntSupplier mendings;
+  private final int mendingsAtStart;
+
+  /** The blocks that a reader has used. Null unless this is one. */
+  private final @Nullable SparseFixedBitSet used;
+
+  private volatile BlockCache.@Nullable Copy cached;
+
+  /** Null unless this is a reader of cached blocks that has not ended. */
+  private BlockCache.@Nullable Visit visit;
+
+  private MemorySegment memory;
+
+  /** As {@link #loaded}, but plain, so that it can be read once for a whole loop. */
+  private boolean readsCopy;
+
+  /** Written after {@link #memory}, so whoever sees it set reads the copy. */
+  private volatile boolean loaded;
+
+  /**
+   * Checks the header and the trailer.
+   *
+   * @param name what a {@link CorruptDataException} calls it
+   * @param file exactly the segment, at any alignment
+   * @param mendings how often the file has been mended in place
+   */
+  public CheckedBytes(String name, MemorySegment file, IntSupplier mendings) {
+    this(Blocks.of(name, file), mendings, null);
+  }
+
+  private CheckedBytes(Blocks blocks, IntSupplier mendings, @Nullable SparseFixedBitSet used) {
+    this.mendings = mendings;
+    this.mendingsAtStart = mendings.getAsInt();
+    this.blocks = blocks;
+    this.used = used;
+    this.file = blocks.file();
+    this.memory = file;
+  }
+
+  /** Copies and verifies all but the stored listings, unless that is done or memory is short. */
+  public synchronized void load(Memory from) {
+    MemorySegment copy = loaded ? null : from.take(file.byteSize(), loadedBytes());
+    if (copy != null) {
+      for (int block = Blocks.at(blocks.indexOffset()); block < blocks.count(); block++) {
+        blocks.copy(block, copy);
+      }
+      memory = copy;
+      readsCopy = true;
+      loaded = true;
+    }
+  }
+
+  /** Lets brief readers use a cache for as long as this is not loaded. */
+  public void cacheIn(BlockCache cache, Arena arena) {
+    if (!loaded && BlockCache.suits(blocks)) {
+      cached = cache.add(blocks, arena);
+    }
+  }
+
+  public boolean isLoaded() {
+    return loaded;
+  }
+
+  /** The memory that loading takes. */
+  public long loadedBytes() {
+    long size = file.byteSize();
+    return HugePages.isLazy(size) ? size - Blocks.offsetOf(Blocks.at(blocks.indexOffset())) : size;
+  }
+
+  /** The same bytes in place, for one thread at a time. */
+  public CheckedBytes reader() {
+    return new CheckedBytes(blocks, mendings, new SparseFixedBitSet(blocks.count()));
+  }
+
+  /** As {@link #reader}, but from the cache if there is one, and to be {@linkplain #end ended}. */
+  public CheckedBytes briefReader() {
+    BlockCache.Copy copy = cached;
+    if (copy == null || !copy.admitsVisits()) {
+      return reader();
+    }
+    CheckedBytes reader = new CheckedBytes(blocks, mendings, null);
+    reader.visit = copy.visit();
+    reader.memory = copy.memory;
+    return reader;
+  }
+
+  /** Lets the cache evict what this has read. Any later read is of the file. */
+  public void end() {
+    if (visit != null) {
+      visit.end();
+      visit = null;
+      memory = file;
+    }
+  }
+
+  public boolean isReader() {
+    return used != null || visit != null;
+  }
+
+  /** Throws unless every block that this reader has used is still sound. */
+  public void confirm() {
+    for (int block = nextUsed(0); block != DocIdSetIterator.NO_MORE_DOCS; ) {
+      blocks.verify(block);
+      block = nextUsed(block + 1);
+    }
+    // Otherwise damage stays, which is why a check afterwards is enough.
+    if (used != null && mendings.getAsInt() != mendingsAtStart) {
+      throw new CorruptDataException(name(), "it was mended while it was being read");
+    }
+  }
+
+  public String name() {
+    return blocks.name();
+  }
+
+  /** What the getters read. */
+  public MemorySegment memory() {
+    return memory;
+  }
+
+  /** The file itself, for data that has a checksum of its own. */
+  public MemorySegment file() {
+    return file;
+  }
+
+  public Paging paging() {
+    return blocks.paging();
+  }
+
+  public Varints.Reader contents() {
+    require(blocks.contentsOffset(), blocks.checksumsOffset() - blocks.contentsOffset());
+    return new Varints.Reader(this, blocks.contentsOffset());
+  }
+
+  /** Makes a range that follows the stored listings safe to read. */
+  public void require(long offset, long length) {
+    if (!readsCopy) {
+      requireBlocks(Blocks.at(offset), Blocks.at(offset + length - 1));
+    }
+  }
+
+  /** Verifies every block of the file. */
+  public void verifyAll() {
+    for (int block = 0; block < blocks.count(); block++) {
+      blocks.verify(block);
+    }
+  }
+
+  public int byteAt(long offset) {
+    return Byte.toUnsignedInt(memory.get(ValueLayout.JAVA_BYTE, offset));
+  }
+
+  public int shortAt(long offset) {
+    return memory.get(U16, offset);
+  }
+
+  public int intAt(long offset) {
+    return memory.get(U32, offset);
+  }
+
+  public long longAt(long offset) {
+    return memory.get(U64, offset);
+  }
+
+  /** Bit {@code index} of the bit array at the offset, as 0 or 1. */
+  public int bitAt(long offset, int index) {
+    return (byteAt(offset + (index >>> 3)) >>> (index & 7)) & 1;
+  }
+
+  void appendTo(BytesRefBuilder to, long offset, int length) {
+    Objects.checkFromIndexSize(offset, length, memory.byteSize()); // Before it sizes an array.
+    to.grow(to.length() + length);
+    MemorySegment.copy(memory, ValueLayout.JAVA_BYTE, offset, to.bytes(), to.length(), length);
+    to.setLength(to.length() + length);
+  }
+
+  /** How many of the bytes at the offset, up to {@code limit}, equal those of the array. */
+  public int commonPrefix(long offset, byte[] other, int otherFrom, int limit) {
+    int same = 0;
+    while (same < limit && (byte) byteAt(offset + same) == other[otherFrom + same]) {
+      same++;
+    }
+    return same;
+  }
+
+  private void requireBlocks(int first, int last) {
+    for (int block = first; block <= last; block++) {
+      if (visit != null) {
+        visit.copy().require(block);
+      } else if (used == null || !used.getAndSet(block)) {
+        blocks.verify(block);
+      }
+    }
+  }
+
+  private int nextUsed(int from) {
+    return used == null || from == used.length()
+        ? DocIdSetIterator.NO_MORE_DOCS
+        : used.nextSetBit(from);
+  }
+}

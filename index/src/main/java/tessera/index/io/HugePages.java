@@ -1,0 +1,116 @@
+package tessera.index.io;
+
+import static java.lang.foreign.ValueLayout.ADDRESS;
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
+import java.lang.foreign.Arena;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.foreign.MemoryLayout;
+import java.lang.foreign.MemorySegment;
+import java.lang.invoke.MethodHandle;
+
+/**
+ * Memory for large structures that are read at random. An arena's own is written through at once,
+ * in pages of 4 KiB. This takes no room until it is written, and Linux backs it with pages of 2 MiB
+ * where it can, which spares most reads a walk of the page tables.
+ */
+public final class HugePages {
+  /** Below this, two system calls cost more than they save. */
+  private static final long MIN_BYTES = 1 << 20;
+
+  /** Finding a huge page can stall a thread, so the small segments of a commit do without. */
+  private static final long MIN_HUGE_BYTES = 8 << 20;
+
+  private static final boolean IS_LINUX = System.getProperty("os.name").equals("Linux");
+
+  private HugePages() {}
+
+  /** Whether the part of such an allocation that is never written takes no room. */
+  static boolean isLazy(long sizeBytes) {
+    return IS_LINUX && sizeBytes >= MIN_BYTES;
+  }
+
+  /** Zeroed memory, aligned for a long, that lasts as long as the arena. */
+  public static MemorySegment allocate(long sizeBytes, Arena arena) {
+    if (!isLazy(sizeBytes)) {
+      return arena.allocate(sizeBytes, Long.BYTES);
+    }
+    MemorySegment memory = Linux.map(sizeBytes, arena);
+    if (sizeBytes >= MIN_HUGE_BYTES) {
+      Linux.advise(memory, Linux.HUGE_PAGES);
+    }
+    return memory;
+  }
+
+  /** Whether such memory can be filled and {@linkplain #discard emptied} in pieces of this size. */
+  static boolean canBeSparse(long sizeBytes, long pieceBytes) {
+    return isLazy(sizeBytes) && pieceBytes % Linux.PAGE_BYTES == 0;
+  }
+
+  /** As {@link #allocate}, but in small pages, so that it takes just the room that is written. */
+  static MemorySegment allocateSparse(long sizeBytes, Arena arena) {
+    MemorySegment memory = Linux.map(sizeBytes, arena);
+    Linux.advise(memory, Linux.NO_HUGE_PAGES);
+    return memory;
+  }
+
+  /** Gives a piece of sparse memory back to the system. */
+  static void discard(MemorySegment piece) {
+    Linux.advise(piece, Linux.NOT_NEEDED);
+  }
+
+  /** Linked on first use, which a small index never comes to. */
+  private static final class Linux {
+    private static final int READ_AND_WRITE = 0x1 | 0x2;
+    private static final int PRIVATE_ANONYMOUS_UNRESERVED = 0x2 | 0x20 | 0x4000;
+    private static final int NOT_NEEDED = 4;
+    private static final int HUGE_PAGES = 14;
+    private static final int NO_HUGE_PAGES = 15;
+    private static final long FAILED = -1;
+
+    private static final MethodHandle MMAP =
+        link("mmap", ADDRESS, ADDRESS, JAVA_LONG, JAVA_INT, JAVA_INT, JAVA_INT, JAVA_LONG);
+    private static final MethodHandle MADVISE =
+        link("madvise", JAVA_INT, ADDRESS, JAVA_LONG, JAVA_INT);
+    private static final MethodHandle MUNMAP = link("munmap", JAVA_INT, ADDRESS, JAVA_LONG);
+    private static final int PAGE_BYTES = (int) call(link("getpagesize", JAVA_INT));
+
+    static MemorySegment map(long sizeBytes, Arena arena) {
+      var start =
+          (MemorySegment)
+              call(
+                  MMAP,
+                  MemorySegment.NULL,
+                  sizeBytes,
+                  READ_AND_WRITE,
+                  PRIVATE_ANONYMOUS_UNRESERVED,
+                  -1,
+                  0L);
+      if (start.address() == FAILED) {
+        throw new OutOfMemoryError("cannot map " + sizeBytes + " bytes");
+      }
+      return start.reinterpret(sizeBytes, arena, _ -> call(MUNMAP, start, sizeBytes));
+    }
+
+    /** A kernel may refuse advice, and the memory is then as good. */
+    static void advise(MemorySegment memory, int advice) {
+      var _ = call(MADVISE, memory, memory.byteSize(), advice);
+    }
+
+    private static MethodHandle link(String name, MemoryLayout result, MemoryLayout... arguments) {
+      Linker linker = Linker.nativeLinker();
+      return linker.downcallHandle(
+          linker.defaultLookup().findOrThrow(name), FunctionDescriptor.of(result, arguments));
+    }
+
+    private static Object call(MethodHandle function, Object... arguments) {
+      try {
+        return function.invokeWithArguments(arguments);
+      } catch (Throwable failure) {
+        throw new IllegalStateException("a call to the C library threw", failure);
+      }
+    }
+  }
+}

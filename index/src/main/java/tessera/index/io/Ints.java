@@ -1,0 +1,37 @@
+package tessera.index.io;
+
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+
+/** An {@code int[]} off the heap, zero at first. */
+public record Ints(MemorySegment memory) {
+  public static Ints allocate(long length, Arena arena) {
+    return new Ints(arena.allocate(ValueLayout.JAVA_INT, length));
+  }
+
+  public int get(long index) {
+    return memory.get(ValueLayout.JAVA_INT, index * Integer.BYTES);
+  }
+
+  public void set(long index, int value) {
+    memory.set(ValueLayout.JAVA_INT, index * Integer.BYTES, value);
+  }
+
+  /** Adds to an entry and returns what it held before. */
+  public int getAndAdd(long index, int delta) {
+    int before = get(index);
+    set(index, before + delta);
+    return before;
+  }
+
+  /** Replaces each of the first entries with the sum of those before it. */
+  public void accumulate(int length) {
+    int sum = 0;
+    for (int i = 0; i < length; i++) {
+      int next = Math.addExact(sum, get(i));
+      set(i, sum);
+      sum = next;
+    }
+  }
+}

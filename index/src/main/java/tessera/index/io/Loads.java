@@ -1,0 +1,62 @@
+package tessera.index.io;
+
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+
+/**
+ * Cache lines that are wanted soon, fetched together. One thread uses it, briefly.
+ *
+ * <p>Java has no prefetch instruction, only loads that nothing waits for. A processor looks a few
+ * hundred instructions ahead, so their misses overlap only in a loop that does nothing else. The
+ * bytes affect no answer, and need no verifying.
+ */
+public final class Loads {
+  public static final int LINE_BYTES = 64;
+
+  private static final int CAPACITY = 128;
+
+  /** Written all but never, so that threads do not contend for it. */
+  static int sink;
+
+  /** Of {@code Object}, since storing into an array of an interface takes a slow check. */
+  private final Object[] memories = new Object[CAPACITY];
+
+  private final long[] offsets = new long[CAPACITY];
+  private int count;
+
+  /** Takes the sum of what was loaded, so that the compiler cannot drop the loads. */
+  public static void keep(long sum) {
+    if (sum == Integer.MIN_VALUE) {
+      sink++;
+    }
+  }
+
+  public void add(MemorySegment memory, long offset) {
+    if (count == CAPACITY) {
+      fetch();
+    }
+    memories[count] = memory;
+    offsets[count++] = offset;
+  }
+
+  public void add(CheckedBytes bytes, long offset) {
+    add(bytes.memory(), offset);
+  }
+
+  /** Adds the lines of a range, or its first so many. */
+  public void add(CheckedBytes bytes, long offset, long endOffset, int maxLines) {
+    long end = Math.min(endOffset, offset + (long) maxLines * LINE_BYTES);
+    for (long at = offset; at < end; at = (at | (LINE_BYTES - 1)) + 1) {
+      add(bytes, at);
+    }
+  }
+
+  public void fetch() {
+    int sum = 0;
+    for (int i = 0; i < count; i++) {
+      sum += ((MemorySegment) memories[i]).get(ValueLayout.JAVA_BYTE, offsets[i]);
+    }
+    keep(sum);
+    count = 0;
+  }
+}

@@ -1,0 +1,42 @@
+package tessera.index.io;
+
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+
+/** A {@code long[]} off the heap, zero at first. It doubles as an array of bits. */
+public record Longs(MemorySegment memory) {
+  public static Longs allocate(long length, Arena arena) {
+    return new Longs(arena.allocate(ValueLayout.JAVA_LONG, length));
+  }
+
+  /** For an array that searches read at random. */
+  public static Longs allocateHuge(long length, Arena arena) {
+    return new Longs(HugePages.allocate(length * Long.BYTES, arena));
+  }
+
+  public static Longs allocateBits(int bitCount, Arena arena) {
+    return allocate(Math.ceilDiv(bitCount, Long.SIZE), arena);
+  }
+
+  public long get(long index) {
+    return memory.get(ValueLayout.JAVA_LONG, index * Long.BYTES);
+  }
+
+  public void set(long index, long value) {
+    memory.set(ValueLayout.JAVA_LONG, index * Long.BYTES, value);
+  }
+
+  /** The bit as 0 or 1. */
+  public int bit(int index) {
+    return (int) (get(index >>> 6) >>> index) & 1;
+  }
+
+  public void setBit(int index) {
+    set(index >>> 6, get(index >>> 6) | (1L << index));
+  }
+
+  void clearBit(int index) {
+    set(index >>> 6, get(index >>> 6) & ~(1L << index));
+  }
+}

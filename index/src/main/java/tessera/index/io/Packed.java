@@ -1,0 +1,125 @@
+package tessera.index.io;
+
+import java.io.IOException;
+import java.util.function.IntToLongFunction;
+
+/**
+ * Unsigned numbers of one width, bit-packed, each read with one load.
+ *
+ * <pre>
+ * section   the numbers, low bits first, filled out to a byte
+ * contents  offset, width in bits: 0 to 57, or 64
+ * </pre>
+ */
+public final class Packed {
+  /** The widest number that fits in one word wherever in a byte it starts. */
+  private static final int MAX_UNALIGNED_WIDTH = Long.SIZE - 7;
+
+  private final CheckedBytes bytes;
+  private final long offset;
+  private final int width;
+  private final long mask;
+
+  public Packed(CheckedBytes bytes, long offset, int width) {
+    this.bytes = bytes;
+    this.offset = offset;
+    this.width = width;
+    this.mask = width == Long.SIZE ? -1 : (1L << width) - 1;
+  }
+
+  public static Packed open(Varints.Reader contents) {
+    return new Packed(contents.bytes(), contents.nextLong(), contents.nextInt());
+  }
+
+  /** Writes {@code count} numbers, none above {@code max} as unsigned. */
+  public static void write(SegmentOutput out, int count, long max, IntToLongFunction numbers)
+      throws IOException {
+    int width = widthFor(max);
+    out.describe(out.offset());
+    out.describe(width);
+    for (int i = 0; width > 0 && i < count; i++) {
+      out.writeBits(numbers.applyAsLong(i), width);
+    }
+    out.endBits();
+  }
+
+  public static int widthFor(long max) {
+    int width = Long.SIZE - Long.numberOfLeadingZeros(max);
+    return width > MAX_UNALIGNED_WIDTH ? Long.SIZE : width;
+  }
+
+  /** False if every number is 0, or none was written. */
+  public boolean hasWidth() {
+    return width > 0;
+  }
+
+  public long get(int index) {
+    require(index);
+    return getRequired(index);
+  }
+
+  /** Two numbers that fit in an int: this one, and the next in the high half. */
+  long pair(int index) {
+    bytes.require(offsetOf(index), Long.BYTES + Integer.BYTES);
+    return getRequired(index) | (getRequired(index + 1) << Integer.SIZE);
+  }
+
+  /** Verifies a batch ahead, so that the loop over it need make no calls. */
+  public void require(int[] indexes, int count) {
+    if (!bytes.isLoaded()) {
+      for (int i = 0; i < count; i++) {
+        require(indexes[i]);
+      }
+    }
+  }
+
+  /** As {@link #require}, and also brings the numbers into the cache, as {@link Loads} would. */
+  public void fetch(int[] indexes, int count) {
+    require(indexes, count);
+    int sum = 0;
+    for (int i = 0; i < count; i++) {
+      sum += bytes.byteAt(offsetOf(indexes[i]));
+    }
+    Loads.keep(sum);
+  }
+
+  public long getRequired(int index) {
+    long bit = (long) index * width;
+    return (bytes.longAt(offset + (bit >>> 3)) >>> (bit & 7)) & mask;
+  }
+
+  /** As {@link #getRequired}, for a width of 1. */
+  public int bitRequired(int index) {
+    return bytes.bitAt(offset, index);
+  }
+
+  /** Sets {@code into[i]} to the number at {@code indexes[i]}. */
+  public void gather(int[] indexes, int count, long[] into) {
+    fetch(indexes, count);
+    for (int i = 0; i < count; i++) {
+      into[i] = getRequired(indexes[i]);
+    }
+  }
+
+  /** Reads consecutive numbers, which fit in an int. */
+  public void read(int from, int[] into, int at, int count) {
+    long start = ((long) from * width) >>> 3;
+    bytes.require(offset + start, ((((long) from + count) * width) >>> 3) - start + 1);
+    for (int i = 0; i < count; i++) {
+      into[at + i] = (int) getRequired(from + i);
+    }
+  }
+
+  /** The offset of the byte in which a number starts. */
+  public long offsetOf(int index) {
+    return offset + (((long) index * width) >>> 3);
+  }
+
+  public void addTo(Loads loads, int index) {
+    loads.add(bytes, offsetOf(index));
+  }
+
+  private void require(int index) {
+    bytes.require(offsetOf(index), Long.BYTES);
+  }
+}

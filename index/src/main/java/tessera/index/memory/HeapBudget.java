@@ -1,0 +1,67 @@
+package tessera.index.memory;
+
+import tessera.index.listing.Operations;
+import tessera.index.write.Document;
+
+/**
+ * Every limit that follows the size of the heap. They stand together because they share one heap,
+ * and so must be checked against each other.
+ */
+public record HeapBudget(long heapBytes) {
+  public static final HeapBudget OF_THIS_JVM = new HeapBudget(Runtime.getRuntime().maxMemory());
+
+  /** Twice what a connection can hold of the heap outside the budgets. */
+  private static final long BYTES_PER_CONNECTION = 128 << 10;
+
+  /** The largest answer of a search, and the listing that takes it past that. */
+  public static final int LARGEST_ANSWER_BYTES = 68 << 20;
+
+  public int connections() {
+    return Math.clamp(heapBytes / BYTES_PER_CONNECTION, 1000, 10_000);
+  }
+
+  /** All large request bodies that are not yet answered. The largest batch always fits. */
+  public int bodyBytes() {
+    return Math.clamp(heapBytes / 8, Operations.MAX_BATCH_BYTES, 1 << 30);
+  }
+
+  /** The most threads that parse batches. Analysing one listing can take 80 MiB. */
+  public int parserThreads() {
+    return Math.clamp(heapBytes >> 28, 2, Integer.MAX_VALUE);
+  }
+
+  /** What indexing one batch may take. */
+  public long indexingBytes() {
+    return heapBytes / 3;
+  }
+
+  /** The most bytes of listings that one batch may change, since short patches can rewrite them. */
+  public long changedListingBytes() {
+    return Math.min(128 << 20, indexingBytes() / Document.BUILD_COPIES);
+  }
+
+  /** What building one run may take while a segment is indexed anew: some 8 MiB of prose. */
+  public long reindexingRunBytes() {
+    return Math.min(128 << 20, heapBytes / 32);
+  }
+
+  /** The most threads of a pool of searches. A facet of many values takes 150 MiB. */
+  public int searchThreads() {
+    return Math.clamp(heapBytes >> 30, 2, Integer.MAX_VALUE);
+  }
+
+  /** The distinct values that one facet may count. Several searches count at once. */
+  public long facetValues() {
+    return Math.min(2_000_000, heapBytes / 1024);
+  }
+
+  /** The bytes of those values. */
+  public long facetBytes() {
+    return Math.min(64 << 20, heapBytes / 32);
+  }
+
+  /** The filter of the words that the index knows. */
+  public long knownWordsBytes() {
+    return heapBytes / 32;
+  }
+}

@@ -1,0 +1,107 @@
+package tessera.index.postings;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tessera.index.io.CheckedBytes;
+import tessera.index.io.Varints;
+import tessera.index.schema.Field;
+
+/**
+ * A list outside the dictionary, as {@link tessera.index.write.PostingsWriter} lays it out. Its
+ * members and headline bits are verified as it opens, so that its loops check nothing.
+ */
+public abstract sealed class ListedPostings extends Postings permits DensePostings, SparsePostings {
+  public static final int SIZE_SHIFT = 2;
+
+  /** Which members have the word in a headline field. Only {@link #SOME} needs bits. */
+  public enum Headline {
+    NONE(0),
+    SOME(1),
+    ALL(2),
+    /** None, since the term is no word. */
+    KEYWORD(3);
+
+    private static final List<Headline> BY_CODE = List.of(values());
+
+    private final int code;
+
+    Headline(int code) {
+      this.code = code;
+    }
+
+    public int code() {
+      return code;
+    }
+  }
+
+  final CheckedBytes bytes;
+  final int segmentSize;
+  final int size;
+  final Headline headline;
+  final long offset;
+  final long headlineOffset;
+  final long prefixesOffset;
+  private final ListContext context;
+
+  /** Where a list is and what it holds. */
+  record Address(int size, Headline headline, long offset) {}
+
+  ListedPostings(ListContext context, Address address, long membersBytes, long headlineBytes) {
+    this.context = context;
+    bytes = context.bytes();
+    segmentSize = context.segmentSize();
+    size = address.size();
+    headline = address.headline();
+    offset = address.offset();
+    headlineOffset = offset + membersBytes;
+    prefixesOffset = headlineOffset + (headline == Headline.SOME ? headlineBytes : 0);
+    bytes.require(offset, prefixesOffset - offset);
+  }
+
+  public static Postings open(Varints.Reader reader, ListContext context) {
+    long sizeAndHeadline = reader.nextLong();
+    Address address =
+        new Address(
+            (int) (sizeAndHeadline >>> SIZE_SHIFT),
+            Headline.BY_CODE.get((int) sizeAndHeadline & ((1 << SIZE_SHIFT) - 1)),
+            reader.nextLong());
+    return DensePostings.suits(address.size(), context.segmentSize())
+        ? new DensePostings(context, address)
+        : new SparsePostings(context, address);
+  }
+
+  @Override
+  public final int size() {
+    return size;
+  }
+
+  @Override
+  public final boolean hasHeadline() {
+    return headline == Headline.SOME || headline == Headline.ALL;
+  }
+
+  @Override
+  public final int keepHeadline(int[] batch, int count) {
+    return switch (headline) {
+      case NONE, KEYWORD -> 0;
+      case SOME -> keepByHeadlineBits(batch, count);
+      case ALL -> keep(batch, count);
+    };
+  }
+
+  @Override
+  public final @Nullable SortedPrefix best(Field field, boolean descending) {
+    int prefixSize = SortedPrefix.sizeFor(size, headline == Headline.KEYWORD);
+    return SortedPrefix.open(context, prefixesOffset, prefixSize, field, descending);
+  }
+
+  abstract int keepByHeadlineBits(int[] batch, int count);
+
+  /** The headline bit of a member, given where it would be among the headline bits. */
+  final int headlineBit(int index) {
+    if (headline == Headline.SOME) {
+      return bytes.bitAt(headlineOffset, index);
+    }
+    return headline == Headline.ALL ? 1 : 0;
+  }
+}

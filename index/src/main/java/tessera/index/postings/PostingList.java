@@ -1,0 +1,49 @@
+package tessera.index.postings;
+
+import java.lang.foreign.Arena;
+import tessera.index.io.Ints;
+
+/**
+ * One term's postings on their way into a segment, off the heap. A <i>posting</i> is a doc times
+ * two, plus one if the term is a word in a headline field there.
+ */
+public final class PostingList {
+  private final Ints postings;
+  private int size;
+
+  public PostingList(int capacity, Arena scratch) {
+    postings = Ints.allocate(capacity, scratch);
+  }
+
+  public static int posting(int doc, int headlineBit) {
+    return (doc << 1) | headlineBit;
+  }
+
+  public static int docOf(int posting) {
+    return posting >>> 1;
+  }
+
+  public static int headlineBitOf(int posting) {
+    return posting & 1;
+  }
+
+  public int size() {
+    return size;
+  }
+
+  public int get(int index) {
+    return postings.get(index);
+  }
+
+  public int doc(int index) {
+    return docOf(get(index));
+  }
+
+  public void clear() {
+    size = 0;
+  }
+
+  public void add(int posting) {
+    postings.set(size++, posting);
+  }
+}

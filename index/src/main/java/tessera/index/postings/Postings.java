@@ -1,0 +1,75 @@
+package tessera.index.postings;
+
+import org.jspecify.annotations.Nullable;
+import tessera.index.schema.Field;
+
+/** The docs in one segment that have a term, deleted or not. Never empty. Immutable. */
+public abstract sealed class Postings permits InlinePostings, ListedPostings {
+  Postings() {}
+
+  public abstract int size();
+
+  /** Whether this is a bitmap, which {@link #andWords} reads 64 docs at a time. */
+  public boolean isDense() {
+    return false;
+  }
+
+  /**
+   * Writes the first members of [from, to), ascending, to the start of the batch. If it returns
+   * {@code limit} there may be more, after the last one written. What the batch holds past those is
+   * lost.
+   *
+   * @param limit at least 1, and at most the batch's length
+   */
+  public abstract int decode(int from, int to, int[] batch, int limit);
+
+  /** Keeps the members. */
+  public final int keep(int[] batch, int count) {
+    return filter(batch, count, 0);
+  }
+
+  /** Removes the members. */
+  public final int remove(int[] batch, int count) {
+    return filter(batch, count, 1);
+  }
+
+  /** Whether any member has the word in a headline field. Never so for a keyword. */
+  public abstract boolean hasHeadline();
+
+  /** Keeps the members that have the word in a headline field. */
+  public abstract int keepHeadline(int[] batch, int count);
+
+  /**
+   * Clears in {@code words[0, count)} the bits of non-members. Bit b of {@code words[i]} stands for
+   * doc {@code 64 * (firstWord + i) + b}, and each word must start inside the segment. Only if
+   * {@link #isDense()}.
+   */
+  public void andWords(int firstWord, long[] words, int count) {
+    throw new IllegalStateException("the list is not dense");
+  }
+
+  /** As {@link #andWords}, but keeps only the members that have the word in a headline field. */
+  public void andHeadlineWords(int firstWord, long[] words, int count) {
+    throw new IllegalStateException("the list is not dense");
+  }
+
+  /**
+   * The first members in order of a numeric field. Null if the list is short enough to scan, or if
+   * that order is doc order: the rank field descending, or a field that no listing has.
+   */
+  public abstract @Nullable SortedPrefix best(Field field, boolean descending);
+
+  /**
+   * Loads the cache lines that its first use will read, and returns a sum to {@link
+   * tessera.index.io.Loads#keep}.
+   */
+  public int loadHead() {
+    return 0;
+  }
+
+  /** Keeps the members if {@code invert} is 0, and the others if it is 1. */
+  abstract int filter(int[] batch, int count, int invert);
+
+  /** As {@link #decode} to the segment's end, but writes {@linkplain PostingList postings}. */
+  public abstract int decodePostings(int from, int[] batch);
+}

@@ -1,0 +1,277 @@
+package tessera.index.postings;
+
+import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import tessera.index.io.CheckedBytes;
+import tessera.index.io.Loads;
+import tessera.index.io.SegmentOutput;
+
+/**
+ * A sorted array behind a directory. Bucket {@code doc >>> shift} holds a doc, and the shift is
+ * such that a bucket nearly always fits one {@link VectorProbe}. So a probe is two loads, and the
+ * cache misses of a batch overlap.
+ *
+ * <pre>
+ * directory      u32 index of the first member of each bucket, and the size
+ * members        the low 16 bits of each; or u32 each, in a list too thin for buckets of 65,536
+ * headline bits  one for each member, filled out to a byte
+ * </pre>
+ */
+public final class SparsePostings extends ListedPostings {
+  private static final int WINDOW_SHIFT = Short.SIZE;
+
+  /** With fewer members than this to a window, directory entries cost more than wide members. */
+  private static final int MIN_MEMBERS_PER_WINDOW = 4;
+
+  private static final int DOUBT = Integer.MIN_VALUE;
+
+  /** A list of up to so many cache lines is prefetched whole. */
+  private static final int HEAD_LINES = 4;
+
+  /** Probes that lie no more buckets apart than this, on average, read the list through. */
+  private static final int BUCKETS_READ_THROUGH = 2;
+
+  private final boolean wide;
+  private final int shift;
+  private final long membersOffset;
+
+  /** The layout of a list, which follows from its size and the segment's. */
+  private record Shape(int memberBytes, int shift, int bucketCount) {
+    static Shape of(int size, int segmentSize) {
+      boolean wide = size < MIN_MEMBERS_PER_WINDOW * bucketCount(segmentSize, WINDOW_SHIFT);
+      int memberBytes = wide ? Integer.BYTES : Short.BYTES;
+      // On average a bucket fills at most five eighths of a probe, which leaves room for chance.
+      long maxMean = VectorProbe.BYTES / memberBytes * 5L / 8;
+      long maxSpan = maxMean * segmentSize / size;
+      int shift = Long.SIZE - 1 - Long.numberOfLeadingZeros(maxSpan);
+      shift = Math.min(shift, wide ? Integer.SIZE - 1 : WINDOW_SHIFT);
+      return new Shape(memberBytes, shift, bucketCount(segmentSize, shift));
+    }
+
+    private static int bucketCount(int segmentSize, int shift) {
+      return ((segmentSize - 1) >>> shift) + 1;
+    }
+
+    long directoryBytes() {
+      return (bucketCount + 1L) * Integer.BYTES;
+    }
+  }
+
+  SparsePostings(ListContext context, Address address) {
+    Shape shape = Shape.of(address.size(), context.segmentSize());
+    long membersBytes = shape.directoryBytes() + (long) address.size() * shape.memberBytes();
+    super(context, address, membersBytes, Math.ceilDiv(address.size(), Byte.SIZE));
+    wide = shape.memberBytes() == Integer.BYTES;
+    shift = shape.shift();
+    membersOffset = offset + shape.directoryBytes();
+  }
+
+  public static void write(
+      SegmentOutput out, PostingList list, int segmentSize, boolean headlineBits)
+      throws IOException {
+    Shape shape = Shape.of(list.size(), segmentSize);
+    int index = 0;
+    for (int bucket = 0; bucket <= shape.bucketCount(); bucket++) {
+      while (index < list.size() && list.doc(index) >>> shape.shift() < bucket) {
+        index++;
+      }
+      out.writeLowBytes(index, Integer.BYTES);
+    }
+    for (int i = 0; i < list.size(); i++) {
+      out.writeLowBytes(list.doc(i), shape.memberBytes());
+    }
+    for (int i = 0; headlineBits && i < list.size(); i++) {
+      out.writeBits(PostingList.headlineBitOf(list.get(i)), 1);
+    }
+    out.endBits();
+  }
+
+  @Override
+  public int decode(int from, int to, int[] batch, int limit) {
+    int first = countBelow(from);
+    int count = Math.clamp(countBelow(to) - first, 0, limit);
+    read(from, first, batch, count);
+    return count;
+  }
+
+  @Override
+  public int loadHead() {
+    int sum = 0;
+    for (int line = 0; line < HEAD_LINES; line++) {
+      sum += bytes.byteAt(Math.min(offset + (long) line * Loads.LINE_BYTES, prefixesOffset - 1));
+    }
+    return sum;
+  }
+
+  @Override
+  int filter(int[] batch, int count, int invert) {
+    loadBuckets(batch, count);
+    if (wide || invert == 1) {
+      return filterExactly(batch, count, invert);
+    }
+    int kept = siftNarrow(batch, count);
+    return kept >= 0 ? kept : settle(batch, ~kept);
+  }
+
+  private int filterExactly(int[] batch, int count, int invert) {
+    int kept = 0;
+    for (int i = 0; i < count; i++) {
+      int doc = batch[i];
+      batch[kept] = doc;
+      kept += (~indexOf(doc) >>> (Integer.SIZE - 1)) ^ invert;
+    }
+    return kept;
+  }
+
+  /**
+   * The loop in which large searches spend most of their time, and so one without a call. The
+   * searches that run it for long are those that find little, so it branches on a find. It keeps,
+   * marked, a doc whose bucket is too long for a probe, and then returns the count inverted.
+   */
+  private int siftNarrow(int[] batch, int count) {
+    MemorySegment memory = bytes.memory();
+    int kept = 0;
+    int anyDoubt = 0;
+    for (int i = 0; i < count; i++) {
+      int doc = batch[i];
+      long bounds = memory.get(CheckedBytes.U64, offset + (long) (doc >>> shift) * Integer.BYTES);
+      int length = (int) (bounds >>> Integer.SIZE) - (int) bounds;
+      long bucket = membersOffset + 2L * (int) bounds;
+      if (length > VectorProbe.SHORTS) {
+        batch[kept++] = doc | DOUBT;
+        anyDoubt = DOUBT;
+      } else if (VectorProbe.hasShort(memory, bucket, (short) doc)) {
+        long equal = VectorProbe.findShort(memory, bucket, (short) doc);
+        batch[kept] = doc;
+        kept += (Long.numberOfTrailingZeros(equal) - length) >>> (Integer.SIZE - 1);
+      }
+    }
+    return anyDoubt == 0 ? kept : ~kept;
+  }
+
+  private int settle(int[] batch, int count) {
+    int kept = 0;
+    for (int i = 0; i < count; i++) {
+      int doc = batch[i] & ~DOUBT;
+      if (batch[i] >= 0 || indexOf(doc) >= 0) {
+        batch[kept++] = doc;
+      }
+    }
+    return kept;
+  }
+
+  @Override
+  int keepByHeadlineBits(int[] batch, int count) {
+    loadBuckets(batch, count);
+    int kept = 0;
+    for (int i = 0; i < count; i++) {
+      int doc = batch[i];
+      int index = indexOf(doc);
+      batch[kept] = doc;
+      kept += index < 0 ? 0 : bytes.bitAt(headlineOffset, index);
+    }
+    return kept;
+  }
+
+  @Override
+  public int decodePostings(int from, int[] batch) {
+    int first = countBelow(from);
+    int count = Math.min(size - first, batch.length);
+    read(from, first, batch, count);
+    for (int i = 0; i < count; i++) {
+      batch[i] = PostingList.posting(batch[i], headlineBit(first + i));
+    }
+    return count;
+  }
+
+  /** Reads {@code count} members from index {@code first}, none of which is below {@code from}. */
+  private void read(int from, int first, int[] batch, int count) {
+    if (wide) {
+      for (int i = 0; i < count; i++) {
+        batch[i] = member(first + i);
+      }
+      return;
+    }
+    long start = membersOffset + (long) first * Short.BYTES;
+    int i = 0;
+    for (int window = from >>> WINDOW_SHIFT; i < count; window++) {
+      int base = window << WINDOW_SHIFT;
+      int next = base + (1 << WINDOW_SHIFT);
+      int end = next >= segmentSize ? count : Math.min(count, bucketStart(next >>> shift) - first);
+      VectorProbe.widen(bytes.memory(), start, base, batch, i, end);
+      i = end;
+    }
+  }
+
+  /**
+   * A probe is too many instructions for the misses of more than a few to overlap: see {@link
+   * Loads}.
+   */
+  private void loadBuckets(int[] batch, int count) {
+    if (count < 2 || isReadThrough(batch[0], batch[count - 1], count)) {
+      return;
+    }
+    int memberShift = wide ? 2 : 1;
+    int sum = 0;
+    for (int i = 0; i < count; i++) {
+      long start = membersOffset + ((long) bucketStart(batch[i] >>> shift) << memberShift);
+      sum += bytes.byteAt(start) + bytes.byteAt(start + VectorProbe.BYTES - 1);
+    }
+    Loads.keep(sum);
+  }
+
+  /** Whether so many probes read most lines in order, which the processor fetches by itself. */
+  private boolean isReadThrough(int first, int last, int count) {
+    return first < last && ((last - first) >>> shift) < BUCKETS_READ_THROUGH * count;
+  }
+
+  /** The index of a member, or -1. */
+  private int indexOf(int doc) {
+    long bounds = bytes.longAt(offset + (long) (doc >>> shift) * Integer.BYTES);
+    int start = (int) bounds;
+    int length = (int) (bounds >>> Integer.SIZE) - start;
+    if (length > (wide ? VectorProbe.INTS : VectorProbe.SHORTS)) {
+      int index = countBelow(doc);
+      return index < start + length && member(index) == asMember(doc) ? index : -1;
+    }
+    // Lanes past the bucket hold other bytes, so a match there counts for nothing.
+    long equal =
+        wide
+            ? VectorProbe.findInt(bytes.memory(), membersOffset + 4L * start, doc)
+            : VectorProbe.findShort(bytes.memory(), membersOffset + 2L * start, (short) doc);
+    int lane = Long.numberOfTrailingZeros(equal);
+    return (start + lane) | ~((lane - length) >> (Integer.SIZE - 1));
+  }
+
+  /** How many members are below the doc. */
+  private int countBelow(int doc) {
+    if (doc <= 0 || doc >= segmentSize) {
+      return doc <= 0 ? 0 : size;
+    }
+    int low = bucketStart(doc >>> shift);
+    int high = bucketStart((doc >>> shift) + 1);
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (member(middle) < asMember(doc)) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
+  }
+
+  private int bucketStart(int bucket) {
+    return bytes.intAt(offset + (long) bucket * Integer.BYTES);
+  }
+
+  private int member(int index) {
+    return wide
+        ? bytes.intAt(membersOffset + (long) index * Integer.BYTES)
+        : bytes.shortAt(membersOffset + (long) index * Short.BYTES);
+  }
+
+  private int asMember(int doc) {
+    return wide ? doc : (char) doc;
+  }
+}

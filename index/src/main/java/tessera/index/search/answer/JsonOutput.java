@@ -1,0 +1,56 @@
+package tessera.index.search.answer;
+
+import static tessera.index.Refusal.Code.TOO_LARGE;
+
+import org.apache.lucene.util.BytesRefBuilder;
+import tools.jackson.core.io.JsonStringEncoder;
+
+/** Appends the pieces of a search's answer, and bounds its size. */
+public final class JsonOutput {
+  private static final int MAX_BYTES = 64 << 20;
+
+  private final BytesRefBuilder json;
+  private final int start;
+
+  public JsonOutput(BytesRefBuilder json) {
+    this.json = json;
+    start = json.length();
+  }
+
+  public JsonOutput raw(String ascii) {
+    for (int i = 0; i < ascii.length(); i++) {
+      json.append((byte) ascii.charAt(i));
+    }
+    return this;
+  }
+
+  public JsonOutput commaUnlessFirst(int index) {
+    return raw(index == 0 ? "" : ",");
+  }
+
+  public JsonOutput number(long value) {
+    return raw(Long.toString(value));
+  }
+
+  /** Takes the number of matches, or any number past the bound if there are more. */
+  public JsonOutput total(long count, long countUpTo) {
+    raw("{\"value\":").number(Math.min(count, countUpTo));
+    return raw(count <= countUpTo ? ",\"exact\":true}" : ",\"exact\":false}");
+  }
+
+  public JsonOutput string(String text) {
+    byte[] escaped = JsonStringEncoder.getInstance().quoteAsUTF8(text);
+    json.append((byte) '"');
+    json.append(escaped, 0, escaped.length);
+    json.append((byte) '"');
+    return this;
+  }
+
+  public void requireRoom() {
+    if (json.length() - start > MAX_BYTES) {
+      throw TOO_LARGE.because(
+          "the answer would pass %d MiB; lower limit or name fewer fields, or use an export"
+              .formatted(MAX_BYTES >> 20));
+    }
+  }
+}

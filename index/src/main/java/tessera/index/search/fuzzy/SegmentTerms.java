@@ -1,0 +1,217 @@
+package tessera.index.search.fuzzy;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+import tessera.index.search.plan.Demand;
+import tessera.index.search.plan.DocBatch;
+import tessera.index.search.plan.DocFilter;
+import tessera.index.search.plan.UnionPostings;
+import tessera.index.search.plan.UnionScratch;
+import tessera.index.segment.LiveSegment;
+
+/**
+ * The sought words in one segment: who has each, and how near a listing comes to having them all.
+ * Each word is looked up when first needed.
+ *
+ * <p>A listing's <i>grade</i> puts near matches in order, least first: by words missing, then by
+ * whether a word needs a typo, then by words outside the headline, then by letters missing. Long
+ * words tend to be rare ones, and their length depends on no other listing.
+ */
+public final class SegmentTerms {
+
+  /**
+   * The words that the segment may have, rarest first: their places in the query, and who has them.
+   */
+  private record Present(List<Integer> numbers, List<UnionPostings> holders) {}
+
+  // A grade's parts. Each is more than all that a query can add up to in the parts before it.
+  private static final int OUTSIDE_HEADLINE = 1 << 13;
+  private static final int TYPO = 1 << 20;
+  private static final int MISSING_WORD = 1 << 21;
+
+  // A score counts letters, words in the headline and exact words.
+  private static final int HEADLINE_SHIFT = 16;
+  private static final int EXACT_SHIFT = 24;
+
+  /**
+   * With no more candidates than this, a plan need not know how many listings have a start. Often
+   * none is left to try for it, or the page is full before the segment's turn comes.
+   */
+  private static final int MAX_TRIED_BLINDLY = 16_384;
+
+  final LiveSegment live;
+  private final List<QueryTerm> words;
+  private final DocBatch batch;
+  private final @Nullable UnionPostings[] exact;
+  private final @Nullable UnionPostings[] loose;
+  private final int allLetters;
+  private @Nullable Present present;
+
+  SegmentTerms(LiveSegment live, List<QueryTerm> words, DocBatch batch) {
+    this.live = live;
+    this.words = words;
+    this.batch = batch;
+    exact = new UnionPostings[words.size()];
+    loose = new UnionPostings[words.size()];
+    int letters = 0;
+    for (QueryTerm word : words) {
+      letters += word.letters();
+    }
+    allLetters = letters;
+  }
+
+  /** Every word, with no typo; null if a word is not here. An unfinished word comes last. */
+  @Nullable Demand allExactly() {
+    List<UnionPostings> all = new ArrayList<>(words.size());
+    int fewest = live.segment().size();
+    for (int word = 0; word < words.size(); word++) {
+      if (fewest > MAX_TRIED_BLINDLY) {
+        exact(word).gauge();
+      }
+      if (exact(word).isEmpty()) {
+        return null;
+      }
+      fewest = Math.min(fewest, exact(word).size());
+      all.add(exact(word));
+    }
+    return new Demand(all, List.of());
+  }
+
+  /**
+   * Gives disjoint demands, each with the least grade that meets it, for the listings that lack
+   * just so many words. With none lacking, those that {@link #allExactly} finds are left out.
+   */
+  void near(int missing, BiConsumer<Demand, Integer> demands) {
+    if (!lacksAtMost(missing)) {
+      return;
+    }
+    if (missing > 0) {
+      lacking(missing, demands);
+    } else if (!Arrays.equals(exact, loose)) {
+      Demand exactly = allExactly();
+      List<DocFilter> inexact = exactly == null ? List.of() : List.of(notAll(exactly.words()));
+      demands.accept(new Demand(present().holders, inexact), TYPO | leastGrade(0, words.size()));
+    }
+  }
+
+  /** Leaves in the aside's scores the grades of the batch, which all lack this many words. */
+  public void grade(int missing) {
+    UnionScratch aside = batch.aside();
+    Arrays.fill(aside.scores, 0, batch.count, 0);
+    for (int word = 0; word < words.size(); word++) {
+      aside.score(loose(word)::keepHeadline, batch.docs, batch.count, 1 << HEADLINE_SHIFT);
+      if (missing > 0) {
+        boolean alike = exact(word).equals(loose(word));
+        int points = words.get(word).letters() + (alike ? 1 << EXACT_SHIFT : 0);
+        aside.score(loose(word), batch.docs, batch.count, points);
+        if (!alike) {
+          aside.score(exact(word), batch.docs, batch.count, 1 << EXACT_SHIFT);
+        }
+      }
+    }
+    int held = words.size() - missing;
+    int letters = missing > 0 ? allLetters : 0;
+    for (int i = 0; i < batch.count; i++) {
+      int score = aside.scores[i];
+      aside.scores[i] =
+          missing * MISSING_WORD
+              + (score >>> EXACT_SHIFT < held ? TYPO : 0)
+              + (held - ((score >>> HEADLINE_SHIFT) & 0xFF)) * OUTSIDE_HEADLINE
+              + (letters - (score & 0xFFFF));
+    }
+  }
+
+  /** One demand for each word that may be a listing's rarest, so that each is led by one word. */
+  private void lacking(int missing, BiConsumer<Demand, Integer> demands) {
+    List<UnionPostings> all = present().holders;
+    int held = words.size() - missing;
+    for (int lead = 0; lead + held <= all.size(); lead++) {
+      boolean needsAll = lead + held == all.size();
+      int endOfRequired = needsAll ? all.size() : lead + 1;
+      List<DocFilter> filters = new ArrayList<>(2);
+      if (!needsAll) {
+        filters.add(new MinimumMatch(all.subList(lead + 1, all.size()), held - 1, batch.aside()));
+      }
+      if (lead > 0) {
+        filters.add(new MinimumMatch(all.subList(0, lead), 0, batch.aside()));
+      }
+      int lettersMissing = allLetters - mostLetters(lead, held);
+      demands.accept(
+          new Demand(all.subList(lead, endOfRequired), filters),
+          missing * MISSING_WORD + leastGrade(lead, endOfRequired) + lettersMissing);
+    }
+  }
+
+  private boolean lacksAtMost(int missing) {
+    int absent = 0;
+    for (int word = 0; word < words.size() && absent <= missing; word++) {
+      absent += loose(word).isEmpty() ? 1 : 0;
+    }
+    return absent <= missing;
+  }
+
+  private Present present() {
+    if (present == null) {
+      List<Integer> numbers = new ArrayList<>(words.size());
+      for (int word = 0; word < words.size(); word++) {
+        if (!loose(word).isEmpty()) {
+          numbers.add(word);
+        }
+      }
+      numbers.sort(Comparator.comparingInt(word -> loose(word).size()));
+      present = new Present(numbers, numbers.stream().map(this::loose).toList());
+    }
+    return present;
+  }
+
+  private DocFilter notAll(List<UnionPostings> all) {
+    DocFilter hasAll = (docs, count) -> DocFilter.keepAll(all, docs, count);
+    return (docs, count) -> batch.keepRejected(hasAll, docs, count);
+  }
+
+  /** What having a range of the present words is sure to add to a grade. */
+  private int leastGrade(int from, int to) {
+    int typo = 0;
+    int outside = 0;
+    for (int i = from; i < to; i++) {
+      int word = present().numbers.get(i);
+      typo |= exact(word).isEmpty() ? TYPO : 0;
+      outside += loose(word).mayHaveHeadline() ? 0 : OUTSIDE_HEADLINE;
+    }
+    return typo + outside;
+  }
+
+  /** In so many of the present words: one, and others that follow it. */
+  private int mostLetters(int first, int count) {
+    int[] letters = new int[present().numbers.size() - first];
+    Arrays.setAll(letters, i -> words.get(present().numbers.get(first + i)).letters());
+    Arrays.sort(letters, 1, letters.length);
+    int sum = letters[0];
+    for (int i = 1; i < count; i++) {
+      sum += letters[letters.length - i];
+    }
+    return sum;
+  }
+
+  private UnionPostings exact(int word) {
+    UnionPostings holders = exact[word];
+    if (holders == null) {
+      holders = words.get(word).exactlyIn(live.segment(), batch);
+      exact[word] = holders;
+    }
+    return holders;
+  }
+
+  private UnionPostings loose(int word) {
+    UnionPostings holders = loose[word];
+    if (holders == null) {
+      holders = words.get(word).looselyIn(live, exact(word));
+      loose[word] = holders;
+    }
+    return holders;
+  }
+}

@@ -1,0 +1,77 @@
+package tessera.index.search.plan;
+
+import java.util.Arrays;
+import org.apache.lucene.util.ArrayUtil;
+import org.apache.lucene.util.BytesRefBuilder;
+import org.apache.lucene.util.IntsRefBuilder;
+import org.jspecify.annotations.Nullable;
+import tessera.index.columns.KeywordColumn;
+
+/** The docs being worked on, and room for the work. One search or export uses it at a time. */
+public final class DocBatch {
+  public static final int CAPACITY = 2048;
+
+  /** How many candidates a scan asks for at first. It doubles that while it needs more. */
+  public static final int FIRST_WANT = 32;
+
+  public final int[] docs = new int[CAPACITY];
+  public int count;
+
+  /** For use within one step. */
+  private final int[] spare = new int[CAPACITY + 1];
+
+  final long[] bits = new long[512];
+
+  final IntsRefBuilder ordinals = new IntsRefBuilder();
+  public final BytesRefBuilder value = new BytesRefBuilder();
+  private long[] codes = {};
+
+  private @Nullable UnionScratch aside;
+
+  public UnionScratch aside() {
+    if (aside == null) {
+      aside = new UnionScratch();
+    }
+    return aside;
+  }
+
+  /** The code of each ordinal, in an array that the next call overwrites. */
+  public long[] codes(KeywordColumn column, int[] of, int ordinalCount) {
+    codes = ArrayUtil.growNoCopy(codes, ordinalCount);
+    column.codes(of, ordinalCount, codes, value);
+    return codes;
+  }
+
+  public static int nextWant(int want) {
+    return Math.min(CAPACITY, 2 * want);
+  }
+
+  /** Keeps, in their order, the docs that the filter would have dropped. */
+  public int keepRejected(DocFilter filter, int[] from, int fromCount) {
+    System.arraycopy(from, 0, spare, 0, fromCount);
+    int accepted = filter.keep(spare, fromCount);
+    spare[accepted] = -1;
+    int kept = 0;
+    for (int i = 0; i < fromCount; i++) {
+      int doc = from[i];
+      from[kept] = doc;
+      kept += doc == spare[i - kept] ? 0 : 1;
+    }
+    return kept;
+  }
+
+  /** The index of the first of some ascending docs that is at least this one. */
+  static int lowerBound(int[] docs, int count, int doc) {
+    int found = Arrays.binarySearch(docs, 0, count, doc);
+    return found >= 0 ? found : -found - 1;
+  }
+
+  /** As {@link Clause#read}, from some ascending docs. */
+  int copy(int[] source, int sourceCount, int from, int to, int want) {
+    int first = from == 0 ? 0 : lowerBound(source, sourceCount, from);
+    int available = lowerBound(source, sourceCount, to) - first;
+    count = Math.min(want, available);
+    System.arraycopy(source, first, docs, 0, count);
+    return count == available ? to : source[first + count];
+  }
+}

@@ -1,0 +1,262 @@
+package tessera.index.search.plan;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import org.apache.lucene.util.BytesRef;
+import org.jspecify.annotations.Nullable;
+import tessera.index.columns.NumericColumn;
+import tessera.index.columns.ValueOrder;
+import tessera.index.postings.Postings;
+import tessera.index.schema.Field;
+import tessera.index.search.request.Condition;
+import tessera.index.search.request.Query;
+import tessera.index.segment.IdFinder;
+import tessera.index.segment.IndexView;
+import tessera.index.segment.LiveSegment;
+import tessera.index.segment.Segment;
+import tessera.index.terms.Term;
+
+/**
+ * Turns a query into one segment's plan, giving up at the first sign that nothing there matches.
+ */
+public final class Planner {
+  private final LiveSegment live;
+  private final Segment segment;
+  private final Field rank;
+  private final DocBatch batch;
+
+  private final List<Clause> clauses = new ArrayList<>();
+  private final List<DocFilter> filters = new ArrayList<>();
+  private final List<Shortcut> shortcuts = new ArrayList<>();
+
+  /** These drop few candidates. */
+  private final List<DocFilter> mildFilters = new ArrayList<>();
+
+  private int start;
+  private int end;
+
+  private Planner(LiveSegment live, Field rank, DocBatch batch) {
+    this.live = live;
+    this.segment = live.segment();
+    this.rank = rank;
+    this.batch = batch;
+    end = segment.size();
+  }
+
+  /** The plans of the segments that may hold a match, in the view's order. */
+  public static List<Plan> plans(IndexView view, Query query, DocBatch batch, Runnable checkpoint) {
+    List<Plan> plans = new ArrayList<>(view.segments().size());
+    if (query.isWordless()) {
+      return plans;
+    }
+    List<Term> terms = requiredTerms(query);
+    for (RequiredLists opened :
+        RequiredLists.inEach(view.segments(), terms, query.words().size(), checkpoint)) {
+      Planner planner = new Planner(opened.live(), view.schema().rank(), batch);
+      Plan plan = planner.plan(query, opened, List.of(), List.of());
+      if (plan != null) {
+        plans.add(plan);
+      }
+    }
+    return plans;
+  }
+
+  /** The plan for a query's filters and a demand that takes the place of its words. */
+  public static @Nullable Plan plan(
+      LiveSegment live, Field rank, Query query, Demand demand, DocBatch batch) {
+    Planner planner = new Planner(live, rank, batch);
+    List<UnionPostings> unions = new ArrayList<>(1);
+    List<Postings> lists = new ArrayList<>();
+    for (UnionPostings holders : demand.words()) {
+      Postings word = holders.asWord();
+      if (word == null) {
+        unions.add(holders);
+      } else {
+        lists.add(word);
+      }
+    }
+    int wordCount = lists.size();
+    for (Term keyword : requiredKeywords(query)) {
+      Postings list = live.segment().postings(keyword);
+      if (list == null) {
+        return null;
+      }
+      lists.add(list);
+    }
+    RequiredLists opened = RequiredLists.of(live, lists.toArray(new Postings[0]), wordCount);
+    return planner.plan(query, opened, unions, demand.filters());
+  }
+
+  /** Some of the terms that every match has. Looking them up is nearly all cache misses. */
+  public static List<Term> firstTerms(Query query) {
+    return RequiredLists.foundTogether(requiredTerms(query));
+  }
+
+  private static List<Term> requiredTerms(Query query) {
+    List<Term> terms = new ArrayList<>(query.words());
+    terms.addAll(requiredKeywords(query));
+    return terms;
+  }
+
+  private static List<Term> requiredKeywords(Query query) {
+    List<Term> terms = new ArrayList<>();
+    for (Condition condition : query.filter()) {
+      if (condition instanceof Condition.Keywords keywords && keywords.valueCount() == 1) {
+        terms.add(keywords.terms().getFirst());
+      }
+    }
+    return terms;
+  }
+
+  /** Goes on from the lists of the words and keywords that have just one. */
+  private @Nullable Plan plan(
+      Query query, RequiredLists opened, List<UnionPostings> unions, List<DocFilter> last) {
+    List<Postings> lists = opened.lists();
+    for (Condition condition : query.filter()) {
+      if (!require(condition)) {
+        return null;
+      }
+    }
+    query.exclude().forEach(this::exclude);
+    unions.forEach(this::addClause);
+    addListClauses(lists);
+    Clause lead = clauses.isEmpty() ? new Clause.Everything(segment.size()) : clauses.removeFirst();
+    List<DocFilter> all = new ArrayList<>(clauses);
+    all.addAll(filters);
+    all.addAll(mildFilters);
+    all.addAll(last);
+    for (Shortcut shortcut : shortcuts) {
+      if (shortcut.surveyCost() < lead.size()) {
+        lead = new AdaptiveLead(lead, shortcuts);
+        break;
+      }
+    }
+    Postings rarest = lists.isEmpty() ? null : lists.getFirst();
+    return new Plan(live, start, end, lead, all, opened.words(), unions, rarest);
+  }
+
+  private void addListClauses(List<Postings> lists) {
+    if (!lists.isEmpty() && lists.getFirst().isDense()) {
+      // Density goes by size, so if the rarest list is a bitmap then they all are.
+      addClause(new Bitmaps(lists, List.of(), segment.size()));
+      return;
+    }
+    for (int i = 0; i < lists.size(); i++) {
+      addClause(new Clause.Listed(lists.get(i)));
+    }
+  }
+
+  /** Keeps the clauses in order of size. */
+  private void addClause(Clause clause) {
+    int at = clauses.size();
+    while (at > 0 && clauses.get(at - 1).size() > clause.size()) {
+      at--;
+    }
+    clauses.add(at, clause);
+  }
+
+  /** Returns false if the condition holds for no listing here. */
+  private boolean require(Condition condition) {
+    return switch (condition) {
+      case Condition.Ids ids -> {
+        Clause chosen = find(ids);
+        addClause(chosen);
+        yield chosen.size() > 0;
+      }
+      case Condition.Keywords keywords -> requireKeywords(keywords);
+      case Condition.Ranges ranges -> requireRanges(ranges);
+    };
+  }
+
+  private boolean requireKeywords(Condition.Keywords keywords) {
+    if (keywords.valueCount() > 1) {
+      filters.add(new KeywordFilter(keywords, segment.keywords(keywords.field()), true, batch));
+      shortcuts.add(new Shortcut.Lists(keywords, live, batch));
+    }
+    return keywords.valueCount() > 0; // The list of a single value is among those given.
+  }
+
+  private @Nullable Postings onlyList(Condition.Keywords keywords) {
+    return keywords.terms().isEmpty() ? null : segment.postings(keywords.terms().getFirst());
+  }
+
+  private boolean requireRanges(Condition.Ranges ranges) {
+    NumericColumn column = live.numbers(ranges.field());
+    if (!overlap(ranges, column)) {
+      return false;
+    }
+    long min = ranges.min();
+    long max = ranges.max();
+    if (min > column.min() || max < column.max() || column.presentCount() < segment.size()) {
+      (column.hasBitsFor(min, max) ? mildFilters : filters)
+          .add((docs, count) -> column.keepInRange(docs, count, min, max));
+    }
+    if (ranges.valueCount() > 1) {
+      filters.add(DocFilter.where(inRanges(ranges, column)));
+    }
+    ValueOrder order = column.order();
+    if (order != null
+        && !column.hasBitsFor(min, max)
+        && (ranges.valueCount() > 1 || min > column.min() || max < column.max())) {
+      shortcuts.add(new Shortcut.Stretches(ranges, live, column, order));
+    }
+    if (ranges.field().ordinal() == rank.ordinal()) {
+      // Docs are in order of this field, so its range is a range of docs.
+      start = segment.firstAfter(max, new BytesRef());
+      end = min > column.min() ? segment.firstAfter(min - 1, new BytesRef()) : end;
+    }
+    return start < end;
+  }
+
+  private void exclude(Condition condition) {
+    switch (condition) {
+      case Condition.Ids ids -> {
+        Clause.Chosen chosen = find(ids);
+        if (chosen.size() > 0) {
+          filters.add(DocFilter.where(chosen.negate()));
+        }
+      }
+      case Condition.Keywords keywords when keywords.valueCount() > 1 ->
+          mildFilters.add(
+              new KeywordFilter(keywords, segment.keywords(keywords.field()), false, batch));
+      case Condition.Keywords keywords -> {
+        Postings list = onlyList(keywords);
+        if (list != null) {
+          mildFilters.add(list::remove);
+        }
+      }
+      case Condition.Ranges ranges -> {
+        NumericColumn column = live.numbers(ranges.field());
+        if (overlap(ranges, column)) {
+          filters.add(
+              ranges.valueCount() > 1
+                  ? DocFilter.where(inRanges(ranges, column).negate())
+                  : (docs, count) -> column.removeInRange(docs, count, ranges.min(), ranges.max()));
+        }
+      }
+    }
+  }
+
+  private Clause.Chosen find(Condition.Ids condition) {
+    IdFinder finder = new IdFinder(List.of(live), condition.arrays());
+    return new Clause.Chosen(
+        IntStream.range(0, condition.valueCount())
+            .filter(i -> finder.segment(i) != IdFinder.NOWHERE)
+            .map(finder::doc)
+            .sorted()
+            .toArray());
+  }
+
+  private static boolean overlap(Condition.Ranges ranges, NumericColumn column) {
+    return ranges.valueCount() > 0
+        && column.presentCount() > 0
+        && ranges.min() <= column.max()
+        && ranges.max() >= column.min();
+  }
+
+  private static IntPredicate inRanges(Condition.Ranges ranges, NumericColumn column) {
+    return doc -> column.has(doc) && ranges.contains(column.get(doc));
+  }
+}

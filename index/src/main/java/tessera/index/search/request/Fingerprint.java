@@ -1,0 +1,27 @@
+package tessera.index.search.request;
+
+import java.util.Collection;
+import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.StringHelper;
+
+/** A hash of what a request means, the same on every node, which ties a cursor to its request. */
+final class Fingerprint {
+  private long hash;
+
+  void add(long value) {
+    hash = (Long.rotateLeft(hash, 29) + value + 1) * 0x9E3779B97F4A7C15L;
+  }
+
+  void add(Collection<BytesRef> values) {
+    add(values.size());
+    long inAnyOrder = 0;
+    for (BytesRef value : values) {
+      inAnyOrder += StringHelper.murmurhash3_x64_128(value)[0];
+    }
+    add(inAnyOrder);
+  }
+
+  long value() {
+    return hash;
+  }
+}

@@ -1,0 +1,103 @@
+package tessera.index.search.request;
+
+import static tessera.index.Refusal.Code.INVALID_REQUEST;
+import static tessera.index.Refusal.Code.TOO_LARGE;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import org.apache.lucene.util.UnicodeUtil;
+import tessera.index.Json;
+import tessera.index.Refusal;
+import tessera.index.listing.Projection;
+import tessera.index.schema.Field;
+import tessera.index.schema.Schema;
+import tools.jackson.databind.JsonNode;
+
+/** The members of a request. One that is {@code null} is as good as absent. */
+final class RequestBody {
+  private static final int MAX_NAMES = 1_000;
+
+  private final JsonNode object;
+
+  RequestBody(JsonNode object, List<String> known) {
+    require(object.isObject(), "the body must be a JSON object");
+    for (String name : object.propertyNames()) {
+      if (!known.contains(name)) {
+        throw INVALID_REQUEST.because("unknown member " + Json.excerpt(name));
+      }
+    }
+    this.object = object;
+  }
+
+  /** Reads a member, putting its name before any refusal. */
+  <T> Optional<T> read(String name, Function<JsonNode, T> reader) {
+    JsonNode value = object.get(name);
+    if (value == null || value.isNull()) {
+      return Optional.empty();
+    }
+    try {
+      return Optional.of(reader.apply(value));
+    } catch (Refusal refusal) {
+      throw refusal.at(name);
+    }
+  }
+
+  Projection fields(Schema schema) {
+    return read("fields", names -> Projection.of(names(names), schema))
+        .orElseGet(() -> Projection.all(schema));
+  }
+
+  static String string(JsonNode value) {
+    require(value.isString(), "must be a string");
+    require(UnicodeUtil.validUTF16String(value.stringValue()), "holds half of a surrogate pair");
+    return value.stringValue();
+  }
+
+  static boolean flag(JsonNode value) {
+    require(value.isBoolean(), "must be true or false");
+    return value.booleanValue();
+  }
+
+  static int integer(JsonNode value, int min, int max) {
+    if (!isInteger(value, min, max)) {
+      throw INVALID_REQUEST.because("must be an integer from " + min + " to " + max);
+    }
+    return value.intValue();
+  }
+
+  static boolean isInteger(JsonNode value, int min, int max) {
+    return value.isIntegralNumber()
+        && value.canConvertToInt()
+        && value.intValue() >= min
+        && value.intValue() <= max;
+  }
+
+  static List<String> names(JsonNode list) {
+    require(list.isArray(), "must be a list of field names");
+    if (list.size() > MAX_NAMES) {
+      throw TOO_LARGE.because("may name up to " + MAX_NAMES + " fields");
+    }
+    List<String> names = new ArrayList<>(list.size());
+    for (JsonNode name : list) {
+      require(name.isString(), "must be a list of field names");
+      names.add(string(name));
+    }
+    return names;
+  }
+
+  static Field field(String name, Schema schema) {
+    return schema.field(name).orElseThrow(() -> badField(name, "is not in the schema"));
+  }
+
+  static Refusal badField(String name, String cause) {
+    return INVALID_REQUEST.because(cause).at("field " + Json.excerpt(name));
+  }
+
+  static void require(boolean holds, String otherwise) {
+    if (!holds) {
+      throw INVALID_REQUEST.because(otherwise);
+    }
+  }
+}

@@ -1,0 +1,96 @@
+package tessera.index.search.request;
+
+import java.util.List;
+import java.util.Optional;
+import tessera.index.Json;
+import tessera.index.Refusal;
+import tessera.index.listing.Projection;
+import tessera.index.schema.Schema;
+import tools.jackson.databind.JsonNode;
+
+/** A valid search. Immutable. */
+public final class SearchRequest {
+  private static final List<String> MEMBERS =
+      List.of(
+          "q",
+          "prefix",
+          "typos",
+          "match",
+          "synonyms",
+          "filter",
+          "exclude",
+          "sort",
+          "limit",
+          "fields",
+          "facets",
+          "facet_limit",
+          "count_up_to");
+  private static final int MAX_LIMIT = 1_000;
+  private static final int MAX_FACET_LIMIT = 1_000;
+
+  // What a shopper's page stays within.
+  private static final int LIGHT_LIMIT = 200;
+  private static final int LIGHT_COUNT = 10_000;
+  private static final int LIGHT_VALUES = 200;
+
+  public final Query query;
+  public final Order order;
+  public final int limit;
+  public final Projection fields;
+
+  /** Present if the answer is to have a {@code facets} member. */
+  public final Optional<List<Facet>> facets;
+
+  public final int facetLimit;
+  public final long countUpTo;
+
+  private SearchRequest(RequestBody body, Schema schema) {
+    query = new Query(body, schema, Slice.WHOLE);
+    order = body.read("sort", sort -> Order.parse(sort, schema)).orElseGet(Order.BestMatch::new);
+    limit = body.read("limit", value -> RequestBody.integer(value, 0, MAX_LIMIT)).orElse(20);
+    fields = body.fields(schema);
+    facets = body.read("facets", list -> Facet.parseAll(list, schema));
+    facetLimit =
+        body.read("facet_limit", value -> RequestBody.integer(value, 0, MAX_FACET_LIMIT))
+            .orElse(10);
+    countUpTo = body.read("count_up_to", SearchRequest::countUpTo).orElse(1_000L);
+  }
+
+  /**
+   * Reads a search's members. The caller removes those that choose the snapshot, and {@code after}.
+   *
+   * @param body as {@link Json#read} gives it, with decimals exact
+   * @throws Refusal naming the member and the cause
+   */
+  public static SearchRequest parse(JsonNode body, Schema schema) {
+    return new SearchRequest(new RequestBody(body, MEMBERS), schema);
+  }
+
+  /** Whether this asks for far more than a shopper's page, and so should not queue among those. */
+  public boolean isHeavy() {
+    return limit > LIGHT_LIMIT || countUpTo > LIGHT_COUNT || query.valueCount() > LIGHT_VALUES;
+  }
+
+  /**
+   * Reads back what {@link SearchAfter#encode()} gave.
+   *
+   * @throws Refusal if the bytes are no place, or one of another query or sort
+   */
+  public SearchAfter place(byte[] encoded) {
+    return SearchAfter.decode(encoded, fingerprint());
+  }
+
+  public long fingerprint() {
+    return query.fingerprint(order);
+  }
+
+  private static long countUpTo(JsonNode value) {
+    if (value.isString() && value.stringValue().equals("all")) {
+      return Long.MAX_VALUE;
+    }
+    RequestBody.require(
+        value.isIntegralNumber() && value.canConvertToLong() && value.longValue() >= 0,
+        "must be \"all\" or an integer from 0 to " + Long.MAX_VALUE);
+    return value.longValue();
+  }
+}

@@ -1,0 +1,99 @@
+package tessera.index.terms;
+
+import java.util.Arrays;
+import org.apache.lucene.util.BytesRef;
+import org.jspecify.annotations.Nullable;
+import tessera.index.io.HashIndex;
+import tessera.index.schema.Field;
+import tessera.index.schema.FieldType;
+
+/**
+ * A key into the term dictionary, hashed once and then looked up in every segment. Immutable.
+ *
+ * <p>A key is one byte for its kind, then its text. The kind of a keyword is its field's ordinal.
+ * Words take 0, the ordinal of {@code id}, which has no terms.
+ */
+public final class Term {
+  public static final int KIND_BYTES = 1;
+  public static final int WORD = 0;
+
+  // These end the keys of starts. UTF-8 has no such bytes, and none that sorts after them.
+  private static final byte AND_MORE = (byte) 0xFF;
+  private static final byte AND_MORE_AT_TOP = (byte) 0xFE;
+
+  /** The top of a segment is one of this many equal parts of its docs. */
+  public static final int TOP_SHARE = 32;
+
+  private final byte[] key;
+  private final int hash;
+
+  private Term(int kind, BytesRef text) {
+    key = new byte[KIND_BYTES + text.length];
+    key[0] = (byte) kind;
+    System.arraycopy(text.bytes, text.offset, key, KIND_BYTES, text.length);
+    hash = HashIndex.hash(key, 0, key.length);
+  }
+
+  /** A word of any searched field, as {@link tessera.index.text.Analysis} gives it. */
+  public static Term word(BytesRef word) {
+    return new Term(WORD, word);
+  }
+
+  /**
+   * Every word that starts so. A segment has this term only if very many of its words do; otherwise
+   * they are found through a {@link tessera.index.segment.Lexicon}. Its list must not be asked for
+   * {@link tessera.index.postings.Postings#best}.
+   */
+  public static Term start(BytesRef start) {
+    return ended(start, AND_MORE);
+  }
+
+  /**
+   * As {@link #start}, for a start that fewer words share. Its list has only the docs before {@code
+   * size / TOP_SHARE}, which settle most searches.
+   */
+  public static Term startAtTop(BytesRef start) {
+    return ended(start, AND_MORE_AT_TOP);
+  }
+
+  private static Term ended(BytesRef start, byte last) {
+    byte[] text = Arrays.copyOfRange(start.bytes, start.offset, start.offset + start.length + 1);
+    text[start.length] = last;
+    return new Term(WORD, new BytesRef(text));
+  }
+
+  /** One exact value, as UTF-8, of a keyword field. */
+  public static Term keyword(Field field, BytesRef value) {
+    if (field.type() != FieldType.KEYWORD) {
+      throw new IllegalArgumentException(field.name() + " is not a keyword field");
+    }
+    return new Term(field.ordinal(), value);
+  }
+
+  public static int kindOf(BytesRef key) {
+    return Byte.toUnsignedInt(key.bytes[key.offset]);
+  }
+
+  public static boolean isStart(BytesRef key) {
+    byte last = key.bytes[key.offset + key.length - 1];
+    return last == AND_MORE || last == AND_MORE_AT_TOP;
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof Term term && Arrays.equals(key, term.key);
+  }
+
+  @Override
+  public int hashCode() {
+    return hash;
+  }
+
+  public byte[] key() {
+    return key;
+  }
+
+  public int hash() {
+    return hash;
+  }
+}

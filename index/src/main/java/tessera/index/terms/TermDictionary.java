@@ -1,0 +1,245 @@
+package tessera.index.terms;
+
+import java.util.Arrays;
+import java.util.Objects;
+import org.apache.lucene.util.BitUtil;
+import org.apache.lucene.util.BytesRefBuilder;
+import org.apache.lucene.util.IntsRefBuilder;
+import org.jspecify.annotations.Nullable;
+import tessera.index.io.CheckedBytes;
+import tessera.index.io.HashIndex;
+import tessera.index.io.Loads;
+import tessera.index.io.Packed;
+import tessera.index.io.Varints;
+import tessera.index.postings.InlinePostings;
+import tessera.index.postings.ListContext;
+import tessera.index.postings.ListedPostings;
+import tessera.index.postings.Postings;
+
+/** The sorted terms of a segment, as {@code TermDictionaryWriter} lays them out. */
+public final class TermDictionary {
+  public static final int BLOCK_SHIFT = 3;
+  public static final int BLOCK_TERMS = 1 << BLOCK_SHIFT;
+  public static final int HALF_BITS = 4;
+  public static final int HALF_MAX = (1 << HALF_BITS) - 1;
+  public static final int SINGLE = 1;
+  public static final int EXTERNAL = 2;
+  public static final int LENGTH_SHIFT = 2;
+
+  private final ListContext context;
+  private final int termCount;
+  private final long blocksOffset;
+  private final Packed blockStarts;
+  private final HashIndex index;
+
+  public TermDictionary(Varints.Reader contents, ListContext context) {
+    this.context = context;
+    termCount = contents.nextInt();
+    blocksOffset = contents.nextLong();
+    blockStarts = Packed.open(contents);
+    index = new HashIndex(contents);
+  }
+
+  public @Nullable Postings postings(Term term) {
+    Cursor cursor = find(term);
+    return cursor == null ? null : cursor.postings();
+  }
+
+  /** The same, given the block that most likely holds the term. */
+  public @Nullable Postings postings(Term term, int likelyBlock) {
+    Cursor cursor = new Cursor(likelyBlock);
+    return cursor.seekInBlock(term.key()) ? cursor.postings() : postings(term);
+  }
+
+  /** Replaces the builder's content with the key of the term with this number. */
+  public void key(int number, BytesRefBuilder into) {
+    Cursor cursor = new Cursor(number >>> BLOCK_SHIFT);
+    while (cursor.number < number && cursor.next()) {
+      cursor.updateKey(into);
+    }
+  }
+
+  public HashIndex index() {
+    return index;
+  }
+
+  public long blockOffset(int block) {
+    return blocksOffset + blockStarts.get(block);
+  }
+
+  /** Where {@link #blockOffset} reads. */
+  public long blockStartOffset(int block) {
+    return blockStarts.offsetOf(block);
+  }
+
+  public void addBlock(int block, int maxLines, Loads loads) {
+    long start = blocksOffset + blockStarts.get(block);
+    loads.add(context.bytes(), start, blocksOffset + blockStarts.get(block + 1), maxLines);
+  }
+
+  /** A cursor before the first term. */
+  public Cursor cursor() {
+    return new Cursor(0);
+  }
+
+  public int blockCount() {
+    return Math.ceilDiv(termCount, BLOCK_TERMS);
+  }
+
+  /** Whether a block's first key sorts at or before the first bytes of an array. */
+  public boolean startsAtOrBefore(int block, byte[] key, int keyLength) {
+    CheckedBytes bytes = context.bytes();
+    long start = blockStarts.get(block);
+    bytes.require(blocksOffset + start, blockStarts.get(block + 1) - start);
+    Varints.Reader reader = new Varints.Reader(bytes, blocksOffset + start);
+    int length = reader.nextByte(); // A first key shares nothing, so the high half is 0.
+    length += length < HALF_MAX ? 0 : reader.nextInt();
+    int same = bytes.commonPrefix(reader.offset(), key, 0, Math.min(length, keyLength));
+    return same == length
+        || (same < keyLength
+            && bytes.byteAt(reader.offset() + same) < Byte.toUnsignedInt(key[same]));
+  }
+
+  private @Nullable Cursor find(Term term) {
+    int slot = HashIndex.NONE;
+    while ((slot = index.nextSlot(term.hash(), slot)) != HashIndex.NONE) {
+      Cursor cursor = new Cursor(index.place(slot));
+      if (cursor.seekInBlock(term.key())) {
+        return cursor;
+      }
+    }
+    return null;
+  }
+
+  /** Steps through the entries, decoding no more of each than it must to find the next. */
+  public final class Cursor {
+    private final Varints.Reader reader = new Varints.Reader(context.bytes(), 0);
+    private int number;
+    private int sharedLength;
+    private int restLength;
+    private long restOffset;
+    private long tag;
+    private long payloadOffset;
+
+    private Cursor(int block) {
+      moveBefore(block);
+    }
+
+    public void moveBefore(int block) {
+      number = (block << BLOCK_SHIFT) - 1;
+    }
+
+    /** The block of the current term; -1 before the first. */
+    public int block() {
+      return number >> BLOCK_SHIFT;
+    }
+
+    public boolean next() {
+      if (number + 1 == termCount) {
+        return false;
+      }
+      if (++number % BLOCK_TERMS == 0) {
+        enterBlock(number >>> BLOCK_SHIFT);
+      }
+      int halves = reader.nextByte();
+      sharedLength = length(halves >>> HALF_BITS);
+      restLength = length(halves & HALF_MAX);
+      restOffset = reader.offset();
+      reader.seek(restOffset + restLength);
+      tag = reader.nextLong();
+      payloadOffset = reader.offset();
+      long unlessSingle = (tag & SINGLE) - 1;
+      reader.seek(payloadOffset + ((tag >>> LENGTH_SHIFT) & unlessSingle));
+      return true;
+    }
+
+    /** From a key that has this start, moves on if there is a next, and says whether it has too. */
+    public boolean nextWithStart(BytesRefBuilder start) {
+      if (!next()) {
+        return false;
+      }
+      // Only a block's first key is written whole where it could have shared.
+      int length = start.length();
+      return sharedLength >= length
+          || (sharedLength == 0
+              && restLength >= length
+              && context.bytes().commonPrefix(restOffset, start.bytes(), 0, length) == length);
+    }
+
+    /** Appends the term's postings and returns true, if they stand in its entry. */
+    public boolean appendIfInline(IntsRefBuilder postings) {
+      if ((tag & SINGLE) != 0) {
+        postings.append((int) (tag >>> 1));
+      } else if ((tag & EXTERNAL) == 0) {
+        long end = reader.offset();
+        reader.seek(payloadOffset);
+        postings.grow(postings.length() + InlinePostings.MAX_SIZE);
+        postings.setLength(InlinePostings.read(reader, end, postings.ints(), postings.length()));
+      } else {
+        return false;
+      }
+      return true;
+    }
+
+    /** Turns the key before this one into this one. */
+    public void updateKey(BytesRefBuilder key) {
+      // Whole words, since a call to copy so few bytes is slower than the copying.
+      key.grow(sharedLength + restLength + Long.BYTES);
+      for (int done = 0; done < restLength; done += Long.BYTES) {
+        long word = context.bytes().longAt(restOffset + done);
+        BitUtil.VH_LE_LONG.set(key.bytes(), sharedLength + done, word);
+      }
+      key.setLength(sharedLength + restLength);
+    }
+
+    public Postings postings() {
+      if ((tag & SINGLE) != 0) {
+        return InlinePostings.single((int) (tag >>> 1));
+      }
+      Varints.Reader payload = new Varints.Reader(context.bytes(), payloadOffset);
+      return (tag & EXTERNAL) != 0
+          ? ListedPostings.open(payload, context)
+          : InlinePostings.open(payload, reader.offset());
+    }
+
+    /**
+     * Finds a key in the block ahead without rebuilding the keys before it, and with no branch that
+     * depends on them.
+     */
+    private boolean seekInBlock(byte[] key) {
+      byte[] padded = Arrays.copyOf(key, key.length + Long.BYTES);
+      int matched = 0; // How many bytes the entry before has in common with the key.
+      for (int i = 0; i < BLOCK_TERMS && next(); i++) {
+        int same = sharedLength + commonWithRest(padded, key.length);
+        // If the shared part is longer than the match, it holds the byte that differed.
+        matched = sharedLength > matched ? matched : same;
+        if (((matched ^ key.length) | (matched ^ (sharedLength + restLength))) == 0) {
+          return true;
+        }
+      }
+      return false;
+    }
+
+    /** How many bytes of this entry's rest are also in those places of a padded key. */
+    private int commonWithRest(byte[] padded, int keyLength) {
+      int from = Math.min(sharedLength, keyLength);
+      int limit = Math.min(restLength, keyLength - from);
+      if (limit > Long.BYTES) {
+        return context.bytes().commonPrefix(restOffset, padded, from, limit);
+      }
+      long differs =
+          context.bytes().longAt(restOffset) ^ (long) BitUtil.VH_LE_LONG.get(padded, from);
+      return Math.min(limit, Long.numberOfTrailingZeros(differs) >>> 3);
+    }
+
+    private void enterBlock(int block) {
+      long start = blockStarts.get(block);
+      context.bytes().require(blocksOffset + start, blockStarts.get(block + 1) - start);
+      reader.seek(blocksOffset + start);
+    }
+
+    private int length(int half) {
+      return half < HALF_MAX ? half : Objects.checkIndex(half + reader.nextInt(), Short.MAX_VALUE);
+    }
+  }
+}

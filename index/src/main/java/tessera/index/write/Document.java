@@ -1,0 +1,135 @@
+package tessera.index.write;
+
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.Objects;
+import java.util.OptionalLong;
+import org.apache.lucene.util.BitUtil;
+import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.BytesRefBuilder;
+import tessera.index.listing.Listing;
+import tessera.index.schema.Field;
+import tessera.index.schema.FieldType;
+import tessera.index.schema.Schema;
+import tessera.index.terms.Term;
+import tessera.index.text.Analysis;
+
+/**
+ * A listing, analysed and ready for a segment. Immutable, so many threads can prepare them at once.
+ */
+public final class Document {
+  /** How often a listing's bytes stand on the heap at once, on their way into a log record. */
+  public static final int BUILD_COPIES = 5;
+
+  /** The four arrays of {@link Occurrences}, and the term's place in a dictionary. */
+  private static final int OCCURRENCE_BYTES = 48;
+
+  /** A u16: the length of the key that follows times two, plus its headline bit. */
+  static final int TERM_HEADER_BYTES = Character.BYTES;
+
+  static final Comparator<Document> RANK_ORDER =
+      (a, b) ->
+          a.rank != b.rank ? Long.compare(b.rank, a.rank) : Arrays.compareUnsigned(a.id(), b.id());
+
+  private final Listing listing;
+  private final byte[] id;
+  private final byte[] packed;
+  private final long rank;
+  private final OptionalLong[] numbersByOrdinal;
+  private final BytesRefBuilder terms = new BytesRefBuilder();
+  private int termCount;
+
+  private Document(Listing listing, Schema schema) {
+    this.listing = listing;
+    id = listing.id();
+    packed = listing.packed();
+    numbersByOrdinal = new OptionalLong[schema.fields().size()];
+    terms.grow(listing.stored().length * 5 / 4); // Enough for most text.
+    Arrays.fill(numbersByOrdinal, OptionalLong.empty());
+    numbersByOrdinal[schema.rank().ordinal()] = OptionalLong.of(0);
+    listing.visit(
+        new Listing.Visitor() {
+          @Override
+          public void string(Field field, BytesRef value) {
+            addTerms(field, value);
+          }
+
+          @Override
+          public void number(Field field, long sortable) {
+            numbersByOrdinal[field.ordinal()] = OptionalLong.of(sortable);
+          }
+        });
+    rank = number(schema.rank()).orElseThrow();
+  }
+
+  public static Document of(Listing listing, Schema schema) {
+    return new Document(listing, schema);
+  }
+
+  public Listing listing() {
+    return listing;
+  }
+
+  /** About the most heap that it takes while its segment is built. */
+  public long buildBytes() {
+    return (long) BUILD_COPIES * listing.stored().length
+        + (long) OCCURRENCE_BYTES * termCount
+        + 3L * terms.length();
+  }
+
+  /** Whether its terms are so much larger than it that they are better made again than kept. */
+  public boolean isSwollen() {
+    return terms.length() > 4 * listing.stored().length;
+  }
+
+  byte[] id() {
+    return id;
+  }
+
+  byte[] packed() {
+    return packed;
+  }
+
+  OptionalLong number(Field field) {
+    return numbersByOrdinal[field.ordinal()];
+  }
+
+  /** Each term as a header and a {@link Term} key, repeats included. */
+  BytesRef terms() {
+    return terms.get();
+  }
+
+  int termCount() {
+    return termCount;
+  }
+
+  static int keyLength(byte[] terms, int headerOffset) {
+    return Short.toUnsignedInt((short) BitUtil.VH_LE_SHORT.get(terms, headerOffset)) >>> 1;
+  }
+
+  static int headlineBit(byte[] terms, int headerOffset) {
+    return terms[headerOffset] & 1;
+  }
+
+  private void addTerms(Field field, BytesRef value) {
+    if (field.type() == FieldType.KEYWORD) {
+      addTerm(field.ordinal(), value, false);
+    }
+    if (field.searched()) {
+      Analysis.indexWords(value, word -> addTerm(Term.WORD, word, field.headline()));
+    }
+  }
+
+  private void addTerm(int kind, BytesRef text, boolean headline) {
+    int keyLength = Objects.checkIndex(Term.KIND_BYTES + text.length, Short.MAX_VALUE);
+    int header = (keyLength << 1) | (headline ? 1 : 0);
+    int at = terms.length();
+    int textAt = at + TERM_HEADER_BYTES + Term.KIND_BYTES;
+    terms.grow(textAt + text.length);
+    BitUtil.VH_LE_SHORT.set(terms.bytes(), at, (short) header);
+    terms.setByteAt(at + TERM_HEADER_BYTES, (byte) kind);
+    System.arraycopy(text.bytes, text.offset, terms.bytes(), textAt, text.length);
+    terms.setLength(textAt + text.length);
+    termCount++;
+  }
+}

@@ -1,0 +1,114 @@
+package tessera.index.write;
+
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import org.apache.lucene.util.BytesRef;
+import tessera.index.columns.ValueCode;
+import tessera.index.io.Ints;
+import tessera.index.io.Packed;
+import tessera.index.io.SegmentOutput;
+import tessera.index.io.Spool;
+import tessera.index.postings.PostingList;
+import tessera.index.terms.Term;
+
+/**
+ * Turns each keyword field's postings, as they pass, into its {@link
+ * tessera.index.columns.KeywordColumn}.
+ *
+ * <pre>
+ * section   if no doc has two values:  {@link Packed} ordinal + 1 of each doc, or 0
+ *           otherwise:  {@link Packed} first entry of each doc, and the end of the last;
+ *                       {@link Packed} ordinals, ascending within a doc
+ *           then {@link Packed} {@link ValueCode} of each ordinal; of no width in a small segment
+ * contents  number of the field's first term, value count, 1 if multi-valued, the arrays' own
+ * </pre>
+ */
+final class KeywordColumnWriter {
+  /** A smaller segment has a value for nearly every listing, and few of any search's matches. */
+  private static final int MIN_SIZE_FOR_CODES = 2_048;
+
+  private final int size;
+  private final Arena scratch;
+
+  /** A doc in the high half and an ordinal in the low half. */
+  private final Spool pairs;
+
+  private final Spool codes;
+  private final Ints byDoc;
+  private int valueCount;
+  private boolean multiValued;
+
+  KeywordColumnWriter(int size, Arena scratch) {
+    this.size = size;
+    this.scratch = scratch;
+    this.pairs = new Spool(scratch);
+    this.codes = new Spool(scratch);
+    this.byDoc = Ints.allocate(size + 1L, scratch);
+  }
+
+  /** Takes the field's next value. */
+  void add(BytesRef key, PostingList postings) {
+    if (size >= MIN_SIZE_FOR_CODES) {
+      int kind = Term.KIND_BYTES;
+      codes.addLong(ValueCode.of(new BytesRef(key.bytes, key.offset + kind, key.length - kind)));
+    }
+    for (int i = 0; i < postings.size(); i++) {
+      int doc = postings.doc(i);
+      if (byDoc.get(doc) == 0) {
+        byDoc.set(doc, valueCount + 1);
+      } else {
+        multiValued = true;
+        pairs.addLong(pair(doc, valueCount));
+      }
+    }
+    valueCount++;
+  }
+
+  /** Writes the field's column, and gets ready for the next field. */
+  void finish(SegmentOutput out, int termsSoFar) throws IOException {
+    out.describe(termsSoFar - valueCount);
+    out.describe(valueCount);
+    out.describe(multiValued ? 1 : 0);
+    if (multiValued) {
+      writeMultiValued(out);
+    } else {
+      Packed.write(out, size, valueCount, byDoc::get);
+    }
+    Packed.write(out, valueCount, size >= MIN_SIZE_FOR_CODES ? -1 : 0, codes::longAt);
+    codes.clear();
+    byDoc.memory().fill((byte) 0);
+    pairs.clear();
+    valueCount = 0;
+    multiValued = false;
+  }
+
+  /** A counting sort by doc of the first ordinals, which are in place, and then the rest. */
+  private void writeMultiValued(SegmentOutput out) throws IOException {
+    Ints next = Ints.allocate(size + 1L, scratch);
+    for (int doc = 0; doc < size; doc++) {
+      next.set(doc, Math.min(1, byDoc.get(doc)));
+    }
+    for (long i = 0; i < pairs.longCount(); i++) {
+      next.getAndAdd(pairs.longAt(i) >>> Integer.SIZE, 1);
+    }
+    next.accumulate(size + 1);
+    int entryCount = next.get(size);
+    Packed.write(out, size + 1, entryCount, next::get);
+
+    Ints ordinals = Ints.allocate(entryCount, scratch);
+    for (int doc = 0; doc < size; doc++) {
+      if (byDoc.get(doc) != 0) {
+        ordinals.set(next.getAndAdd(doc, 1), byDoc.get(doc) - 1);
+      }
+    }
+    for (long i = 0; i < pairs.longCount(); i++) {
+      long pair = pairs.longAt(i);
+      ordinals.set(next.getAndAdd(pair >>> Integer.SIZE, 1), (int) pair);
+    }
+    Packed.write(out, entryCount, valueCount - 1, ordinals::get);
+  }
+
+  private static long pair(int doc, int ordinal) {
+    return ((long) doc << Integer.SIZE) | ordinal;
+  }
+}

@@ -1,0 +1,168 @@
+package tessera.index.write;
+
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.util.Arrays;
+import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.BytesRefBuilder;
+import tessera.index.io.Ints;
+import tessera.index.io.Longs;
+import tessera.index.postings.DensePostings;
+import tessera.index.postings.PostingList;
+import tessera.index.terms.Term;
+import tessera.index.text.Analysis;
+
+/**
+ * Adds to a dictionary the union of the lists of all words with one start, wherever so many words
+ * share it that a search should not visit them one by one. See {@link Term#start} and {@link
+ * Term#startAtTop}.
+ *
+ * <p>Such a term sorts just after the last of its words, so one pass suffices: the postings under
+ * the current first letter are kept end to end, and those of each open start are a tail of them.
+ * The lists have no {@linkplain tessera.index.postings.SortedPrefix sorted prefixes}, which would
+ * double a merge's time.
+ */
+public final class PrefixLists {
+  /** A search for any other start reads fewer lists than this in a segment. */
+  static final int MIN_WORDS = 2_048;
+
+  /** From this many words on, a start has a list for the top of the segment. */
+  static final int MIN_WORDS_FOR_TOP = 256;
+
+  /** A smaller segment has few enough words, and is merged away too soon to repay the work. */
+  public static final int MIN_SEGMENT_SIZE = 16_384;
+
+  private final TermDictionaryWriter dictionary;
+  private final PostingsWriter lists;
+  private final int segmentSize;
+  private final Arena scratch;
+  private final PostingList listed;
+  private final BytesRefBuilder address = new BytesRefBuilder();
+
+  /** A bit for each possible posting. All clear between unions. */
+  private final Longs union;
+
+  private final BytesRefBuilder previous = new BytesRefBuilder();
+  private Ints pending;
+  private long pendingCapacity;
+  private long pendingCount;
+  private int wordCount;
+
+  // By the length of each start of the previous key: where its words and its postings begin.
+  private final int[] firstWord = new int[Term.KIND_BYTES + Analysis.MAX_WORD_BYTES + 1];
+  private final long[] firstPosting = new long[firstWord.length];
+
+  PrefixLists(TermDictionaryWriter dictionary, PostingsWriter lists, Arena scratch) {
+    this.dictionary = dictionary;
+    this.lists = lists;
+    segmentSize = lists.segmentSize();
+    this.scratch = scratch;
+    listed = new PostingList(segmentSize / DensePostings.MIN_SHARE, scratch);
+    union = Longs.allocate(2L * Math.ceilDiv(segmentSize, Long.SIZE), scratch);
+    pendingCapacity = 2L * segmentSize;
+    pending = Ints.allocate(pendingCapacity, scratch);
+  }
+
+  /** Takes the next word, before the dictionary does. */
+  void add(BytesRef key, PostingList postings) throws IOException {
+    int end = key.offset + key.length;
+    int shared =
+        Arrays.mismatch(previous.bytes(), 0, previous.length(), key.bytes, key.offset, end);
+    closeLongerThan(Math.max(shared, Term.KIND_BYTES));
+    for (int length = shared + 1; length <= key.length; length++) {
+      firstWord[length] = wordCount;
+      firstPosting[length] = pendingCount;
+    }
+    append(postings);
+    wordCount++;
+    previous.copyBytes(key);
+  }
+
+  /** Follows the last word. */
+  void finish() throws IOException {
+    closeLongerThan(Term.KIND_BYTES);
+  }
+
+  private void closeLongerThan(int kept) throws IOException {
+    for (int length = previous.length(); length > kept; length--) {
+      int words = wordCount - firstWord[length];
+      if (words >= MIN_WORDS_FOR_TOP && endsOnLetter(length)) {
+        BytesRef start = new BytesRef(previous.bytes(), Term.KIND_BYTES, length - Term.KIND_BYTES);
+        if (words >= MIN_WORDS) {
+          addUnion(Term.start(start), firstPosting[length], segmentSize);
+        } else {
+          addUnion(Term.startAtTop(start), firstPosting[length], segmentSize / Term.TOP_SHARE);
+        }
+      }
+    }
+    if (kept == Term.KIND_BYTES) {
+      pendingCount = 0;
+    }
+  }
+
+  private boolean endsOnLetter(int length) {
+    return length == previous.length() || (previous.byteAt(length) & 0xC0) != 0x80;
+  }
+
+  /** Adds the union of the pending postings from {@code first} on that lie before a doc. */
+  private void addUnion(Term term, long first, int end) throws IOException {
+    for (long i = first; i < pendingCount; i++) {
+      int posting = pending.get(i);
+      if (PostingList.docOf(posting) < end) {
+        union.setBit(posting);
+      }
+    }
+    int wordsInUse = Math.ceilDiv(end, Long.SIZE);
+    int size = 0;
+    for (int word = 0; word < wordsInUse; word++) {
+      size += Long.bitCount(members(word));
+    }
+    if (size == 0) {
+      return;
+    }
+    address.clear();
+    if (DensePostings.suits(size, segmentSize)) {
+      lists.writeBitmaps(size, this::members, word -> bits(word, 1), address);
+    } else {
+      lists.writeWithoutPrefixes(listed(size), address);
+    }
+    union.memory().asSlice(0, 2L * wordsInUse * Long.BYTES).fill((byte) 0);
+    dictionary.addListed(new BytesRef(term.key()), address.get());
+  }
+
+  private PostingList listed(int size) {
+    listed.clear();
+    for (int word = 0; listed.size() < size; word++) {
+      long headline = bits(word, 1);
+      for (long bits = members(word); bits != 0; bits &= bits - 1) {
+        int bit = Long.numberOfTrailingZeros(bits);
+        listed.add(PostingList.posting(word * Long.SIZE + bit, (int) (headline >>> bit) & 1));
+      }
+    }
+    return listed;
+  }
+
+  private long members(int word) {
+    return bits(word, 0) | bits(word, 1);
+  }
+
+  /** Which of 64 docs have a posting with this headline bit. */
+  private long bits(int word, int headlineBit) {
+    long alternate = 0x5555_5555_5555_5555L << headlineBit;
+    return Long.compress(union.get(2L * word), alternate)
+        | Long.compress(union.get(2L * word + 1), alternate) << Integer.SIZE;
+  }
+
+  private void append(PostingList postings) {
+    if (pendingCount + postings.size() > pendingCapacity) {
+      pendingCapacity *= 2;
+      Ints grown = Ints.allocate(pendingCapacity, scratch);
+      grown.memory().copyFrom(pending.memory());
+      pending = grown;
+    }
+    for (int i = 0; i < postings.size(); i++) {
+      pending.set(pendingCount + i, postings.get(i));
+    }
+    pendingCount += postings.size();
+  }
+}

@@ -1,0 +1,45 @@
+package tessera.index.write;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.lang.foreign.Arena;
+import java.util.List;
+import tessera.index.schema.Schema;
+import tessera.index.segment.LiveSegment;
+import tessera.index.segment.Reading;
+
+/** Merges the live listings of several segments into one, with nothing per listing on the heap. */
+public final class SegmentMerger {
+  private SegmentMerger() {}
+
+  /** Where each input's listings went. Valid while the scratch arena lives. */
+  public interface Moves {
+    /** The number of listings in the output. If 0, nothing was written. */
+    int size();
+
+    /** The doc in the output of an input's listing, or -1 if it was already deleted. */
+    int moved(int input, int doc);
+  }
+
+  /**
+   * Streams the output, which is to be discarded if this throws. The bytes are those that {@link
+   * SegmentBuilder} would give for the same listings.
+   *
+   * @param scratch gives zeroed memory, as the JDK's arenas do
+   */
+  public static Moves merge(
+      List<LiveSegment> inputs, Schema schema, OutputStream out, Arena scratch) throws IOException {
+    return Reading.of(inputs, readers -> write(readers, schema, out, scratch));
+  }
+
+  private static Moves write(
+      List<LiveSegment> inputs, Schema schema, OutputStream out, Arena scratch) throws IOException {
+    long liveCount = inputs.stream().mapToLong(LiveSegment::liveCount).sum();
+    if (liveCount == 0) {
+      return new MergeOrder(inputs, 0, scratch);
+    }
+    MergeOrder order = new MergeOrder(inputs, SegmentWriter.checkSize(liveCount), scratch);
+    SegmentWriter.write(new MergeSource(inputs, order, scratch), schema, out, scratch);
+    return order;
+  }
+}

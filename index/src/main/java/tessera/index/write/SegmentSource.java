@@ -1,0 +1,30 @@
+package tessera.index.write;
+
+import java.util.OptionalLong;
+import org.apache.lucene.util.BytesRef;
+import org.jspecify.annotations.Nullable;
+import tessera.index.postings.PostingList;
+import tessera.index.schema.Field;
+
+/**
+ * The listings of a segment that is about to be written: a flush's documents, or a merge's inputs.
+ * Docs are those of the output. Each ref is valid until the next call of the same method.
+ */
+public interface SegmentSource {
+  int size();
+
+  BytesRef id(int doc);
+
+  BytesRef stored(int doc);
+
+  OptionalLong number(Field field, int doc);
+
+  /** See {@link tessera.index.listing.Listing#isLarge}. */
+  boolean isLarge(int doc);
+
+  /**
+   * Returns the next {@link tessera.index.terms.Term} key in order, or null, and fills the list
+   * with its postings.
+   */
+  @Nullable BytesRef nextTerm(PostingList postings);
+}

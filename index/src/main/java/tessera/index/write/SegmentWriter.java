@@ -1,0 +1,154 @@
+package tessera.index.write;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.lang.foreign.Arena;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.apache.lucene.util.BytesRef;
+import tessera.index.io.BytesColumn;
+import tessera.index.io.HashIndex;
+import tessera.index.io.Longs;
+import tessera.index.io.Packed;
+import tessera.index.io.SegmentOutput;
+import tessera.index.io.Spool;
+import tessera.index.postings.PostingList;
+import tessera.index.schema.Field;
+import tessera.index.schema.FieldType;
+import tessera.index.schema.Schema;
+import tessera.index.segment.Segment;
+import tessera.index.segment.StoredListings;
+import tessera.index.terms.Term;
+import tessera.index.text.Analysis;
+
+/**
+ * Writes a segment in one pass, for a flush and a merge alike. The bytes depend on nothing but the
+ * listings. {@link SegmentOutput} frames these sections, and {@link tessera.index.segment.Segment}
+ * opens them in turn:
+ *
+ * <pre>
+ * identity   contents only: {@link Analysis#VERSION}, schema fingerprint, listing count
+ * stored     contents: codec, 1 for packed values; then the {@link StoredListings}
+ * ids        a {@link BytesColumn}, and a {@link HashIndex} from an id to its doc
+ * large      {@link Packed} 1 for each listing near the size limit; of no width if none is
+ * numbers    for each numeric field, its {@linkplain NumericValues#write column}
+ * prefixes   contents: offset; then the {@linkplain SortedPrefixWriter prefixes} of all docs
+ * words      the {@linkplain PostingsWriter lists} of words
+ * keywords   for each keyword field, its lists and its {@linkplain KeywordColumnWriter column}
+ * terms      the {@linkplain TermDictionaryWriter dictionary}
+ * </pre>
+ */
+public final class SegmentWriter {
+  /** A posting is a doc and one more bit, in a non-negative int. */
+  static final int MAX_SIZE = 1 << 30;
+
+  private final SegmentSource source;
+  private final Schema schema;
+  private final SegmentOutput out;
+  private final Arena scratch;
+  private final int size;
+  private final PostingList postings;
+
+  private SegmentWriter(SegmentSource source, Schema schema, SegmentOutput out, Arena scratch) {
+    this.source = source;
+    this.schema = schema;
+    this.out = out;
+    this.scratch = scratch;
+    this.size = source.size();
+    this.postings = new PostingList(size, scratch);
+  }
+
+  public static void write(SegmentSource source, Schema schema, OutputStream out, Arena scratch)
+      throws IOException {
+    checkSize(source.size());
+    new SegmentWriter(source, schema, new SegmentOutput(out, scratch), scratch).write();
+  }
+
+  static int checkSize(long size) {
+    if (size < 1 || size > MAX_SIZE) {
+      throw new IllegalArgumentException("a segment cannot hold " + size + " listings");
+    }
+    return (int) size;
+  }
+
+  private void write() throws IOException {
+    out.describe(Analysis.VERSION);
+    out.describe(schema.fingerprint());
+    out.describe(size);
+    Longs starts = Longs.allocate(size + 1L, scratch);
+    out.describe(Segment.PACKED_VALUES);
+    StoredListings.write(out, size, source::stored, starts);
+    writeIds(starts);
+    writeLarge();
+    SortedPrefixWriter prefixes = new SortedPrefixWriter(schema, writeNumbers(), size);
+    writePrefixesOfAll(prefixes);
+    writeTerms(new TermDictionaryWriter(new PostingsWriter(out, prefixes, size), scratch));
+    out.finish();
+  }
+
+  private void writeIds(Longs starts) throws IOException {
+    Spool hashes = new Spool(scratch);
+    IntFunction<BytesRef> hashedIds =
+        doc -> {
+          BytesRef id = source.id(doc);
+          hashes.addLong(HashIndex.hash(id.bytes, id.offset, id.length));
+          return id;
+        };
+    BytesColumn.write(out, size, hashedIds, starts);
+    HashIndex.Writer index = new HashIndex.Writer(hashes, scratch);
+    index.forEachCollision(this::checkDistinct);
+    index.write(out, 0);
+  }
+
+  private void checkDistinct(int doc, int otherDoc) {
+    BytesRef id = BytesRef.deepCopyOf(source.id(doc));
+    if (id.bytesEquals(source.id(otherDoc))) {
+      throw new IllegalArgumentException("two listings have the id " + id.utf8ToString());
+    }
+  }
+
+  private void writeLarge() throws IOException {
+    boolean any = IntStream.range(0, size).anyMatch(source::isLarge);
+    Packed.write(out, size, any ? 1 : 0, doc -> source.isLarge(doc) ? 1 : 0);
+  }
+
+  /** Returns the values by field ordinal. */
+  private NumericValues[] writeNumbers() throws IOException {
+    NumericValues[] numbers = NumericValues.readAll(source, schema, scratch);
+    for (Field field : schema.fields()) {
+      if (field.type().isNumeric()) {
+        numbers[field.ordinal()].write(out, field.equals(schema.rank()));
+      }
+    }
+    return numbers;
+  }
+
+  private void writePrefixesOfAll(SortedPrefixWriter prefixes) throws IOException {
+    for (int doc = 0; doc < size; doc++) {
+      postings.add(PostingList.posting(doc, 0));
+    }
+    out.describe(out.offset());
+    prefixes.write(out, postings, false);
+  }
+
+  private void writeTerms(TermDictionaryWriter dictionary) throws IOException {
+    KeywordColumnWriter column = new KeywordColumnWriter(size, scratch);
+    BytesRef key = source.nextTerm(postings);
+    for (Field field : schema.fields()) {
+      boolean keyword = field.type() == FieldType.KEYWORD;
+      for (; key != null && Term.kindOf(key) == field.ordinal(); key = source.nextTerm(postings)) {
+        dictionary.add(key, postings);
+        if (keyword) {
+          column.add(key, postings);
+        }
+      }
+      if (keyword) {
+        column.finish(out, dictionary.termCount());
+      }
+    }
+    if (key != null) {
+      throw new IllegalArgumentException("a listing was analysed for another schema");
+    }
+    dictionary.finish(out);
+  }
+}

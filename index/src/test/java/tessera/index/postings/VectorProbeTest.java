@@ -1,0 +1,61 @@
+package tessera.index.postings;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.util.Arrays;
+import java.util.stream.IntStream;
+import jdk.incubator.vector.ShortVector;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
+
+/** The build runs the tests with this tag again with narrower vectors. */
+@Tag("vectors")
+class VectorProbeTest {
+  private static final int FIRST = 0x7FF0; // The members cross the sign bit of a short.
+  private static final int MEMBERS = 200;
+  private static final long ODD_OFFSET = 3;
+
+  private final MemorySegment memory = Arena.ofAuto().allocate(1024);
+
+  VectorProbeTest() {
+    for (int i = 0; i < MEMBERS; i++) {
+      memory.set(ValueLayout.JAVA_CHAR_UNALIGNED, ODD_OFFSET + 2L * i, (char) (FIRST + i));
+    }
+  }
+
+  @Test
+  @EnabledIfSystemProperty(named = "tessera.maxVectorBits", matches = ".+")
+  void theVectorsAreAsNarrowAsTheBuildAsked() {
+    assertThat(ShortVector.SPECIES_PREFERRED.vectorBitSize())
+        .isLessThanOrEqualTo(Integer.getInteger("tessera.maxVectorBits"));
+  }
+
+  @Test
+  void aProbeSeesEachOfItsLanesAndNoMore() {
+    for (int lane = 0; lane < MEMBERS; lane++) {
+      short value = (short) (FIRST + lane);
+      boolean within = lane < VectorProbe.SHORTS;
+      assertThat(VectorProbe.hasShort(memory, ODD_OFFSET, value)).isEqualTo(within);
+      assertThat(VectorProbe.findShort(memory, ODD_OFFSET, value))
+          .isEqualTo(within ? 1L << lane : 0);
+    }
+  }
+
+  @Test
+  void wideningFillsAnyRangeOfAnArrayAndLeavesWhatIsBefore() {
+    int base = 5 << Short.SIZE;
+    for (int from = 0; from <= 40; from++) {
+      for (int to = from; to <= 70; to++) {
+        int[] into = new int[70];
+        VectorProbe.widen(memory, ODD_OFFSET, base, into, from, to);
+        assertThat(Arrays.copyOf(into, from)).containsExactly(new int[from]);
+        assertThat(Arrays.copyOfRange(into, from, to))
+            .containsExactly(IntStream.range(base + FIRST + from, base + FIRST + to).toArray());
+      }
+    }
+  }
+}
