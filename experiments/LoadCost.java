@@ -75,13 +75,13 @@ final class LoadCost {
         end("analyse");
         new IdFinder(segments, puts.stream().map(Operation::id).toList());
         end("look up");
-        byte[] bytes = SegmentBuilder.build(documents, SCHEMA);
+        byte[] bytes = SegmentBuilder.build(documents, SCHEMA, Segment.FORMAT);
         MemorySegment file = arena.allocate(bytes.length).copyFrom(MemorySegment.ofArray(bytes));
         Segment segment = Segment.open("flush", file, SCHEMA).load(arena);
         segments.add(new LiveSegment(segment, Deletes.allocate(segment.size(), arena), 0));
         end("build");
       }
-      SegmentMerger.merge(segments, SCHEMA, OutputStream.nullOutputStream(), arena);
+      SegmentMerger.merge(segments, SCHEMA, Segment.FORMAT, OutputStream.nullOutputStream(), arena);
       end("merge");
     }
     return nanos;

@@ -12,7 +12,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import tessera.index.io.CorruptDataException;
-import tessera.index.listing.Numeral;
+import tessera.index.listing.Overlay;
 import tessera.index.text.Synonyms;
 import tessera.index.updates.PatchSet;
 import tessera.store.Config;
@@ -60,8 +60,7 @@ final class Checkpoints implements Target, CheckpointCodec.Locator {
       var segment =
           StoredSegment.open(Part.filling(SEGMENT, segmentFile), segmentFile, null, Shop.SCHEMA);
       var patches = new PatchSet.Builder();
-      var stock = new Numeral(Shop.SCHEMA.field("stock").orElseThrow(), 9, 0);
-      segment.live().addPatch(3, stock, patches);
+      patches.add(3, Overlay.setting(Shop.SCHEMA.field("stock").orElseThrow(), "9", Shop.SCHEMA));
       var id = new LogId(new Epoch(1), new Position(9));
       var manifest =
           new Manifest(

@@ -36,7 +36,8 @@ final class Segments implements Target {
       }
       IndexView view = Shop.view(arena, segment);
       long answered = searches.stream().filter(search -> isAnswered(view, search)).count();
-      SegmentMerger.merge(view.segments(), Shop.SCHEMA, OutputStream.nullOutputStream(), arena);
+      SegmentMerger.merge(
+          view.segments(), Shop.SCHEMA, Segment.FORMAT, OutputStream.nullOutputStream(), arena);
       return answered == searches.size();
     } catch (RuntimeException | AssertionError malformed) {
       return false;

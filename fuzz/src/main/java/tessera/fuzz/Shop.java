@@ -73,7 +73,9 @@ final class Shop {
 
   static byte[] segment(Collection<Listing> listings) {
     return SegmentBuilder.build(
-        listings.stream().map(listing -> Document.of(listing, SCHEMA)).toList(), SCHEMA);
+        listings.stream().map(listing -> Document.of(listing, SCHEMA)).toList(),
+        SCHEMA,
+        Segment.FORMAT);
   }
 
   static Segment open(byte[] segment, Arena arena) {

@@ -119,7 +119,8 @@ final class FakeService implements Service {
     List<Document> documents = listings.values().stream().map(l -> Document.of(l, SCHEMA)).toList();
     Arena arena = Arena.ofAuto();
     newestBytes =
-        arena.allocateFrom(ValueLayout.JAVA_BYTE, SegmentBuilder.build(documents, SCHEMA));
+        arena.allocateFrom(
+            ValueLayout.JAVA_BYTE, SegmentBuilder.build(documents, SCHEMA, Segment.FORMAT));
     Segment segment = Segment.open("segment " + views.size(), newestBytes, SCHEMA);
     return new LiveSegment(segment, Deletes.allocate(segment.size(), arena), 0);
   }

@@ -23,7 +23,7 @@ public record Formats(int wire, int log, int segment, int analysis) {
   public record Range(Formats oldest, Formats newest) {
     public static final Range THIS_RELEASE =
         new Range(
-            new Formats(WIRE, FIRST_LOG, Segment.FORMAT, Analysis.VERSION),
+            new Formats(WIRE, FIRST_LOG, Segment.OLDEST_FORMAT, Analysis.VERSION),
             new Formats(WIRE, LOG, Segment.FORMAT, Analysis.VERSION));
 
     /** Why a node of this release cannot work with these formats, if it cannot. */
@@ -51,6 +51,11 @@ public record Formats(int wire, int log, int segment, int analysis) {
                   least == most ? "only " + least : least + " to " + most,
                   wanted > most ? "a newer" : "an older"));
     }
+  }
+
+  /** Whether patches may be logged as overlays. Until then every change indexes its listing. */
+  public boolean hasOverlays() {
+    return log > FIRST_LOG;
   }
 
   public Formats min(Formats other) {

@@ -8,17 +8,23 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.BytesRefBuilder;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tessera.index.Refusal;
 import tessera.index.listing.Operations;
+import tessera.index.listing.Projection;
+import tessera.index.schema.Field;
+import tessera.index.search.Searcher;
 import tessera.index.segment.LiveSegment;
+import tessera.index.terms.Term;
 import tessera.store.read.Snapshot;
 import tessera.store.write.WriteOutcome;
 
-/** Changes of price and stock that are made without indexing the listing again. */
+/** Changes that are made without indexing the listing again. */
 class InPlaceTest {
   private Rig rig;
 
@@ -37,9 +43,41 @@ class InPlaceTest {
     long before = rig.save(puts(0, 500, 1)).seq();
     rig.save(patches(500, 7));
 
-    assertThat(rig.store.read(rig.store.last().position()).bytes()).hasSizeLessThan(4 * 500);
+    assertThat(rig.store.read(rig.store.last().position()).bytes()).hasSizeLessThan(12 * 500);
     assertThat(rig.stock().values()).hasSize(500).containsOnly(7L);
     assertThat(rig.stockAt(before).values()).containsOnly(1L);
+  }
+
+  @Test
+  void whateverLeavesTermsAndRankAloneStaysInPlace() {
+    String kettle = "'id':'k','title':'Kettle','tags':['a']";
+    save("{'put':{" + kettle + ",'price':10,'old':1}}");
+    save("{'patch':{'id':'k','price':9e3,'stock':4,'updated_at':'noon'}}");
+    save("{'patch':{'id':'k','title':'Kettle','popularity':null,'price':null}}");
+    assertThat(listing()).isEqualTo("{%s,'stock':4,'old':1,'updated_at':'noon'}", kettle);
+    save("{'put':{" + kettle + ",'created':'2027-01-01T00:00:00Z','new':2}}");
+    assertThat(listing()).isEqualTo("{%s,'created':'2027-01-01T00:00:00Z','new':2}", kettle);
+    assertThat(segments())
+        .singleElement()
+        .matches(live -> live.patches().depth(0, live.patched()) == 3);
+  }
+
+  @Test
+  void aMemberThatIsBeingIndexedIsNeverLaidOverAnEdition() {
+    String colour = "{\"colour\":{\"type\":\"keyword\"}}";
+    save("{'put':{'id':'k','colour':'red'}}");
+    rig.commits = false;
+    rig.writer.reconfigure(new ConfigChange.AddFields(colour), _ -> {});
+    rig.write("{\"patch\":{\"id\":\"k\",\"colour\":\"blue\"}}", null);
+    rig.commits = true;
+    rig.store.commit(rig.store.last().position());
+    rig.rest();
+
+    try (Snapshot newest = rig.store.snapshots().newest()) {
+      Field field = newest.index().schema().field("colour").orElseThrow();
+      Term blue = Term.keyword(field, new BytesRef("blue"));
+      assertThat(segments()).singleElement().matches(live -> live.segment().postings(blue) != null);
+    }
   }
 
   @Test
@@ -74,7 +112,9 @@ class InPlaceTest {
     assertThat(rig.writer.offers()).isNotEmpty();
     rig.save(patches(400, 7));
 
-    assertThat(segments()).singleElement().matches(merged -> merged.patched() == 400);
+    assertThat(segments())
+        .singleElement()
+        .matches(merged -> merged.patches().depth(399, merged.patched()) == 1);
     rig.rest();
     rig.restart();
     assertThat(rig.stock().values()).hasSize(400).containsOnly(7L);
@@ -98,7 +138,8 @@ class InPlaceTest {
     rig.save(puts(0, 500, 0));
     for (int round = 1; round <= 40; round++) {
       rig.save(patches(500, round));
-      assertThat(segments()).allMatch(live -> live.patched() <= 4 * 500 && live.deleted() == 0);
+      assertThat(segments())
+          .allMatch(live -> live.journalBytes() <= 256 * 500 && live.deleted() == 0);
     }
     assertThat(rig.stock().values()).containsOnly(40L);
   }
@@ -110,13 +151,26 @@ class InPlaceTest {
       rig.save(patch("k0", round));
     }
     assertThat(segments().getFirst().liveCount()).isEqualTo(499);
-    assertThat(segments()).allMatch(live -> live.patched() <= 64);
+    assertThat(segments()).allMatch(live -> live.patches().depth(0, live.patched()) <= 64);
     assertThat(rig.stock()).containsEntry("k0", 200L);
   }
 
   private List<LiveSegment> segments() {
     try (Snapshot newest = rig.store.snapshots().newest()) {
       return newest.index().segments();
+    }
+  }
+
+  private void save(String line) {
+    rig.save(line.replace('\'', '"'));
+  }
+
+  private String listing() {
+    try (Snapshot newest = rig.store.snapshots().newest()) {
+      var json = new BytesRefBuilder();
+      var _ =
+          new Searcher().get(newest.index(), new byte[] {'k'}, Projection.all(Rig.SCHEMA), json);
+      return json.get().utf8ToString().replace('"', '\'');
     }
   }
 

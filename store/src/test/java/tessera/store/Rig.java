@@ -57,9 +57,10 @@ final class Rig implements AutoCloseable {
     store.join(CLUSTER);
   }
 
+  /** The title changes with the stock, so that a further put of an id indexes it again. */
   static String put(String id, int stock) {
-    return "{\"put\":{\"id\":\"%s\",\"title\":\"kettle %s\",\"stock\":%d}}\n"
-        .formatted(id, id, stock);
+    return "{\"put\":{\"id\":\"%s\",\"title\":\"kettle %s v%d\",\"stock\":%d}}\n"
+        .formatted(id, id, stock, stock);
   }
 
   /** Puts of the ids from {@code k<first>} on. */

@@ -28,7 +28,9 @@ final class Shelf {
   private final IndexView view;
 
   Shelf(List<Product> products) {
-    byte[] bytes = SegmentBuilder.build(products.stream().map(Shelf::document).toList(), SCHEMA);
+    byte[] bytes =
+        SegmentBuilder.build(
+            products.stream().map(Shelf::document).toList(), SCHEMA, Segment.FORMAT);
     Arena arena = Arena.ofAuto();
     MemorySegment memory = arena.allocate(bytes.length).copyFrom(MemorySegment.ofArray(bytes));
     Segment segment = Segment.open("products", memory, SCHEMA).load(arena);

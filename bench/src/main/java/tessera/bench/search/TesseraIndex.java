@@ -8,6 +8,7 @@ import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import java.math.BigDecimal;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -17,9 +18,9 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.apache.lucene.util.BytesRefBuilder;
 import tessera.bench.workload.Workload;
-import tessera.index.listing.Numeral;
 import tessera.index.listing.Operation;
 import tessera.index.listing.Operations;
+import tessera.index.listing.Overlay;
 import tessera.index.schema.Field;
 import tessera.index.schema.Schema;
 import tessera.index.search.Searcher;
@@ -83,7 +84,7 @@ final class TesseraIndex implements Contestant {
               .map(i -> from + i * FLUSH_LISTINGS)
               .mapToObj(n -> flush(workload, n, Math.min(to, n + FLUSH_LISTINGS), scratch))
               .toList();
-      SegmentMerger.merge(flushes, SCHEMA, out, scratch);
+      SegmentMerger.merge(flushes, SCHEMA, Segment.FORMAT, out, scratch);
     }
     Files.move(unfinished, file);
   }
@@ -95,7 +96,7 @@ final class TesseraIndex implements Contestant {
       Operation.Put put = (Operation.Put) Operations.parse(line, SCHEMA).getFirst();
       documents.add(Document.of(put.listing(), SCHEMA));
     }
-    byte[] bytes = SegmentBuilder.build(documents, SCHEMA);
+    byte[] bytes = SegmentBuilder.build(documents, SCHEMA, Segment.FORMAT);
     MemorySegment memory = arena.allocate(bytes.length).copyFrom(MemorySegment.ofArray(bytes));
     Segment segment = Segment.open("flush", memory, SCHEMA);
     return new LiveSegment(segment, Deletes.allocate(segment.size(), arena), 0);
@@ -128,10 +129,10 @@ final class TesseraIndex implements Contestant {
         deletes.add(position);
       }
       if (fate.cents() != cents) {
-        changes.add(position, cents, new Numeral(PRICE, fate.cents(), PRICE.places()));
+        changes.add(position, price(fate.cents()));
       }
       if (fate.stock() != stock) {
-        changes.add(position, stock, new Numeral(STOCK, fate.stock(), 0));
+        changes.add(position, stock(fate.stock()));
       }
     }
     Patches patches = Patches.allocate(segment.size(), arena);
@@ -147,12 +148,20 @@ final class TesseraIndex implements Contestant {
     int size = snapshot.segment().size();
     for (int position = 0; position < size; position += Math.max(100, size / CHANGES_AHEAD)) {
       long cents = snapshot.segment().numbers(PRICE).get(position);
-      snapshot.addPatch(position, new Numeral(PRICE, cents + 1, PRICE.places()), changes);
-      snapshot.addPatch(position, new Numeral(STOCK, position % 7, 0), changes);
+      changes.add(position, price(cents + 1).then(stock(position % 7)));
       if (snapshot.isLive(position)) {
         snapshot.deletes().add(position);
       }
     }
     snapshot.patches().apply(changes.build());
+  }
+
+  private static Overlay price(long cents) {
+    return Overlay.setting(
+        PRICE, BigDecimal.valueOf(cents, PRICE.places()).toPlainString(), SCHEMA);
+  }
+
+  private static Overlay stock(long count) {
+    return Overlay.setting(STOCK, Long.toString(count), SCHEMA);
   }
 }

@@ -66,7 +66,7 @@ public final class SegmentTiming {
     List<Document> documents = listings.stream().map(each -> Document.of(each, SCHEMA)).toList();
     long analysed = cpuNanos();
     if (size <= MAX_FLUSH_LISTINGS) {
-      SegmentBuilder.build(documents, SCHEMA);
+      SegmentBuilder.build(documents, SCHEMA, Segment.FORMAT);
     }
     long flushed = cpuNanos();
     try (Arena arena = Arena.ofConfined()) {
@@ -76,7 +76,7 @@ public final class SegmentTiming {
       }
       ByteCounter out = new ByteCounter();
       long mergeStart = cpuNanos();
-      SegmentMerger.merge(inputs, SCHEMA, out, arena);
+      SegmentMerger.merge(inputs, SCHEMA, Segment.FORMAT, out, arena);
       return new Round(out.count, analysed - start, flushed - analysed, cpuNanos() - mergeStart);
     }
   }
@@ -87,7 +87,8 @@ public final class SegmentTiming {
   }
 
   private static LiveSegment input(List<Document> documents, Arena arena) {
-    MemorySegment built = MemorySegment.ofArray(SegmentBuilder.build(documents, SCHEMA));
+    MemorySegment built =
+        MemorySegment.ofArray(SegmentBuilder.build(documents, SCHEMA, Segment.FORMAT));
     Segment segment =
         Segment.open("input", arena.allocate(built.byteSize()).copyFrom(built), SCHEMA);
     return new LiveSegment(segment, Deletes.allocate(segment.size(), arena), 0);

@@ -1,40 +1,48 @@
 package tessera.index.columns;
 
-import java.util.function.IntPredicate;
+import static tessera.index.updates.PatchedColumn.ABSENT;
+import static tessera.index.updates.PatchedColumn.UNPATCHED;
+import static tessera.index.updates.PatchedColumn.WIDE;
+
+import java.util.Objects;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
-import tessera.index.io.Loads;
 import tessera.index.io.Packed;
 import tessera.index.io.Varints;
-import tessera.index.schema.Field;
-import tessera.index.updates.Drift;
 import tessera.index.updates.PatchedColumn;
-import tessera.index.updates.Slot;
+import tessera.index.updates.Patches;
 
 /**
- * One numeric field's {@linkplain Field#sortable sortable} values, as {@link
- * tessera.index.write.NumericValues#write} lays them out, and perhaps the patches that one snapshot
- * sees on top of them. A patch never gives a doc a value or takes one away.
+ * One numeric field's {@linkplain tessera.index.schema.Field#sortable sortable} values, as {@code
+ * NumericValues} writes them, and perhaps the patches that one snapshot sees on top of them.
+ *
+ * <p>A batch is read from the newest patches in a loop without a call or a branch. The few docs for
+ * which that is not enough are then read again, one by one.
  */
 public final class NumericColumn {
   /** Marks a doc of a batch as out of range. */
   private static final int OUTSIDE = Integer.MIN_VALUE;
 
-  private final int presentCount;
+  private final int writtenCount;
+  private final boolean writtenComplete;
   private final long origin;
-  private final long min;
-  private final long max;
   private final long step;
   private final Packed codes;
   private final Packed absent;
   private final Packed positive;
   private final @Nullable ValueOrder order;
+
+  private final long min;
+  private final long max;
   private final boolean complete;
-  private final @Nullable PatchedColumn patches;
+
+  private final @Nullable Patches patches;
+  private final @Nullable PatchedColumn patched;
+  private final int ordinal;
   private final int stamp;
-  private final Drift drift;
 
   public NumericColumn(Varints.Reader contents, int segmentSize) {
-    presentCount = contents.nextInt();
+    writtenCount = contents.nextInt();
     min = contents.nextLong();
     max = contents.nextLong();
     step = contents.nextLong();
@@ -43,33 +51,43 @@ public final class NumericColumn {
     positive = Packed.open(contents);
     Packed ordered = Packed.open(contents);
     order =
-        ordered.hasWidth() ? new ValueOrder(ordered, codes, presentCount, min, max, step) : null;
-    complete = presentCount == segmentSize;
+        ordered.hasWidth() ? new ValueOrder(ordered, codes, writtenCount, min, max, step) : null;
+    writtenComplete = writtenCount == segmentSize;
+    complete = writtenComplete;
     origin = min;
     patches = null;
+    patched = null;
+    ordinal = 0;
     stamp = 0;
-    drift = Drift.NONE;
   }
 
-  public NumericColumn(NumericColumn written, PatchedColumn patches, int stamp) {
+  /** A column as written, with the patches up to a stamp. Its field must have had some. */
+  public NumericColumn(NumericColumn written, Patches patches, int ordinal, int stamp) {
     this.patches = patches;
+    this.ordinal = ordinal;
     this.stamp = stamp;
-    drift = patches.drift();
-    min = Math.min(written.min, drift.min());
-    max = Math.max(written.max, drift.max());
-    presentCount = written.presentCount;
+    patched = Objects.requireNonNull(patches.column(ordinal));
+    min = Math.min(written.min, patched.min());
+    max = Math.max(written.max, patched.max());
+    complete = written.complete && !patched.hasRemovals();
+    writtenCount = written.writtenCount;
+    writtenComplete = written.writtenComplete;
     origin = written.origin;
     step = written.step;
     codes = written.codes;
     absent = written.absent;
     positive = written.positive;
-    order = written.order;
-    complete = written.complete;
+    order = null;
   }
 
-  /** How many docs have a value. */
-  public int presentCount() {
-    return presentCount;
+  /** True only if no doc has a value. */
+  public boolean isEmpty() {
+    return min > max;
+  }
+
+  /** True only if every doc has a value. */
+  public boolean isComplete() {
+    return complete;
   }
 
   /** No value is less than this; {@code Long.MAX_VALUE} if there is none. */
@@ -82,79 +100,67 @@ public final class NumericColumn {
     return max;
   }
 
-  public boolean has(int doc) {
-    return complete || (presentCount > 0 && absent.get(doc) == 0);
-  }
-
-  /** The value, which is meaningless unless the doc {@link #has} one. */
-  public long get(int doc) {
-    return written(doc) + (patches == null ? 0 : Slot.move(patches.slot(doc, stamp)));
-  }
-
   /** Whether any value may differ from the one that was written. */
   public boolean isPatched() {
     return patches != null;
   }
 
-  /** Whether a value may have moved by more than a fraction of itself. */
-  public boolean hasJumps() {
-    return drift.jump() > 0;
-  }
-
-  /**
-   * The value before any patch, which is the one that {@link tessera.index.postings.SortedPrefix}
-   * goes by.
-   */
-  public long written(int doc) {
-    return origin + codes.get(doc) * step;
-  }
-
-  /** No value that was written as this or more is now less than the result. */
-  public long lowestFrom(long written) {
-    return Math.max(min, drift.lowestFrom(written));
-  }
-
-  /** No value that was written as this or less is now more than the result. */
-  public long highestUpTo(long written) {
-    return Math.min(max, drift.highestUpTo(written));
-  }
-
-  /** No value that is now this or more was written as less than the result. */
-  public long writtenFrom(long value) {
-    long margin = patches == null ? 0 : drift.margin(value);
-    return Math.max(value, Long.MIN_VALUE + margin) - margin;
-  }
-
-  /** No value that is now this or less was written as more than the result. */
-  public long writtenUpTo(long value) {
-    long margin = patches == null ? 0 : drift.margin(value);
-    return Math.min(value, Long.MAX_VALUE - margin) + margin;
-  }
-
-  /** Null in a small segment, and for the rank field, whose order is that of the docs. */
+  /** Null in a small segment, for the rank field, and once the values have been patched. */
   public @Nullable ValueOrder order() {
     return order;
   }
 
-  /** Whether a bit for each doc says if it is in this range, as for {@code stock > 0}. */
+  public boolean has(int doc) {
+    return complete || value(doc).isPresent();
+  }
+
+  /** The value, which is meaningless unless the doc {@link #has} one. */
+  public long get(int doc) {
+    return patches == null ? origin + codes.get(doc) * step : value(doc).orElse(0);
+  }
+
+  public OptionalLong value(int doc) {
+    if (patches == null || patched == null) {
+      return written(doc);
+    }
+    int cell = patched.cell(doc);
+    if (cell == WIDE && !patches.mayHaveChanged(doc, stamp)) {
+      long wide = patched.wideValue(doc);
+      if (!patches.mayHaveChanged(doc, stamp)) {
+        return OptionalLong.of(wide);
+      }
+    }
+    if (patches.mayHaveChanged(doc, stamp)) {
+      return patches.overlay(doc, stamp).number(ordinal, written(doc));
+    }
+    return switch (cell) {
+      case UNPATCHED -> written(doc);
+      case ABSENT -> OptionalLong.empty();
+      default -> OptionalLong.of(cell >> 1);
+    };
+  }
+
+  /** Whether a bit for each written value says if it is in this range, as for {@code stock > 0}. */
   public boolean hasBitsFor(long low, long high) {
     return positive.hasWidth() && (low == 1 ? high >= max : high == 0 && low <= min && complete);
   }
 
   /** Sets {@code values[i]} to the value of {@code batch[i]}, or to {@code ifAbsent}. */
   public void gather(int[] batch, int count, long[] values, long ifAbsent) {
-    codes.fetch(batch, count);
-    int late = 0;
+    requireWritten(batch, count);
+    int kinds = 0;
     for (int i = 0; i < count; i++) {
-      long slot = newestSlot(batch[i]);
-      late |= stamp - Slot.stamp(slot);
-      values[i] = writtenRequired(batch[i]) + Slot.move(slot);
+      int cell = cell(batch[i]);
+      kinds |= kindOf(cell);
+      long value = newest(batch[i], cell);
+      values[i] = absentBit(batch[i], cell) == 0 ? value : ifAbsent;
     }
-    for (int i = 0; i < count && late < 0; i++) {
-      values[i] = get(batch[i]);
-    }
-    for (int i = 0; i < count && !complete; i++) {
-      values[i] = has(batch[i]) ? values[i] : ifAbsent;
+    if (isInDoubt(kinds)) {
+      for (int i = 0; i < count; i++) {
+        if (needsSecondLook(batch[i])) {
+          values[i] = value(batch[i]).orElse(ifAbsent);
+        }
+      }
     }
   }
 
@@ -176,19 +182,15 @@ public final class NumericColumn {
     if (complete && low <= min && max <= high) {
       return count * (1 - invert);
     }
-    if (hasBitsFor(low, high)) {
-      return filterBySign(batch, count, low == 1 ? 1 - invert : invert);
-    }
-    int left = invert == 0 && patches != null ? keepWithinReach(batch, count, low, high) : count;
-    codes.fetch(batch, left);
-    if (!complete) {
-      absent.require(batch, left);
-    }
-    if (!markOutsideByNewest(batch, left, low, high)) {
-      markOutside(batch, left, low, high);
+    int kinds =
+        hasBitsFor(low, high)
+            ? markBySign(batch, count, low == 1 ? 1 : 0)
+            : markByValue(batch, count, low, high);
+    if (isInDoubt(kinds)) {
+      markAgain(batch, count, low, high);
     }
     int kept = 0;
-    for (int i = 0; i < left; i++) {
+    for (int i = 0; i < count; i++) {
       int marked = batch[i];
       batch[kept] = marked & ~OUTSIDE;
       kept += 1 ^ (marked >>> (Integer.SIZE - 1)) ^ invert;
@@ -196,86 +198,93 @@ public final class NumericColumn {
     return kept;
   }
 
-  /** Keeps the docs with a value above zero if {@code wanted} is 1, else the others. */
-  private int filterBySign(int[] batch, int count, int wanted) {
+  /**
+   * Marks the docs whose bit for "above zero" is not the wanted one. Returns their cells' kinds.
+   */
+  private int markBySign(int[] batch, int count, int wanted) {
     positive.require(batch, count);
-    if (patches != null) {
-      IntPredicate exactly = doc -> (has(doc) && get(doc) > 0) == (wanted == 1);
-      return patches.crossed().keepFlipping(positive, batch, count, wanted, stamp, exactly);
-    }
-    int kept = 0;
+    int kinds = 0;
     for (int i = 0; i < count; i++) {
       int doc = batch[i];
-      batch[kept] = doc;
-      kept += positive.bitRequired(doc) ^ wanted ^ 1;
+      int cell = cell(doc);
+      kinds |= kindOf(cell);
+      int isAbove =
+          (cell & (-(cell >> 1) >>> (Integer.SIZE - 1)))
+              | (positive.bitRequired(doc) & unpatchedBit(cell));
+      batch[i] = doc | (OUTSIDE & -(isAbove ^ wanted));
     }
-    return kept;
+    return kinds;
   }
 
-  /**
-   * Drops docs that were written too far from [low, high] to be in it now, without reading their
-   * patches. Which of those that have no value are kept is unspecified.
-   */
-  public int keepWithinReach(int[] batch, int count, long low, long high) {
-    long from = writtenFrom(low);
-    long span = writtenUpTo(high) - from;
-    if (from <= origin && writtenUpTo(high) >= max) {
-      return count;
-    }
-    codes.fetch(batch, count);
-    int kept = 0;
+  /** Marks the docs that have no value in [low, high]. Returns their cells' kinds. */
+  private int markByValue(int[] batch, int count, long low, long high) {
+    requireWritten(batch, count);
+    int kinds = 0;
     for (int i = 0; i < count; i++) {
       int doc = batch[i];
-      batch[kept] = doc;
-      kept += 1 - (int) isBelow(span, writtenRequired(doc) - from);
-    }
-    return kept;
-  }
-
-  /**
-   * Returns false if it met a patch that the snapshot must not see. Going back in the journal is
-   * left to a second pass, since even a call that is never made keeps checks inside this loop.
-   */
-  private boolean markOutsideByNewest(int[] batch, int count, long low, long high) {
-    // A value written well inside the range is there still, so it reads slot 0, in cache, in vain.
-    long innerLow = low <= min ? low : writtenUpTo(low);
-    long innerHigh = high >= max ? high : writtenFrom(high);
-    // They meet also when the end of the longs has cut a margin short.
-    int noInner = innerLow >= innerHigh ? 1 : 0;
-    int late = 0;
-    for (int i = 0; i < count; i++) {
-      int doc = batch[i];
-      long written = writtenRequired(doc);
-      int near = -((int) isBelow(innerHigh - innerLow, written - innerLow) | noInner);
-      long slot = newestSlot(doc & near) & near;
-      late |= stamp - Slot.stamp(slot);
-      int outside = (int) isBelow(high - low, written + Slot.move(slot) - low);
-      if (!complete) {
-        outside |= (int) absent.getRequired(doc);
-      }
+      int cell = cell(doc);
+      kinds |= kindOf(cell);
+      int outside = (int) isBelow(high - low, newest(doc, cell) - low) | absentBit(doc, cell);
       batch[i] = doc | (OUTSIDE & -outside);
     }
-    return late >= 0;
+    return kinds;
   }
 
-  private void markOutside(int[] batch, int count, long low, long high) {
+  private void markAgain(int[] batch, int count, long low, long high) {
     for (int i = 0; i < count; i++) {
       int doc = batch[i] & ~OUTSIDE;
-      long value = get(doc);
-      batch[i] = has(doc) && low <= value && value <= high ? doc : doc | OUTSIDE;
+      if (needsSecondLook(doc)) {
+        OptionalLong value = value(doc);
+        boolean inside = value.isPresent() && low <= value.getAsLong() && value.getAsLong() <= high;
+        batch[i] = inside ? doc : doc | OUTSIDE;
+      }
     }
   }
 
-  public void addCode(int doc, Loads loads) {
-    codes.addTo(loads, doc);
+  private boolean isInDoubt(int kinds) {
+    return patches != null && ((kinds & WIDE) != 0 || patches.mayHaveChanged(stamp));
   }
 
-  private long writtenRequired(int doc) {
-    return origin + codes.getRequired(doc) * step;
+  private boolean needsSecondLook(int doc) {
+    return patches != null && (cell(doc) == WIDE || patches.mayHaveChanged(doc, stamp));
   }
 
-  private long newestSlot(int doc) {
-    return patches == null ? 0 : patches.newest(doc);
+  private OptionalLong written(int doc) {
+    return writtenComplete || (writtenCount > 0 && absent.get(doc) == 0)
+        ? OptionalLong.of(origin + codes.get(doc) * step)
+        : OptionalLong.empty();
+  }
+
+  private void requireWritten(int[] batch, int count) {
+    codes.fetch(batch, count);
+    if (!writtenComplete) {
+      absent.require(batch, count);
+    }
+  }
+
+  private int cell(int doc) {
+    return patched == null ? UNPATCHED : patched.cell(doc);
+  }
+
+  /** The value in the cell if it holds one, and otherwise the written one. */
+  private long newest(int doc, int cell) {
+    long written = origin + codes.getRequired(doc) * step;
+    return written + (((cell >> 1) - written) & -(cell & 1L));
+  }
+
+  /** 1 if a doc with this cell has no value, else 0. */
+  private int absentBit(int doc, int cell) {
+    int asWritten = writtenComplete ? 0 : writtenCount == 0 ? 1 : absent.bitRequired(doc);
+    return (asWritten & unpatchedBit(cell)) | ((kindOf(cell) & ABSENT) >>> 1);
+  }
+
+  /** The cell itself, or 0 if it holds a value. */
+  private static int kindOf(int cell) {
+    return cell & ((cell & 1) - 1);
+  }
+
+  private static int unpatchedBit(int cell) {
+    return ((cell | -cell) >>> (Integer.SIZE - 1)) ^ 1;
   }
 
   /** 1 if {@code a < b} as unsigned, else 0: the borrow of a subtraction, and so not a branch. */

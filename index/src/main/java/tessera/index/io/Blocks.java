@@ -13,6 +13,7 @@ import java.util.zip.CRC32C;
  */
 record Blocks(
     String name,
+    int version,
     MemorySegment file,
     Paging paging,
     long indexOffset,
@@ -27,10 +28,13 @@ record Blocks(
     check(name, file.get(U32, 0) == SegmentOutput.MAGIC, "it does not start as a segment does");
     int version = file.get(U32, Integer.BYTES);
     check(
-        name, version == SegmentOutput.VERSION, "its format version, " + version + ", is unknown");
+        name,
+        SegmentOutput.OLDEST_VERSION <= version && version <= SegmentOutput.VERSION,
+        "its format version, " + version + ", is unknown");
     Blocks blocks =
         new Blocks(
             name,
+            version,
             file,
             new Paging(file),
             file.get(U64, at),

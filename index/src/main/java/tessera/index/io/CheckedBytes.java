@@ -59,6 +59,7 @@ public final class CheckedBytes {
   private BlockCache.@Nullable Visit visit;
 
   private MemorySegment memory;
+  private @Nullable Memory source;
 
   /** As {@link #loaded}, but plain, so that it can be read once for a whole loop. */
   private boolean readsCopy;
@@ -94,6 +95,7 @@ public final class CheckedBytes {
         blocks.copy(block, copy);
       }
       memory = copy;
+      source = from;
       readsCopy = true;
       loaded = true;
     }
@@ -108,6 +110,15 @@ public final class CheckedBytes {
 
   public boolean isLoaded() {
     return loaded;
+  }
+
+  /**
+   * Zeroed memory for something that is derived from the segment. It counts in the node's budget,
+   * and lasts as long as the segment does. Null if the segment is not loaded, or the budget is
+   * spent.
+   */
+  public @Nullable MemorySegment takeMemory(long sizeBytes) {
+    return loaded && source != null ? source.take(sizeBytes, sizeBytes) : null;
   }
 
   /** The memory that loading takes. */
@@ -160,6 +171,11 @@ public final class CheckedBytes {
 
   public String name() {
     return blocks.name();
+  }
+
+  /** The version of the segment's format. */
+  public int version() {
+    return blocks.version();
   }
 
   /** What the getters read. */

@@ -10,6 +10,11 @@ public record Ints(MemorySegment memory) {
     return new Ints(arena.allocate(ValueLayout.JAVA_INT, length));
   }
 
+  /** For an array that searches read at random. */
+  public static Ints allocateHuge(long length, Arena arena) {
+    return new Ints(HugePages.allocate(length * Integer.BYTES, arena));
+  }
+
   public int get(long index) {
     return memory.get(ValueLayout.JAVA_INT, index * Integer.BYTES);
   }

@@ -27,7 +27,8 @@ import org.apache.lucene.util.BytesRefBuilder;
  */
 public final class SegmentOutput {
   static final int MAGIC = 0x47455354; // "TSEG"
-  public static final int VERSION = 4;
+  public static final int OLDEST_VERSION = 4;
+  public static final int VERSION = 5;
   public static final int HEADER_BYTES = 2 * Integer.BYTES;
   public static final int PADDING_BYTES = 64;
   static final int TRAILER_BYTES = 3 * Long.BYTES + Integer.BYTES;
@@ -35,6 +36,7 @@ public final class SegmentOutput {
   public static final int BLOCK_BYTES = 1 << BLOCK_SHIFT;
 
   private final OutputStream out;
+  private final int version;
   private final Spool checksums;
   private final BytesRefBuilder contents = new BytesRefBuilder();
   private final CRC32C crc = new CRC32C();
@@ -48,11 +50,17 @@ public final class SegmentOutput {
   private long pendingBits;
   private int pendingBitCount;
 
-  public SegmentOutput(OutputStream out, Arena scratch) throws IOException {
+  public SegmentOutput(OutputStream out, int version, Arena scratch) throws IOException {
     this.out = out;
     this.checksums = new Spool(scratch);
     writeLowBytes(MAGIC, Integer.BYTES);
-    writeLowBytes(VERSION, Integer.BYTES);
+    this.version = version;
+    writeLowBytes(version, Integer.BYTES);
+  }
+
+  /** The version of the format that is being written. */
+  public int version() {
+    return version;
   }
 
   /** The offset of the next byte. */

@@ -33,7 +33,7 @@ public final class Listing {
     void number(Field field, long sortable);
   }
 
-  /** As JSON this is at most half the limit, and the numbers of a full schema about a quarter. */
+  /** As JSON this is at most half the limit. */
   private static final int LARGE_BYTES = Operations.MAX_LISTING_BYTES / 8;
 
   private final byte[] stored;
@@ -125,21 +125,10 @@ public final class Listing {
    * @throws tessera.index.Refusal if the result is too large
    */
   public Listing patched(Operation.Patch patch) {
-    List<Member> old = Members.decode(stored);
-    List<Member> merged = new ArrayList<>(old.size() + 1);
-    int next = 0;
-    for (Member change : Members.decode(patch.changes())) {
-      for (; next < old.size() && old.get(next).compareTo(change) <= 0; next++) {
-        if (old.get(next).compareTo(change) < 0) {
-          merged.add(old.get(next));
-        }
-      }
-      if (change.value().length > 0) {
-        merged.add(change);
-      }
-    }
-    merged.addAll(old.subList(next, old.size()));
-    Listing result = new Listing(Member.encode(merged), schema, id);
+    BytesRefBuilder merged = new BytesRefBuilder();
+    merged.grow(stored.length + patch.changes().length);
+    MemberJoin.apply(new BytesRef(stored), new BytesRef(patch.changes()), merged);
+    Listing result = new Listing(Arrays.copyOf(merged.bytes(), merged.length()), schema, id);
     if (result.isTooLarge()) {
       throw TOO_LARGE
           .because("the patched listing would pass " + Operations.MAX_LISTING_BYTES + " bytes")
@@ -148,22 +137,15 @@ public final class Listing {
     return result;
   }
 
-  /**
-   * Whether it is anywhere near the size limit. If not, no change of its {@linkplain Numeral
-   * numerals} can take it there, or change this answer.
-   */
+  /** Whether it is anywhere near the size limit. If not, no {@link Overlay} can take it there. */
   public boolean isLarge() {
-    int restBytes = stored.length;
-    Members members = new Members(stored, 0, stored.length);
-    for (int start = 0; restBytes > LARGE_BYTES && members.next(); ) {
-      int end = members.valueOffset + members.valueLength;
-      restBytes -=
-          Numeral.isNumeralTag(members.tag, schema) && !Member.isMisfit(stored, members.valueOffset)
-              ? end - start
-              : 0;
-      start = end;
-    }
-    return restBytes > LARGE_BYTES;
+    return stored.length > LARGE_BYTES;
+  }
+
+  /** As {@link #isLarge()}, given the packed form. */
+  public static boolean isLarge(BytesRef packed) {
+    return Packing.unpackedBound(packed.length) > LARGE_BYTES
+        && Packing.unpack(BytesRef.deepCopyOf(packed).bytes).length > LARGE_BYTES;
   }
 
   @Override
@@ -204,7 +186,7 @@ public final class Listing {
     return null;
   }
 
-  private static long sortable(Field field, BytesRef json) {
+  static long sortable(Field field, BytesRef json) {
     return field.sortable(
         field.type() == FieldType.TIME
             ? decode(json).getFirst()

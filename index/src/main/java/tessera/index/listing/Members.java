@@ -1,13 +1,16 @@
 package tessera.index.listing;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.BytesRefBuilder;
 
 /** A cursor over the stored form that {@link Member} describes. It copies nothing. */
 final class Members {
-  private final byte[] bytes;
+  final byte[] bytes;
   private final int end;
+  private int start;
   private int position;
 
   int tag;
@@ -20,6 +23,10 @@ final class Members {
     this.bytes = bytes;
     this.position = offset;
     this.end = offset + length;
+  }
+
+  Members(BytesRef members) {
+    this(members.bytes, members.offset, members.length);
   }
 
   static List<Member> decode(byte[] stored) {
@@ -35,6 +42,7 @@ final class Members {
     if (position >= end) {
       return false;
     }
+    start = position;
     tag = bytes[position++] & 0xFF;
     nameLength = tag == Member.NAMED ? readLength() : 0;
     nameOffset = position;
@@ -51,6 +59,35 @@ final class Members {
 
   BytesRef value() {
     return new BytesRef(bytes, valueOffset, valueLength);
+  }
+
+  /** Orders the two cursors' members as {@link Member#compareTo} does. */
+  int compareTo(Members other) {
+    return tag != other.tag || tag != Member.NAMED
+        ? Integer.compare(tag, other.tag)
+        : Arrays.compareUnsigned(
+            bytes,
+            nameOffset,
+            nameOffset + nameLength,
+            other.bytes,
+            other.nameOffset,
+            other.nameOffset + other.nameLength);
+  }
+
+  boolean hasSameValueAs(Members other) {
+    return Arrays.equals(
+        bytes, valueOffset, position, other.bytes, other.valueOffset, other.position);
+  }
+
+  /** Appends the member as it is encoded. */
+  void appendTo(BytesRefBuilder to) {
+    to.append(bytes, start, position - start);
+  }
+
+  /** Appends a member that removes this one. */
+  void appendRemovalTo(BytesRefBuilder to) {
+    to.append(bytes, start, nameOffset + nameLength - start);
+    to.append((byte) 0);
   }
 
   private int readLength() {

@@ -26,19 +26,29 @@ final class Packing {
 
   static byte[] pack(byte[] stored, Schema schema) {
     BytesRefBuilder packed = new BytesRefBuilder();
-    packed.grow(stored.length);
+    pack(new BytesRef(stored), schema, packed);
+    return Arrays.copyOf(packed.bytes(), packed.length());
+  }
+
+  /** Appends some members, packed. Those that are packed already stay as they are. */
+  static void pack(BytesRef stored, Schema schema, BytesRefBuilder to) {
+    to.grow(to.length() + stored.length);
     BytesRefBuilder value = new BytesRefBuilder();
-    int copied = 0;
-    for (Members members = new Members(stored, 0, stored.length); members.next(); ) {
+    int copied = stored.offset;
+    for (Members members = new Members(stored); members.next(); ) {
       if (suits(members, schema) && shrinks(members.value(), value)) {
-        packed.append(stored, copied, members.nameOffset + members.nameLength - copied);
-        appendLength(value.length(), packed);
-        packed.append(value);
+        to.append(stored.bytes, copied, members.nameOffset + members.nameLength - copied);
+        appendLength(value.length(), to);
+        to.append(value);
         copied = members.valueOffset + members.valueLength;
       }
     }
-    packed.append(stored, copied, stored.length - copied);
-    return Arrays.copyOf(packed.bytes(), packed.length());
+    to.append(stored.bytes, copied, stored.offset + stored.length - copied);
+  }
+
+  /** No fewer than the bytes that so many packed ones stand for. */
+  static long unpackedBound(int packedBytes) {
+    return Math.ceilDiv((long) packedBytes * Byte.SIZE, TextCode.MIN_BITS);
   }
 
   static byte[] unpack(byte[] stored) {
@@ -59,7 +69,9 @@ final class Packing {
   }
 
   private static boolean suits(Members member, Schema schema) {
-    if (member.tag == Member.ID || member.valueLength < MIN_VALUE_BYTES) {
+    if (member.tag == Member.ID
+        || member.valueLength < MIN_VALUE_BYTES
+        || member.bytes[member.valueOffset] == MARK) {
       return false;
     }
     if (member.tag == Member.NAMED) {

@@ -13,7 +13,7 @@ import org.apache.lucene.util.BytesRefBuilder;
  * are written from their first bit on, and fill each byte from its lowest bit.
  */
 final class TextCode {
-  private static final int MIN_BITS = 3;
+  static final int MIN_BITS = 3;
   private static final int MAX_BITS = 12;
 
   /** The bytes of each length from {@link #MIN_BITS}, by their counts in English listings. */

@@ -5,15 +5,24 @@ import java.util.function.Function;
 import tessera.index.schema.Schema;
 import tessera.index.text.Synonyms;
 
-/** All that a read needs of one snapshot. Each id is live in at most one segment; largest first. */
-public record IndexView(Schema schema, List<LiveSegment> segments, Synonyms synonyms) {
+/**
+ * All that a read needs of one snapshot. Each id is live in at most one segment; largest first.
+ *
+ * @param derived what searches keep about the whole index, which its snapshots share
+ */
+public record IndexView(
+    Schema schema, List<LiveSegment> segments, Synonyms synonyms, Derived derived) {
+  public IndexView(Schema schema, List<LiveSegment> segments, Synonyms synonyms) {
+    this(schema, segments, synonyms, new Derived());
+  }
+
   public IndexView(Schema schema, List<LiveSegment> segments) {
     this(schema, segments, Synonyms.NONE);
   }
 
   /** The same snapshot, through other readers of its segments. */
   public IndexView with(List<LiveSegment> readers) {
-    return new IndexView(schema, readers, synonyms);
+    return new IndexView(schema, readers, synonyms, derived);
   }
 
   /** Does some brief work within a {@link Reading} of this snapshot. */

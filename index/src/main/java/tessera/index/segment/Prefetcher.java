@@ -7,10 +7,8 @@ import tessera.index.columns.KeywordColumn;
 import tessera.index.io.HashIndex;
 import tessera.index.io.Loads;
 import tessera.index.postings.Postings;
-import tessera.index.schema.Field;
 import tessera.index.terms.Term;
 import tessera.index.terms.TermDictionary;
-import tessera.index.updates.PatchedColumn;
 
 /**
  * Brings into the cache what several look-ups are about to read.
@@ -55,14 +53,11 @@ public final class Prefetcher {
     for (int i = 0; i < segments.size(); i++) {
       Segment segment = segments.get(i).segment();
       segment.listings().addStart(docs[i], loads);
-      List<Field> fields = segment.schema().fields();
-      for (PatchedColumn column : segments.get(i).patches().columns()) {
-        // Later snapshots share the patches, and may have fields that this one lacks.
-        if (column.ordinal() < fields.size()) {
-          column.addSlot(docs[i], loads);
-          segment.numbers(fields.get(column.ordinal())).addCode(docs[i], loads);
-        }
-      }
+      segments.get(i).patches().addHead(docs[i], loads);
+    }
+    loads.fetch();
+    for (int i = 0; i < segments.size(); i++) {
+      segments.get(i).patches().addOverlay(docs[i], loads);
     }
     loads.fetch();
     listings(segments, docs);

@@ -35,7 +35,9 @@ import tessera.index.text.Analysis;
  * more than a value or two does so within a {@link Reading}.
  */
 public final class Segment {
-  /** The version of the format that is written and read. */
+  /** The oldest version of the format that is read, and written for nodes that know no other. */
+  public static final int OLDEST_FORMAT = SegmentOutput.OLDEST_VERSION;
+
   public static final int FORMAT = SegmentOutput.VERSION;
 
   /** The codec of stored listings in which long values are compressed. */
@@ -54,6 +56,7 @@ public final class Segment {
   private final long prefixesOffset;
   private final KeywordColumn[] keywords;
   private final TermDictionary dictionary;
+  private final Derived derived = new Derived();
 
   /** Opens the sections in the order in which {@code SegmentWriter} describes them. */
   private Segment(CheckedBytes bytes, Schema schema) {
@@ -70,7 +73,7 @@ public final class Segment {
     large = Packed.open(contents);
     numbers = openNumbers(contents, schema, size);
     ranks = numbers[schema.rank().ordinal()];
-    SortOrders orders = new SortOrders(schema, ordinal -> numbers[ordinal].presentCount() > 0);
+    SortOrders orders = new SortOrders(schema, ordinal -> !numbers[ordinal].isEmpty());
     listContext = new ListContext(bytes, size, orders);
     prefixesOffset = contents.nextLong();
     List<KeywordColumn.Layout> layouts = new ArrayList<>();
@@ -231,6 +234,15 @@ public final class Segment {
 
   public CheckedBytes bytes() {
     return bytes;
+  }
+
+  /**
+   * What searches keep about this segment. It lasts only if the segment is {@linkplain
+   * CheckedBytes#isLoaded loaded}: each reader of any other has its own, since what it reads may
+   * yet prove to be damaged.
+   */
+  public Derived derived() {
+    return derived;
   }
 
   public TermDictionary dictionary() {

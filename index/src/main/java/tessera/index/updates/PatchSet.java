@@ -1,34 +1,36 @@
 package tessera.index.updates;
 
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.Arrays;
-import java.util.Map;
-import java.util.SortedMap;
-import java.util.TreeMap;
+import java.util.Objects;
 import org.apache.lucene.store.ByteArrayDataInput;
-import org.apache.lucene.store.ByteBuffersDataOutput;
 import org.apache.lucene.store.DataInput;
 import org.apache.lucene.store.DataOutput;
-import org.apache.lucene.util.ArrayUtil;
+import org.apache.lucene.util.BytesRefBuilder;
 import tessera.index.Prefixed;
-import tessera.index.listing.Numeral;
+import tessera.index.io.Varints;
+import tessera.index.listing.Overlay;
 
 /**
- * New values for some of one segment's numbers, as they are logged and stored. Whatever holds the
- * bytes supplies the version and the checksum. Numbers are variable-length, and zigzag if signed.
+ * Overlays for some of one segment's docs, as they are logged and stored. They apply in order.
+ * Whatever holds the bytes supplies the checksum.
  *
  * <pre>
- * set   = run*
- * run   = ordinal count drift (gap cell)*     one field's docs, ascending
- * drift = min max ratio jump                  see {@link Drift}
- * cell  = move * 16 + crossed * 8 + decimals  see {@link Slot}
+ * set = nothing | u8 0, (varint doc, varint length, {@link Overlay})+
  * </pre>
  *
- * With the drift in it, a set is applied without reading the segment.
+ * A set that starts with any other byte is of log format 1, which {@code LegacyPatches} translates.
  */
 public record PatchSet(byte[] bytes) {
   public static final PatchSet EMPTY = new PatchSet(new byte[0]);
+
+  private static final byte MARK = 0;
+
+  /** Receives one patch. */
+  @FunctionalInterface
+  public interface Visitor {
+    void visit(int doc, Overlay overlay);
+  }
 
   /** Reads what {@link #write} wrote. */
   public static PatchSet read(DataInput in) throws IOException {
@@ -41,118 +43,69 @@ public record PatchSet(byte[] bytes) {
     out.writeBytes(bytes, bytes.length);
   }
 
-  /** These patches and then those, which may set the same values again. */
+  public boolean isEmpty() {
+    return bytes.length == 0;
+  }
+
+  /** Whether it is of log format 1, and not empty. */
+  public boolean isLegacy() {
+    return !isEmpty() && bytes[0] != MARK;
+  }
+
+  /** Whether only log format 2 can hold it. */
+  public boolean hasOverlays() {
+    return !isEmpty() && bytes[0] == MARK;
+  }
+
+  /** These patches and then those. */
   public PatchSet then(PatchSet later) {
-    byte[] both = Arrays.copyOf(bytes, bytes.length + later.bytes.length);
-    System.arraycopy(later.bytes, 0, both, bytes.length, later.bytes.length);
+    if (isEmpty() || later.isEmpty()) {
+      return isEmpty() ? later : this;
+    }
+    byte[] both = Arrays.copyOf(bytes, bytes.length + later.bytes.length - 1);
+    System.arraycopy(later.bytes, 1, both, bytes.length, later.bytes.length - 1);
     return new PatchSet(both);
   }
 
-  Reader reader() {
-    return new Reader(bytes);
+  void forEach(Visitor visitor) {
+    if (!hasOverlays()) {
+      throw new IllegalStateException("the patches have not been translated");
+    }
+    ByteArrayDataInput in = new ByteArrayDataInput(bytes, 1, bytes.length - 1);
+    while (!in.eof()) {
+      int doc = in.readVInt();
+      int length = in.readVInt();
+      int start = Objects.checkFromIndexSize(in.getPosition(), length, bytes.length);
+      in.skipBytes(length);
+      visitor.visit(doc, new Overlay(Arrays.copyOfRange(bytes, start, start + length)));
+    }
   }
 
-  /** Takes patches in any order, at most one for each field of a doc. */
+  /** Takes patches in the order in which they are to apply. */
   public static final class Builder {
-    /** Only so many of a field's patches wait on the heap unpacked. */
-    private static final int MAX_RUN_LENGTH = 1 << 16;
+    private final BytesRefBuilder out = new BytesRefBuilder();
 
-    private final SortedMap<Integer, Run> open = new TreeMap<>();
-    private final ByteBuffersDataOutput out = new ByteBuffersDataOutput();
-
-    /** Adds a patch of a doc that was written with the given value. */
-    public void add(int doc, long written, Numeral numeral) {
-      int ordinal = numeral.field().ordinal();
-      Run run = open.computeIfAbsent(ordinal, _ -> new Run());
-      int cell = Slot.cell(written, numeral);
-      run.add(doc, cell, Drift.of(written, Slot.move(cell)));
-      if (run.count == MAX_RUN_LENGTH) {
-        write(ordinal, open.remove(ordinal));
-      }
-    }
-
-    public PatchSet build() {
-      for (Map.Entry<Integer, Run> entry : open.entrySet()) {
-        write(entry.getKey(), entry.getValue());
-      }
-      open.clear();
-      return new PatchSet(out.toArrayCopy());
-    }
-
-    private void write(int ordinal, Run run) {
-      Arrays.sort(run.patches, 0, run.count);
-      try {
-        out.writeVInt(ordinal);
-        out.writeVInt(run.count);
-        run.drift.write(out);
-        int previous = 0;
-        for (int i = 0; i < run.count; i++) {
-          int doc = (int) (run.patches[i] >>> Integer.SIZE);
-          out.writeVInt(doc - previous);
-          out.writeZInt((int) run.patches[i]);
-          previous = doc;
+    public Builder add(int doc, Overlay overlay) {
+      if (!overlay.isEmpty()) {
+        if (out.length() == 0) {
+          out.append(MARK);
         }
-      } catch (IOException e) {
-        throw new UncheckedIOException(e);
+        Varints.append(out, doc);
+        Varints.append(out, overlay.bytes().length);
+        out.append(overlay.bytes(), 0, overlay.bytes().length);
       }
-    }
-  }
-
-  private static final class Run {
-    /** Each is a doc above a cell. */
-    private long[] patches = {};
-
-    private int count;
-    private Drift drift = Drift.NONE;
-
-    void add(int doc, int cell, Drift more) {
-      patches = ArrayUtil.grow(patches, count + 1);
-      patches[count++] = ((long) doc << Integer.SIZE) | Integer.toUnsignedLong(cell);
-      drift = drift.and(more);
-    }
-  }
-
-  /** A cursor over the runs, and over the patches of each. */
-  static final class Reader {
-    private final ByteArrayDataInput in;
-    private int left;
-
-    int ordinal;
-    Drift drift = Drift.NONE;
-    int doc;
-    int cell;
-
-    private Reader(byte[] bytes) {
-      in = new ByteArrayDataInput(bytes);
+      return this;
     }
 
-    boolean nextRun() {
-      if (in.eof()) {
-        return false;
-      }
-      try {
-        ordinal = in.readVInt();
-        left = in.readVInt();
-        drift = Drift.read(in);
-      } catch (IOException e) {
-        throw new UncheckedIOException(e);
-      }
-      doc = 0;
-      return true;
+    public int sizeBytes() {
+      return out.length();
     }
 
-    boolean nextPatch() {
-      if (left == 0) {
-        return false;
-      }
-      left--;
-      try {
-        doc += in.readVInt();
-        cell = in.readZInt();
-      } catch (IOException e) {
-        throw new UncheckedIOException(e);
-      }
-      return true;
+    /** Takes out what has been added, and starts afresh. */
+    public PatchSet build() {
+      PatchSet set = new PatchSet(Arrays.copyOf(out.bytes(), out.length()));
+      out.clear();
+      return set;
     }
   }
 }

@@ -1,91 +1,94 @@
 package tessera.index.updates;
 
 import java.lang.foreign.Arena;
-import java.lang.foreign.ValueLayout;
-import java.lang.invoke.VarHandle;
-import tessera.index.io.Loads;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import tessera.index.io.Ints;
 import tessera.index.io.Longs;
 
 /**
- * One field's newest {@link Slot} for each doc of a segment. Older ones are in the journal.
+ * The newest patch of one numeric field, for each doc of a segment, where a filter or a sort reads
+ * it with one load. It knows nothing of snapshots: see {@link Patches#mayHaveChanged}.
  *
- * <p>A reader's stamp was published after every slot up to it was written, so a plain load gives
- * the slot that the reader wants or a later one. The stamp in the slot says which. To go back from
- * a later one the reader loads it again, acquiring the journal entries that were written first.
+ * <p>A doc's <i>cell</i> is {@link #UNPATCHED}, {@link #ABSENT} or {@link #WIDE}; or else it is
+ * odd, and its other 31 bits are the value.
  */
 public final class PatchedColumn {
-  private static final VarHandle SLOT = ValueLayout.JAVA_LONG.varHandle();
+  public static final int UNPATCHED = 0;
 
-  private final int ordinal;
-  private final Longs slots;
-  private final StampedBits crossed;
-  private final UndoJournal journal;
-  private volatile Drift drift = Drift.NONE;
+  /** A patch has removed the value. */
+  public static final int ABSENT = 2;
 
-  PatchedColumn(int ordinal, int segmentSize, UndoJournal journal, Arena arena) {
-    this.ordinal = ordinal;
-    this.slots = Longs.allocateHuge(segmentSize, arena);
-    this.crossed = new StampedBits(segmentSize, arena);
-    this.journal = journal;
+  /** The value does not fit in a cell: see {@link #wideValue}. */
+  public static final int WIDE = 4;
+
+  private final int segmentSize;
+  private final Arena arena;
+  private final Ints cells;
+  private volatile @Nullable Longs wideValues;
+
+  // These cover every patch so far, and so every snapshot.
+  private volatile long min = Long.MAX_VALUE;
+  private volatile long max = Long.MIN_VALUE;
+  private volatile boolean hasRemovals;
+
+  PatchedColumn(int segmentSize, Arena arena) {
+    this.segmentSize = segmentSize;
+    this.arena = arena;
+    cells = Ints.allocateHuge(segmentSize, arena);
   }
 
-  public int ordinal() {
-    return ordinal;
+  public int cell(int doc) {
+    return cells.get(doc);
   }
 
-  /** Covers every patch so far, and so every snapshot. */
-  public Drift drift() {
-    return drift;
+  /** The value of a doc whose cell is {@link #WIDE}. */
+  public long wideValue(int doc) {
+    return Objects.requireNonNull(wideValues).get(doc);
   }
 
-  /** The slot as the snapshot with this stamp sees it. */
-  public long slot(int doc, int seen) {
-    long slot = newest(doc);
-    return Slot.stamp(slot) <= seen ? slot : olderSlot(doc, seen);
+  /** No patch has set less; {@code Long.MAX_VALUE} if none has set a value. */
+  public long min() {
+    return min;
   }
 
-  public long newest(int doc) {
-    return slots.get(doc);
+  /** No patch has set more; {@code Long.MIN_VALUE} if none has set a value. */
+  public long max() {
+    return max;
   }
 
-  public void addSlot(int doc, Loads loads) {
-    loads.add(slots.memory(), (long) doc * Long.BYTES);
+  /** Whether any patch has removed a value. */
+  public boolean hasRemovals() {
+    return hasRemovals;
   }
 
-  /** Each slot's {@linkplain Slot#crossed bit}, where a filter can read it without a cache miss. */
-  public StampedBits crossed() {
-    return crossed;
-  }
-
-  void widen(Drift more) {
-    Drift before = drift;
-    drift = before.and(more);
-  }
-
-  /** Returns the patch's stamp. */
-  int set(int doc, int cell) {
-    int stamp = journal.append(ordinal, doc, newest(doc));
-    publish(doc, Slot.of(stamp, cell));
-    crossed.set(doc, Slot.crossed(cell), stamp);
-    return stamp;
-  }
-
-  /** Takes back the doc's patches after this stamp. */
-  void revert(int doc, int stamp) {
-    long slot = slot(doc, stamp);
-    crossed.set(doc, Slot.crossed(slot), Slot.stamp(newest(doc)));
-    publish(doc, slot);
-  }
-
-  private void publish(int doc, long slot) {
-    SLOT.setRelease(slots.memory(), (long) doc * Long.BYTES, slot);
-  }
-
-  private long olderSlot(int doc, int seen) {
-    long slot = (long) SLOT.getAcquire(slots.memory(), (long) doc * Long.BYTES);
-    while (Slot.stamp(slot) > seen) {
-      slot = journal.overwritten(Slot.stamp(slot));
+  void set(int doc, long value) {
+    if (value < min) {
+      min = value;
     }
-    return slot;
+    if (value > max) {
+      max = value;
+    }
+    int cell = ((int) value << 1) | 1;
+    if (cell >> 1 == value) {
+      cells.set(doc, cell);
+      return;
+    }
+    Longs wide = wideValues;
+    if (wide == null) {
+      wide = Longs.allocateHuge(segmentSize, arena);
+      wideValues = wide;
+    }
+    wide.set(doc, value);
+    cells.set(doc, WIDE);
+  }
+
+  void remove(int doc) {
+    hasRemovals = true;
+    cells.set(doc, ABSENT);
+  }
+
+  void restore(int doc) {
+    cells.set(doc, UNPATCHED);
   }
 }

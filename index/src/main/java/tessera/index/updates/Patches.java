@@ -1,120 +1,205 @@
 package tessera.index.updates;
 
 import java.lang.foreign.Arena;
+import java.lang.foreign.ValueLayout;
+import java.lang.invoke.VarHandle;
 import java.util.Arrays;
-import java.util.BitSet;
-import java.util.Comparator;
-import java.util.Map;
 import java.util.Objects;
-import java.util.SortedMap;
-import java.util.TreeMap;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
-import tessera.index.segment.PatchIndex;
+import tessera.index.io.Ints;
+import tessera.index.io.Loads;
+import tessera.index.listing.Overlay;
 
 /**
- * The numbers of one segment that have changed since it was written, off the heap. Each patch takes
- * the next <i>stamp</i>, and a snapshot is a stamp: it sees the patches up to that one. One thread
- * writes while any number read.
+ * What has been laid over the listings of one segment since it was written, off the heap. One
+ * thread writes while any number read.
  *
- * <p>A field takes 8 bytes a listing from its first patch on, and each patch takes 16. Stamps are
- * not used again after {@link #truncate}, since a reader may be on its way back through the entries
- * that were given up. So they mean nothing on another node.
+ * <p>Each patch adds an entry to a journal, with all that its doc's patches add up to and a link to
+ * the doc's entry before. A snapshot is a <i>stamp</i>: it sees the entries up to that one. Stamps
+ * mean nothing on another node.
+ *
+ * <p>The newest numbers also stand in plain {@linkplain PatchedColumn columns}. A reader takes a
+ * batch from there, and asks afterwards whether a later patch {@linkplain #mayHaveChanged may have
+ * changed} it. Nearly every search is of the newest snapshot, and is told no. That is sound because
+ * the writer marks the journal and the doc before it touches a column, and never takes a mark back.
  */
 public final class Patches {
+  private static final VarHandle HEAD = ValueLayout.JAVA_INT.varHandle();
+
   private final int segmentSize;
   private final Arena arena;
-  private final UndoJournal journal;
-  private final Map<Integer, PatchIndex> indexes = new ConcurrentHashMap<>();
+  private final PatchJournal journal;
 
-  /** In order of field ordinal. */
-  private volatile PatchedColumn[] columns = {};
+  /** The stamp of each doc's newest entry. Null until there is one. */
+  private volatile @Nullable Ints heads;
+
+  /** By field ordinal. */
+  private volatile @Nullable PatchedColumn[] columns = {};
 
   private volatile int stamp;
 
   private Patches(int segmentSize, Arena arena) {
     this.segmentSize = segmentSize;
     this.arena = arena;
-    journal = new UndoJournal(segmentSize, arena);
+    journal = new PatchJournal(segmentSize, arena);
   }
 
-  /** Takes memory as it is needed, from an arena that gives it zeroed. */
+  /**
+   * Takes memory as it is needed, from an arena that gives it zeroed: 4 bytes a listing from the
+   * first patch on, as much again for each numeric field that is patched, and the journal.
+   */
   public static Patches allocate(int segmentSize, Arena arena) {
     return new Patches(segmentSize, arena);
   }
 
-  /** The stamp that sees every patch. It is also about how many there are. */
+  /** About how much memory the journal takes for a snapshot with this stamp. */
+  public static long journalBytes(int seen) {
+    return PatchJournal.bytesUpTo(seen);
+  }
+
+  /** The stamp that sees every patch. */
   public int stamp() {
     return stamp;
   }
 
   public void apply(PatchSet set) {
-    int last = stamp;
-    for (PatchSet.Reader run = set.reader(); run.nextRun(); ) {
-      PatchedColumn column = columnToWrite(run.ordinal);
-      column.widen(run.drift);
-      while (run.nextPatch()) {
-        last = column.set(run.doc, run.cell);
-      }
+    if (!set.isEmpty()) {
+      set.forEach(this::write);
+      stamp = journal.last();
     }
-    stamp = last;
   }
 
-  /** Undoes the patches after this stamp, which no reader may be seeing. */
+  /**
+   * Undoes the patches after this stamp, which no reader may be seeing. It does so with further
+   * entries, since a reader may be on its way back through the ones that are given up.
+   */
   public void truncate(int kept) {
     Objects.checkFromToIndex(kept, stamp, Integer.MAX_VALUE);
-    for (int undone = stamp; undone > kept; undone--) {
-      columnToWrite(journal.ordinal(undone)).revert(journal.doc(undone), kept);
-    }
+    forEachDoc(kept, stamp, doc -> undo(doc, kept));
     stamp = kept;
   }
 
-  /** Callers must not change the array. */
-  public PatchedColumn[] columns() {
-    return columns;
+  /** What a snapshot sees laid over a doc. */
+  public Overlay overlay(int doc, int seen) {
+    return journal.overlay(entry(doc, seen));
   }
 
+  /** The length of that overlay, or 0 if the doc has had no patch. */
+  public int overlayBytes(int doc, int seen) {
+    return journal.length(entry(doc, seen));
+  }
+
+  /** How many patches of a doc a snapshot has seen, up to 255. */
+  public int depth(int doc, int seen) {
+    return journal.depth(entry(doc, seen));
+  }
+
+  /** Null if no patch has set or removed a value of the field. */
   public @Nullable PatchedColumn column(int ordinal) {
-    for (PatchedColumn column : columns) {
-      if (column.ordinal() == ordinal) {
-        return column;
+    @Nullable PatchedColumn[] all = columns;
+    return ordinal < all.length ? all[ordinal] : null;
+  }
+
+  /** False if all that this thread has just read from the columns is as the snapshot sees it. */
+  public boolean mayHaveChanged(int seen) {
+    VarHandle.acquireFence();
+    return journal.last() > seen;
+  }
+
+  /** As {@link #mayHaveChanged(int)}, for one doc. */
+  public boolean mayHaveChanged(int doc, int seen) {
+    return mayHaveChanged(seen) && head(doc) > seen;
+  }
+
+  /**
+   * Visits, once each, the docs with an entry after one stamp that a snapshot with another sees.
+   */
+  public void forEachDoc(int after, int seen, IntConsumer visitor) {
+    for (int entry = after; entry < seen; ) {
+      entry = journal.next(entry);
+      int doc = journal.doc(entry);
+      // Of a doc's entries in the range, only the first follows one that is outside it.
+      if (journal.previous(entry) <= after) {
+        visitor.accept(doc);
       }
     }
-    return null;
   }
 
-  /** Null if the field has no patches. */
-  public @Nullable PatchIndex index(int ordinal) {
-    PatchedColumn column = column(ordinal);
-    return column == null
-        ? null
-        : indexes.computeIfAbsent(ordinal, _ -> new PatchIndex(column, journal, arena));
-  }
-
-  /** How many times a snapshot has seen one value patched. */
-  public int depth(int ordinal, int doc, int seen) {
-    PatchedColumn column = column(ordinal);
-    return column == null ? 0 : journal.depth(Slot.stamp(column.slot(doc, seen)));
-  }
-
-  /** By field ordinal, the docs of the entries in (after, upTo], undone ones included. */
-  public SortedMap<Integer, BitSet> touched(int after, int upTo) {
-    SortedMap<Integer, BitSet> touched = new TreeMap<>();
-    for (int entry = upTo; entry > after; entry--) {
-      touched
-          .computeIfAbsent(journal.ordinal(entry), _ -> new BitSet(segmentSize))
-          .set(journal.doc(entry));
+  /** The first of the two cache misses on the way to a doc's overlay. */
+  public void addHead(int doc, Loads loads) {
+    Ints all = heads;
+    if (all != null) {
+      loads.add(all.memory(), (long) doc * Integer.BYTES);
     }
-    return touched;
+  }
+
+  /** The second. */
+  public void addOverlay(int doc, Loads loads) {
+    int entry = head(doc);
+    if (entry != PatchJournal.NONE) {
+      journal.addTo(loads, entry);
+    }
+  }
+
+  private int entry(int doc, int seen) {
+    int entry = seen == PatchJournal.NONE ? PatchJournal.NONE : head(doc);
+    while (entry > seen) {
+      entry = journal.previous(entry);
+    }
+    return entry;
+  }
+
+  private int head(int doc) {
+    Ints all = heads;
+    return all == null
+        ? PatchJournal.NONE
+        : (int) HEAD.getAcquire(all.memory(), (long) doc * Integer.BYTES);
+  }
+
+  private void undo(int doc, int kept) {
+    Overlay undone = journal.overlay(head(doc));
+    Overlay restored = overlay(doc, kept);
+    mark(doc, restored);
+    undone.forEachNumber((ordinal, _, _) -> columnToWrite(ordinal).restore(doc));
+    setNumbers(doc, restored);
+  }
+
+  private void write(int doc, Overlay overlay) {
+    mark(doc, journal.overlay(head(doc)).then(overlay));
+    setNumbers(doc, overlay);
+  }
+
+  private void mark(int doc, Overlay overlay) {
+
+    Ints all = heads;
+    if (all == null) {
+      all = Ints.allocateHuge(segmentSize, arena);
+      heads = all;
+    }
+    int entry = journal.append(doc, head(doc), overlay);
+    HEAD.setRelease(all.memory(), (long) doc * Integer.BYTES, entry);
+    VarHandle.storeStoreFence();
+  }
+
+  private void setNumbers(int doc, Overlay overlay) {
+    overlay.forEachNumber(
+        (ordinal, present, value) -> {
+          if (present) {
+            columnToWrite(ordinal).set(doc, value);
+          } else {
+            columnToWrite(ordinal).remove(doc);
+          }
+        });
   }
 
   private PatchedColumn columnToWrite(int ordinal) {
     PatchedColumn column = column(ordinal);
     if (column == null) {
-      column = new PatchedColumn(ordinal, segmentSize, journal, arena);
-      PatchedColumn[] more = Arrays.copyOf(columns, columns.length + 1);
-      more[more.length - 1] = column;
-      Arrays.sort(more, Comparator.comparingInt(PatchedColumn::ordinal));
+      column = new PatchedColumn(segmentSize, arena);
+      @Nullable PatchedColumn[] more =
+          Arrays.copyOf(columns, Math.max(columns.length, ordinal + 1));
+      more[ordinal] = column;
       columns = more;
     }
     return column;

@@ -3,7 +3,6 @@ package tessera.index.updates;
 import java.lang.foreign.Arena;
 import java.util.function.IntPredicate;
 import tessera.index.io.Longs;
-import tessera.index.io.Packed;
 
 /**
  * A bit for each doc, as of the newest change, from which a reader of any snapshot can tell whether
@@ -56,23 +55,6 @@ public final class StampedBits {
       anyDoubt |= doubt;
       batch[kept] = doc | doubt;
       kept += (bitOf(word, doc) ^ wanted ^ 1) | (doubt >>> BIT_MASK);
-    }
-    return anyDoubt == 0 ? kept : settle(batch, kept, exactly);
-  }
-
-  /** As {@link #keep}, for bits that say which of some written ones have flipped. */
-  public int keepFlipping(
-      Packed written, int[] batch, int count, int wanted, int seen, IntPredicate exactly) {
-    int kept = 0;
-    int anyDoubt = 0;
-    for (int i = 0; i < count; i++) {
-      int doc = batch[i];
-      long word = words.get(doc >>> WORD_SHIFT);
-      int doubt = (seen - stampOf(word)) & DOUBT;
-      anyDoubt |= doubt;
-      batch[kept] = doc | doubt;
-      int bit = bitOf(word, doc) ^ written.bitRequired(doc);
-      kept += (bit ^ wanted ^ 1) | (doubt >>> BIT_MASK);
     }
     return anyDoubt == 0 ? kept : settle(batch, kept, exactly);
   }

@@ -86,7 +86,8 @@ public final class Document {
     return id;
   }
 
-  byte[] packed() {
+  /** Its listing as a segment stores it. */
+  public byte[] packed() {
     return packed;
   }
 

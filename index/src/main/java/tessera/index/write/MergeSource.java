@@ -7,7 +7,9 @@ import org.apache.lucene.util.BitUtil;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
 import org.jspecify.annotations.Nullable;
-import tessera.index.columns.NumericColumn;
+import tessera.index.io.Longs;
+import tessera.index.listing.Listing;
+import tessera.index.listing.Overlay;
 import tessera.index.postings.PostingList;
 import tessera.index.postings.Postings;
 import tessera.index.schema.Field;
@@ -25,6 +27,7 @@ final class MergeSource implements SegmentSource {
   private final LiveSegment[] inputs;
   private final MergeOrder order;
   private final PostingSorter sorter;
+  private final Longs large;
   private final BytesRefBuilder id = new BytesRefBuilder();
   private final BytesRefBuilder stored = new BytesRefBuilder();
   private final BytesRefBuilder key = new BytesRefBuilder();
@@ -43,6 +46,7 @@ final class MergeSource implements SegmentSource {
     this.inputs = inputs.toArray(LiveSegment[]::new);
     this.order = order;
     sorter = new PostingSorter(order.size(), scratch);
+    large = Longs.allocateBits(order.size(), scratch);
     heads = new Head[inputs.size()];
     starts = new long[inputs.size()];
     least = new int[inputs.size()];
@@ -65,20 +69,25 @@ final class MergeSource implements SegmentSource {
 
   @Override
   public BytesRef stored(int doc) {
-    inputs[order.inputOf(doc)].stored(order.docInInput(doc), stored);
+    LiveSegment input = inputs[order.inputOf(doc)];
+    int there = order.docInInput(doc);
+    input.segment().stored(there, stored);
+    Overlay overlay = input.overlay(there);
+    overlay.applyTo(stored);
+    if (overlay.isEmpty() ? input.segment().isLarge(there) : Listing.isLarge(stored.get())) {
+      large.setBit(doc);
+    }
     return stored.get();
   }
 
   @Override
   public boolean isLarge(int doc) {
-    return inputs[order.inputOf(doc)].segment().isLarge(order.docInInput(doc));
+    return large.bit(doc) != 0;
   }
 
   @Override
   public OptionalLong number(Field field, int doc) {
-    NumericColumn column = inputs[order.inputOf(doc)].numbers(field);
-    int there = order.docInInput(doc);
-    return column.has(there) ? OptionalLong.of(column.get(there)) : OptionalLong.empty();
+    return inputs[order.inputOf(doc)].numbers(field).value(order.docInInput(doc));
   }
 
   @Override

@@ -28,9 +28,9 @@ public final class Rows {
   private Rows() {}
 
   /** The rows have distinct ids and come in any order. There is at least one. */
-  public static byte[] build(List<Row> rows) {
+  public static byte[] build(List<Row> rows, int format) {
     List<Row> sorted = rows.stream().sorted(RANK_ORDER).toList();
-    return SegmentBuilder.build(new RowSource(sorted), SCHEMA, 64L * rows.size());
+    return SegmentBuilder.build(new RowSource(sorted), SCHEMA, format, 64L * rows.size());
   }
 
   private record RowSource(List<Row> rows) implements SegmentSource {

@@ -15,14 +15,15 @@ public final class SegmentBuilder {
   private SegmentBuilder() {}
 
   /** The documents have distinct ids and come in any order. There is at least one. */
-  public static byte[] build(List<Document> documents, Schema schema) {
-    return build(new FlushSource(documents), schema, (long) documents.size() * USUAL_LISTING_BYTES);
+  public static byte[] build(List<Document> documents, Schema schema, int format) {
+    return build(
+        new FlushSource(documents), schema, format, (long) documents.size() * USUAL_LISTING_BYTES);
   }
 
-  static byte[] build(SegmentSource source, Schema schema, long guessBytes) {
+  static byte[] build(SegmentSource source, Schema schema, int format, long guessBytes) {
     var out = new ByteArrayOutputStream((int) Math.min(guessBytes, MAX_FIRST_GUESS_BYTES));
     try (Arena scratch = Arena.ofConfined()) {
-      SegmentWriter.write(source, schema, out, scratch);
+      SegmentWriter.write(source, schema, format, out, scratch);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

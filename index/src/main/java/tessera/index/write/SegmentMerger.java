@@ -28,18 +28,20 @@ public final class SegmentMerger {
    * @param scratch gives zeroed memory, as the JDK's arenas do
    */
   public static Moves merge(
-      List<LiveSegment> inputs, Schema schema, OutputStream out, Arena scratch) throws IOException {
-    return Reading.of(inputs, readers -> write(readers, schema, out, scratch));
+      List<LiveSegment> inputs, Schema schema, int format, OutputStream out, Arena scratch)
+      throws IOException {
+    return Reading.of(inputs, readers -> write(readers, schema, format, out, scratch));
   }
 
   private static Moves write(
-      List<LiveSegment> inputs, Schema schema, OutputStream out, Arena scratch) throws IOException {
+      List<LiveSegment> inputs, Schema schema, int format, OutputStream out, Arena scratch)
+      throws IOException {
     long liveCount = inputs.stream().mapToLong(LiveSegment::liveCount).sum();
     if (liveCount == 0) {
       return new MergeOrder(inputs, 0, scratch);
     }
     MergeOrder order = new MergeOrder(inputs, SegmentWriter.checkSize(liveCount), scratch);
-    SegmentWriter.write(new MergeSource(inputs, order, scratch), schema, out, scratch);
+    SegmentWriter.write(new MergeSource(inputs, order, scratch), schema, format, out, scratch);
     return order;
   }
 }

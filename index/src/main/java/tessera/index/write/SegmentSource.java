@@ -19,7 +19,10 @@ public interface SegmentSource {
 
   OptionalLong number(Field field, int doc);
 
-  /** See {@link tessera.index.listing.Listing#isLarge}. */
+  /**
+   * See {@link tessera.index.listing.Listing#isLarge()}. It is asked after {@link #stored} of the
+   * same doc.
+   */
   boolean isLarge(int doc);
 
   /**

@@ -58,10 +58,11 @@ public final class SegmentWriter {
     this.postings = new PostingList(size, scratch);
   }
 
-  public static void write(SegmentSource source, Schema schema, OutputStream out, Arena scratch)
+  public static void write(
+      SegmentSource source, Schema schema, int format, OutputStream out, Arena scratch)
       throws IOException {
     checkSize(source.size());
-    new SegmentWriter(source, schema, new SegmentOutput(out, scratch), scratch).write();
+    new SegmentWriter(source, schema, new SegmentOutput(out, format, scratch), scratch).write();
   }
 
   static int checkSize(long size) {

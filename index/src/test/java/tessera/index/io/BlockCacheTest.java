@@ -94,7 +94,7 @@ class BlockCacheTest {
 
   private MemorySegment file() throws IOException {
     var written = new ByteArrayOutputStream();
-    var out = new SegmentOutput(written, arena);
+    var out = new SegmentOutput(written, SegmentOutput.VERSION, arena);
     out.beginIndex();
     while (out.offset() < (long) BLOCKS * BLOCK_BYTES) {
       out.writeLowBytes(SOUND, 1);

@@ -146,7 +146,8 @@ class LateDamageTest {
             .map(put -> Document.of(((Operation.Put) put).listing(), SCHEMA))
             .toList();
     return Arena.ofAuto()
-        .allocateFrom(ValueLayout.JAVA_BYTE, SegmentBuilder.build(documents, SCHEMA));
+        .allocateFrom(
+            ValueLayout.JAVA_BYTE, SegmentBuilder.build(documents, SCHEMA, Segment.FORMAT));
   }
 
   private static LiveSegment open(MemorySegment bytes, boolean loaded) {

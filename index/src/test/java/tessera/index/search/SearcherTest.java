@@ -221,7 +221,7 @@ class SearcherTest {
             .map(listing -> Operations.parse(("{\"put\":" + listing + "}").getBytes(UTF_8), SCHEMA))
             .map(batch -> Document.of(((Operation.Put) batch.getFirst()).listing(), SCHEMA))
             .toList();
-    byte[] bytes = SegmentBuilder.build(documents, SCHEMA);
+    byte[] bytes = SegmentBuilder.build(documents, SCHEMA, Segment.FORMAT);
     Arena arena = Arena.ofAuto();
     MemorySegment memory = arena.allocate(bytes.length).copyFrom(MemorySegment.ofArray(bytes));
     Segment segment = Segment.open("test", memory, SCHEMA);

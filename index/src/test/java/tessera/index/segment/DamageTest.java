@@ -108,7 +108,7 @@ class DamageTest {
       try (Arena arena = Arena.ofConfined()) {
         LiveSegment input = new LiveSegment(segment, Deletes.allocate(segment.size(), arena), 0);
         ByteArrayOutputStream out = new ByteArrayOutputStream();
-        SegmentMerger.merge(List.of(input), SCHEMA, out, arena);
+        SegmentMerger.merge(List.of(input), SCHEMA, Segment.FORMAT, out, arena);
         assertThat(out.toByteArray()).isEqualTo(sound);
       } catch (CorruptDataException expected) {
         refused++;

@@ -125,7 +125,7 @@ class LargeSegmentTest {
 
   private static Segment merge(LiveSegment input, Arena arena) throws IOException {
     ByteArrayOutputStream out = new ByteArrayOutputStream();
-    SegmentMerger.merge(List.of(input), RandomListings.SCHEMA, out, arena);
+    SegmentMerger.merge(List.of(input), RandomListings.SCHEMA, Segment.FORMAT, out, arena);
     return RandomListings.open(out.toByteArray(), arena);
   }
 

@@ -3,50 +3,78 @@ package tessera.index.segment;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
 import java.lang.foreign.Arena;
-import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import org.apache.lucene.util.BytesRefBuilder;
-import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import tessera.index.columns.NumericColumn;
-import tessera.index.io.HugePages;
-import tessera.index.listing.Numeral;
+import tessera.index.listing.Listing;
 import tessera.index.listing.Operation;
 import tessera.index.listing.Operations;
+import tessera.index.listing.Overlay;
 import tessera.index.schema.Field;
 import tessera.index.schema.Schema;
 import tessera.index.updates.Deletes;
-import tessera.index.updates.Drift;
 import tessera.index.updates.PatchSet;
-import tessera.index.write.Document;
-import tessera.index.write.SegmentBuilder;
+import tessera.index.write.SegmentMerger;
 
 class PatchesTest {
   private static final Schema SCHEMA = Schema.listings();
   private static final Field PRICE = SCHEMA.field("price").orElseThrow();
   private static final Field STOCK = SCHEMA.field("stock").orElseThrow();
+  private static final long ABSENT = -77;
+  private static final long[] EDGES = {
+    0, 1, -1, (1 << 30) - 1, 1 << 30, -(1 << 30), -(1 << 30) - 1, Long.MAX_VALUE, Long.MIN_VALUE
+  };
 
   private final SplittableRandom random = new SplittableRandom(1);
 
-  /** A snapshot, and the stock that it must show at each doc. */
-  private record State(LiveSegment live, long[] stock) {
-    long[] read() {
-      long[] values = new long[stock.length];
-      int[] all = IntStream.range(0, stock.length).toArray();
-      live.numbers(STOCK).gather(all, all.length, values, -1);
-      return values;
+  /** A snapshot, and the listing that it must show at each doc. */
+  private record State(LiveSegment live, Listing[] listings) {
+    void check() {
+      int size = listings.length;
+      long[] expected =
+          Arrays.stream(listings).mapToLong(l -> l.number(STOCK).orElse(ABSENT)).toArray();
+      NumericColumn stock = live.numbers(STOCK);
+      long[] values = new long[size];
+      stock.gather(IntStream.range(0, size).toArray(), size, values, ABSENT);
+      assertThat(values).isEqualTo(expected);
+      checkRange(stock, expected, 1, Long.MAX_VALUE);
+      checkRange(stock, expected, Long.MIN_VALUE, 0);
+      checkRange(stock, expected, -3, 1 << 30);
+      BytesRefBuilder stored = new BytesRefBuilder();
+      for (int doc = 0; doc < size; doc++) {
+        assertThat(stock.value(doc)).isEqualTo(listings[doc].number(STOCK));
+        live.stored(doc, stored);
+        assertThat(stored.toBytesRef().bytes).isEqualTo(listings[doc].packed());
+      }
+    }
+
+    private static void checkRange(NumericColumn column, long[] values, long low, long high) {
+      int[] inside =
+          IntStream.range(0, values.length)
+              .filter(doc -> values[doc] != ABSENT && low <= values[doc] && values[doc] <= high)
+              .toArray();
+      int[] batch = IntStream.range(0, values.length).toArray();
+      assertThat(Arrays.copyOf(batch, column.keepInRange(batch, batch.length, low, high)).length)
+          .isEqualTo(inside.length);
+      assertThat(Arrays.copyOf(batch, inside.length)).isEqualTo(inside);
+      batch = IntStream.range(0, values.length).toArray();
+      assertThat(column.removeInRange(batch, batch.length, low, high))
+          .isEqualTo(values.length - inside.length);
     }
   }
 
   @Test
-  void everySnapshotKeepsItsValuesThroughLaterPatchesAndTruncations() {
+  void everySnapshotKeepsItsListingsThroughLaterPatchesAndTruncations() {
     List<State> states = new ArrayList<>(List.of(fresh(40)));
     for (int step = 0; step < 2_000; step++) {
       if (random.nextInt(10) == 0) {
@@ -54,46 +82,9 @@ class PatchesTest {
         states.getLast().live.truncate();
       }
       states.add(next(states.getLast()));
+      states.getLast().check();
     }
-    for (State state : states) {
-      LiveSegment restored = fresh(40).live;
-      restored.patches().apply(state.live.allPatches());
-
-      assertThat(state.read()).isEqualTo(state.stock);
-      assertThat(new State(restored.newest(), state.stock).read()).isEqualTo(state.stock);
-      assertThat(restored.newest().allPatches().bytes()).isEqualTo(state.live.allPatches().bytes());
-    }
-  }
-
-  @Test
-  void theIndexListsEverySnapshotsPatchesByValue() {
-    List<State> states = new ArrayList<>(List.of(fresh(400)));
-    State first = states.getFirst();
-    states.add(next(first));
-    assertThat(indexed(states.getLast(), 0)).as("from bytes that may be damaged").isNull();
-    first.live.segment().bytes().load((size, _) -> HugePages.allocate(size, Arena.ofAuto()));
-    int unready = 0;
-    for (int step = 0; step < 30_000; step++) {
-      if (random.nextInt(10) == 0) {
-        next(next(states.getLast()));
-        states.getLast().live.truncate();
-      }
-      states.add(next(states.getLast()));
-      // The first look-ups have several pieces to catch up with, while patches go on arriving.
-      if (step > 20_000 && random.nextInt(20) == 0) {
-        for (State state : List.of(states.getLast(), states.get(random.nextInt(states.size())))) {
-          for (int at = 0; at < state.stock.length; at += 7) {
-            List<Integer> listed = state.stock[at] == 0 ? List.of(at) : indexed(state, at);
-            if (listed == null) {
-              unready++;
-              break;
-            }
-            assertThat(listed).contains(at);
-          }
-        }
-      }
-    }
-    assertThat(unready).isBetween(1, 20);
+    states.forEach(State::check);
   }
 
   @Test
@@ -109,149 +100,156 @@ class PatchesTest {
               }
             });
     do {
-      State state = published.get();
-      for (int again = 0; again < 20; again++) {
-        assertThat(state.read()).isEqualTo(state.stock);
-      }
+      published.get().check();
     } while (!writer.isDone());
     writer.join();
   }
 
   @Test
+  void eachDocThatChangedBetweenTwoSnapshotsIsVisitedOnce() {
+    List<State> states = new ArrayList<>(List.of(fresh(300)));
+    for (int step = 0; step < 200; step++) {
+      states.add(next(states.getLast()));
+      State older = states.get(random.nextInt(states.size()));
+      State newer = states.getLast();
+      List<Integer> visited = new ArrayList<>();
+      newer.live.patches().forEachDoc(older.live.patched(), newer.live.patched(), visited::add);
+      assertThat(visited)
+          .doesNotHaveDuplicates()
+          .containsAll(
+              IntStream.range(0, 300)
+                  .filter(doc -> !older.listings[doc].equals(newer.listings[doc]))
+                  .boxed()
+                  .toList());
+    }
+  }
+
+  @Test
+  void aMergeFoldsOverlaysIntoTheBytesThatAFlushWouldWrite() throws IOException {
+    State state = fresh(50);
+    for (int step = 0; step < 300; step++) {
+      state = next(state);
+    }
+    assertThat(merged(state.live)).isEqualTo(RandomListings.build(List.of(state.listings)));
+  }
+
+  @Test
+  void aListingThatOverlaysHaveGrownIsMarkedLargeByItsMerge() throws IOException {
+    String nearlyLarge = "n".repeat(Operations.MAX_LISTING_BYTES / 8 - 100);
+    LiveSegment live =
+        open(List.of(RandomListings.parse("{\"id\":1,\"a\":\"" + nearlyLarge + "\"}")));
+    Overlay overlay = Overlay.of(patch("\"b\":\"" + "n".repeat(200) + "\""), SCHEMA);
+    assertThat(PatchPolicy.allows(live, 0, overlay)).isTrue();
+    live.patches().apply(new PatchSet.Builder().add(0, overlay).build());
+
+    assertThat(RandomListings.open(merged(live.newest()), Arena.ofAuto()).isLarge(0)).isTrue();
+  }
+
+  @Test
   void aSnapshotFromBeforeAFieldWasAddedIsReadDespiteThatFieldsPatches() {
-    LiveSegment before = fresh(3).live;
+    State before = fresh(3);
     Schema wider = SCHEMA.with("{\"weight\": {\"type\": \"integer\"}}");
-    PatchSet.Builder set = new PatchSet.Builder();
-    set.add(1, 5, new Numeral(wider.field("weight").orElseThrow(), 6, 0));
-    before.patches().apply(set.build());
-    BytesRefBuilder written = new BytesRefBuilder();
-    before.segment().stored(1, written);
-    BytesRefBuilder read = new BytesRefBuilder();
+    Overlay weight = Overlay.setting(wider.field("weight").orElseThrow(), "6", wider);
+    before.live.patches().apply(new PatchSet.Builder().add(1, weight).build());
 
-    Prefetcher.stored(List.of(before), new int[] {1});
-    before.stored(1, read);
-
-    assertThat(read.get()).isEqualTo(written.get());
+    Prefetcher.stored(List.of(before.live), new int[] {1});
+    before.check();
   }
 
   @Test
-  void aRangeBeyondAllWrittenValuesFindsPatchedOnes() {
-    LiveSegment live = fresh(3).live;
-    PatchSet.Builder set = new PatchSet.Builder();
-    live.addPatch(0, new Numeral(STOCK, -4, 0), set);
-    live.addPatch(2, new Numeral(STOCK, 9, 0), set);
-    live.patches().apply(set.build());
-    NumericColumn stock = live.newest().numbers(STOCK);
-
-    assertThat(stock.keepInRange(new int[] {0, 1, 2}, 3, 1, 20)).isOne();
-    assertThat(stock.keepInRange(new int[] {0, 1, 2}, 3, -20, -1)).isOne();
-    assertThat(stock.removeInRange(new int[] {0, 1, 2}, 3, 0, 0)).isEqualTo(2);
-    assertThat(live.numbers(STOCK).keepInRange(new int[] {0, 1, 2}, 3, 0, 0)).isEqualTo(3);
+  void onlyWhatChangesATermOrTheRankHasNoOverlay() {
+    assertThat(
+            List.of(
+                "\"title\":\"a\"",
+                "\"tags\":null",
+                "\"popularity\":1",
+                "\"price\":1,\"brand\":\"b\""))
+        .allMatch(members -> Overlay.of(patch(members), SCHEMA) == null);
+    assertThat(
+            List.of(
+                "\"price\":1e2",
+                "\"stock\":null",
+                "\"created\":\"2027-01-01T00:00:00Z\"",
+                "\"x\":{}"))
+        .allMatch(members -> Overlay.of(patch(members), SCHEMA) != null);
   }
 
   @Test
-  void aValuePatchedAwayFromTheEndOfTheLongsLeavesTheRangeOfThatEnd() {
-    for (long end : List.of(Long.MAX_VALUE, Long.MIN_VALUE)) {
-      LiveSegment live = segment(2, "\"stock\":" + end);
-      PatchSet.Builder set = new PatchSet.Builder();
-      live.addPatch(0, new Numeral(STOCK, end - Long.signum(end), 0), set);
-      live.patches().apply(set.build());
+  void patchesOfLogFormatOneAreReadAndWrittenBack() {
+    // Price 1 becomes 0.5 and 1.25 at docs 0 and 2, and stock 0 becomes 7 at doc 1.
+    byte[] price = {8, 2, 100, (byte) 250, 1, 0, 50, 0, (byte) 0xBD, 12, 2, (byte) 0xA4, 6};
+    byte[] stock = {9, 1, 14, 14, 0, 7, 1, (byte) 0xF0, 1};
+    byte[] both = Arrays.copyOf(price, price.length + stock.length);
+    System.arraycopy(stock, 0, both, price.length, stock.length);
+    LiveSegment live =
+        open(
+            IntStream.range(0, 3)
+                .mapToObj(id -> RandomListings.parse("{\"id\":" + id + ",\"price\":1,\"stock\":0}"))
+                .toList());
 
-      assertThat(live.newest().numbers(STOCK).keepInRange(new int[] {0, 1}, 2, end, end)).isOne();
-    }
-  }
+    live.patches().apply(LegacyPatches.upgrade(new PatchSet(both), live));
 
-  @Test
-  void aSetLongerThanOneRunLosesNothing() {
-    State state = fresh(70_000);
-    PatchSet.Builder set = new PatchSet.Builder();
-    for (int doc = state.stock.length - 1; doc >= 0; doc--) {
-      state.stock[doc] = random.nextInt(1_000);
-      state.live.addPatch(doc, new Numeral(STOCK, state.stock[doc], 0), set);
-    }
-    state.live.patches().apply(set.build());
-
-    assertThat(new State(state.live.newest(), state.stock).read()).isEqualTo(state.stock);
-  }
-
-  @Test
-  void driftBoundsEveryValueBeyondAnyPoint() {
-    for (int round = 0; round < 200_000; round++) {
-      long written = random.nextLong() >> random.nextInt(1, Long.SIZE);
-      int move = random.nextInt() >> random.nextInt(3, Integer.SIZE);
-      long gap = random.nextLong(1L << random.nextInt(62));
-      Drift drift = Drift.of(written, move);
-
-      assertThat(drift.lowestFrom(written - gap)).isLessThanOrEqualTo(written + move);
-      assertThat(drift.highestUpTo(written + gap)).isGreaterThanOrEqualTo(written + move);
-    }
-    assertThat(Drift.of(0, 9).lowestFrom(Long.MIN_VALUE + 1)).isEqualTo(Long.MIN_VALUE);
-    assertThat(Drift.of(0, 9).highestUpTo(Long.MAX_VALUE - 1)).isEqualTo(Long.MAX_VALUE);
-  }
-
-  @Test
-  void aPriceStaysInPlaceWithinAnEighthAndStockWithinAThousand() {
-    LiveSegment live = segment(1, "\"price\":80,\"stock\":0");
-
-    assertThat(List.of(7_000L, 9_000L)).allMatch(cents -> allows(live, PRICE, cents));
-    assertThat(List.of(6_999L, 9_001L, Long.MIN_VALUE)).noneMatch(c -> allows(live, PRICE, c));
-    assertThat(allows(live, STOCK, 1_024)).isTrue();
-    assertThat(List.of(1_025L, Long.MIN_VALUE)).noneMatch(stock -> allows(live, STOCK, stock));
-    assertThat(allows(segment(1, "\"price\":80"), STOCK, 0)).isFalse();
-  }
-
-  @Test
-  void aValueThatAMergeCarriedOutOfItsBandIsNotPatchedAgain() {
-    LiveSegment live = segment(1, "\"price\":80");
-    PatchSet.Builder carried = new PatchSet.Builder();
-    live.addPatch(0, new Numeral(PRICE, 9_900, 2), carried);
-    live.patches().apply(carried.build());
-
-    assertThat(allows(live.newest(), PRICE, 8_000)).isFalse();
-  }
-
-  /** What the index has under the stock that a doc shows. */
-  private static @Nullable List<Integer> indexed(State state, int doc) {
-    long[] value = {state.stock[doc]};
-    List<MemorySegment> blocks = PatchIndex.find(state.live, STOCK, value, value);
-    return blocks == null
-        ? null
-        : blocks.stream()
-            .flatMapToInt(block -> IntStream.of(block.toArray(ValueLayout.JAVA_INT)))
-            .boxed()
-            .toList();
-  }
-
-  private static boolean allows(LiveSegment live, Field field, long value) {
-    return PatchPolicy.allows(live, 0, List.of(new Numeral(field, value, 0)));
+    assertThat(live.newest().overlay(0).json(PRICE)).isEqualTo("0.5");
+    assertThat(live.newest().overlay(2).json(PRICE)).isEqualTo("1.25");
+    assertThat(live.newest().numbers(STOCK).get(1)).isEqualTo(7);
+    assertThat(LegacyPatches.downgrade(live.newest()).bytes()).isEqualTo(both);
   }
 
   private State next(State before) {
-    long[] stock = before.stock.clone();
+    Listing[] listings = before.listings.clone();
     PatchSet.Builder set = new PatchSet.Builder();
-    for (int at = random.nextInt(3); at < stock.length; at += 1 + random.nextInt(stock.length)) {
-      stock[at] = random.nextInt(-5, 500);
-      before.live.addPatch(at, new Numeral(STOCK, stock[at], 0), set);
-      before.live.addPatch(at, new Numeral(PRICE, 100 + stock[at], 2), set);
+    for (int doc = random.nextInt(3);
+        doc < listings.length;
+        doc += 1 + random.nextInt(listings.length)) {
+      Operation.Patch patch =
+          patch(randomChange() + (random.nextBoolean() ? "" : ",\"price\":" + random.nextInt(99)));
+      listings[doc] = listings[doc].patched(patch);
+      set.add(doc, Overlay.of(patch, SCHEMA));
     }
     before.live.patches().apply(set.build());
-    return new State(before.live.newest(), stock);
+    return new State(before.live.newest(), listings);
+  }
+
+  private String randomChange() {
+    return switch (random.nextInt(8)) {
+      case 0 -> "\"stock\":null";
+      case 1 -> "\"stock\":" + EDGES[random.nextInt(EDGES.length)];
+      case 2 -> "\"note\":null";
+      // Now and then it is longer than a page of the journal.
+      case 3 ->
+          "\"note\":\""
+              + "note ".repeat(random.nextInt(random.nextInt(50) == 0 ? 2_000 : 12))
+              + "\"";
+      case 4 -> "\"at\":" + random.nextInt();
+      default -> "\"stock\":" + random.nextInt(-5, 20);
+    };
+  }
+
+  private static Operation.Patch patch(String members) {
+    byte[] line = ("{\"patch\":{\"id\":0," + members + "}}").getBytes(UTF_8);
+    return (Operation.Patch) Operations.parse(line, SCHEMA).getFirst();
   }
 
   private static State fresh(int size) {
-    return new State(segment(size, "\"price\":1,\"stock\":0"), new long[size]);
+    Listing[] listings = new Listing[size];
+    Arrays.setAll(
+        listings,
+        doc ->
+            RandomListings.parse(
+                "{\"id\":%d,\"note\":1%s}"
+                    .formatted(1000 + doc, doc % 5 == 4 ? "" : ",\"stock\":" + doc % 3)));
+    return new State(open(List.of(listings)), listings);
   }
 
-  private static LiveSegment segment(int size, String members) {
-    List<Document> documents = new ArrayList<>();
-    for (int id = 0; id < size; id++) {
-      byte[] line = "{\"put\":{\"id\":%d,%s}}".formatted(id, members).getBytes(UTF_8);
-      Operation.Put put = (Operation.Put) Operations.parse(line, SCHEMA).getFirst();
-      documents.add(Document.of(put.listing(), SCHEMA));
-    }
-    byte[] bytes = SegmentBuilder.build(documents, SCHEMA);
+  private static LiveSegment open(List<Listing> listings) {
     Arena arena = Arena.ofAuto();
-    MemorySegment memory = arena.allocate(bytes.length).copyFrom(MemorySegment.ofArray(bytes));
-    return new LiveSegment(Segment.open("test", memory, SCHEMA), Deletes.allocate(size, arena), 0);
+    Segment segment = RandomListings.open(RandomListings.build(listings), arena);
+    return new LiveSegment(segment, Deletes.allocate(segment.size(), arena), 0);
+  }
+
+  private static byte[] merged(LiveSegment live) throws IOException {
+    ByteArrayOutputStream out = new ByteArrayOutputStream();
+    SegmentMerger.merge(List.of(live), SCHEMA, Segment.FORMAT, out, Arena.ofAuto());
+    return out.toByteArray();
   }
 }

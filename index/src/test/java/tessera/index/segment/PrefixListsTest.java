@@ -84,7 +84,7 @@ class PrefixListsTest {
       inputs.add(new LiveSegment(half, Deletes.allocate(half.size(), arena), 0));
     }
     ByteArrayOutputStream merged = new ByteArrayOutputStream();
-    SegmentMerger.merge(inputs, RandomListings.SCHEMA, merged, arena);
+    SegmentMerger.merge(inputs, RandomListings.SCHEMA, Segment.FORMAT, merged, arena);
     assertThat(merged.toByteArray()).isEqualTo(build(0, SIZE));
   }
 

@@ -53,7 +53,7 @@ final class RandomListings {
 
   static byte[] build(List<Listing> listings) {
     return SegmentBuilder.build(
-        listings.stream().map(l -> Document.of(l, SCHEMA)).toList(), SCHEMA);
+        listings.stream().map(l -> Document.of(l, SCHEMA)).toList(), SCHEMA, Segment.FORMAT);
   }
 
   /** Opens a copy off the heap, at an odd address and with nothing readable after it. */

@@ -229,8 +229,10 @@ final class SegmentModel {
           .isEqualTo(values.get(at));
     }
     var summary = values.stream().flatMapToLong(OptionalLong::stream).summaryStatistics();
-    assertThat(new long[] {column.presentCount(), column.min(), column.max()})
-        .containsExactly(summary.getCount(), summary.getMin(), summary.getMax());
+    assertThat(new long[] {column.min(), column.max()})
+        .containsExactly(summary.getMin(), summary.getMax());
+    assertThat(column.isEmpty()).isEqualTo(summary.getCount() == 0);
+    assertThat(column.isComplete()).isEqualTo(summary.getCount() == size());
   }
 
   private void checkRanges(NumericColumn column, List<OptionalLong> values, Random random) {

@@ -90,7 +90,7 @@ class SegmentTest {
         inputs.add(input);
       }
       ByteArrayOutputStream out = new ByteArrayOutputStream();
-      SegmentMerger.Moves moves = SegmentMerger.merge(inputs, SCHEMA, out, arena);
+      SegmentMerger.Moves moves = SegmentMerger.merge(inputs, SCHEMA, Segment.FORMAT, out, arena);
 
       assertThat(moves.size()).isEqualTo(live.size());
       assertThat(out.toByteArray())
@@ -127,7 +127,7 @@ class SegmentTest {
     try (Arena arena = Arena.ofConfined()) {
       List<LiveSegment> inputs = listings.stream().map(l -> whole(List.of(l), arena)).toList();
       ByteArrayOutputStream out = new ByteArrayOutputStream();
-      SegmentMerger.merge(inputs, SCHEMA, out, arena);
+      SegmentMerger.merge(inputs, SCHEMA, Segment.FORMAT, out, arena);
       Segment merged = RandomListings.open(out.toByteArray(), arena);
       new SegmentModel(listings).check(merged, new Random(1));
     }
@@ -144,7 +144,7 @@ class SegmentTest {
     try (Arena arena = Arena.ofConfined()) {
       var inputs = List.of(whole(List.of(old, other), arena), whole(List.of(updated), arena));
       OutputStream out = OutputStream.nullOutputStream();
-      assertThatThrownBy(() -> SegmentMerger.merge(inputs, SCHEMA, out, arena))
+      assertThatThrownBy(() -> SegmentMerger.merge(inputs, SCHEMA, Segment.FORMAT, out, arena))
           .hasMessage("two listings have the id a");
     }
   }

@@ -42,7 +42,7 @@ final class SyntheticSource implements SegmentSource {
 
   void writeTo(OutputStream out) throws IOException {
     try (Arena scratch = Arena.ofConfined()) {
-      SegmentWriter.write(this, RandomListings.SCHEMA, out, scratch);
+      SegmentWriter.write(this, RandomListings.SCHEMA, Segment.FORMAT, out, scratch);
     }
   }
 

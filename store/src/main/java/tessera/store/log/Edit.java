@@ -41,12 +41,19 @@ public sealed interface Edit {
     public List<Part> parts() {
       return Stream.concat(segments.stream(), keys.stream()).toList();
     }
+
+    @Override
+    public int logFormat() {
+      return patchings.stream().anyMatch(each -> each.patches.hasOverlays())
+          ? Formats.LOG
+          : Formats.FIRST_LOG;
+    }
   }
 
   /** The listings of one segment that a commit replaces or deletes, in ascending order. */
   record Removal(PartId segment, int[] positions) {}
 
-  /** The numbers of one segment that a commit changes in place. */
+  /** What a commit lays over the listings of one segment. */
   record Patching(PartId segment, PatchSet patches) {}
 
   /**
@@ -61,6 +68,11 @@ public sealed interface Edit {
     @Override
     public List<Part> parts() {
       return output.stream().toList();
+    }
+
+    @Override
+    public int logFormat() {
+      return patches.hasOverlays() ? Formats.LOG : Formats.FIRST_LOG;
     }
 
     public PartId.Kind kind() {

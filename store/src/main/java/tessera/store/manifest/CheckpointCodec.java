@@ -17,6 +17,7 @@ import org.apache.lucene.store.OutputStreamDataOutput;
 import tessera.index.Prefixed;
 import tessera.index.io.CorruptDataException;
 import tessera.index.schema.Schema;
+import tessera.index.segment.LegacyPatches;
 import tessera.index.segment.LiveSegment;
 import tessera.index.updates.Deletes;
 import tessera.index.updates.PatchSet;
@@ -48,7 +49,8 @@ import tessera.store.part.StoredSegment;
  * term    = logId seqBefore jump:i8
  * placed  = part logFile:string offset                     "" and 0 for a file of its own
  * deletes = the gaps between the deleted positions, ascending
- * patches = the bytes of a {@link PatchSet}: each live listing's newest values
+ * patches = {@link PatchSet}s with each live listing's overlay, ended by an empty one;
+ *           in log format 1, a single set
  * footer  = stamp(the CRC32C of all before it)
  * </pre>
  *
@@ -58,6 +60,9 @@ import tessera.store.part.StoredSegment;
 public final class CheckpointCodec {
   private static final Stamp FOOTER = footer(Formats.LOG);
   private static final long BLOCK_BYTES = 1 << 16;
+
+  /** So much of a segment's patches is on the heap at a time. */
+  private static final int PATCH_SET_BYTES = 1 << 20;
 
   /** Finds the parts that a checkpoint names. */
   public interface Locator {
@@ -94,13 +99,15 @@ public final class CheckpointCodec {
     for (StoredSegment segment : manifest.allSegments()) {
       writePlaced(out, segment, use);
       writeDeletes(out, segment.live());
-      segment.live().allPatches().write(out);
+      writePatches(out, segment.live(), manifest.config().formats());
     }
     out.writeVInt(manifest.keyRuns().size());
     for (KeyRun run : manifest.keyRuns()) {
       writePlaced(out, run, use);
     }
-    stream.write(footer(manifest.history().logFormat()).encode(stream.written().checksum()));
+    stream.write(
+        footer(Math.max(manifest.history().logFormat(), manifest.config().formats().log()))
+            .encode(stream.written().checksum()));
     return stream.written();
   }
 
@@ -231,6 +238,24 @@ public final class CheckpointCodec {
     EditCodec.writePositions(out, deleted.stream().toArray());
   }
 
+  private static void writePatches(DataOutput out, LiveSegment live, Formats formats)
+      throws IOException {
+    if (!formats.hasOverlays()) {
+      LegacyPatches.downgrade(live).write(out);
+      return;
+    }
+    PatchSet.Builder set = new PatchSet.Builder();
+    for (int doc = 0; live.patched() > 0 && doc < live.segment().size(); doc++) {
+      if (live.isLive(doc) && set.add(doc, live.overlay(doc)).sizeBytes() >= PATCH_SET_BYTES) {
+        set.build().write(out);
+      }
+    }
+    if (set.sizeBytes() > 0) {
+      set.build().write(out);
+    }
+    PatchSet.EMPTY.write(out);
+  }
+
   private static StoredSegment readSegment(DataInput in, Locator locator, Schema schema)
       throws IOException {
     Part part = Part.read(in);
@@ -245,6 +270,12 @@ public final class CheckpointCodec {
     if (deletes.count() != deleted.length) {
       throw new IOException(part.id().name() + " has deletes that the checkpoint lacks");
     }
-    return opened.newest().patch(PatchSet.read(in));
+    StoredSegment patched = opened.newest();
+    for (boolean more = true; more; ) {
+      PatchSet set = PatchSet.read(in);
+      patched = patched.patch(set);
+      more = set.hasOverlays();
+    }
+    return patched;
   }
 }

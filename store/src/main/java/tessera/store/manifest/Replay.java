@@ -8,6 +8,8 @@ import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
+import tessera.index.segment.LegacyPatches;
+import tessera.index.segment.LiveSegment;
 import tessera.store.file.Extent;
 import tessera.store.keys.KeyRun;
 import tessera.store.log.Edit;
@@ -99,10 +101,11 @@ final class Replay {
     require(commit.firstSeq() == seq + 1, "leaves a gap in the seqs");
     commit.segments().forEach(part -> segmentsOf(part.id().kind()).add(openSegment(part)));
     commit.keys().ifPresent(part -> keyRuns.add(openKeys(part)));
+    List<Edit.Patching> patchings = commit.patchings().stream().map(this::upgraded).toList();
     for (Edit.Removal removal : commit.removals()) {
       change(removal.segment(), segment -> segment.delete(removal.positions()));
     }
-    for (Edit.Patching patching : commit.patchings()) {
+    for (Edit.Patching patching : patchings) {
       change(patching.segment(), segment -> segment.patch(patching.patches()));
     }
     seq = commit.lastSeq();
@@ -176,12 +179,24 @@ final class Replay {
     return kind == PartId.Kind.VERSIONS ? versions : segments;
   }
 
+  /** Translating reads the segment, and so comes before any change. */
+  private Edit.Patching upgraded(Edit.Patching patching) {
+    PartId id = patching.segment();
+    LiveSegment live = segmentsOf(id.kind()).get(indexOf(id)).live();
+    return new Edit.Patching(id, LegacyPatches.upgrade(patching.patches(), live));
+  }
+
   private void change(PartId segment, UnaryOperator<StoredSegment> change) {
+    List<StoredSegment> family = segmentsOf(segment.kind());
+    int index = indexOf(segment);
+    family.set(index, change.apply(family.get(index)));
+  }
+
+  private int indexOf(PartId segment) {
     List<StoredSegment> family = segmentsOf(segment.kind());
     for (int index = 0; index < family.size(); index++) {
       if (family.get(index).id().equals(segment)) {
-        family.set(index, change.apply(family.get(index)));
-        return;
+        return index;
       }
     }
     throw new IllegalStateException("record " + record.id() + " names " + segment.name());

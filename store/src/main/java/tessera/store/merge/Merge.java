@@ -10,6 +10,7 @@ import java.util.concurrent.Callable;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import tessera.store.Blob;
 import tessera.store.blob.BlobStore;
 import tessera.store.blob.SealedFile;
@@ -20,6 +21,7 @@ import tessera.store.file.Host;
 import tessera.store.file.Lease;
 import tessera.store.file.Room.Reservation;
 import tessera.store.log.Edit;
+import tessera.store.log.Position;
 import tessera.store.manifest.Manifest;
 import tessera.store.part.Part;
 import tessera.store.part.PartId;
@@ -42,12 +44,17 @@ final class Merge {
   private final Rewrite rewrite;
   private final PartId outputId;
   private final int tier;
+
+  /** The state from which it makes an edition for the next schema, if it makes one. */
+  private final @Nullable Position reindexesFrom;
+
   private final List<Runnable> cleanups = new ArrayList<>();
   private Stage stage = Stage.RUNNING;
   private Optional<Part> output = Optional.empty();
   private List<byte[]> payload = List.of();
 
-  Merge(Host host, Rewrite rewrite, PartId outputId, int tier) {
+  Merge(Host host, Rewrite rewrite, PartId outputId, int tier, Manifest base) {
+    this.reindexesFrom = base.nextSchema() == null ? null : base.position();
     this.host = host;
     this.rewrite = rewrite;
     this.outputId = outputId;
@@ -149,6 +156,10 @@ final class Merge {
 
   boolean suits(Manifest staged) {
     return rewrite.suits(staged);
+  }
+
+  boolean beganReindexingBefore(Position position) {
+    return reindexesFrom != null && position.isAfter(reindexesFrom);
   }
 
   Edit.Merge edit(Manifest staged) {

@@ -31,25 +31,28 @@ record MergePolicy(int width, int dueAt, long floorBytes, long maxInputBytes) {
 
   private static final int MAX_TIDIED_AT_ONCE = 64;
 
+  /** Even the smallest part is allowed a journal of this many times the lowest tier's size. */
+  private static final int SPARE_PATCH_FLOORS = 16;
+
   /**
    * A part, and whether a merge already has it.
    *
-   * @param excessPatches how many more patches it has than its size allows for
+   * @param excessPatchBytes by how much its journal of patches is larger than its size allows for
    */
-  record Candidate(PartId id, long sizeBytes, long liveBytes, long excessPatches, boolean busy) {
-    /** A journal of twice as many patches as listings is worth a rewrite of its segment. */
-    private static final long PATCHES_PER_LISTING = 2;
+  record Candidate(PartId id, long sizeBytes, long liveBytes, long excessPatchBytes, boolean busy) {
+    /** A journal of about two patches a listing is worth a rewrite of its segment. */
+    private static final long PATCH_BYTES_PER_LISTING = 128;
 
     static Candidate of(Stored part, boolean busy) {
       long sizeBytes = part.part().lengthBytes();
       long liveBytes = sizeBytes;
-      long excessPatches = 0;
+      long excessPatchBytes = 0;
       if (part instanceof StoredSegment segment) {
         LiveSegment live = segment.live();
         liveBytes = Math.ceilDiv(sizeBytes * live.liveCount(), live.segment().size());
-        excessPatches = live.patched() - PATCHES_PER_LISTING * live.segment().size();
+        excessPatchBytes = live.journalBytes() - PATCH_BYTES_PER_LISTING * live.segment().size();
       }
-      return new Candidate(part.id(), sizeBytes, liveBytes, excessPatches, busy);
+      return new Candidate(part.id(), sizeBytes, liveBytes, excessPatchBytes, busy);
     }
 
     double deadShare() {
@@ -140,11 +143,13 @@ record MergePolicy(int width, int dueAt, long floorBytes, long maxInputBytes) {
     return List.copyOf(wanted.subList(0, count));
   }
 
-  /** Even the smallest part is allowed as many patches as the lowest tier has bytes. */
   private Optional<Candidate> mostPatched(List<Candidate> free) {
     return free.stream()
-        .filter(part -> part.sizeBytes <= maxInputBytes && part.excessPatches > floorBytes)
-        .max(Comparator.comparingLong(Candidate::excessPatches));
+        .filter(
+            part ->
+                part.sizeBytes <= maxInputBytes
+                    && part.excessPatchBytes > SPARE_PATCH_FLOORS * floorBytes)
+        .max(Comparator.comparingLong(Candidate::excessPatchBytes));
   }
 
   /** Judged over the whole index: a small part soon sheds its deletes in its tier's merge. */

@@ -20,6 +20,7 @@ import tessera.store.env.DiskFullException;
 import tessera.store.file.Host;
 import tessera.store.file.Room.Reservation;
 import tessera.store.keys.KeyRun;
+import tessera.store.log.Position;
 import tessera.store.log.RecordTooLargeException;
 import tessera.store.manifest.Manifest;
 import tessera.store.manifest.Tail;
@@ -57,6 +58,8 @@ public final class Merges {
   private final Growth growth;
   private final Arrears arrears;
   private long resumeNanos;
+  private @Nullable Schema nextSchema;
+  private Position nextSchemaGivenUpAt = Position.START;
   private volatile boolean closed;
 
   /** {@code onReady} runs when a merge has come to wait for {@link #logReady}. */
@@ -144,6 +147,20 @@ public final class Merges {
     }
   }
 
+  /**
+   * Call it before each flush. Once a next schema is given up, overlays may change its fields. An
+   * edition that was begun before then is useless, even if that schema is asked for again.
+   */
+  public void noteConfiguration() {
+    Manifest staged = tail.staged();
+    if (nextSchema != null
+        && !nextSchema.equals(staged.nextSchema())
+        && !nextSchema.equals(staged.schema())) {
+      nextSchemaGivenUpAt = staged.position();
+    }
+    nextSchema = staged.nextSchema();
+  }
+
   public void close() {
     closed = true;
     merges.stream().filter(merge -> !merge.hasJob()).forEach(Merge::release);
@@ -210,7 +227,7 @@ public final class Merges {
       host.absorb(full);
       return;
     }
-    Merge merge = new Merge(host, rewrite, tail.newPartId(kind), tier);
+    Merge merge = new Merge(host, rewrite, tail.newPartId(kind), tier, tail.committed());
     merges.add(merge);
     Runnable done =
         () -> {
@@ -270,7 +287,9 @@ public final class Merges {
 
   /** While a merge waits to be copied, its keys can expire and the schema can change. */
   private boolean isOutdated(Merge merge) {
-    return !stagedIds().containsAll(merge.inputs()) || !merge.suits(tail.staged());
+    return !stagedIds().containsAll(merge.inputs())
+        || !merge.suits(tail.staged())
+        || merge.beganReindexingBefore(nextSchemaGivenUpAt);
   }
 
   private boolean isCancelled() {

@@ -95,7 +95,7 @@ final class Reindexing {
 
   private void endRun() {
     if (!run.isEmpty()) {
-      byte[] segment = SegmentBuilder.build(run, to);
+      byte[] segment = SegmentBuilder.build(run, to, Segment.FORMAT);
       out.write(segment, 0, segment.length);
       runEnds.add(out.written().lengthBytes());
       run.clear();

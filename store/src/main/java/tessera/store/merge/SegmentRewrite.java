@@ -7,12 +7,12 @@ import java.lang.foreign.Arena;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntBinaryOperator;
+import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tessera.index.schema.Schema;
 import tessera.index.segment.LiveSegment;
-import tessera.index.segment.Reading;
 import tessera.index.updates.Deletes;
 import tessera.index.updates.PatchSet;
 import tessera.index.write.SegmentMerger;
@@ -30,6 +30,7 @@ import tessera.store.part.StoredSegment;
 final class SegmentRewrite implements Rewrite {
   private final List<StoredSegment> inputs;
   private final Schema schema;
+  private final int format;
   private final @Nullable Reindexing next;
   private final Supplier<Manifest> committed;
 
@@ -51,6 +52,7 @@ final class SegmentRewrite implements Rewrite {
     this.next = next;
     this.inputs = inputs;
     this.schema = schema;
+    this.format = committed.get().config().formats().segment();
     this.committed = committed;
     this.accounted = inputs.stream().map(StoredSegment::live).toList();
   }
@@ -67,16 +69,15 @@ final class SegmentRewrite implements Rewrite {
       return;
     }
     Counting first = new Counting(out);
-    SegmentMerger.Moves moves = SegmentMerger.merge(live, schema, first, scratch);
+    SegmentMerger.Moves moves = SegmentMerger.merge(live, schema, format, first, scratch);
     if (next != null) {
       // The same listings in the same rank order, and so at the same positions.
-      SegmentMerger.merge(next.of(inputs, scratch), next.schema(), out, scratch);
+      SegmentMerger.merge(next.of(inputs, scratch), next.schema(), format, out, scratch);
       Editions.finish(out, first.bytes, next.schema());
     }
     moved = moves::moved;
-    Manifest newest = committed.get();
-    List<LiveSegment> now = inputsIn(newest);
-    StoredSegment.writeTrailer(out, moves.size(), movedDeletes(now), movedPatches(newest));
+    List<LiveSegment> now = inputsIn(committed.get());
+    StoredSegment.writeTrailer(out, moves.size(), movedDeletes(now), movedPatches(now));
     accounted = now;
   }
 
@@ -123,7 +124,7 @@ final class SegmentRewrite implements Rewrite {
 
   @Override
   public PatchSet patchedSince(Manifest staged) {
-    return laterPatches.then(movedPatches(staged));
+    return laterPatches.then(movedPatches(inputsIn(staged)));
   }
 
   /** Their schema is fixed. */
@@ -149,28 +150,19 @@ final class SegmentRewrite implements Rewrite {
             });
   }
 
-  /** If the schema has widened since the merge began, patches may be of fields that are new. */
-  private PatchSet movedPatches(Manifest manifest) {
-    List<LiveSegment> now = inputsIn(manifest);
-    boolean widened = !isOfVersions() && !manifest.schema().equals(schema);
-    List<LiveSegment> asMerged =
-        inputs.stream()
-            .map(input -> (widened ? input.under(manifest.schema()) : input).live())
-            .toList();
-    return Reading.of(asMerged, then -> Reading.of(now, readers -> movedPatches(then, readers)));
-  }
-
-  private PatchSet movedPatches(List<LiveSegment> asMerged, List<LiveSegment> now) {
+  /** Each overlay is carried whole. What the merge has folded in already, it merely sets again. */
+  private PatchSet movedPatches(List<LiveSegment> now) {
     PatchSet.Builder patches = new PatchSet.Builder();
     for (int i = 0; i < inputs.size(); i++) {
       int input = i;
-      LiveSegment merged = asMerged.get(input);
-      LiveSegment.PatchVisitor carry =
-          (position, numeral) -> {
-            long written = merged.numbers(numeral.field()).get(position);
-            patches.add(moved.applyAsInt(input, position), written, numeral);
+      LiveSegment live = now.get(input);
+      IntConsumer carry =
+          doc -> {
+            if (live.isLive(doc)) {
+              patches.add(moved.applyAsInt(input, doc), live.overlay(doc));
+            }
           };
-      now.get(input).forEachPatchAfter(accounted.get(input).patched(), carry);
+      live.patches().forEachDoc(accounted.get(input).patched(), live.patched(), carry);
     }
     return patches.build();
   }

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 import tessera.index.io.CheckedBytes;
 import tessera.index.io.CorruptDataException;
 import tessera.index.schema.Schema;
+import tessera.index.segment.LegacyPatches;
 import tessera.index.segment.LiveSegment;
 import tessera.index.segment.Segment;
 import tessera.index.updates.Deletes;
@@ -71,14 +72,18 @@ public record StoredSegment(Part part, Extent extent, LiveSegment live, @Nullabl
     }
     Patches patches = Patches.allocate(trailer.listings, extent.file().arena());
     MemorySegment patchBytes = bytes.asSlice((long) trailer.deletes * Integer.BYTES);
-    patches.apply(new PatchSet(patchBytes.toArray(ValueLayout.JAVA_BYTE)));
+    PatchSet set = new PatchSet(patchBytes.toArray(ValueLayout.JAVA_BYTE));
+    if (!set.isLegacy()) {
+      patches.apply(set);
+    }
     MemorySegment segment = extent.bytes().asSlice(0, trailer.offset);
     Editions editions = Editions.of(segment);
     return new Journals(
         checked(name, editions == null ? segment : editions.first(), extent),
         editions,
         deletes,
-        patches);
+        patches,
+        set.isLegacy() ? set : PatchSet.EMPTY);
   }
 
   /** Opens a part, with what {@link #loadJournals} gave if that was done ahead. */
@@ -93,7 +98,8 @@ public record StoredSegment(Part part, Extent extent, LiveSegment live, @Nullabl
             : Segment.open(journals.bytes(), schema);
     extent.file().cache(segment.bytes());
     LiveSegment asWritten = new LiveSegment(segment, journals.deletes(), 0, journals.patches(), 0);
-    return new StoredSegment(part, extent, asWritten.newest(), editions);
+    return new StoredSegment(part, extent, asWritten.newest(), editions)
+        .patch(journals.untranslated());
   }
 
   /** See {@link CheckedBytes#load}. Any thread, while its file is leased. */
@@ -140,7 +146,7 @@ public record StoredSegment(Part part, Extent extent, LiveSegment live, @Nullabl
   /** As {@link #delete}, for patches. */
   public StoredSegment patch(PatchSet patches) {
     requireNewest();
-    live.patches().apply(patches);
+    live.patches().apply(LegacyPatches.upgrade(patches, live));
     return newest();
   }
 

@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.index.Refusal;
+import tessera.index.segment.Derived;
 import tessera.index.segment.IndexView;
 import tessera.index.segment.LiveSegment;
 import tessera.store.Config;
@@ -42,6 +43,7 @@ public final class KeptStates implements Snapshots {
 
   private final LongSupplier clusterId;
   private final LongSupplier nanos;
+  private final Derived derived = new Derived();
   private final ConcurrentNavigableMap<Position, State> byPosition = new ConcurrentSkipListMap<>();
   private final ConcurrentNavigableMap<Long, State> newestBySeq = new ConcurrentSkipListMap<>();
   private final List<State> revokedButRead = new ArrayList<>();
@@ -58,7 +60,7 @@ public final class KeptStates implements Snapshots {
     if (!manifest.isReadable()) {
       return;
     }
-    State state = new State(manifest, nanos.getAsLong());
+    State state = new State(manifest, nanos.getAsLong(), derived);
     byPosition.put(manifest.position(), state);
     newestBySeq.put(manifest.seq(), state);
     newest = state;

@@ -1,6 +1,7 @@
 package tessera.store.read;
 
 import java.util.concurrent.atomic.AtomicInteger;
+import tessera.index.segment.Derived;
 import tessera.index.segment.IndexView;
 import tessera.store.manifest.Manifest;
 import tessera.store.part.StoredSegment;
@@ -16,14 +17,15 @@ public final class State {
   private final AtomicInteger readers = new AtomicInteger();
   private volatile boolean revoked;
 
-  State(Manifest manifest, long publishedNanos) {
+  State(Manifest manifest, long publishedNanos, Derived derived) {
     this.manifest = manifest;
     this.publishedNanos = publishedNanos;
     this.index =
         new IndexView(
             manifest.schema(),
             manifest.segments().stream().map(StoredSegment::live).toList(),
-            manifest.synonyms());
+            manifest.synonyms(),
+            derived);
   }
 
   public Manifest manifest() {

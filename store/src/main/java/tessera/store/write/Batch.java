@@ -4,9 +4,9 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tessera.index.Refusal;
-import tessera.index.listing.Numeral;
 import tessera.index.listing.Operation;
 import tessera.index.listing.Operations;
+import tessera.index.listing.Overlay;
 import tessera.index.schema.Schema;
 import tessera.index.write.Document;
 import tessera.store.keys.RequestKey;
@@ -26,12 +26,11 @@ public final class Batch {
    *
    * @param document its listing analysed, if it is a put and that is small enough to keep while it
    *     waits
-   * @param numerals what it sets, if it is a patch of nothing else
+   * @param overlay its changes, if it is a patch that names no term and not the rank
    */
-  record Line(
-      Id id, Operation operation, @Nullable Document document, @Nullable List<Numeral> numerals) {
-    Line(Operation operation, @Nullable Document document, @Nullable List<Numeral> numerals) {
-      this(new Id(operation.id()), operation, document, numerals);
+  record Line(Id id, Operation operation, @Nullable Document document, @Nullable Overlay overlay) {
+    Line(Operation operation, @Nullable Document document, @Nullable Overlay overlay) {
+      this(new Id(operation.id()), operation, document, overlay);
     }
   }
 
@@ -81,8 +80,7 @@ public final class Batch {
   static Line line(Operation operation, Schema schema) {
     return switch (operation) {
       case Operation.Put put -> new Line(put, Document.of(put.listing(), schema), null);
-      case Operation.Patch patch ->
-          new Line(patch, null, Numeral.allOf(patch, schema).orElse(null));
+      case Operation.Patch patch -> new Line(patch, null, Overlay.of(patch, schema));
       case Operation.Delete delete -> new Line(delete, null, null);
     };
   }

@@ -213,6 +213,7 @@ public final class EpochWriter implements Writer {
     if (reconfigurer.logNextSchema()) {
       flusher.takeAll().forEach(rereading::add);
     }
+    merges.noteConfiguration();
     if (tail.isSound()) {
       flusher.flushIfDue();
     } else {

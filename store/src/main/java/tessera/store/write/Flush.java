@@ -196,7 +196,7 @@ final class Flush {
     return new Amendments(
         Stream.concat(listings.removals().edits(), versioning.removals(base.versions()).edits())
             .toList(),
-        listings.whileReading(listings::patchings));
+        listings.patchings());
   }
 
   /**
@@ -281,8 +281,8 @@ final class Flush {
       if (!now.exists() && !(sent instanceof Operation.Put)) {
         missing.add(new String(sent.id(), UTF_8));
       } else if (admitted != null) {
-        changes.apply(
-            admitted.equals(sent) ? line : Batch.line(admitted, base.schema()), now, inBase);
+        boolean asSent = admitted.equals(sent);
+        changes.apply(asSent ? line : Batch.line(admitted, base.schema()), now, inBase, asSent);
       }
       if (changes.sizeBytes() + versions.sizeBytes() > MAX_BATCH_RESULT_BYTES) {
         throw Refusal.Code.TOO_LARGE.because(

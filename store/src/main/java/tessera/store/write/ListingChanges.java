@@ -3,7 +3,6 @@ package tessera.store.write;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -11,15 +10,12 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
-import org.apache.lucene.util.BytesRefBuilder;
 import org.jspecify.annotations.Nullable;
+import tessera.index.Refusal;
 import tessera.index.listing.Listing;
-import tessera.index.listing.Numeral;
-import tessera.index.listing.Operation;
 import tessera.index.schema.Schema;
 import tessera.index.segment.IdFinder;
 import tessera.index.segment.LiveSegment;
-import tessera.index.segment.PatchPolicy;
 import tessera.index.segment.Reading;
 import tessera.index.updates.PatchSet;
 import tessera.index.write.Document;
@@ -37,21 +33,25 @@ final class ListingChanges {
   /**
    * What the base has for one line.
    *
-   * @param takesNumerals whether it is a patch that the base's listing could take in place. Finding
-   *     that out misses the cache several times, which the look-ups can do side by side.
+   * @param outcome what the line makes of that, if it is known. Most lines are the first of their
+   *     id in a flush, so the look-ups work this out side by side, and spare the serial step.
    */
-  record InBase(Change untouched, boolean takesNumerals) {}
+  record InBase(Change untouched, @Nullable Change outcome) {}
+
+  /** One look-up works out no more outcomes than this, since the flush may not take them all. */
+  private static final long MAX_OUTCOME_BYTES = 4 << 20;
 
   private final Manifest base;
   private final Map<Id, Change> changes;
-  private final BytesRefBuilder stored = new BytesRefBuilder();
+
   private final FlushMemory memory = new FlushMemory();
-  private List<LiveSegment> segments = List.of();
+  private Updater updater;
   private long sizeBytes;
 
   ListingChanges(Manifest base, int lineCount) {
     this.base = base;
     this.changes = LinkedHashMap.newLinkedHashMap(lineCount);
+    this.updater = new Updater(base, List.of());
   }
 
   /** Where each line's id is live in the base. Calls may overlap. */
@@ -59,34 +59,43 @@ final class ListingChanges {
     return Reading.briefly(liveSegments(), readers -> lookUp(share, readers));
   }
 
-  private static List<InBase> lookUp(List<Batch.Line> share, List<LiveSegment> readers) {
+  private List<InBase> lookUp(List<Batch.Line> share, List<LiveSegment> readers) {
     IdFinder found = new IdFinder(readers, share.stream().map(line -> line.id().bytes()).toList());
+    Updater ahead = new Updater(base, readers);
     List<InBase> inBase = new ArrayList<>(share.size());
+    long outcomeBytes = 0;
     for (int i = 0; i < share.size(); i++) {
       Change untouched = Change.untouched(found.segment(i), found.doc(i));
-      inBase.add(new InBase(untouched, takes(untouched, share.get(i).numerals(), readers)));
+      Change outcome =
+          untouched.exists() && outcomeBytes < MAX_OUTCOME_BYTES
+              ? unlessRefused(ahead, share.get(i), untouched)
+              : null;
+      outcomeBytes += outcome == null || outcome.document() != null ? 0 : outcome.sizeBytes();
+      inBase.add(new InBase(untouched, outcome));
     }
     return inBase;
   }
 
-  private static boolean takes(
-      Change change, @Nullable List<Numeral> numerals, List<LiveSegment> readers) {
-    return numerals != null
-        && change.inPlace()
-        && PatchPolicy.allows(readers.get(change.segment()), change.position(), numerals);
+  /** A refusal is left to the serial step, where earlier lines may have changed the listing. */
+  private static @Nullable Change unlessRefused(Updater updater, Batch.Line line, Change now) {
+    try {
+      return updater.apply(line, now);
+    } catch (Refusal refusal) {
+      return null;
+    }
   }
 
-  /** Runs what may read the base's listings: {@link Pending} and {@link #patchings}. */
+  /** Runs what may read the base's listings: {@link Pending} and {@link #listingOf}. */
   <T> T whileReading(Supplier<T> action) {
     return Reading.briefly(
         liveSegments(),
         readers -> {
-          segments = readers;
+          updater = new Updater(base, readers);
           return action.get();
         });
   }
 
-  /** How many bytes of listings there are to index. */
+  /** How many bytes of listings and overlays there are. */
   long sizeBytes() {
     return sizeBytes;
   }
@@ -106,7 +115,7 @@ final class ListingChanges {
     Removals removals = new Removals(base.segments());
     for (Change change : changes.values()) {
       if (change.removesOriginal()) {
-        removals.add(change.segment(), change.position());
+        removals.add(change.segment(), change.doc());
       }
     }
     return removals;
@@ -115,10 +124,10 @@ final class ListingChanges {
   List<Edit.Patching> patchings() {
     Map<Integer, PatchSet.Builder> bySegment = new TreeMap<>();
     for (Change change : changes.values()) {
-      for (Numeral numeral : change.numerals()) {
-        PatchSet.Builder patches =
-            bySegment.computeIfAbsent(change.segment(), _ -> new PatchSet.Builder());
-        segmentOf(change).addPatch(change.position(), numeral, patches);
+      if (!change.overlay().isEmpty()) {
+        bySegment
+            .computeIfAbsent(change.segment(), _ -> new PatchSet.Builder())
+            .add(change.doc(), change.overlay());
       }
     }
     List<Edit.Patching> found = new ArrayList<>();
@@ -131,7 +140,8 @@ final class ListingChanges {
   /** The part that holds a share of {@link #toIndex}. Calls may overlap. */
   byte[] build(List<Change> share) throws IOException {
     List<Document> documents = share.stream().map(this::documentOf).toList();
-    byte[] segment = SegmentBuilder.build(documents, base.schema());
+    int format = base.config().formats().segment();
+    byte[] segment = SegmentBuilder.build(documents, base.schema(), format);
     ByteArrayOutputStream part = new ByteArrayOutputStream(segment.length + 64);
     part.write(segment);
     Schema next = base.nextSchema();
@@ -141,7 +151,8 @@ final class ListingChanges {
               documents.stream()
                   .map(each -> Document.of(each.listing().under(next), next))
                   .toList(),
-              next));
+              next,
+              format));
       Editions.finish(part, segment.length, next);
     }
     StoredSegment.writeTrailer(part, documents.size(), IntStream.empty(), PatchSet.EMPTY);
@@ -154,33 +165,9 @@ final class ListingChanges {
         : Document.of(Objects.requireNonNull(change.listing()), base.schema());
   }
 
-  /** A patch that has lost its stale fields may fit, where all that was sent did not. */
-  private Change patched(
-      Change now, Operation.Patch patch, @Nullable List<Numeral> numerals, InBase inBase) {
-    return numerals != null
-            && now.inPlace()
-            && (inBase.takesNumerals || takes(now, numerals, segments))
-        ? now.with(numerals)
-        : now.rewritten(listingOf(now).patched(patch), null);
-  }
-
   /** The listing as it is now. It must exist. */
   Listing listingOf(Change change) {
-    if (change.listing() != null) {
-      return change.listing();
-    }
-    segmentOf(change).segment().expectStored(change.position());
-    segmentOf(change).stored(change.position(), stored);
-    change.numerals().forEach(numeral -> numeral.writeInto(stored));
-    return Listing.fromStored(Arrays.copyOf(stored.bytes(), stored.length()), base.schema());
-  }
-
-  private static int sizeOf(@Nullable Change change) {
-    return change == null || change.listing() == null ? 0 : change.listing().stored().length;
-  }
-
-  private LiveSegment segmentOf(Change change) {
-    return segments.get(change.segment());
+    return updater.listingOf(change);
   }
 
   private List<LiveSegment> liveSegments() {
@@ -201,14 +188,14 @@ final class ListingChanges {
       return own.getOrDefault(id, changes.getOrDefault(id, inBase.untouched));
     }
 
-    void apply(Batch.Line line, Change now, InBase inBase) {
+    /** The outcome is that of the line as it was sent, which is not so if it lost stale fields. */
+    void apply(Batch.Line line, Change now, InBase inBase, boolean asSent) {
       Change next =
-          switch (line.operation()) {
-            case Operation.Put put -> now.rewritten(put.listing(), line.document());
-            case Operation.Patch patch -> patched(now, patch, line.numerals(), inBase);
-            case Operation.Delete _ -> now.deleted();
-          };
-      ownBytes += sizeOf(next) - sizeOf(own.put(line.id(), next));
+          asSent && inBase.outcome != null && now.equals(inBase.untouched)
+              ? inBase.outcome
+              : updater.apply(line, now);
+      Change before = own.put(line.id(), next);
+      ownBytes += next.sizeBytes() - (before == null ? 0 : before.sizeBytes());
     }
 
     long sizeBytes() {

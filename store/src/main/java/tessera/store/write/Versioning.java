@@ -41,6 +41,7 @@ final class Versioning {
 
   private final VersionTable table;
   private final Schema schema;
+  private final int format;
   private final long servedMillis;
   private final Map<Id, Entry> inBase = new HashMap<>();
   private final Map<Id, Written> changes = new LinkedHashMap<>();
@@ -51,6 +52,7 @@ final class Versioning {
   Versioning(Manifest base, long servedMillis, long sweptMillis) {
     this.table = new VersionTable(base, servedMillis);
     this.schema = base.schema();
+    this.format = base.config().formats().segment();
     this.servedMillis = servedMillis;
     this.expired = new VersionTable.Expired(sweptMillis, List.of());
   }
@@ -97,7 +99,7 @@ final class Versioning {
   /** The part that holds its rows. */
   byte[] build() throws IOException {
     ByteArrayOutputStream part = new ByteArrayOutputStream();
-    part.write(Rows.build(rows()));
+    part.write(Rows.build(rows(), format));
     StoredSegment.writeTrailer(part, changes.size(), IntStream.empty(), PatchSet.EMPTY);
     return part.toByteArray();
   }

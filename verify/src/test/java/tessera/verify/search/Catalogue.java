@@ -13,9 +13,9 @@ import java.util.Map;
 import java.util.function.Predicate;
 import org.apache.lucene.util.BytesRefBuilder;
 import tessera.index.listing.Listing;
-import tessera.index.listing.Numeral;
 import tessera.index.listing.Operation;
 import tessera.index.listing.Operations;
+import tessera.index.listing.Overlay;
 import tessera.index.schema.Schema;
 import tessera.index.segment.IndexView;
 import tessera.index.segment.LiveSegment;
@@ -76,7 +76,7 @@ final class Catalogue {
     if (!written.isEmpty()) {
       List<Document> documents =
           written.values().stream().map(listing -> Document.of(listing, SCHEMA)).toList();
-      add(SegmentBuilder.build(documents, SCHEMA));
+      add(SegmentBuilder.build(documents, SCHEMA, Segment.FORMAT));
     }
   }
 
@@ -85,7 +85,7 @@ final class Catalogue {
     if (!inputs.isEmpty()) {
       segments.removeAll(inputs);
       ByteArrayOutputStream out = new ByteArrayOutputStream();
-      if (SegmentMerger.merge(inputs, SCHEMA, out, arena).size() > 0) {
+      if (SegmentMerger.merge(inputs, SCHEMA, Segment.FORMAT, out, arena).size() > 0) {
         add(out.toByteArray());
       }
     }
@@ -102,14 +102,12 @@ final class Catalogue {
   }
 
   private boolean patchInPlace(Operation.Patch patch) {
-    List<Numeral> numerals = Numeral.allOf(patch, SCHEMA).orElse(null);
-    for (int i = 0; numerals != null && i < segments.size(); i++) {
+    Overlay overlay = Overlay.of(patch, SCHEMA);
+    for (int i = 0; overlay != null && i < segments.size(); i++) {
       LiveSegment live = segments.get(i);
       int position = live.find(patch.id());
-      if (position >= 0 && PatchPolicy.allows(live, position, numerals)) {
-        PatchSet.Builder patches = new PatchSet.Builder();
-        numerals.forEach(numeral -> live.addPatch(position, numeral, patches));
-        live.patches().apply(patches.build());
+      if (position >= 0 && PatchPolicy.allows(live, position, overlay)) {
+        live.patches().apply(new PatchSet.Builder().add(position, overlay).build());
         segments.set(i, live.newest());
         return true;
       }

@@ -79,10 +79,10 @@ public final class FacetWriter {
   private void countRanges(Facet facet, Facets.Span span, long[] counts) {
     Plan plan = span.matches().plan;
     NumericColumn column = plan.live().numbers(facet.field());
-    for (int next = plan.start(); next < span.end() && column.presentCount() > 0; ) {
+    for (int next = plan.start(); next < span.end() && !column.isEmpty(); ) {
       next = span.matches().read(next, span.end(), DocBatch.CAPACITY, batch);
       int present =
-          column.presentCount() == plan.segment().size()
+          column.isComplete()
               ? batch.count
               : DocFilter.where(column::has).keep(batch.docs, batch.count);
       column.gather(batch.docs, present, values, 0);

@@ -189,7 +189,7 @@ public final class Planner {
     }
     long min = ranges.min();
     long max = ranges.max();
-    if (min > column.min() || max < column.max() || column.presentCount() < segment.size()) {
+    if (min > column.min() || max < column.max() || !column.isComplete()) {
       (column.hasBitsFor(min, max) ? mildFilters : filters)
           .add((docs, count) -> column.keepInRange(docs, count, min, max));
     }
@@ -200,7 +200,7 @@ public final class Planner {
     if (order != null
         && !column.hasBitsFor(min, max)
         && (ranges.valueCount() > 1 || min > column.min() || max < column.max())) {
-      shortcuts.add(new Shortcut.Stretches(ranges, live, column, order));
+      shortcuts.add(new Shortcut.Stretches(ranges, order));
     }
     if (ranges.field().ordinal() == rank.ordinal()) {
       // Docs are in order of this field, so its range is a range of docs.
@@ -251,7 +251,7 @@ public final class Planner {
 
   private static boolean overlap(Condition.Ranges ranges, NumericColumn column) {
     return ranges.valueCount() > 0
-        && column.presentCount() > 0
+        && !column.isEmpty()
         && ranges.min() <= column.max()
         && ranges.max() >= column.min();
   }

@@ -1,20 +1,13 @@
 package tessera.index.search.plan;
 
-import static java.lang.foreign.ValueLayout.JAVA_INT;
-
-import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
-import java.util.function.LongUnaryOperator;
 import org.apache.lucene.util.LSBRadixSorter;
 import org.jspecify.annotations.Nullable;
-import tessera.index.columns.NumericColumn;
 import tessera.index.columns.ValueOrder;
 import tessera.index.postings.Postings;
 import tessera.index.search.request.Condition;
 import tessera.index.segment.LiveSegment;
-import tessera.index.segment.PatchIndex;
 import tessera.index.segment.Prefetcher;
 import tessera.index.segment.TermFinder;
 import tessera.index.terms.Term;
@@ -104,35 +97,24 @@ sealed interface Shortcut {
     }
   }
 
-  /**
-   * The stretches of a field's value order in which the values of some ranges were written. They
-   * are widened by as far as a patch may have moved a value, unless the patches are listed beside
-   * them.
-   */
+  /** The stretches of a field's value order in which the values of some ranges lie. */
   final class Stretches implements Shortcut {
     private static final int BISECTION_COST = 512;
 
     /** The most docs that are held at once. */
     private static final int MAX_SIZE = 1 << 20;
 
-    /** The patches are looked up only where widening multiplies the docs by more than this. */
-    private static final int MAX_WIDENING = 4;
-
     private final Condition.Ranges ranges;
-    private final LiveSegment live;
-    private final NumericColumn column;
     private final ValueOrder order;
 
     /** The start and the end of each stretch. They ascend and do not overlap. */
     private int[] bounds = {};
 
-    private List<MemorySegment> patched = List.of();
     private long size;
 
-    Stretches(Condition.Ranges ranges, LiveSegment live, NumericColumn column, ValueOrder order) {
-      this.live = live;
+    Stretches(Condition.Ranges ranges, ValueOrder order) {
       this.ranges = ranges;
-      this.column = column;
+
       this.order = order;
     }
 
@@ -162,45 +144,25 @@ sealed interface Shortcut {
         order.read(bounds[i], docs, count, bounds[i + 1] - bounds[i]);
         count += bounds[i + 1] - bounds[i];
       }
-      for (MemorySegment block : patched) {
-        MemorySegment.copy(block, JAVA_INT, 0, docs, count, length(block));
-        count += length(block);
-      }
       int highest = 0;
       for (int doc : docs) {
         highest |= doc;
       }
       new LSBRadixSorter().sort(Integer.SIZE - Integer.numberOfLeadingZeros(highest), docs, count);
-      return new Clause.Chosen(patched.isEmpty() ? docs : distinct(docs));
+      return new Clause.Chosen(docs);
     }
 
     private void survey() {
-      bounds = stretches(column::writtenFrom, column::writtenUpTo);
+      bounds = stretches();
       size = sizeOf(bounds);
-      if (!column.isPatched()) {
-        return;
-      }
-      int[] narrow = stretches(value -> value, value -> value);
-      List<MemorySegment> found =
-          size > MAX_WIDENING * sizeOf(narrow)
-              ? PatchIndex.find(live, ranges.field(), ranges.mins(), ranges.maxes())
-              : null;
-      if (found != null) {
-        long together = sizeOf(narrow) + found.stream().mapToLong(Stretches::length).sum();
-        if (together < size) {
-          bounds = narrow;
-          patched = found;
-          size = together;
-        }
-      }
     }
 
-    private int[] stretches(LongUnaryOperator from, LongUnaryOperator upTo) {
+    private int[] stretches() {
       int[] ends = new int[2 * ranges.valueCount()];
       int reached = 0;
       for (int i = 0; i < ranges.valueCount(); i++) {
-        int start = Math.max(reached, order.start(from.applyAsLong(ranges.mins()[i])));
-        reached = Math.max(start, order.end(upTo.applyAsLong(ranges.maxes()[i])));
+        int start = Math.max(reached, order.start(ranges.mins()[i]));
+        reached = Math.max(start, order.end(ranges.maxes()[i]));
         ends[2 * i] = start;
         ends[2 * i + 1] = reached;
       }
@@ -213,20 +175,6 @@ sealed interface Shortcut {
         sum += ends[i + 1] - ends[i];
       }
       return sum;
-    }
-
-    private static int length(MemorySegment ints) {
-      return (int) (ints.byteSize() / Integer.BYTES);
-    }
-
-    private static int[] distinct(int[] sorted) {
-      int kept = 0;
-      for (int doc : sorted) {
-        if (kept == 0 || sorted[kept - 1] != doc) {
-          sorted[kept++] = doc;
-        }
-      }
-      return Arrays.copyOf(sorted, kept);
     }
   }
 }

@@ -21,8 +21,8 @@ import tessera.index.segment.LiveSegment;
  * One segment's part in a {@link SortedPage}. It has three ways to offer its matches, each dearer
  * than the last: from the prefixes of its lists, from the order of all its values, and by a scan.
  *
- * <p>The first two are in order of the values that the segment was written with. Where patches have
- * moved them, a walk goes on until even the greatest move could bring nothing more onto the page.
+ * <p>The first two are in order of the values that the segment was written with. Once patches have
+ * moved those, it scans.
  */
 final class SortedCollector {
   private static final int FIRST_READ = 16;
@@ -71,13 +71,16 @@ final class SortedCollector {
     this.leastKey = Math.max(Math.max(leastKey, start.key()), firstKey());
     scanned = plan.start();
     scanWant = matches.isComplete() ? DocBatch.CAPACITY : 8 * FIRST_READ;
-    onlyLowerTier = column.presentCount() == 0 || start.lowerTier();
+    onlyLowerTier = column.isEmpty() || start.lowerTier();
   }
 
   /** Returns whether that settled this segment. */
   boolean walkPrefixes() {
     if (isClosedFrom(plan.start())) {
       return true;
+    }
+    if (column.isPatched()) {
+      return false;
     }
     List<Postings> cover = plan.cover();
     if (cover == null) {
@@ -115,7 +118,7 @@ final class SortedCollector {
       if (count == 0) {
         onlyLowerTier = true;
         leastKey = Long.MAX_VALUE;
-        return column.presentCount() == live.segment().size();
+        return column.isComplete();
       }
       page.checkpoint.run();
       order.read(ascends ? at : at - count, batch.docs, 0, count);
@@ -124,7 +127,7 @@ final class SortedCollector {
       batch.count = plan.keepMatches(batch.docs, count, keepContending());
       offerBatch(true);
       long reached = ascends ? order.leastFrom(at - 1) : order.mostUpTo(at);
-      leastKey = Math.max(leastKey, leastKeyFrom(reached));
+      leastKey = Math.max(leastKey, reached ^ flip);
       if (isClosedFrom(0)) {
         return true;
       }
@@ -147,7 +150,7 @@ final class SortedCollector {
 
   /** Whether many listings may share the least key, so that a page of them may turn up soon. */
   boolean mayStopEarly() {
-    return column.hasJumps();
+    return column.isPatched();
   }
 
   /** Returns whether the prefix settled its list, which may be the only one. */
@@ -162,7 +165,7 @@ final class SortedCollector {
       prefix.read(from, batch.docs, count);
       from += count;
       int last = batch.docs[count - 1];
-      if (leastKey == firstKey() || greatestKeyUpTo(asWritten(last)) >= leastKey) {
+      if (leastKey == firstKey() || asWritten(last).key() >= leastKey) {
         if (isOnly) {
           batch.count = plan.keepPrefixMatches(batch.docs, count, keepContending());
           offerBatch(true);
@@ -170,7 +173,7 @@ final class SortedCollector {
           offerMatchesAmong(count);
         }
       }
-      Hit floor = earliestAfter(asWritten(last));
+      Hit floor = asWritten(last);
       if (best.isClosedFrom(floor)) {
         return true;
       }
@@ -182,15 +185,14 @@ final class SortedCollector {
     return false;
   }
 
-  /** Whether the prefix ends before the least key, or values have jumped across all of it. */
+  /** Whether the prefix ends before the least key. */
   private boolean isOfNoUse(SortedPrefix prefix) {
-    if (!column.hasJumps() && leastKey == firstKey()) {
+    if (leastKey == firstKey()) {
       return false;
     }
     prefix.read(prefix.size() - 1, batch.docs, 1);
     Hit last = asWritten(batch.docs[0]);
-    return greatestKeyUpTo(last) < leastKey
-        || (column.hasJumps() && earliestAfter(last).key() == firstKey());
+    return last.key() < leastKey;
   }
 
   private void offerMatchesAmong(int count) {
@@ -239,27 +241,7 @@ final class SortedCollector {
   /** The index in the value order before, or else after, all that may now have this key. */
   private int indexOf(long key, ValueOrder order, boolean before) {
     long value = key ^ flip;
-    return before ? order.start(column.writtenFrom(value)) : order.end(column.writtenUpTo(value));
-  }
-
-  /** A mark before which nothing lies that follows this entry in a prefix's order. */
-  private Hit earliestAfter(Hit entry) {
-    return !column.isPatched() || entry.lowerTier()
-        ? entry
-        : new Hit(leastKeyFrom(entry.key() ^ flip), false, live, 0);
-  }
-
-  /** Of the listings that were written with this value, or a later one in the page's order. */
-  private long leastKeyFrom(long written) {
-    return flip == 0 ? column.lowestFrom(written) : ~column.highestUpTo(written);
-  }
-
-  /** Of the listings in a prefix up to this entry. */
-  private long greatestKeyUpTo(Hit entry) {
-    if (entry.lowerTier()) {
-      return Long.MAX_VALUE;
-    }
-    return flip == 0 ? column.highestUpTo(entry.key()) : ~column.lowestFrom(~entry.key());
+    return before ? order.start(value) : order.end(value);
   }
 
   private long firstKey() {
@@ -267,7 +249,7 @@ final class SortedCollector {
   }
 
   private Hit asWritten(int doc) {
-    return hit(doc, column.has(doc) ? column.written(doc) ^ flip : Long.MAX_VALUE);
+    return hit(doc, column.has(doc) ? column.get(doc) ^ flip : Long.MAX_VALUE);
   }
 
   private Hit hit(int doc, long key) {

@@ -1,0 +1,36 @@
+package tessera.index.segment;
+
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What searches have worked out about one segment, or about a whole index, and keep for the
+ * searches that follow. None of it is shipped, and no answer depends on it. Any thread.
+ */
+public final class Derived {
+  private static final int MAX_KEYS = 16;
+  private static final AtomicInteger KEY_COUNT = new AtomicInteger();
+
+  /** Names one kind of derived data. Each is a constant of the class that uses it. */
+  @SuppressWarnings("UnusedTypeParameter") // It ties a key to the type of its value.
+  public static final class Key<T> {
+    private final int index = KEY_COUNT.getAndIncrement();
+  }
+
+  private final AtomicReferenceArray<@Nullable Object> values =
+      new AtomicReferenceArray<>(MAX_KEYS);
+
+  /** The key's value. Threads that race for the first may each make one, and all get the same. */
+  @SuppressWarnings("unchecked")
+  public <T> T get(Key<T> key, Supplier<T> first) {
+    Object value = values.get(key.index);
+    if (value == null) {
+      Object made = first.get();
+      Object rival = values.compareAndExchange(key.index, null, made);
+      value = rival == null ? made : rival;
+    }
+    return (T) value;
+  }
+}

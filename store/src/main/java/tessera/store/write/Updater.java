@@ -1,0 +1,110 @@
+package tessera.store.write;
+
+import java.util.Arrays;
+import java.util.List;
+import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.BytesRefBuilder;
+import org.jspecify.annotations.Nullable;
+import tessera.index.listing.Listing;
+import tessera.index.listing.Operation;
+import tessera.index.listing.Overlay;
+import tessera.index.schema.Schema;
+import tessera.index.segment.LiveSegment;
+import tessera.index.segment.PatchPolicy;
+import tessera.index.write.Document;
+import tessera.store.manifest.Manifest;
+import tessera.store.part.StoredSegment;
+
+/**
+ * Works out what an operation makes of a listing, at the least cost. What counts is what it
+ * changes, not what it names: a feed that puts a whole listing again for the sake of its price gets
+ * an overlay, as a patch of the price would. One thread uses it.
+ */
+final class Updater {
+  private final Manifest base;
+  private final Schema schema;
+  private final List<LiveSegment> segments;
+  private final BytesRefBuilder stored = new BytesRefBuilder();
+
+  /** The segments are readers of the base's. */
+  Updater(Manifest base, List<LiveSegment> segments) {
+    this.base = base;
+    this.schema = base.schema();
+    this.segments = segments;
+  }
+
+  /** A patch needs a listing that exists. Throws {@code too_large} if it would grow too much. */
+  Change apply(Batch.Line line, Change now) {
+    return switch (line.operation()) {
+      case Operation.Put put -> put(put, line.document(), now);
+      case Operation.Patch patch -> patch(patch, line.overlay(), now);
+      case Operation.Delete _ -> now.deleted();
+    };
+  }
+
+  /** The listing as it is now. It must exist. */
+  Listing listingOf(Change change) {
+    return change.listing() != null ? change.listing() : unpack(read(change));
+  }
+
+  private Change put(Operation.Put put, @Nullable Document document, Change now) {
+    Change overlaid =
+        now.inPlace() && document != null
+            ? overlaid(now, Overlay.between(read(now), document.packed(), schema))
+            : null;
+    return overlaid != null ? overlaid : now.rewritten(put.listing(), document);
+  }
+
+  private Change patch(Operation.Patch patch, @Nullable Overlay asSent, Change now) {
+    if (!now.inPlace()) {
+      return now.rewritten(listingOf(now).patched(patch), null);
+    }
+    Change overlaid = overlaid(now, asSent);
+    if (overlaid != null) {
+      return overlaid;
+    }
+    BytesRef packed = read(now);
+    overlaid = overlaid(now, Overlay.between(packed, patch, schema));
+    return overlaid != null ? overlaid : now.rewritten(unpack(packed).patched(patch), null);
+  }
+
+  /** Null if there is no overlay, or the listing cannot take it. */
+  private @Nullable Change overlaid(Change now, @Nullable Overlay overlay) {
+    if (overlay == null || overlay.isEmpty()) {
+      return overlay == null ? null : now;
+    }
+    Overlay whole = now.overlay().then(overlay);
+    boolean allowed =
+        base.config().formats().hasOverlays()
+            && !isOfNextSchema(overlay, base.segments().get(now.segment()))
+            && PatchPolicy.allows(segments.get(now.segment()), now.doc(), whole);
+    return allowed ? now.under(whole) : null;
+  }
+
+  /**
+   * Whether it may change a member that a second edition of the segment indexes, or will. An
+   * edition of a schema that was given up counts too, since that schema may be asked for again.
+   */
+  private boolean isOfNextSchema(Overlay overlay, StoredSegment segment) {
+    Schema next = base.nextSchema();
+    if (segment.editions() != null
+        && !segment.hasEdition(schema)
+        && (next == null || !segment.hasEdition(next))) {
+      return overlay.changesUnindexed(_ -> true);
+    }
+    return next != null && overlay.changesUnindexed(name -> next.field(name).isPresent());
+  }
+
+  /** The packed listing of a change that is in place, until the next call. */
+  private BytesRef read(Change change) {
+    LiveSegment live = segments.get(change.segment());
+    live.segment().expectStored(change.doc());
+    live.stored(change.doc(), stored);
+    change.overlay().applyTo(stored);
+    return stored.get();
+  }
+
+  private Listing unpack(BytesRef packed) {
+    return Listing.fromStored(Arrays.copyOf(packed.bytes, packed.length), schema);
+  }
+}
