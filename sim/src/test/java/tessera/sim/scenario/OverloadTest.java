@@ -155,7 +155,7 @@ class OverloadTest extends Scenario {
       byte[] body =
           IntStream.range(0, 20)
               .mapToObj(
-                  _ -> "{\"put\":{\"id\":\"k%d\",\"title\":\"kettle\"}}".formatted(sent++ % 300))
+                  _ -> put(sent++))
               .collect(Collectors.joining("\n"))
               .getBytes(UTF_8);
       var _ = p.call(node -> node.write(body, null)).thenAccept(outcomes::add);
@@ -163,5 +163,11 @@ class OverloadTest extends Scenario {
       long behind = p.store().stats().snapshot() - s2.store().stats().snapshot();
       mostBatchesBehind = Math.max(mostBatchesBehind, behind);
     }
+  }
+
+  /** Each put of an id has another title than the last, or it would change nothing and cost nothing. */
+  private static String put(int number) {
+    return "{\"put\":{\"id\":\"k%d\",\"title\":\"%s\"}}"
+        .formatted(number % 300, number / 300 % 2 == 0 ? "kettle" : "bottle");
   }
 }

@@ -22,7 +22,7 @@ import tessera.store.write.WriteOutcome.Saved;
 class RolloutTest extends Scenario {
   private static final Formats OLD = Formats.Range.THIS_RELEASE.newest();
   private static final Formats NEW =
-      new Formats(OLD.wire(), OLD.log(), OLD.segment() + 1, OLD.analysis());
+      new Formats(OLD.wire(), OLD.log(), OLD.segment(), OLD.analysis() + 1);
   private static final Formats.Range NEXT_RELEASE =
       new Formats.Range(Formats.Range.THIS_RELEASE.oldest(), NEW);
   private static final Duration LONG_ENOUGH = ofMinutes(2);
@@ -106,8 +106,8 @@ class RolloutTest extends Scenario {
         .filteredOn(node -> node.name().equals(r.name()))
         .extracting(ClusterStatus.Entry::trouble)
         .containsExactly(
-            "can take no part: the cluster's segment format is %d, and this release reads only %d; run a newer release"
-                .formatted(NEW.segment(), OLD.segment()));
+            "can take no part: the cluster's analysis format is %d, and this release reads only %d; run a newer release"
+                .formatted(NEW.analysis(), OLD.analysis()));
     upgrade(r);
     assertRecoversWith(W);
   }
