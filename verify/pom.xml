@@ -19,6 +19,11 @@
       <groupId>tessera</groupId>
       <artifactId>tessera-client</artifactId>
     </dependency>
+    <dependency>
+      <groupId>tessera</groupId>
+      <artifactId>tessera-store</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 
   <build>
@@ -37,6 +42,7 @@
               <includes>
                 <include>tessera:tessera-index</include>
                 <include>tessera:tessera-client</include>
+                <include>tessera:tessera-store:*:*:test</include>
               </includes>
             </bannedDependencies>
           </rules>

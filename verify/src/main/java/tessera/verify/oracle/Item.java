@@ -1,7 +1,5 @@
 package tessera.verify.oracle;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -19,8 +17,16 @@ import tools.jackson.databind.node.StringNode;
 
 /** One version of a listing, or the members that a patch names. Immutable. */
 final class Item {
+  /** UTF-8's bytes are in the order of their code points, which UTF-16's units are not. */
   static final Comparator<String> BY_UTF8 =
-      (a, b) -> Arrays.compareUnsigned(a.getBytes(UTF_8), b.getBytes(UTF_8));
+      (a, b) -> {
+        for (int i = 0; i < Math.min(a.length(), b.length()); i++) {
+          if (a.charAt(i) != b.charAt(i)) {
+            return Integer.compare(a.codePointAt(i), b.codePointAt(i));
+          }
+        }
+        return Integer.compare(a.length(), b.length());
+      };
 
   static final Comparator<Item> RANK_ORDER =
       Comparator.<Item, BigDecimal>comparing(item -> item.rank)

@@ -62,6 +62,12 @@ public final class Oracle {
     widest = schemas.lastEntry().getValue();
   }
 
+  /** Puts the widest schema in force at a seq that was not known when the oracle was made. */
+  public void widenFrom(long since) {
+    schemas.put(since, widest);
+    skipTo(since);
+  }
+
   public Schema schemaAt(long snapshot) {
     return Objects.requireNonNull(schemas.floorEntry(snapshot)).getValue();
   }
@@ -161,8 +167,12 @@ public final class Oracle {
 
   /** The page after a place, which may come from an older snapshot, as with {@code newest}. */
   public Page search(long snapshot, JsonNode request, @Nullable Place after) {
+    return pages(snapshot, request).after(after);
+  }
+
+  public Pages pages(long snapshot, JsonNode request) {
     Search search = prepareSearch(snapshot, request);
-    return search.answer(matches(snapshot, search.selection()), after);
+    return search.pages(matches(snapshot, search.selection()));
   }
 
   /** Every match in rank order. It ignores {@code part}: slices are checked by their union. */

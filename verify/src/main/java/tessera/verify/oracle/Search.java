@@ -29,7 +29,12 @@ record Search(
   private static final int DEFAULT_COUNT_UP_TO = 1000;
   private static final int DEFAULT_FACET_LIMIT = 10;
 
-  Page answer(List<Match> matches, @Nullable Place after) {
+  Pages pages(List<Match> matches) {
+    ObjectNode counts = counts(matches);
+    return after -> page(matches, counts, after);
+  }
+
+  private Page page(List<Match> matches, ObjectNode counts, @Nullable Place after) {
     Comparator<Match> order = order();
     int limit = request.path("limit").asInt(DEFAULT_LIMIT);
     List<Match> hits =
@@ -41,7 +46,13 @@ record Search(
 
     ObjectNode answer = Json.object();
     answer.putArray("hits").addAll(hits.stream().map(this::project).toList());
-    answer.set("total", total(matches));
+    boolean full = limit > 0 && hits.size() == limit;
+    return new Page(answer.setAll(counts), full ? new Place(hits.getLast()) : null);
+  }
+
+  /** The members that every page shares. */
+  private ObjectNode counts(List<Match> matches) {
+    ObjectNode answer = Json.object().set("total", total(matches));
     if (request.path("match").asString("all").equals("most")) {
       answer.put(
           "fallback", matches.stream().anyMatch(match -> match.nearness().wordsLacked() > 0));
@@ -51,8 +62,7 @@ record Search(
       answer.putObject("facet_totals");
       request.path("facets").forEach(facet -> addFacet(facet, matches, answer));
     }
-    boolean full = limit > 0 && hits.size() == limit;
-    return new Page(answer, full ? new Place(hits.getLast()) : null);
+    return answer;
   }
 
   ObjectNode project(Match match) {
@@ -80,7 +90,7 @@ record Search(
     String name = (facet.isObject() ? facet.path("field") : facet).stringValue();
     Field field = schema.field(name).orElseThrow();
     List<Match> covered = matches;
-    if (facet.path("ignore_own_filter").asBoolean(false)) {
+    if (facet.path("ignore_own_filter").asBoolean(false) && request.path("filter").has(name)) {
       ObjectNode wider = request.deepCopy().asObject();
       wider.withObjectProperty("filter").remove(name);
       covered = matcher.apply(wider);

@@ -1,135 +1,232 @@
 package tessera.verify.search;
 
-import java.io.ByteArrayOutputStream;
-import java.io.IOException;
-import java.lang.foreign.Arena;
-import java.lang.foreign.MemorySegment;
-import java.nio.ByteBuffer;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Predicate;
-import org.apache.lucene.util.BytesRefBuilder;
-import tessera.index.listing.Listing;
-import tessera.index.listing.Numeral;
-import tessera.index.listing.Operation;
-import tessera.index.listing.Operations;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import tessera.index.Refusal;
 import tessera.index.schema.Schema;
-import tessera.index.segment.IndexView;
-import tessera.index.segment.LiveSegment;
-import tessera.index.segment.PatchPolicy;
-import tessera.index.segment.Segment;
-import tessera.index.text.Synonyms;
-import tessera.index.updates.Deletes;
-import tessera.index.updates.PatchSet;
-import tessera.index.write.Document;
-import tessera.index.write.SegmentBuilder;
-import tessera.index.write.SegmentMerger;
+import tessera.store.Config;
+import tessera.store.ConfigChange;
+import tessera.store.Formats;
+import tessera.store.Inventory;
+import tessera.store.Limits;
+import tessera.store.Store;
+import tessera.store.Tuning;
+import tessera.store.env.FileDisk;
+import tessera.store.read.Snapshot;
+import tessera.store.write.Batch;
+import tessera.store.write.WriteOutcome;
+import tessera.store.write.Writer;
 import tessera.verify.oracle.Oracle;
 import tools.jackson.databind.JsonNode;
 
-/** Segments in memory, one for each batch until merged, and an oracle fed the same batches. */
-final class Catalogue {
-  static final Schema SCHEMA = Schema.listings();
+/**
+ * A real store with no cluster around it, and an oracle that is fed the same batches. The store
+ * chooses its merges, but they wait for {@link #merge}, so writes in between must be carried over
+ * to their outputs. One thread writes; any may call {@link #pinNewest}.
+ */
+final class Catalogue implements AutoCloseable {
+  private static final int USUAL_MERGE_WIDTH = 4;
+  private static final int NO_MERGES = 1_000;
 
-  /** A view, and the seq at which the oracle gives its answers. */
-  record Snapshot(IndexView view, long seq) {}
+  /** Next to no merge is small enough to be logged without being asked for. */
+  private static final long INLINE_MERGE_BYTES = 1 << 10;
 
-  final Oracle oracle = new Oracle(SCHEMA);
-  int patchedInPlace;
-  private final Arena arena = Arena.ofAuto();
-  private final List<LiveSegment> segments = new ArrayList<>();
+  private static final Limits LIMITS =
+      new Limits(Duration.ofSeconds(5), Duration.ofHours(1), Duration.ofHours(10), 0, 1);
 
-  private Synonyms synonyms = Synonyms.NONE;
+  /** Long enough that writes are not taken for a bulk load, in which merges are put off. */
+  private static final Duration STEP = Duration.ofMillis(500);
+
+  private static final int MAX_STEPS = 200;
+
+  final Oracle oracle;
+  private final Schema firstSchema;
+  private final FileDisk disk;
+  private final ManualLoop loop;
+  private final SplittableRandom random = new SplittableRandom(1);
+  private final List<Snapshot> held = new ArrayList<>();
+  private volatile Store store;
+  private Writer writer;
+
+  /** One of the default schema, all of it in memory. */
+  Catalogue(Path directory) {
+    this(directory, Schema.listings(), Schema.listings(), Long.MAX_VALUE);
+  }
+
+  /**
+   * @param widest the schema once {@link #addFields} has been called, if it ever is
+   * @param indexMemoryBytes segments that do not fit in this are read in place
+   */
+  Catalogue(Path directory, Schema schema, Schema widest, long indexMemoryBytes) {
+    oracle = new Oracle(schema, Map.of(Long.MAX_VALUE, widest));
+    firstSchema = schema;
+    disk = FileDisk.open(directory);
+    loop = new ManualLoop(indexMemoryBytes);
+    open(USUAL_MERGE_WIDTH);
+  }
+
+  /** Pins the newest snapshot until the catalogue is restarted or closed. */
+  Snapshot snapshot() {
+    held.add(pinNewest());
+    return held.getLast();
+  }
+
+  /** The caller closes it. */
+  Snapshot pinNewest() {
+    return store.snapshots().newest();
+  }
+
+  /** The newest snapshot's segments, largest first. */
+  List<Inventory.Segment> segments() {
+    return store.inventory().segments();
+  }
+
+  void apply(Stream<? extends JsonNode> operations) {
+    apply(operations.map(operation -> operation + "\n").collect(joining()).getBytes(UTF_8));
+  }
+
+  /** Writes a valid batch, which must get the oracle's answer. */
+  void apply(byte[] ndjson) {
+    Schema schema = oracle.schemaAt(oracle.seq());
+    WriteOutcome.Saved saved = save(done -> writer.submit(Batch.parse(ndjson, null, schema), done));
+    Oracle.Outcome expected = oracle.apply(oracle.prepare(ndjson), saved.token().seq());
+    assertThat(new Oracle.Outcome(saved.missing(), saved.stale())).isEqualTo(expected);
+  }
 
   void setSynonyms(JsonNode rules) {
-    oracle.skipTo(oracle.seq() + 1);
-    oracle.setSynonyms(rules, oracle.seq());
-    synonyms = Synonyms.parse(rules);
+    var change = new ConfigChange.SetSynonyms(rules.toString(), null);
+    long since = save(done -> writer.reconfigure(change, done)).token().seq();
+    oracle.setSynonyms(rules, since);
+    oracle.skipTo(since);
   }
 
-  Snapshot snapshot() {
-    Comparator<LiveSegment> bySize = Comparator.comparingInt(live -> live.segment().size());
-    return new Snapshot(
-        new IndexView(SCHEMA, segments.stream().sorted(bySize.reversed()).toList(), synonyms),
-        oracle.seq());
+  /** Begins to add fields. They come into force in a later {@link #merge}. */
+  void addFields(String definitions) {
+    save(done -> writer.reconfigure(new ConfigChange.AddFields(definitions), done));
   }
 
-  void apply(byte[] ndjson) {
-    oracle.apply(ndjson);
-    Map<ByteBuffer, Listing> written = new LinkedHashMap<>();
-    for (Operation operation : Operations.parse(ndjson, SCHEMA)) {
-      if (operation instanceof Operation.Patch patch && patchInPlace(patch)) {
-        patchedInPlace++;
-        continue;
+  /** Logs the merges that are waiting. Those that this makes due are built, and wait in turn. */
+  boolean mergeOnce() {
+    var offers = writer.offers();
+    offers.forEach(writer::logMerge);
+    step();
+    return !offers.isEmpty();
+  }
+
+  /** Merges until no merge is due. */
+  void merge() {
+    for (int steps = 0; mergeOnce() || !writer.offers().isEmpty(); steps++) {
+      assertThat(steps).as("rounds of merges").isLessThan(MAX_STEPS);
+    }
+  }
+
+  /** Recovers the store from its files. No snapshot from {@link #pinNewest} may be open. */
+  void restart() {
+    reopen(USUAL_MERGE_WIDTH);
+  }
+
+  /**
+   * Runs a first load, and has nearly all of it merged into one segment. The store cannot be told
+   * what to merge, so it is opened for ever narrower merges, and all the batches fall due at once.
+   */
+  void loadAsOneSegment(Runnable batches) {
+    reopen(NO_MERGES);
+    batches.run();
+    long wanted = store.stats().listings() * 9 / 10;
+    for (int width = segments().size();
+        segments().getFirst().listings() < wanted;
+        width = width * 3 / 4) {
+      assertThat(width).as("a merge width that joins %s", segments()).isGreaterThan(1);
+      reopen(width);
+      merge();
+    }
+    restart();
+  }
+
+  @Override
+  public void close() {
+    closeStore();
+    disk.close();
+  }
+
+  private void reopen(int mergeWidth) {
+    closeStore();
+    open(mergeWidth);
+  }
+
+  private void open(int mergeWidth) {
+    Tuning tuning =
+        new Tuning(Duration.ofMillis(20), 4 << 20, INLINE_MERGE_BYTES, mergeWidth, 8 << 20);
+    store =
+        Store.open(
+            disk,
+            loop,
+            random,
+            tuning,
+            damage -> {
+              throw damage;
+            });
+    if (store.clusterId() == 0) {
+      store.join(1);
+    }
+    store.promise(store.promised().next());
+    Formats formats = Formats.Range.THIS_RELEASE.newest();
+    Config config = new Config(firstSchema.toJson(), LIMITS).withFormats(formats);
+    writer = store.lead(config, false, this::commit);
+    commit();
+    loop.pass(Duration.ZERO);
+    writer.start();
+    step();
+  }
+
+  private void closeStore() {
+    held.forEach(Snapshot::close);
+    held.clear();
+    store.close();
+    loop.pass(Duration.ZERO);
+  }
+
+  private void commit() {
+    store.sync(() -> store.commit(store.durable()));
+  }
+
+  private WriteOutcome.Saved save(Consumer<Consumer<WriteOutcome>> request) {
+    for (int tries = 0; tries < MAX_STEPS; tries++) {
+      CompletableFuture<WriteOutcome> outcome = new CompletableFuture<>();
+      request.accept(outcome::complete);
+      step();
+      assertThat(outcome).as("the write's outcome").isDone();
+      switch (outcome.resultNow()) {
+        case WriteOutcome.Saved saved -> {
+          return saved;
+        }
+        case WriteOutcome.Refused refused -> {
+          assertThat(refused.code()).as(refused.detail()).isEqualTo(Refusal.Code.OVERLOADED);
+          mergeOnce();
+        }
       }
-      ByteBuffer id = ByteBuffer.wrap(operation.id());
-      Listing old = written.containsKey(id) ? written.remove(id) : delete(operation.id());
-      if (operation instanceof Operation.Put put) {
-        written.put(id, put.listing());
-      } else if (operation instanceof Operation.Patch patch && old != null) {
-        written.put(id, old.patched(patch));
-      }
     }
-    if (!written.isEmpty()) {
-      List<Document> documents =
-          written.values().stream().map(listing -> Document.of(listing, SCHEMA)).toList();
-      add(SegmentBuilder.build(documents, SCHEMA));
-    }
+    throw new AssertionError("merges never caught up with writes");
   }
 
-  void merge(Predicate<LiveSegment> chosen) throws IOException {
-    List<LiveSegment> inputs = segments.stream().filter(chosen).toList();
-    if (!inputs.isEmpty()) {
-      segments.removeAll(inputs);
-      ByteArrayOutputStream out = new ByteArrayOutputStream();
-      if (SegmentMerger.merge(inputs, SCHEMA, out, arena).size() > 0) {
-        add(out.toByteArray());
-      }
+  /** Lets the store work, and free whatever no reader has pinned. */
+  private void step() {
+    writer.reclaim(store.snapshots().takeOldestUsed());
+    loop.pass(STEP);
+    Config config = store.config().orElseThrow();
+    if (config.schemaSince() > oracle.seq()) {
+      oracle.widenFrom(config.schemaSince());
     }
-  }
-
-  private void add(byte[] bytes) {
-    MemorySegment memory = arena.allocate(bytes.length).copyFrom(MemorySegment.ofArray(bytes));
-    Segment segment = Segment.open("test", memory, SCHEMA);
-    // The rest are read in place, as on a node that is short of memory.
-    if (bytes.length % 8 != 0) {
-      segment.load(arena);
-    }
-    segments.add(new LiveSegment(segment, Deletes.allocate(segment.size(), arena), 0));
-  }
-
-  private boolean patchInPlace(Operation.Patch patch) {
-    List<Numeral> numerals = Numeral.allOf(patch, SCHEMA).orElse(null);
-    for (int i = 0; numerals != null && i < segments.size(); i++) {
-      LiveSegment live = segments.get(i);
-      int position = live.find(patch.id());
-      if (position >= 0 && PatchPolicy.allows(live, position, numerals)) {
-        PatchSet.Builder patches = new PatchSet.Builder();
-        numerals.forEach(numeral -> live.addPatch(position, numeral, patches));
-        live.patches().apply(patches.build());
-        segments.set(i, live.newest());
-        return true;
-      }
-    }
-    return false;
-  }
-
-  /** Returns the listing that it deleted, or null. */
-  private Listing delete(byte[] id) {
-    for (int i = 0; i < segments.size(); i++) {
-      LiveSegment live = segments.get(i);
-      int position = live.find(id);
-      if (position >= 0) {
-        live.deletes().add(position);
-        segments.set(i, live.newest());
-        BytesRefBuilder stored = new BytesRefBuilder();
-        live.stored(position, stored);
-        return Listing.fromStored(stored.toBytesRef().bytes, SCHEMA);
-      }
-    }
-    return null;
   }
 }

@@ -1,34 +1,50 @@
 package tessera.verify.search;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static tessera.verify.search.Catalogue.SCHEMA;
 
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ForkJoinPool;
 import java.util.function.Supplier;
-import org.apache.lucene.util.BytesRefBuilder;
-import tessera.index.listing.Projection;
-import tessera.index.search.Export;
-import tessera.index.search.Searcher;
-import tessera.index.search.request.ExportRequest;
-import tessera.index.search.request.SearchAfter;
-import tessera.index.search.request.SearchRequest;
-import tessera.index.segment.IndexView;
+import tessera.index.schema.Field;
+import tessera.index.schema.Schema;
+import tessera.store.read.Snapshot;
 import tessera.verify.oracle.Json;
 import tessera.verify.oracle.Oracle;
 import tessera.verify.oracle.Page;
-import tessera.verify.search.Catalogue.Snapshot;
+import tessera.verify.oracle.Pages;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
-/** Puts reads to the index and to the oracle, and requires the same answers. */
+/**
+ * Puts reads to the index at once, from any thread, and to the oracle later, in {@link #check}. So
+ * the oracle does not slow readers down, and a read that is repeated costs it nothing.
+ */
 final class Comparison {
+  private static final int THREADS = 4;
+
+  /** A read, which has one right answer. */
+  private sealed interface Read {}
+
+  /** A search and the pages after it, with the snapshot of each. */
+  private record Search(JsonNode body, List<Long> seqs) implements Read {}
+
+  private record Export(JsonNode body, long seq) implements Read {}
+
+  private record Get(String id, long seq) implements Read {}
+
   private final Oracle oracle;
-  private final Searcher searcher = new Searcher();
+  private final ThreadLocal<Reader> readers = ThreadLocal.withInitial(Reader::new);
+
+  /** Each read's distinct answers: its pages, the lines of each of its parts, or its listing. */
+  private final Map<Read, Set<List<String>>> answers = new ConcurrentHashMap<>();
 
   Comparison(Oracle oracle) {
     this.oracle = oracle;
@@ -36,79 +52,133 @@ final class Comparison {
 
   /** Follows cursors to the end or to the given number of pages, each in the snapshot supplied. */
   void search(ObjectNode body, int maxPages, Supplier<Snapshot> snapshots) {
-    SearchRequest request = SearchRequest.parse(body, SCHEMA);
-    SearchAfter after = null;
-    Page expected = null;
-    for (int page = 0; page < maxPages && (page == 0 || after != null); page++) {
+    List<Long> seqs = new ArrayList<>();
+    List<String> pages = new ArrayList<>();
+    byte[] after = null;
+    do {
       Snapshot snapshot = snapshots.get();
-      expected = oracle.search(snapshot.seq(), body, page == 0 ? null : expected.next());
-      BytesRefBuilder json = new BytesRefBuilder();
-      Optional<SearchAfter> next = searcher.search(snapshot.view(), request, after, () -> {}, json);
-      String answer = "{" + json.get().utf8ToString() + (next.isPresent() ? ",\"next\":1}" : "}");
-      assertThat(expected.differenceFrom(Json.parse(answer)))
-          .as("page %d of %s", page, body)
-          .isEmpty();
-      after = next.map(place -> request.place(place.encode())).orElse(null);
-    }
+      Reader.Page page = readers.get().search(snapshot, body, after);
+      seqs.add(snapshot.token().seq());
+      pages.add(page.json());
+      after = page.next();
+    } while (after != null && pages.size() < maxPages);
+    record(new Search(body.deepCopy(), seqs), pages);
   }
 
   /**
    * Exports in parts, each of which must be in order and which together must be the whole.
    *
-   * @param stretch after so many listings, it resumes from its cursor in the next view supplied
+   * @param stretch after so many listings, it resumes from its cursor in the next snapshot supplied
+   * @param snapshots all of one seq
    */
-  void export(ObjectNode body, long seq, int parts, int stretch, Supplier<IndexView> views) {
-    List<ObjectNode> expected = oracle.export(seq, body).toList();
-    int exported = 0;
-    Set<JsonNode> allIds = new HashSet<>();
+  void export(ObjectNode body, int parts, int stretch, Supplier<Snapshot> snapshots) {
+    List<String> found = new ArrayList<>();
     for (int i = 0; i < parts; i++) {
       ObjectNode part = body.deepCopy();
       part.putArray("part").add(i).add(parts);
-      List<JsonNode> found = export(ExportRequest.parse(part, SCHEMA), stretch, views);
-      Set<JsonNode> ids = new HashSet<>();
-      found.forEach(listing -> ids.add(listing.get("id")));
-      List<ObjectNode> inOrder = expected.stream().filter(l -> ids.contains(l.get("id"))).toList();
-      assertThat(found.size()).as("listings in %s", part).isEqualTo(inOrder.size());
-      for (int n = 0; n < found.size(); n++) {
-        assertThat(Json.sameDigits(found.get(n), inOrder.get(n)))
-            .as("line %d of %s", n, part)
-            .isTrue();
-      }
-      exported += found.size();
-      allIds.addAll(ids);
+      found.add(Reader.export(part, stretch, snapshots));
     }
-    assertThat(exported).as("%s", body).isEqualTo(expected.size()).isEqualTo(allIds.size());
+    record(new Export(body.deepCopy(), snapshots.get().token().seq()), found);
   }
 
   void get(String id, Snapshot snapshot) {
-    BytesRefBuilder json = new BytesRefBuilder();
-    boolean found = searcher.get(snapshot.view(), id.getBytes(UTF_8), Projection.all(SCHEMA), json);
-    Optional<ObjectNode> expected = oracle.get(snapshot.seq(), id);
-    assertThat(found).as(id).isEqualTo(expected.isPresent());
-    assertThat(found ? Json.sameDigits(expected.orElseThrow(), parse(json)) : json.length() == 0)
-        .as(id)
-        .isTrue();
+    record(new Get(id, snapshot.token().seq()), readers.get().get(snapshot, id).stream().toList());
   }
 
-  private static List<JsonNode> export(
-      ExportRequest request, int stretch, Supplier<IndexView> views) {
-    List<JsonNode> listings = new ArrayList<>();
-    Export export = new Export(views.get(), request, null);
-    for (Export.Step step; (step = export.advance()) != Export.Step.DONE; ) {
-      if (step == Export.Step.LISTING) {
-        BytesRefBuilder json = new BytesRefBuilder();
-        export.write(json);
-        listings.add(parse(json));
-        if (listings.size() % stretch == 0) {
-          SearchAfter cursor = request.place(export.place().orElseThrow().encode());
-          export = new Export(views.get(), request, cursor);
+  /** Requires the oracle's answer to every read since the last call. Nothing may be writing. */
+  void check() {
+    assertThat(answers).as("reads to check").isNotEmpty();
+    try (ForkJoinPool pool = new ForkJoinPool(THREADS)) {
+      answers.entrySet().stream()
+          .map(entry -> pool.submit(() -> failureOf(entry.getKey(), entry.getValue())))
+          .toList()
+          .forEach(task -> task.join().ifPresent(failure -> fail(failure, pool)));
+    }
+    answers.clear();
+  }
+
+  private static void fail(AssertionError failure, ForkJoinPool pool) {
+    var _ = pool.shutdownNow();
+    throw failure;
+  }
+
+  private void record(Read read, List<String> answer) {
+    answers.computeIfAbsent(read, _ -> ConcurrentHashMap.newKeySet()).add(answer);
+  }
+
+  private Optional<AssertionError> failureOf(Read read, Set<List<String>> distinct) {
+    try {
+      for (List<String> answer : distinct) {
+        switch (read) {
+          case Search search -> checkPages(search, answer);
+          case Export export -> checkParts(export, answer);
+          case Get get -> checkListing(get, answer);
         }
       }
+      return Optional.empty();
+    } catch (AssertionError failure) {
+      return Optional.of(
+          new AssertionError(
+              "%s, with %d distinct answers: %s"
+                  .formatted(read, distinct.size(), failure.getMessage()),
+              failure));
     }
-    return listings;
   }
 
-  private static JsonNode parse(BytesRefBuilder json) {
-    return Json.parse(json.get().utf8ToString());
+  private void checkPages(Search search, List<String> pages) {
+    Map<Long, Pages> bySeq = new HashMap<>();
+    Page expected = null;
+    for (int page = 0; page < pages.size(); page++) {
+      long seq = search.seqs().get(page);
+      expected =
+          bySeq
+              .computeIfAbsent(seq, _ -> oracle.pages(seq, search.body()))
+              .after(page == 0 ? null : expected.next());
+      JsonNode found = Json.parse(pages.get(page));
+      assertThat(expected.differenceFrom(found)).as("page %d", page).isEmpty();
+      assertThat(found.path("facet_totals").propertyNames())
+          .containsExactlyElementsOf(found.path("facets").propertyNames());
+      for (int hit = 0; hit < found.path("hits").size(); hit++) {
+        assertSame(found.path("hits").get(hit), expected.answer().path("hits").get(hit), seq);
+      }
+    }
+  }
+
+  private void checkParts(Export export, List<String> parts) {
+    List<ObjectNode> expected = oracle.export(export.seq(), export.body()).toList();
+    Set<JsonNode> allIds = new HashSet<>();
+    for (String part : parts) {
+      List<JsonNode> found = part.lines().map(Json::parse).toList();
+      Set<JsonNode> ids = new HashSet<>();
+      for (JsonNode listing : found) {
+        assertThat(allIds.add(listing.get("id"))).as("%s comes once", listing.get("id")).isTrue();
+        ids.add(listing.get("id"));
+      }
+      List<ObjectNode> inOrder = expected.stream().filter(l -> ids.contains(l.get("id"))).toList();
+      assertThat(found.size()).as("listings in a part").isEqualTo(inOrder.size());
+      for (int n = 0; n < found.size(); n++) {
+        assertSame(found.get(n), inOrder.get(n), export.seq());
+      }
+    }
+    assertThat(allIds.size()).as("listings in all parts").isEqualTo(expected.size());
+  }
+
+  private void checkListing(Get get, List<String> found) {
+    Optional<ObjectNode> expected = oracle.get(get.seq(), get.id());
+    assertThat(found).hasSize(expected.isPresent() ? 1 : 0);
+    expected.ifPresent(listing -> assertSame(Json.parse(found.getFirst()), listing, get.seq()));
+  }
+
+  /** Numbers keep their digits, and members come in the schema's order and then by name. */
+  private void assertSame(JsonNode found, JsonNode expected, long seq) {
+    Schema schema = oracle.schemaAt(seq);
+    Comparator<String> order =
+        Comparator.<String>comparingInt(
+                name -> schema.field(name).map(Field::ordinal).orElse(Integer.MAX_VALUE))
+            .thenComparing(Comparator.naturalOrder());
+    List<String> names = expected.propertyNames().stream().sorted(order).toList();
+    if (!Json.sameDigits(expected, found) || !List.copyOf(found.propertyNames()).equals(names)) {
+      throw new AssertionError("%s should be %s, as %s".formatted(found, expected, names));
+    }
   }
 }

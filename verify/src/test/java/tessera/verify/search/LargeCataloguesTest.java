@@ -3,15 +3,20 @@ package tessera.verify.search;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import tessera.store.read.Snapshot;
 import tessera.verify.oracle.Json;
 import tessera.verify.random.RandomBatches;
 import tessera.verify.random.RandomRequests;
-import tessera.verify.search.Catalogue.Snapshot;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -19,6 +24,7 @@ import tools.jackson.databind.node.ObjectNode;
  * Catalogues large enough for every kind of postings list, for sort prefixes and their fallback,
  * and for more matches than a search remembers.
  */
+@Tag("vectors")
 class LargeCataloguesTest {
   private static final int LISTINGS = 70_000;
   private static final int SELLERS = 400;
@@ -32,23 +38,32 @@ class LargeCataloguesTest {
   private final SplittableRandom random = new SplittableRandom(Long.getLong("seed", 1));
   private final RandomBatches batches = new RandomBatches(random.nextLong(), LISTINGS);
   private final RandomRequests requests = new RandomRequests(random.nextLong(), LISTINGS);
-  private final Catalogue catalogue = new Catalogue();
+  private Catalogue catalogue;
+
+  @BeforeEach
+  void open(@TempDir Path directory) {
+    catalogue = new Catalogue(directory);
+  }
+
+  @AfterEach
+  void close() {
+    catalogue.close();
+  }
 
   @ParameterizedTest
   @EnumSource
-  void answersAsTheOracleDoes(Ranks ranks) throws IOException {
-    for (int first = 0; first < LISTINGS; first += 10_000) {
-      put(first, 10_000, ranks);
-    }
-    catalogue.merge(_ -> true);
+  void answersAsTheOracleDoes(Ranks ranks) {
+    catalogue.loadAsOneSegment(
+        () -> IntStream.range(0, LISTINGS / 10_000).forEach(n -> put(n * 10_000, 10_000, ranks)));
     for (int count = 6_000; count > 0; count /= 2) {
       put(random.nextInt(LISTINGS - count), count, ranks);
     }
     Snapshot unpatched = catalogue.snapshot();
     patchPricesAndStock(60_000);
     Snapshot layered = catalogue.snapshot();
-    assertThat(catalogue.patchedInPlace).isGreaterThan(10_000);
-    catalogue.merge(_ -> true);
+    var segments = catalogue.segments();
+    catalogue.merge();
+    assertThat(catalogue.segments()).isNotEqualTo(segments);
     List<Snapshot> layouts = List.of(layered, layered, catalogue.snapshot());
 
     Comparison comparison = new Comparison(catalogue.oracle);
@@ -59,9 +74,10 @@ class LargeCataloguesTest {
       if (i % 15 == 0) {
         ObjectNode export = widen(requests.export());
         export.putArray("fields");
-        comparison.export(export, layered.seq(), 1 + i % 2, 5_000, () -> pick(layouts).view());
+        comparison.export(export, 1 + i % 2, 5_000, () -> pick(layouts));
       }
     }
+    comparison.check();
   }
 
   private void put(int first, int count, Ranks ranks) {

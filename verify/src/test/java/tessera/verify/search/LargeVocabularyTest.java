@@ -2,16 +2,20 @@ package tessera.verify.search;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tessera.store.read.Snapshot;
 import tessera.verify.oracle.Json;
 import tessera.verify.random.RandomLeniency;
 import tessera.verify.random.RandomRequests;
-import tessera.verify.search.Catalogue.Snapshot;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -47,19 +51,29 @@ class LargeVocabularyTest {
   private final SplittableRandom random = new SplittableRandom(Long.getLong("seed", 1));
   private final RandomLeniency leniency = new RandomLeniency(random);
   private final RandomRequests requests = new RandomRequests(random, LISTINGS);
-  private final Catalogue catalogue = new Catalogue();
+  private Catalogue catalogue;
+
+  @BeforeEach
+  void open(@TempDir Path directory) {
+    catalogue = new Catalogue(directory);
+  }
+
+  @AfterEach
+  void close() {
+    catalogue.close();
+  }
 
   @Test
-  void answersAsTheOracleDoes() throws IOException {
-    put(0, LISTINGS / 2);
-    put(LISTINGS / 2, LISTINGS / 2);
-    catalogue.merge(_ -> true);
-    for (int count = 3_000; count > 0; count /= 4) {
+  void answersAsTheOracleDoes() {
+    catalogue.loadAsOneSegment(
+        () -> IntStream.range(0, LISTINGS / 10_000).forEach(n -> put(n * 10_000, 10_000)));
+    // The dead listings that these leave make the large segment worth a rewrite.
+    for (int count = 4_000; count > 0; count /= 4) {
       put(random.nextInt(LISTINGS - count), count);
     }
     catalogue.setSynonyms(synonyms());
     Snapshot layered = catalogue.snapshot();
-    catalogue.merge(_ -> true);
+    catalogue.merge();
     List<Snapshot> layouts = List.of(layered, catalogue.snapshot());
 
     Comparison comparison = new Comparison(catalogue.oracle);
@@ -68,9 +82,10 @@ class LargeVocabularyTest {
       if (i % 10 == 0) {
         ObjectNode export = lenient(requests.export());
         export.putArray("fields");
-        comparison.export(export, layered.seq(), 2, 3_000, () -> pick(layouts).view());
+        comparison.export(export, 2, 3_000, () -> pick(layouts));
       }
     }
+    comparison.check();
   }
 
   private void put(int first, int count) {

@@ -1,17 +1,18 @@
 package tessera.verify.search;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static tessera.verify.search.Catalogue.SCHEMA;
 
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
-import org.apache.lucene.util.BytesRefBuilder;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import tessera.index.search.Searcher;
-import tessera.index.search.request.SearchRequest;
+import tessera.store.read.Snapshot;
 import tessera.verify.oracle.Json;
 import tessera.verify.random.RandomBatches;
 import tessera.verify.random.RandomLeniency;
@@ -27,8 +28,19 @@ class NarrowingTest {
   private static final int IDS = 300;
   private static final int SEARCHES = 300;
 
-  private final Catalogue catalogue = new Catalogue();
-  private final Searcher searcher = new Searcher();
+  private final Reader reader = new Reader();
+  private Catalogue catalogue;
+  private Snapshot snapshot;
+
+  @BeforeEach
+  void open(@TempDir Path directory) {
+    catalogue = new Catalogue(directory);
+  }
+
+  @AfterEach
+  void close() {
+    catalogue.close();
+  }
 
   static LongStream seeds() {
     return LongStream.range(0, Long.getLong("seeds", 8));
@@ -106,6 +118,7 @@ class NarrowingTest {
       catalogue.apply(batches.batch(IDS / 2));
     }
     catalogue.setSynonyms(new RandomLeniency(new SplittableRandom(seed)).synonyms());
+    snapshot = catalogue.snapshot();
     return new RandomRequests(seed, IDS);
   }
 
@@ -131,9 +144,6 @@ class NarrowingTest {
   }
 
   private JsonNode answer(ObjectNode search) {
-    BytesRefBuilder json = new BytesRefBuilder();
-    SearchRequest request = SearchRequest.parse(search, SCHEMA);
-    var _ = searcher.search(catalogue.snapshot().view(), request, null, () -> {}, json);
-    return Json.parse("{" + json.get().utf8ToString() + "}");
+    return Json.parse(reader.search(snapshot, search, null).json());
   }
 }

@@ -2,23 +2,22 @@ package tessera.verify.search;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.io.IOException;
 import java.math.BigDecimal;
+import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.Supplier;
-import org.apache.lucene.util.BytesRef;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
-import tessera.index.columns.ValueCode;
+import org.junit.jupiter.api.io.TempDir;
+import tessera.store.read.Snapshot;
 import tessera.verify.oracle.Json;
-import tessera.verify.search.Catalogue.Snapshot;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -37,17 +36,16 @@ class SideStructuresTest {
   private static final int SECONDS = 90_000_000;
 
   private final SplittableRandom random = new SplittableRandom(Long.getLong("seed", 1));
-  private final Catalogue catalogue = new Catalogue();
   private final List<Snapshot> snapshots = new ArrayList<>();
   private final List<String> sellers = sellers();
   private final long[] cents = new long[LISTINGS];
+  private Catalogue catalogue;
 
   @BeforeAll
-  void age() throws IOException {
-    for (int first = 0; first < LISTINGS; first += 10_000) {
-      put(first, 10_000);
-    }
-    catalogue.merge(_ -> true);
+  void age(@TempDir Path directory) {
+    catalogue = new Catalogue(directory);
+    catalogue.loadAsOneSegment(
+        () -> IntStream.range(0, LISTINGS / 10_000).forEach(n -> put(n * 10_000, 10_000)));
     for (int count : List.of(9_000, 2_500, 300)) {
       put(random.nextInt(LISTINGS - count), count);
     }
@@ -56,6 +54,11 @@ class SideStructuresTest {
       change(count);
       snapshots.add(catalogue.snapshot());
     }
+  }
+
+  @AfterAll
+  void close() {
+    catalogue.close();
   }
 
   @Test
@@ -85,6 +88,7 @@ class SideStructuresTest {
       request.putArray("fields");
       comparison.search(request, LISTINGS / 1_000 + 1, () -> snapshots.get(2));
     }
+    comparison.check();
   }
 
   @Test
@@ -122,6 +126,7 @@ class SideStructuresTest {
       Snapshot snapshot = pick(snapshots);
       comparison.search(requests.get(), pages, () -> snapshot);
     }
+    comparison.check();
   }
 
   private ObjectNode request() {
@@ -193,15 +198,15 @@ class SideStructuresTest {
     catalogue.apply(lines.toString().getBytes(UTF_8));
   }
 
-  /** Pairs of long values with one code come first, then short values and long ones by turns. */
+  /**
+   * Pairs of long values whose hashes share 24 bits come first, then short values and long ones by
+   * turns.
+   */
   private static List<String> sellers() {
     List<String> sellers = new ArrayList<>();
-    Map<Long, String> byCode = new HashMap<>();
-    for (int n = 0; sellers.size() < 12; n++) {
-      String other = byCode.put(ValueCode.of(new BytesRef("shop number " + n)), "shop number " + n);
-      if (other != null) {
-        sellers.addAll(List.of(other, "shop number " + n));
-      }
+    for (int n :
+        List.of(3844, 4115, 4651, 8854, 4134, 9265, 1410, 12073, 3857, 12445, 12533, 12535)) {
+      sellers.add("shop number " + n);
     }
     for (int n = 0; n < 300; n++) {
       sellers.addAll(List.of("shop" + n, "shop of " + n, "é" + n));

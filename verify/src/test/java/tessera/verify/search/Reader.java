@@ -1,0 +1,73 @@
+package tessera.verify.search;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.Optional;
+import java.util.function.Supplier;
+import org.apache.lucene.util.BytesRefBuilder;
+import org.jspecify.annotations.Nullable;
+import tessera.index.listing.Projection;
+import tessera.index.search.Export;
+import tessera.index.search.Searcher;
+import tessera.index.search.request.ExportRequest;
+import tessera.index.search.request.SearchAfter;
+import tessera.index.search.request.SearchRequest;
+import tessera.store.read.Snapshot;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * Reads snapshots as one of the server's threads does, with JSON in and JSON out. No other class of
+ * these tests calls the executor.
+ */
+final class Reader {
+  /** An answer, and its cursor if the page is full. */
+  @SuppressWarnings("ArrayRecordComponent")
+  record Page(String json, byte @Nullable [] next) {}
+
+  private static final int LINES_PER_CONFIRMATION = 700;
+
+  private final Searcher searcher = new Searcher();
+
+  Page search(Snapshot snapshot, JsonNode body, byte @Nullable [] after) {
+    SearchRequest request = SearchRequest.parse(body, snapshot.index().schema());
+    BytesRefBuilder json = new BytesRefBuilder();
+    Optional<SearchAfter> next;
+    try {
+      SearchAfter place = after == null ? null : request.place(after);
+      next = searcher.search(snapshot.index(), request, place, () -> {}, json);
+    } catch (RuntimeException failure) {
+      throw new AssertionError(body + " at " + snapshot.token().seq(), failure);
+    }
+    return new Page(
+        "{" + json.get().utf8ToString() + (next.isPresent() ? ",\"next\":1}" : "}"),
+        next.map(SearchAfter::encode).orElse(null));
+  }
+
+  Optional<String> get(Snapshot snapshot, String id) {
+    BytesRefBuilder json = new BytesRefBuilder();
+    Projection all = Projection.all(snapshot.index().schema());
+    boolean found = searcher.get(snapshot.index(), id.getBytes(UTF_8), all, json);
+    return found || json.length() > 0 ? Optional.of(json.get().utf8ToString()) : Optional.empty();
+  }
+
+  /** The lines of an export that resumes in another snapshot after each stretch of listings. */
+  static String export(JsonNode body, int stretch, Supplier<Snapshot> snapshots) {
+    ExportRequest request = ExportRequest.parse(body, snapshots.get().index().schema());
+    BytesRefBuilder lines = new BytesRefBuilder();
+    int count = 0;
+    Export export = new Export(snapshots.get().index(), request, null);
+    for (Export.Step step; (step = export.advance()) != Export.Step.DONE; ) {
+      if (step == Export.Step.LISTING) {
+        export.write(lines);
+        lines.append((byte) '\n');
+        if (++count % stretch == 0) {
+          SearchAfter cursor = request.place(export.place().orElseThrow().encode());
+          export = new Export(snapshots.get().index(), request, cursor);
+        } else if (count % LINES_PER_CONFIRMATION == 0) {
+          export.confirm();
+        }
+      }
+    }
+    return lines.get().utf8ToString();
+  }
+}
