@@ -66,6 +66,12 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} cannot hold all its segments in memory, so searches are slower. Raise its --index-memory."
 
+      - alert: TesseraShortOfDisk
+        expr: avg_over_time(tessera_short_of_disk[5m]) > 0.2
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} is short of disk, and as the primary takes only deletes. Add space."
+
       - alert: TesseraPinsHoldDisk
         expr: tessera_pinned_bytes > 10 * 2^30 and tessera_pinned_bytes / tessera_disk_bytes > 0.5
         for: 15m

@@ -283,7 +283,7 @@ class ApiContractIT {
           .containsExactlyInAnyOrderElementsOf(
               List.of(
                   ("name role epoch serving snapshot oldest_snapshot lag_ms listings segments"
-                          + " merges disk_bytes pinned_bytes")
+                          + " merges disk_bytes pinned_bytes free_disk_bytes short_of_disk")
                       .split(" ", -1)));
       JsonNode all = ok(node.cluster());
       assertThat(all.get("primary")).isEqualTo(status(nodeThatIs("primary")).get("name"));

@@ -22,7 +22,7 @@ final class Overview {
         %s: %s, %s%s
           snapshot %d (oldest kept: %d)
           %,d listings in %d segments; %d merges since it started
-          %s on disk, of which %s pinned
+          %s on disk, of which %s pinned; %s free%s
         """,
         node.path("name").asString(),
         node.path("role").asString(),
@@ -34,7 +34,9 @@ final class Overview {
         node.path("segments").asLong(),
         node.path("merges").asLong(),
         Units.roughly(node.path("disk_bytes").asLong()),
-        Units.roughly(node.path("pinned_bytes").asLong()));
+        Units.roughly(node.path("pinned_bytes").asLong()),
+        Units.roughly(node.path("free_disk_bytes").asLong()),
+        node.path("short_of_disk").asBoolean() ? ", which is too little" : "");
   }
 
   static void printCluster(JsonNode cluster, PrintWriter out) {

@@ -15,8 +15,8 @@ public record ClusterStatus(
     List<Entry> nodes) {
   /**
    * One node. {@code parent} is the node that it takes the log from, and {@code trouble} is why it
-   * stands aside or is leaving. {@code reads} is null if it did not answer. {@code lagNanos} is
-   * {@link Long#MAX_VALUE} if it is not known.
+   * stands aside, or that it is leaving or short of disk. {@code reads} is null if it did not
+   * answer. {@code lagNanos} is {@link Long#MAX_VALUE} if it is not known.
    */
   public record Entry(
       String name,

@@ -223,7 +223,7 @@ final class Operator {
         opinion.serving(),
         opinion.lagNanos(),
         opinion.parent(),
-        opinion.trouble(),
+        opinion.trouble() == null && opinion.shortOfDisk() ? "is short of disk" : opinion.trouble(),
         opinion.reads());
   }
 

@@ -114,7 +114,9 @@ final class Administration {
             .put("segments", store.segments())
             .put("merges", store.merges())
             .put("disk_bytes", store.diskBytes())
-            .put("pinned_bytes", store.pinnedBytes());
+            .put("pinned_bytes", store.pinnedBytes())
+            .put("free_disk_bytes", store.freeBytes())
+            .put("short_of_disk", store.shortOfDisk());
     node.lagMillis().ifPresent(lag -> json.put("lag_ms", lag));
     return Response.json(json);
   }

@@ -81,6 +81,11 @@ final class Metrics {
                 inventory.segments().stream().mapToLong(Inventory.Segment::bytes).sum()),
             gauge("disk_bytes", "Segments and log on disk", store.diskBytes()),
             gauge("pinned_bytes", "What only older snapshots need", store.pinnedBytes()),
+            gauge("free_disk_bytes", "What the node could still write", store.freeBytes()),
+            gauge(
+                "short_of_disk",
+                "1 while, as primary, it would take only deletes",
+                store.shortOfDisk() ? 1 : 0),
             gauge("index_memory_bytes", "Taken by verified copies", inventory.indexMemoryBytes()),
             gauge(
                 "unloaded_segments",

@@ -885,7 +885,7 @@ components:
     Status:
       type: object
       required: [name, role, epoch, serving, snapshot, oldest_snapshot, lag_ms, listings, segments,
-                 merges, disk_bytes, pinned_bytes]
+                 merges, disk_bytes, pinned_bytes, free_disk_bytes, short_of_disk]
       properties:
         name: {type: string}
         role: {$ref: "#/components/schemas/Role"}
@@ -899,6 +899,8 @@ components:
         merges: {type: integer, format: int64}
         disk_bytes: {type: integer, format: int64}
         pinned_bytes: {type: integer, format: int64}
+        free_disk_bytes: {type: integer, format: int64}
+        short_of_disk: {type: boolean, description: 'As the primary, it would take only deletes.'}
     Cluster:
       type: object
       required: [epoch, primary, can_fail_over, waiting_for, nodes]
@@ -923,7 +925,7 @@ components:
               serving: {type: boolean}
               lag_ms: {$ref: "#/components/schemas/Lag"}
               parent: {type: [string, "null"], description: The node from which it takes the log.}
-              trouble: {type: [string, "null"], description: Why it stands aside.}
+              trouble: {type: [string, "null"], description: "Why it stands aside, or that it is stopping or short of disk."}
               reads:
                 type: [object, "null"]
                 properties:

@@ -13,7 +13,7 @@ class AdministrationTest extends ServerFixture {
         """
         {"name":"n1","role":"standby","epoch":3,"serving":true,"snapshot":1042,
          "oldest_snapshot":1000,"lag_ms":12,"listings":5,"segments":6,"merges":7,
-         "disk_bytes":8000,"pinned_bytes":900}
+         "disk_bytes":8000,"pinned_bytes":900,"free_disk_bytes":70000,"short_of_disk":false}
         """;
     assertThat(ok(client.status())).isEqualTo(json(expected));
     service.lagMillis = OptionalLong.empty();

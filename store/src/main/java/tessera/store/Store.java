@@ -345,7 +345,7 @@ public final class Store implements AutoCloseable {
     return blobs.isSurveying();
   }
 
-  /** Whether a primary on this disk would refuse writes. */
+  /** Whether a primary on this disk would refuse all writes but deletes. */
   public boolean isShortOfDisk() {
     return host.room().isShort();
   }
@@ -364,7 +364,9 @@ public final class Store implements AutoCloseable {
         newest.segments().size(),
         merges,
         host.directory().usedBytes() + host.room().ballastBytes() + identity.sizeBytes(),
-        kept.pinnedBytes());
+        kept.pinnedBytes(),
+        host.room().freeBytes(),
+        isShortOfDisk());
   }
 
   public Inventory inventory() {

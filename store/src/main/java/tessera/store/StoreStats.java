@@ -5,6 +5,7 @@ package tessera.store;
  *
  * @param merges installed since this process started
  * @param pinnedBytes segments and log that only older snapshots need
+ * @param shortOfDisk whether it would take only deletes, as a primary
  */
 public record StoreStats(
     long snapshot,
@@ -13,4 +14,6 @@ public record StoreStats(
     int segments,
     long merges,
     long diskBytes,
-    long pinnedBytes) {}
+    long pinnedBytes,
+    long freeBytes,
+    boolean shortOfDisk) {}

@@ -30,8 +30,8 @@ class RoomTest {
         output.write(written, new byte[MIB]);
         room.refresh(true);
         assertThat(room.isShort()).isFalse();
-        assertThat(room.reserve(6 * MIB)).isEmpty();
-        room.reserve(5 * MIB).orElseThrow().release();
+        assertThat(room.reserve(11 * MIB)).isEmpty();
+        room.reserve(10 * MIB).orElseThrow().release();
       }
       directory.close();
       room.close();

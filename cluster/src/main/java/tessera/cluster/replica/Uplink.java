@@ -180,6 +180,12 @@ final class Uplink {
       parts.host().committed();
       return;
     }
+    if (underWay.needsTheRoomOfTheOldState() && complaints.isDue()) {
+      // A node never gives up a sound log by itself: it may be the last that a recovery can use.
+      LOG.error(
+          "The copy from {} has no room beside this node's old data. Add space, or restart this node on an empty directory",
+          parent.name());
+    }
     Optional<Image> image = underWay.advance();
     parts.fetcher().want(parent, underWay.wanted());
     if (image.isEmpty()) {

@@ -13,6 +13,7 @@ import tessera.cluster.env.Self;
 import tessera.cluster.group.Member;
 import tessera.store.Blob;
 import tessera.store.Image;
+import tessera.store.StoreStats;
 import tessera.store.log.LogId;
 
 /**
@@ -49,11 +50,16 @@ public final class Copy {
 
   /** The blobs to fetch now, largest and so longest-lived first. */
   public List<Blob> wanted() {
-    return switch (stage) {
-      case Asking _ -> List.of();
-      case Unpinned unpinned -> lacking(unpinned.blobs());
-      case Pinned pinned -> lacking(pinned.image().blobs());
-    };
+    return lacking(round());
+  }
+
+  /** Whether the copy would fit the disk in place of this node's own state, but not beside it. */
+  public boolean needsTheRoomOfTheOldState() {
+    StoreStats own = self.store().stats();
+    long arrivedBytes = wanted().stream().mapToLong(self.store().blobs()::received).sum();
+    return own.segments() > 0
+        && bytesOf(wanted()) - arrivedBytes > own.freeBytes() + own.pinnedBytes()
+        && bytesOf(round()) < own.freeBytes() + own.diskBytes();
   }
 
   /** In the last round, the state that is being copied. It must not be reclaimed meanwhile. */
@@ -80,7 +86,7 @@ public final class Copy {
         && self.canRead(listing.formats())) {
       // Whatever the peer has retired would otherwise fill the disk for as long as the copy lasts.
       self.store().dropSparesOtherThan(listing.blobs());
-      long lackingBytes = lacking(listing.blobs()).stream().mapToLong(Blob::lengthBytes).sum();
+      long lackingBytes = bytesOf(lacking(listing.blobs()));
       boolean last =
           lackingBytes <= LAST_ROUND_LOG_FILES * self.tuning().logFileBytes()
               || ++rounds > MOST_UNPINNED_ROUNDS;
@@ -107,6 +113,18 @@ public final class Copy {
     } else if (stage instanceof Pinned) {
       stage = asking(false);
     }
+  }
+
+  private List<Blob> round() {
+    return switch (stage) {
+      case Asking _ -> List.of();
+      case Unpinned unpinned -> unpinned.blobs();
+      case Pinned pinned -> pinned.image().blobs();
+    };
+  }
+
+  private static long bytesOf(List<Blob> blobs) {
+    return blobs.stream().mapToLong(Blob::lengthBytes).sum();
   }
 
   private Stage asking(boolean forImage) {

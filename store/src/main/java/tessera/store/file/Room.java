@@ -9,9 +9,11 @@ import tessera.store.env.Disk;
 import tessera.store.env.DiskFullException;
 
 /**
- * Accounts for free space. A ballast file of zeros holds room for the writes that free a full disk:
- * control records and a checkpoint. Once any of it is spent, no data is written until it can be
- * refilled.
+ * Accounts for free space. Only a merge can free the room of a deleted listing, and it needs room
+ * itself, so new listings may not take the <em>headroom</em>: enough to rewrite the largest part.
+ *
+ * <p>A ballast file of zeros holds room for the writes that free a full disk: control records and a
+ * checkpoint. Once any of it is spent, no data is written until it can be refilled.
  */
 public final class Room {
   private static final String BALLAST = "ballast";
@@ -25,6 +27,8 @@ public final class Room {
   private long ballastBytes;
   private long checkpointBytes;
   private long freeBytes;
+  private long headroomBytes;
+  private long passingBytes;
   private boolean spent;
   private boolean ranOut;
 
@@ -40,25 +44,60 @@ public final class Room {
     reservations.forEach(Reservation::refresh);
     freeBytes = disk.freeBytes();
     long missingBytes = marginBytes + 2 * checkpointBytes - ballastBytes;
-    boolean hasRoom = mayGrow && freeBytes >= missingBytes + marginBytes;
+    boolean hasRoom = mayGrow && freeBytes >= missingBytes + leastBytes();
     if (hasRoom && missingBytes > 0) {
       grow((int) Math.min(missingBytes, MAX_MARGIN_BYTES));
     }
     spent = ballastBytes < marginBytes || (spent && !hasRoom);
   }
 
-  /** The free space at the last {@link #refresh}. */
+  /**
+   * Sets the headroom.
+   *
+   * @param passingBytes the files that will go by themselves, such as those of old snapshots
+   */
+  public void keepFree(long headroomBytes, long passingBytes) {
+    this.headroomBytes = headroomBytes;
+    this.passingBytes = passingBytes;
+  }
+
+  /** Counts a write that was made since the last {@link #refresh}. */
+  public void took(long sizeBytes) {
+    freeBytes = Math.max(0, freeBytes - sizeBytes);
+  }
+
+  /** The free space at the last {@link #refresh}, less what was logged since. */
   public long freeBytes() {
     return freeBytes;
+  }
+
+  /** The free space of which old snapshots may take a share. */
+  public long spareBytes() {
+    return Math.max(freeBytes - headroomBytes, Math.min(freeBytes, marginBytes));
+  }
+
+  /** The free space that writes other than deletes must leave. */
+  public long neededBytes() {
+    return Math.max(unwrittenBytes(), headroomBytes - passingBytes) + marginBytes;
+  }
+
+  /** What is left for deletes and merges when the disk is short. */
+  public long marginBytes() {
+    return marginBytes;
   }
 
   public long ballastBytes() {
     return ballastBytes;
   }
 
-  /** Whether a primary should refuse writes. */
+  /** Whether a primary should refuse all writes but deletes. */
   public boolean isShort() {
-    return spent || freeBytes < unwrittenBytes() + marginBytes;
+    return spent || freeBytes < neededBytes();
+  }
+
+  /** Whether the headroom is not all free, so that files which can go should go at once. */
+  public boolean isCramped() {
+    return isShort() || freeBytes < unwrittenBytes() + headroomBytes + marginBytes;
   }
 
   /** Throws unless data may be written. */
@@ -88,9 +127,14 @@ public final class Room {
     spend(Math.max(2 * checkpointBytes + BLOCK_BYTES, ballastBytes / 2));
   }
 
-  /** Sets room aside for a merge's output, if that leaves as much again for other writes. */
+  /** The largest output for which a further merge has room. */
+  public long mergeableBytes() {
+    return spent ? 0 : Math.max(0, freeBytes - unwrittenBytes() - leastBytes());
+  }
+
+  /** Sets room aside for a merge's output, if there is enough. */
   public Optional<Reservation> reserve(long sizeBytes) {
-    if (sizeBytes > 0 && (spent || freeBytes < unwrittenBytes() + 2 * sizeBytes + marginBytes)) {
+    if (sizeBytes > mergeableBytes()) {
       return Optional.empty();
     }
     reservations.add(new Reservation(sizeBytes));
@@ -127,6 +171,11 @@ public final class Room {
     ballastBytes = Math.max(0, ballastBytes - sizeBytes);
     ballast.setLength(ballastBytes);
     spent = true;
+  }
+
+  /** What even a merge or the ballast leaves free, for the records that come meanwhile. */
+  private long leastBytes() {
+    return marginBytes / 4;
   }
 
   private long unwrittenBytes() {

@@ -105,6 +105,21 @@ public final class Log {
     }
   }
 
+  /**
+   * Has the next record begin a new file, if the present one is so large. A file can be deleted
+   * only once the log has left it.
+   */
+  public void leaveFileOver(long sizeBytes) {
+    if (files.getLast().file().usedBytes() > sizeBytes) {
+      files.getLast().seal();
+    }
+  }
+
+  /** Whether the next record may go into this file. */
+  public boolean isWritingTo(DataFile file) {
+    return files.getLast().file().equals(file) && !files.getLast().isSealed();
+  }
+
   /** One atomic step, the creation of a file, drops the records. Jobs may go on reading them. */
   public void truncateAfter(Position position) {
     Position first = position.next();

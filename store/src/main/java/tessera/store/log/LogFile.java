@@ -194,7 +194,16 @@ final class LogFile {
   /** Forgets the records from this position on, and takes no more. */
   void endAt(long position) {
     records.subList(Math.toIntExact(position - name.first), records.size()).clear();
+    seal();
+  }
+
+  /** Takes no more records. */
+  void seal() {
     capacityBytes = SEALED;
+  }
+
+  boolean isSealed() {
+    return capacityBytes == SEALED;
   }
 
   /** The position that the header says was synced, or 0. */

@@ -94,6 +94,7 @@ public final class Ledger {
       host.room().ranOut();
       throw full;
     }
+    host.room().took(record.bytes().length);
     record.needs().ifPresent(blobs::claim);
   }
 

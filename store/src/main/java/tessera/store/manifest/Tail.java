@@ -13,6 +13,7 @@ import tessera.store.log.LogRecord;
 import tessera.store.log.Position;
 import tessera.store.log.RecordTooLargeException;
 import tessera.store.part.PartId;
+import tessera.store.part.Stored;
 
 /** The end of the log at which one epoch's primary writes. Each record is staged as it is added. */
 public final class Tail {
@@ -63,6 +64,11 @@ public final class Tail {
   /** The state after the last record. */
   public Manifest staged() {
     return ledger.staged();
+  }
+
+  /** Whether a part lies in a file that the log has left, all of which it keeps on the disk. */
+  public boolean isStranded(Stored part) {
+    return !part.hasOwnFile() && !ledger.log().isWritingTo(part.extent().file());
   }
 
   public PartId newPartId(PartId.Kind kind) {

@@ -20,11 +20,16 @@ import tessera.store.part.StoredSegment;
  * @param dueAt how many parts make a tier due: {@code width}, or more {@linkplain #forBulkLoad in a
  *     bulk load}
  * @param floorBytes parts under this size are all in the lowest tier
- * @param maxInputBytes the most that one merge may retire
+ * @param maxInputBytes the most that one merge of several parts may retire. A part of any size may
+ *     be rewritten alone, or its deleted listings would stay on the disk for ever.
+ * @param roomBytes the largest output for which the disk has room
  */
-record MergePolicy(int width, int dueAt, long floorBytes, long maxInputBytes) {
+record MergePolicy(int width, int dueAt, long floorBytes, long maxInputBytes, long roomBytes) {
   /** The share of all bytes that may belong to deleted listings before a part is rewritten. */
   private static final double MAX_DEAD_SHARE = 0.15;
+
+  /** The share of a part that makes its rewrite worth while when writes wait for room. */
+  private static final double DEAD_SHARE_WHEN_SHORT = 0.02;
 
   /** A tier that has fallen behind is merged whole, which saves its listings a later rewrite. */
   private static final int MAX_WIDTHS_AT_ONCE = 4;
@@ -58,14 +63,18 @@ record MergePolicy(int width, int dueAt, long floorBytes, long maxInputBytes) {
   }
 
   MergePolicy(int width, long floorBytes, long maxInputBytes) {
-    this(width, width, floorBytes, maxInputBytes);
+    this(width, width, floorBytes, maxInputBytes, Long.MAX_VALUE);
+  }
+
+  MergePolicy withRoom(long sizeBytes) {
+    return new MergePolicy(width, dueAt, floorBytes, maxInputBytes, sizeBytes);
   }
 
   /**
    * Makes only the widest merges: a listing is written fewer times, and searches meet more parts.
    */
   MergePolicy forBulkLoad() {
-    return new MergePolicy(width, MAX_WIDTHS_AT_ONCE * width, floorBytes, maxInputBytes);
+    return new MergePolicy(width, MAX_WIDTHS_AT_ONCE * width, floorBytes, maxInputBytes, roomBytes);
   }
 
   /** The merges that are due, smallest first. No part is in two. */
@@ -82,6 +91,9 @@ record MergePolicy(int width, int dueAt, long floorBytes, long maxInputBytes) {
       for (int from = 0; tier.size() - from >= dueAt; ) {
         int to = Math.min(tier.size(), from + MAX_WIDTHS_AT_ONCE * width);
         List<Candidate> inputs = fitting(tier.subList(from, to));
+        if (inputs.size() < 2) {
+          break;
+        }
         merges.add(inputs);
         free.removeAll(inputs);
         from += inputs.size();
@@ -102,6 +114,24 @@ record MergePolicy(int width, int dueAt, long floorBytes, long maxInputBytes) {
             .limit(MAX_TIDIED_AT_ONCE)
             .toList();
     return Optional.of(fitting(small)).filter(inputs -> inputs.size() > 1);
+  }
+
+  /**
+   * For a disk that is short: one merge that frees room, though it is not due.
+   *
+   * @param isStranded whether a part keeps a whole log file on the disk
+   */
+  Optional<List<Candidate>> freeRoom(List<Candidate> parts, Predicate<Candidate> isStranded) {
+    List<Candidate> free =
+        parts.stream().filter(part -> !part.busy && part.liveBytes <= roomBytes).toList();
+    List<Candidate> stranded = free.stream().filter(isStranded).limit(MAX_TIDIED_AT_ONCE).toList();
+    if (!stranded.isEmpty()) {
+      return Optional.of(stranded.subList(0, Math.max(1, fitting(stranded).size())));
+    }
+    return free.stream()
+        .filter(part -> part.deadShare() > DEAD_SHARE_WHEN_SHORT)
+        .max(Comparator.comparingDouble(Candidate::deadShare))
+        .map(List::of);
   }
 
   /** How many more parts there are than merges that had kept up would leave. */
@@ -129,11 +159,13 @@ record MergePolicy(int width, int dueAt, long floorBytes, long maxInputBytes) {
     return tiers;
   }
 
+  /** As many of these as one merge may take, which leaves half of the room to other writes. */
   private List<Candidate> fitting(List<Candidate> wanted) {
     int count = 0;
-    for (long bytes = 0; count < wanted.size(); count++) {
+    for (long bytes = 0, liveBytes = 0; count < wanted.size(); count++) {
       bytes += wanted.get(count).sizeBytes;
-      if (bytes > maxInputBytes) {
+      liveBytes += wanted.get(count).liveBytes;
+      if (bytes > maxInputBytes || liveBytes > roomBytes / 2) {
         break;
       }
     }
@@ -143,7 +175,7 @@ record MergePolicy(int width, int dueAt, long floorBytes, long maxInputBytes) {
   /** Even the smallest part is allowed as many patches as the lowest tier has bytes. */
   private Optional<Candidate> mostPatched(List<Candidate> free) {
     return free.stream()
-        .filter(part -> part.sizeBytes <= maxInputBytes && part.excessPatches > floorBytes)
+        .filter(part -> part.liveBytes <= roomBytes && part.excessPatches > floorBytes)
         .max(Comparator.comparingLong(Candidate::excessPatches));
   }
 
@@ -155,7 +187,7 @@ record MergePolicy(int width, int dueAt, long floorBytes, long maxInputBytes) {
       return Optional.empty();
     }
     return free.stream()
-        .filter(part -> part.sizeBytes <= maxInputBytes && part.deadShare() > MAX_DEAD_SHARE)
+        .filter(part -> part.liveBytes <= roomBytes && part.deadShare() > MAX_DEAD_SHARE)
         .max(Comparator.comparingLong(part -> part.sizeBytes - part.liveBytes));
   }
 }

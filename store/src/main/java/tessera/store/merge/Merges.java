@@ -35,6 +35,12 @@ public final class Merges {
   private static final long MAX_KEYS_INPUT_BYTES = 1L << 30;
   private static final long KEYS_FLOOR_BYTES = 1 << 10;
 
+  /**
+   * One merge may always retire this fraction of its family, whatever the limit on pinned bytes.
+   * Otherwise a low limit would leave a number of parts that grows with the catalogue.
+   */
+  private static final int LEAST_INPUT_DIVISOR = 8;
+
   /** A run lives as long as its newest key, so old keys are not merged with new ones. */
   private static final Duration MAX_MERGED_KEY_AGE = Duration.ofMinutes(4);
 
@@ -73,16 +79,14 @@ public final class Merges {
   /** Starts the merges that are due, and if the store is idle, those that tidy it. */
   public void plan(long pinnedLimitBytes, boolean idle) {
     Manifest committed = tail.committed();
-    int width = host.tuning().mergeWidth();
-    long inlineBytes = host.tuning().inlineMergeBytes();
+    long floorBytes = Math.max(1, host.tuning().inlineMergeBytes() / 64);
     long allowedBytes = pinnedLimitBytes / 4;
     MergePolicy ofSegments =
-        new MergePolicy(
-            width, Math.max(1, inlineBytes / 64), Math.min(allowedBytes, MAX_SEGMENT_INPUT_BYTES));
+        policy(floorBytes, allowedBytes, MAX_SEGMENT_INPUT_BYTES, committed.allSegments());
     boolean bulk = growth.isBulk(tail.staged().listings(), host.jobs().nanos());
     MergePolicy inForce = bulk ? ofSegments.forBulkLoad() : ofSegments;
     MergePolicy ofKeys =
-        new MergePolicy(width, KEYS_FLOOR_BYTES, Math.min(allowedBytes, MAX_KEYS_INPUT_BYTES));
+        policy(KEYS_FLOOR_BYTES, allowedBytes, MAX_KEYS_INPUT_BYTES, committed.keyRuns());
     long youngMillis = tail.staged().servedMillis() - MAX_MERGED_KEY_AGE.toMillis();
     List<KeyRun> youngKeys =
         committed.keyRuns().stream().filter(run -> run.oldestMillis() >= youngMillis).toList();
@@ -93,6 +97,11 @@ public final class Merges {
             new Arrears.Family(ofKeys, plan(ofKeys, youngKeys, idle))),
         bulk);
     planEditions(inForce, committed);
+    if (host.room().isShort() && host.jobs().nanos() - resumeNanos >= 0) {
+      freeRoom(ofSegments, committed.segments());
+      freeRoom(ofSegments, committed.versions());
+      freeRoom(ofKeys, committed.keyRuns());
+    }
   }
 
   /** Whether so many parts await merging that writes must wait. */
@@ -150,11 +159,33 @@ public final class Merges {
     merges.clear();
   }
 
+  private MergePolicy policy(
+      long floorBytes, long allowedBytes, long mostBytes, List<? extends Stored> family) {
+    long familyBytes = family.stream().mapToLong(part -> part.part().lengthBytes()).sum();
+    long inputBytes = Math.max(allowedBytes, familyBytes / LEAST_INPUT_DIVISOR);
+    return new MergePolicy(host.tuning().mergeWidth(), floorBytes, Math.min(inputBytes, mostBytes))
+        .withRoom(host.room().mergeableBytes() / roomFactor());
+  }
+
+  private int roomFactor() {
+    return tail.committed().nextSchema() == null ? 1 : REINDEXING_ROOM_FACTOR;
+  }
+
+  private List<Candidate> candidates(List<? extends Stored> parts) {
+    Set<PartId> free = freeIds();
+    return parts.stream().map(part -> Candidate.of(part, !free.contains(part.id()))).toList();
+  }
+
+  private void freeRoom(MergePolicy policy, List<? extends Stored> parts) {
+    Set<PartId> stranded = parts.stream().filter(tail::isStranded).map(Stored::id).collect(toSet());
+    policy
+        .freeRoom(candidates(parts), part -> stranded.contains(part.id()))
+        .ifPresent(inputs -> start(policy, inputs));
+  }
+
   /** Starts the merges that are due among these parts, and returns them all as candidates. */
   private List<Candidate> plan(MergePolicy policy, List<? extends Stored> parts, boolean idle) {
-    Set<PartId> free = freeIds();
-    List<Candidate> candidates =
-        parts.stream().map(part -> Candidate.of(part, !free.contains(part.id()))).toList();
+    List<Candidate> candidates = candidates(parts);
     if (host.jobs().nanos() - resumeNanos >= 0) {
       List<List<Candidate>> chosen = policy.choose(candidates);
       if (chosen.isEmpty() && idle && merges.isEmpty()) {
@@ -193,10 +224,8 @@ public final class Merges {
     long liveBytes = inputs.stream().mapToLong(Candidate::liveBytes).sum();
     int tier = policy.tierOf(inputs.getLast().liveBytes());
     long running = merges.stream().filter(other -> other.isRunningIn(kind, tier)).count();
-    long roomBytes =
-        liveBytes * (tail.committed().nextSchema() == null ? 1 : REINDEXING_ROOM_FACTOR);
     if (running < MAX_RUNNING_PER_TIER) {
-      host.room().reserve(roomBytes).ifPresent(room -> start(inputs, tier, room));
+      host.room().reserve(liveBytes * roomFactor()).ifPresent(room -> start(inputs, tier, room));
     }
   }
 
@@ -234,11 +263,16 @@ public final class Merges {
     }
   }
 
-  /** Keys are few bytes and live for minutes: left in the log, each run would hold a whole file. */
+  /**
+   * Left in the log, a part holds a whole file. Keys would do so for minutes, and a short disk can
+   * never afford it.
+   */
   private boolean needsFile(PartId.Kind kind, List<? extends Stored> inputs) {
     long sizeBytes = inputs.stream().mapToLong(input -> input.part().lengthBytes()).sum();
     long files = inputs.stream().map(input -> input.extent().file().name()).distinct().count();
-    return sizeBytes > host.tuning().inlineMergeBytes() || (kind == PartId.Kind.KEYS && files > 2);
+    return sizeBytes > host.tuning().inlineMergeBytes()
+        || host.room().isShort()
+        || (kind == PartId.Kind.KEYS && files > 2);
   }
 
   private Rewrite rewriteOf(PartId.Kind kind, List<PartId> ids) {

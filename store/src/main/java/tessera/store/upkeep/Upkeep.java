@@ -42,6 +42,7 @@ public final class Upkeep implements Holdings {
   private final Images images;
   private final Scrubber scrubber;
   private final Loader loader;
+  private final DiskWatch diskWatch;
   private long ticks;
   private boolean stopped;
 
@@ -61,6 +62,7 @@ public final class Upkeep implements Holdings {
     this.images = new Images(host, blobs);
     this.scrubber = new Scrubber(host, () -> durablePieces().stream().map(Piece::extent).toList());
     this.loader = new Loader(host);
+    this.diskWatch = new DiskWatch(host, ledger);
   }
 
   public Ledger ledger() {
@@ -72,7 +74,7 @@ public final class Upkeep implements Holdings {
    */
   public void start(BooleanSupplier leads) {
     sweep();
-    host.room().refresh(true);
+    diskWatch.measure(true);
     scrubber.start();
     loader.consider(ledger.committed());
     host.jobs().after(TICK, () -> tick(leads));
@@ -145,7 +147,7 @@ public final class Upkeep implements Holdings {
     loader.consider(ledger.committed());
     boolean settled = !checkpointer.isWriting() && !host.directory().isSweeping();
     // Or the ballast could take back the room that it gave to the checkpoint.
-    host.room().refresh(!checkpointer.isWriting());
+    diskWatch.measure(!checkpointer.isWriting());
     boolean wanted = settled && host.room().takeWanted();
     if (wanted || ++ticks % TICKS_PER_SWEEP == 0) {
       sweep();
@@ -153,7 +155,8 @@ public final class Upkeep implements Holdings {
     if (wanted && !leads.getAsBoolean()) {
       dropOlderHalf();
     }
-    kept.oldest().ifPresent(oldest -> checkpointer.consider(oldest, wanted));
+    boolean urgent = wanted || (settled && host.room().isCramped());
+    kept.oldest().ifPresent(oldest -> checkpointer.consider(oldest, urgent));
   }
 
   /** The record that would free room may lie behind ones that need it, so replay makes its own. */

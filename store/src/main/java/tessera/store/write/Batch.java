@@ -60,6 +60,10 @@ public final class Batch {
     return new Batch(ndjson, idempotencyKey == null ? null : RequestKey.of(idempotencyKey), schema);
   }
 
+  boolean onlyDeletes() {
+    return lines.stream().allMatch(line -> line.operation instanceof Operation.Delete);
+  }
+
   /** The same request, parsed for another schema. */
   Batch under(Schema other) {
     return new Batch(ndjson, key, other);

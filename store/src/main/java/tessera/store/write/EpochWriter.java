@@ -85,8 +85,9 @@ public final class EpochWriter implements Writer {
       answers.refuseInvalid(request, batch.refusal);
     } else if (phase == Phase.WAITING) {
       answers.refuse(request, UNAVAILABLE, "the primary is still taking over");
-    } else if (host.room().isShort()) {
-      answers.refuse(request, UNAVAILABLE, "the primary's disk is nearly full");
+    } else if (host.room().isShort() && !batch.onlyDeletes()) {
+      answers.refuse(
+          request, UNAVAILABLE, "the primary's disk is nearly full; it takes only deletes");
     } else if (tail.isFull()) {
       answers.refuse(request, OVERLOADED, "the standbys are behind");
     } else if (merges.isBehind()) {
@@ -247,7 +248,7 @@ public final class EpochWriter implements Writer {
 
   private ReclaimPolicy reclaimPolicy() {
     return ReclaimPolicy.of(
-        tail.committed().config().limits(), host.room().freeBytes(), kept.pinnedBytes());
+        tail.committed().config().limits(), host.room().spareBytes(), kept.pinnedBytes());
   }
 
   private void logPendingGroup() {

@@ -43,9 +43,13 @@ class MergePolicyTest {
               .map(size -> part(size, random.nextLong(1, size), random.nextInt(5) == 0))
               .limit(60)
               .toList();
-      List<List<Candidate>> merges = policy.choose(parts);
+      long roomBytes = (long) Math.pow(10, random.nextDouble(3, 9));
+      List<List<Candidate>> merges = policy.withRoom(roomBytes).choose(parts);
 
-      assertThat(merges).allMatch(inputs -> !inputs.isEmpty() && bytes(inputs) <= 1_000_000);
+      assertThat(merges).allMatch(inputs -> !inputs.isEmpty() && liveBytes(inputs) <= roomBytes);
+      assertThat(merges)
+          .filteredOn(inputs -> inputs.size() > 1)
+          .allMatch(inputs -> bytes(inputs) <= 1_000_000 && liveBytes(inputs) <= roomBytes / 2);
       assertThat(merges.stream().flatMap(List::stream))
           .doesNotHaveDuplicates()
           .noneMatch(Candidate::busy);
@@ -71,6 +75,26 @@ class MergePolicyTest {
   }
 
   @Test
+  void aPartOfAnySizeShedsItsDeletes() {
+    Candidate huge = part(50_000_000, 20_000_000, false);
+
+    assertThat(policy.choose(List.of(huge))).containsExactly(List.of(huge));
+  }
+
+  @Test
+  void aShortDiskFirstLosesItsOldLogFilesAndThenTheMostDeletesThatItHasRoomFor() {
+    Candidate stranded = part(100);
+    Candidate wasteful = part(10_000, 9_000, false);
+    List<Candidate> parts =
+        List.of(part(90_000, 30_000, false), part(10_000, 9_500, false), wasteful, stranded);
+    MergePolicy cramped = policy.withRoom(20_000);
+
+    assertThat(cramped.freeRoom(parts, stranded::equals)).contains(List.of(stranded));
+    assertThat(cramped.freeRoom(parts, _ -> false)).contains(List.of(wasteful));
+    assertThat(cramped.freeRoom(List.of(part(10_000, 9_900, false)), _ -> false)).isEmpty();
+  }
+
+  @Test
   void aTierThatIsBehindIsMergedWider() {
     List<Candidate> parts = Stream.generate(() -> part(600)).limit(22).toList();
 
@@ -90,6 +114,10 @@ class MergePolicyTest {
   private Candidate part(long sizeBytes, long liveBytes, boolean busy) {
     PartId id = new PartId(PartId.Kind.SEGMENT, new Epoch(1), ++made);
     return new Candidate(id, sizeBytes, liveBytes, 0, busy);
+  }
+
+  private static long liveBytes(List<Candidate> parts) {
+    return parts.stream().mapToLong(Candidate::liveBytes).sum();
   }
 
   private static long bytes(List<Candidate> parts) {

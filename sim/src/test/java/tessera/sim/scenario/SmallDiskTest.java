@@ -1,0 +1,129 @@
+package tessera.sim.scenario;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.SplittableRandom;
+import java.util.function.IntFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import tessera.cluster.ClusterStatus;
+import tessera.cluster.Service;
+import tessera.index.Refusal.Code;
+import tessera.sim.cluster.Layout;
+import tessera.store.Inventory;
+import tessera.store.Limits;
+import tessera.store.write.WriteOutcome;
+import tessera.store.write.WriteOutcome.Saved;
+
+/** A disk fills only with listings that are live, and deleting some makes room again. */
+class SmallDiskTest extends Scenario {
+  private static final long DISK_BYTES = 2 << 20;
+  private static final int BATCH = 50;
+
+  private final SplittableRandom random = new SplittableRandom(1);
+  private int listings;
+
+  @Test
+  void aCatalogueOfHalfTheDiskIsRewrittenForEver() {
+    startOnSmallDisks();
+    growTo(DISK_BYTES / 2);
+
+    for (int batch = 0; batch < 10 * listings / BATCH; batch++) {
+      assertThat(write(_ -> put(random.nextInt(listings)))).isInstanceOf(Saved.class);
+    }
+  }
+
+  @Test
+  void aFullDiskSaysSoTakesDeletesAndThenHasRoom() {
+    startOnSmallDisks();
+    for (int refusals = 0; refusals < 100; ) {
+      refusals = grow() instanceof Saved ? 0 : refusals + 1;
+    }
+    assertThat(refusalOf(grow())).isEqualTo(Code.UNAVAILABLE);
+    assertThat(segmentBytes()).isGreaterThan(DISK_BYTES * 3 / 4);
+    assertThat(cluster.await(s1.call(Service::cluster)).nodes())
+        .filteredOn(node -> node.name().equals(p.name()))
+        .extracting(ClusterStatus.Entry::trouble)
+        .containsExactly("is short of disk");
+
+    // Every tenth listing, so that no segment can simply be dropped.
+    for (int from = 0; from < listings; from += 10 * BATCH) {
+      int first = from;
+      assertThat(write(i -> "{\"delete\":{\"id\":\"k%d\"}}".formatted(first + 10 * i)))
+          .isInstanceOf(Saved.class);
+    }
+    cluster.runFor(ofSeconds(10));
+    assertThat(grow()).isInstanceOf(Saved.class);
+  }
+
+  @Test
+  void aLowLimitOnPinnedBytesStopsNoMerges() {
+    start(Layout.of(3).with(new Limits(ofSeconds(5), ofSeconds(3), ofSeconds(20), 16 << 10, 1)));
+    growTo(DISK_BYTES / 2);
+    for (int batch = 0; batch < 3 * listings / BATCH; batch++) {
+      assertThat(write(_ -> put(random.nextInt(listings)))).isInstanceOf(Saved.class);
+    }
+
+    assertThat(p.store().stats().segments()).isLessThan(40);
+    assertThat(segmentBytes()).isLessThan(DISK_BYTES * 3 / 4);
+  }
+
+  @Test
+  void aReplicaWithNoRoomForACopyKeepsItsLogAndCatchesUpOnceEmptied() {
+    start(4);
+    cluster.machines().forEach(machine -> machine.disk().fill(DISK_BYTES));
+    growTo(DISK_BYTES * 6 / 10);
+    r.kill();
+    for (int batch = 0; batch < 3 * listings / BATCH; batch++) {
+      write(_ -> put(random.nextInt(listings)));
+    }
+    cluster.save(W);
+    r.start();
+    cluster.runFor(A_WHILE);
+    assertThat(r.isServing()).isFalse();
+    assertThat(r.store().stats().listings()).isGreaterThanOrEqualTo(listings);
+
+    r.kill();
+    r.wipe();
+    r.start();
+    cluster.await(r + " catches up", () -> r.isServing() && cluster.holds(r, W));
+  }
+
+  private void startOnSmallDisks() {
+    start(3);
+    cluster.machines().forEach(machine -> machine.disk().fill(DISK_BYTES));
+  }
+
+  private void growTo(long sizeBytes) {
+    while (segmentBytes() < sizeBytes) {
+      assertThat(grow()).isInstanceOf(Saved.class);
+    }
+  }
+
+  private WriteOutcome grow() {
+    WriteOutcome outcome = write(i -> put(listings + i));
+    listings += outcome instanceof Saved ? BATCH : 0;
+    return outcome;
+  }
+
+  private long segmentBytes() {
+    return p.store().inventory().segments().stream().mapToLong(Inventory.Segment::bytes).sum();
+  }
+
+  private String put(int id) {
+    return "{\"put\":{\"id\":\"k%d\",\"title\":\"kettle\",\"seller\":\"%s\"}}"
+        .formatted(id, random.longs(6).mapToObj(Long::toHexString).collect(Collectors.joining()));
+  }
+
+  private WriteOutcome write(IntFunction<String> line) {
+    byte[] body =
+        IntStream.range(0, BATCH).mapToObj(line).collect(Collectors.joining("\n")).getBytes(UTF_8);
+    WriteOutcome outcome = cluster.await(p.call(node -> node.write(body, null)));
+    cluster.runFor(ofMillis(200));
+    return outcome;
+  }
+}

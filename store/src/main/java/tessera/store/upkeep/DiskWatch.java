@@ -1,0 +1,63 @@
+package tessera.store.upkeep;
+
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tessera.store.file.DataFile;
+import tessera.store.file.Host;
+import tessera.store.file.Room;
+import tessera.store.manifest.Ledger;
+import tessera.store.manifest.Manifest;
+
+/** Tells the {@link Room} what the newest state needs of the disk, and logs each shortage once. */
+final class DiskWatch {
+  private static final Logger LOG = LoggerFactory.getLogger(DiskWatch.class);
+
+  /** Near the limit a disk is short and not short by turns, which counts as one shortage. */
+  private static final Duration OVER_AFTER = Duration.ofSeconds(10);
+
+  private final Host host;
+  private final Ledger ledger;
+  private boolean warned;
+  private long lastShortNanos;
+
+  DiskWatch(Host host, Ledger ledger) {
+    this.host = host;
+    this.ledger = ledger;
+  }
+
+  void measure(boolean ballastMayGrow) {
+    Room room = host.room();
+    Manifest newest = ledger.committed();
+    Set<DataFile> lasting = new HashSet<>(newest.files());
+    lasting.add(ledger.log().files().getLast());
+    long lastingBytes = lasting.stream().mapToLong(DataFile::usedBytes).sum();
+    room.keepFree(
+        newest.parts().stream().mapToLong(each -> each.part().lengthBytes()).max().orElse(0),
+        Math.max(0, host.directory().usedBytes() - lastingBytes));
+    room.refresh(ballastMayGrow);
+    if (room.isShort()) {
+      ledger.log().leaveFileOver(room.marginBytes() / 4);
+    }
+    report(room);
+  }
+
+  private void report(Room room) {
+    long now = host.jobs().nanos();
+    if (room.isShort()) {
+      lastShortNanos = now;
+      if (!warned) {
+        LOG.warn(
+            "Short of disk: {} MiB are free, and merges need {} MiB. A primary now takes only deletes; delete listings or add space",
+            room.freeBytes() >> 20,
+            room.neededBytes() >> 20);
+      }
+      warned = true;
+    } else if (warned && now - lastShortNanos >= OVER_AFTER.toNanos()) {
+      LOG.info("No longer short of disk: {} MiB are free", room.freeBytes() >> 20);
+      warned = false;
+    }
+  }
+}
