@@ -154,8 +154,7 @@ class OverloadTest extends Scenario {
     for (long end = world.nanos() + time.toNanos(); world.nanos() < end; ) {
       byte[] body =
           IntStream.range(0, 20)
-              .mapToObj(
-                  _ -> put(sent++))
+              .mapToObj(_ -> put(sent++))
               .collect(Collectors.joining("\n"))
               .getBytes(UTF_8);
       var _ = p.call(node -> node.write(body, null)).thenAccept(outcomes::add);
@@ -165,7 +164,9 @@ class OverloadTest extends Scenario {
     }
   }
 
-  /** Each put of an id has another title than the last, or it would change nothing and cost nothing. */
+  /**
+   * Each put of an id has another title than the last, or it would change nothing and cost nothing.
+   */
   private static String put(int number) {
     return "{\"put\":{\"id\":\"k%d\",\"title\":\"%s\"}}"
         .formatted(number % 300, number / 300 % 2 == 0 ? "kettle" : "bottle");
