@@ -14,6 +14,7 @@ import tessera.cluster.env.Message.Chunk;
 import tessera.index.Refusal.Code;
 import tessera.sim.cluster.Machine;
 import tessera.sim.probe.Reader;
+import tessera.sim.world.SimulatedNetwork.Rule;
 import tessera.store.Blob;
 import tessera.store.Config;
 import tessera.store.ConfigChange;
@@ -94,7 +95,47 @@ class SchemaTest extends Scenario {
     recover();
     cluster.runFor(A_WHILE);
 
-    assertThat(ids(s1, ReadTerms.NEWEST, "{\"filter\":{\"weight\":8}}")).hasSize(8);
+    assertThat(ids(s1, ReadTerms.NEWEST, "{\"filter\":{\"weight\":8}}"))
+        .as("the patched listings")
+        .hasSize(8);
+  }
+
+  @Test
+  void aPatchOfAMemberThatIsBeingIndexedIsIndexedToo() {
+    start(3);
+    var chunks = indexAllButALargeSegment();
+    write("patch", "{'patch':{'id':'new','colour':'blue'}}");
+    chunks.lift();
+
+    assertOnlyBlueIsFound();
+  }
+
+  @Test
+  void anEditionOfAFieldThatWasCancelledMissesNoPatchWhenItIsAddedAgain() {
+    start(3);
+    var chunks = indexAllButALargeSegment();
+    p.loop().stall(Lane.MERGE);
+    cancelFields();
+    write("patch", "{'patch':{'id':'new','colour':'blue'}}");
+    cluster.await(cluster.addFields(p, COLOUR));
+    p.loop().unstall(Lane.MERGE);
+    chunks.lift();
+
+    assertOnlyBlueIsFound();
+  }
+
+  @Test
+  void aMergeThatIndexesAFieldWhichIsCancelledMeanwhileIsGivenUp() {
+    start(3);
+    write("new", "{'put':{'id':'new','colour':'red'}}");
+    p.loop().stall(Lane.MERGE);
+    cluster.await(cluster.addFields(p, COLOUR));
+    cancelFields();
+    write("patch", "{'patch':{'id':'new','colour':'blue'}}");
+    cluster.await(cluster.addFields(p, COLOUR));
+    p.loop().unstall(Lane.MERGE);
+
+    assertOnlyBlueIsFound();
   }
 
   @Test
@@ -150,7 +191,7 @@ class SchemaTest extends Scenario {
     cluster.await(cluster.addFields(p, COLOUR));
     write("new", "{'put':{'id':'new','colour':'red'}}");
 
-    cluster.await(p.call(service -> service.reconfigure(new ConfigChange.CancelFields())));
+    cancelFields();
     recover();
 
     assertThat(ids(s1, ReadTerms.NEWEST, RED)).isEmpty();
@@ -163,6 +204,28 @@ class SchemaTest extends Scenario {
 
   private Config config() {
     return cluster.primary().store().config().orElseThrow();
+  }
+
+  /** Leaves a red listing with an edition for its colour, and the field waiting for a copy. */
+  private Rule indexAllButALargeSegment() {
+    writeFor(ofSeconds(1));
+    cluster.runFor(A_WHILE);
+    Rule chunks = drop(carrying(Chunk.class));
+    cluster.await(cluster.addFields(p, COLOUR));
+    write("new", "{'put':{'id':'new','colour':'red'}}");
+    assertThat(config().nextSchema()).as("the schema that waits for a segment").isNotNull();
+    return chunks;
+  }
+
+  private void cancelFields() {
+    cluster.await(p.call(service -> service.reconfigure(new ConfigChange.CancelFields())));
+  }
+
+  private void assertOnlyBlueIsFound() {
+    cluster.await("the field comes", () -> config().schemaSince() > 0);
+    cluster.awaitHealthy();
+    assertThat(ids(s1, ReadTerms.NEWEST, RED)).as("the red listings").isEmpty();
+    assertThat(ids(s1, ReadTerms.NEWEST, "{\"q\":\"blue\"}")).containsExactly("new");
   }
 
   private long largeBytes() {
