@@ -131,6 +131,35 @@ class FilesIT {
     assertThat(run("export", "--format=csv").output).contains("INCOMPLETE");
   }
 
+  @Test
+  void aFileOfOneFieldIsRefusedAndThenPatches() throws Exception {
+    tessera.put(Map.of("id", "k1", "title", "Red kettle"));
+    Files.writeString(directory.resolve("ranks.csv"), "id,popularity\nk1,7\nk2,8\n");
+
+    assertThat(run("import", "ranks.csv").output).contains("no row has title", "--patch");
+    Outcome patched = run("import", "ranks.csv", "--patch");
+
+    assertThat(patched.status).isEqualTo(1);
+    assertThat(patched.output).contains("line 3: no listing has the id");
+    assertThat(everything())
+        .singleElement()
+        .hasToString("{\"id\":\"k1\",\"title\":\"Red kettle\",\"popularity\":7}");
+  }
+
+  @Test
+  void valuesThatDoNotFitANewFieldAreCounted(@TempDir Path data) throws Exception {
+    try (LocalCluster own = LocalCluster.create(data, 1, Testbed.limits(15, 300, 0))) {
+      String to = own.nodes().getFirst().address().http();
+      try (Tessera client = Tessera.connect(to)) {
+        client.put(Map.of("id", "a", "grams", 250));
+        client.put(Map.of("id", "b", "grams", "300"));
+        client.put(Map.of("id", "c"));
+      }
+      assertThat(Launcher.tessera(0, "schema", "add", "grams", "--type", "integer", "--to", to))
+          .contains("a value for grams: 2.", "does not fit the type: 1.", "\"b\": field");
+    }
+  }
+
   private static List<Listing> everything() {
     try (ExportStream export = tessera.export(Query.all().fresh())) {
       return export.stream().toList();

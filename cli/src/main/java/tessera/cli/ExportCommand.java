@@ -2,6 +2,7 @@ package tessera.cli;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
@@ -12,12 +13,14 @@ import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
+import tessera.cli.feed.Carried;
 import tessera.cli.feed.Exporter;
 import tessera.cli.feed.Format;
 import tessera.cli.feed.Progress;
 import tessera.client.Query;
 import tessera.client.Tessera;
 import tessera.index.schema.Field;
+import tools.jackson.databind.JsonNode;
 
 @Command(
     name = "export",
@@ -51,6 +54,12 @@ final class ExportCommand implements Callable<Integer> {
       description = "How many to read at once. 1 keeps rank order. Default: one for each replica.")
   @Nullable Integer parts;
 
+  @Option(
+      names = "--no-versions",
+      description =
+          "Leave out versions and remembered deletes, for a file that is not to be imported.")
+  boolean noVersions;
+
   @Spec CommandSpec spec;
 
   @Override
@@ -65,15 +74,44 @@ final class ExportCommand implements Callable<Integer> {
       long snapshot =
           tessera.search(selection.onTerms(Query.all().limit(0).countUpTo(0))).snapshot();
       Query query = selection.query(words, cluster.schema()).at(snapshot);
-      List<String> columns = layout.isTable() ? columns(cluster, query) : List.of();
+      List<String> columns =
+          new ArrayList<>(layout.isTable() ? columns(cluster, query) : List.of());
+      if (!noVersions
+          && selection.fields.isEmpty()
+          && hasVersions(tessera.config(snapshot), progress)) {
+        columns.addAll(Carried.COLUMNS);
+        query = withVersions(query, progress);
+      }
       int count =
           parts != null ? parts : Math.clamp(tessera.replicas().size(), 1, MAX_DEFAULT_PARTS);
-      long listings = new Exporter(tessera, layout, columns, progress).run(query, count, file);
-      progress.say("Exported " + progress.tally(listings) + " from snapshot " + snapshot + ".");
+      var exporter = new Exporter(tessera, layout, columns, progress);
+      long listings = exporter.run(query, count, file);
+      progress.say(
+          "Exported %s from snapshot %d%s."
+              .formatted(
+                  progress.tally(listings),
+                  snapshot,
+                  exporter.deletes() == 0 ? "" : "; remembered deletes: " + exporter.deletes()));
     } finally {
       progress.clear();
     }
     return 0;
+  }
+
+  private static boolean hasVersions(JsonNode config, Progress progress) {
+    if (!config.has("has_versions")) {
+      progress.say("note: the node's release cannot export versions, so the file has none");
+    }
+    return config.path("has_versions").asBoolean(false);
+  }
+
+  /** A deleted listing has no fields to match, and a selection must not give away others' ids. */
+  private Query withVersions(Query query, Progress progress) {
+    if (words.isBlank() && selection.filters.isEmpty() && selection.exclusions.isEmpty()) {
+      return query.withVersions().withDeleted();
+    }
+    progress.say("note: only an export of every listing holds the remembered deletes");
+    return query.withVersions();
   }
 
   /** A table's header comes first, so its fields outside the schema are those of the first hits. */

@@ -10,7 +10,7 @@ import tessera.cli.feed.Format;
 final class FormatOption {
   @Option(
       names = "--format",
-      paramLabel = "csv|tsv|json|ndjson",
+      paramLabel = "csv|tsv|json|ndjson|xml",
       description = "Default: as the file's name ends, or ndjson for -.")
   @Nullable Format given;
 
@@ -21,7 +21,7 @@ final class FormatOption {
             () ->
                 new Failure(
                     file
-                        + " does not end in .csv, .tsv, .json or .ndjson: give --format if it is"
+                        + " does not end in .csv, .tsv, .json, .ndjson or .xml: give --format if it is"
                         + " one of those (a spreadsheet must be saved as CSV)"));
   }
 }

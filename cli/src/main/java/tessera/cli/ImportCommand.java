@@ -3,6 +3,7 @@ package tessera.cli;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -12,18 +13,22 @@ import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
+import tessera.cli.feed.Catalogue;
 import tessera.cli.feed.Dialect;
 import tessera.cli.feed.Format;
 import tessera.cli.feed.Importer;
 import tessera.cli.feed.Ledger;
+import tessera.cli.feed.Mode;
 import tessera.cli.feed.Progress;
+import tessera.client.Operation;
 import tessera.client.TesseraException;
 import tessera.client.Writer;
+import tessera.client.Written;
 
 @Command(
     name = "import",
     sortOptions = false,
-    description = "Put the listings of a CSV, TSV, JSON or NDJSON file, which may be gzipped.")
+    description = "Put the listings of a CSV, TSV, JSON, NDJSON or XML file, which may be gzipped.")
 final class ImportCommand implements Callable<Integer> {
   /** The ledger reports invalid rows, with their lines. */
   private static final Writer.Options WRITING =
@@ -34,6 +39,7 @@ final class ImportCommand implements Callable<Integer> {
 
   @Mixin Target target;
   @Mixin FormatOption format;
+  @Mixin Mode mode;
   @Mixin Dialect dialect;
 
   @Option(names = "--dry-run", description = "Report the bad rows, and write nothing.")
@@ -56,9 +62,10 @@ final class ImportCommand implements Callable<Integer> {
     var progress = new Progress(spec.commandLine().getErr());
     var ledger = new Ledger(progress, fromLine);
     try (var cluster = Connection.to(target);
-        var importer = new Importer(file, layout, dialect, cluster.schema(), progress);
+        var importer = new Importer(file, layout, dialect, mode, cluster.schema(), progress);
         Writer writer = cluster.tessera().writer(WRITING)) {
-      importer.run(fromLine, dryRun ? CompletableFuture::completedFuture : writer::submit, ledger);
+      Catalogue catalogue = Catalogue.of(cluster.tessera());
+      importer.run(fromLine, catalogue, dryRun ? ImportCommand::pretend : writer::submit, ledger);
     } catch (IOException | TesseraException e) {
       if (!dryRun && ledger.resumeLine() > fromLine) {
         progress.say(
@@ -76,10 +83,16 @@ final class ImportCommand implements Callable<Integer> {
     return ledger.rejected() == 0 ? 0 : 1;
   }
 
+  private static CompletableFuture<Written> pretend(Operation operation) {
+    return CompletableFuture.completedFuture(new Written(0, "", List.of(), List.of()));
+  }
+
   private String summary(Ledger ledger, Progress progress) {
     return (dryRun ? "Would import " : "Imported ")
         + progress.tally(ledger.imported())
         + count(ledger.repeats(), "replaced an earlier row with the same id")
+        + count(
+            ledger.stale(), "applied in part or not at all, as the cluster had a version as new")
         + count(ledger.rejected(), "rejected")
         + ".";
   }

@@ -13,6 +13,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 import tessera.client.NodeClient;
+import tessera.index.schema.Schema;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.JsonNodeFactory;
 import tools.jackson.databind.node.ObjectNode;
@@ -46,7 +47,7 @@ final class SchemaCommand {
       sortOptions = false,
       description = {
         "Add a field, and wait until every listing is indexed for it.",
-        "A value that a listing already has, and that does not fit the type, stays stored and is not indexed."
+        "A value that a listing already has, and that does not fit the type, stays stored and is not indexed. These are counted."
       })
   static final class Add implements Callable<Integer> {
     private static final Duration POLL = Duration.ofMillis(250);
@@ -84,7 +85,7 @@ final class SchemaCommand {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-      target.ask(client -> client.addFields(request()));
+      target.ask(client -> client.addFields(request().toString()));
       PrintWriter out = spec.commandLine().getOut();
       if (noWait) {
         out.println(name + " is being added; 'tessera schema show' says how far that is.");
@@ -92,10 +93,14 @@ final class SchemaCommand {
         out.println(
             name + " can be queried from snapshot " + await(out).path("schema_since") + " on.");
       }
+      try (var cluster = Connection.to(target)) {
+        Schema wider = cluster.schema().with(request().path("fields").toString());
+        Misfits.report(cluster.tessera(), wider, name, out);
+      }
       return 0;
     }
 
-    private String request() {
+    private ObjectNode request() {
       ObjectNode request = JsonNodeFactory.instance.objectNode();
       ObjectNode definition = request.putObject("fields").putObject(name).put("type", type);
       if (places != null) {
@@ -107,7 +112,7 @@ final class SchemaCommand {
       if (headline) {
         definition.put("headline", true);
       }
-      return request.toString();
+      return request;
     }
 
     /**

@@ -49,6 +49,11 @@ public final class Tessera extends Session implements AutoCloseable {
     return Call.read(cluster, Request.get("/v1/config?fresh=true")).run().json().required("schema");
   }
 
+  /** The limits and the schema of a snapshot, as {@code GET /v1/config} gives them. */
+  public JsonNode config(long snapshot) {
+    return Call.read(cluster, Request.get("/v1/config?at=" + snapshot)).run().json();
+  }
+
   /** The addresses of the nodes other than the primary that are thought to serve reads. */
   public List<String> replicas() {
     return cluster.nodes.all().stream()

@@ -62,7 +62,10 @@ public final class Versions {
     } else {
       // Only a listing that exists takes patches, so it is put just before the delete's version.
       // There is none before 0, so there the put sets the version and the delete leaves it.
-      steps.add(at(whole > 0 ? whole - 1 : whole, Operation.put(Map.of("id", id))));
+      // It has the held values, since in a repeat the patches that would set them are stale.
+      ObjectNode held = Reply.JSON.createObjectNode();
+      json.path("held").forEachEntry(held::set);
+      steps.add(at(whole > 0 ? whole - 1 : whole, Operation.put(held.put("id", id))));
       steps.addAll(patches);
       steps.add(at(whole > 0 ? whole : -1, Operation.delete(id)));
     }

@@ -13,4 +13,13 @@ final class BadRow extends RuntimeException {
   static BadRow value(String text, String fault) {
     return new BadRow(Json.excerpt(text) + " " + fault);
   }
+
+  static BadRow value(String field, String text, String fault) {
+    return value(text, fault).in(field);
+  }
+
+  /** The same fault, said of a field. */
+  BadRow in(String field) {
+    return new BadRow("field " + Json.excerpt(field) + ": " + getMessage());
+  }
 }

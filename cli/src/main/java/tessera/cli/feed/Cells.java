@@ -1,5 +1,6 @@
 package tessera.cli.feed;
 
+import java.util.Set;
 import java.util.regex.Pattern;
 import tessera.index.Json;
 import tools.jackson.core.JacksonException;
@@ -8,9 +9,40 @@ import tools.jackson.databind.node.StringNode;
 
 /**
  * How text and lists are written in a table, and read back. A list is a JSON array. Text that a
- * spreadsheet would take for a formula, a number or a date gets an apostrophe in front.
+ * spreadsheet would take for a formula, a number or a date gets an apostrophe in front, as does
+ * text that an import would take for a list or for no value.
  */
 final class Cells {
+  /** What databases write for no value. */
+  static final Set<String> NULLS = Set.of("\\N", "NULL");
+
+  /** What programs and people write for no value, and what may also be a name or a code. */
+  static final Set<String> DOUBTFUL_NULLS =
+      Set.of(
+          "null",
+          "Null",
+          "(null)",
+          "(NULL)",
+          "<null>",
+          "<NULL>",
+          "(blank)",
+          "\\\\N",
+          "[NULL]",
+          "nil",
+          "<nil>",
+          "None",
+          "undefined",
+          "NA",
+          "<NA>",
+          "N/A",
+          "n/a",
+          "NaN",
+          "nan",
+          "NaT");
+
+  /** Such as {@code #N/A} and {@code #REF!}, in any language. */
+  private static final Pattern ERROR = Pattern.compile("#(N/?[ADV]|[¡¿]?[\\p{Lu}/0]{3,10}[!?])");
+
   private static final String GUARD = "'";
   private static final String LIST = "\\[\\s*[\"\\]]";
   private static final String FORMULA = "[=+\\-@＝＋－＠]";
@@ -22,6 +54,7 @@ final class Cells {
       "(?=.{0,10}\\d)(?i:[\\d .,:/-]*+(" + MONTH + ")?[\\d .,:/-]*+([ap]m?)?)$";
   private static final String WORD = "(?i:true|false|#n/a|(grand |sub)?total:?)$";
   private static final Pattern STARTS_LIST = Pattern.compile(LIST);
+  private static final Pattern LOOSE_LIST = Pattern.compile("\\[\\s*([\"'\\]]|\\d+\\s*,)");
   private static final Pattern NEEDS_GUARD =
       Pattern.compile(
           "'*+(" + String.join("|", "$", FORMULA, LIST, NUMBER_OR_DATE, WORDED_DATE, WORD) + ")");
@@ -35,16 +68,24 @@ final class Cells {
     return needsGuard(value.asString()) ? GUARD + value.asString() : value.asString();
   }
 
+  static boolean isError(String text) {
+    return text.startsWith("#") && ERROR.matcher(text).matches();
+  }
+
   static boolean isGuarded(String cell) {
     return cell.startsWith(GUARD) && needsGuard(cell.substring(GUARD.length()));
   }
 
-  /** The text or list in a cell that is not blank. */
-  static JsonNode read(String cell) {
-    if (isGuarded(cell)) {
-      return StringNode.valueOf(cell.substring(GUARD.length()));
-    }
-    String text = cell.strip();
+  /**
+   * Whether it starts and ends as a list of strings, or of several integers, does in JSON or
+   * Python.
+   */
+  static boolean looksLikeList(String text) {
+    return text.endsWith("]") && LOOSE_LIST.matcher(text).lookingAt();
+  }
+
+  /** The text or list in a cell that has no guard and no space around it. */
+  static JsonNode read(String text) {
     if (text.endsWith("]") && STARTS_LIST.matcher(text).lookingAt()) {
       try {
         return Json.MAPPER.readTree(text);
@@ -57,6 +98,11 @@ final class Cells {
 
   private static boolean needsGuard(String text) {
     String unguarded = text.startsWith(GUARD) ? text.replaceFirst("^'+", "") : text;
-    return unguarded.strip().length() < unguarded.length() || NEEDS_GUARD.matcher(text).lookingAt();
+    return unguarded.strip().length() < unguarded.length()
+        || NEEDS_GUARD.matcher(text).lookingAt()
+        || looksLikeList(unguarded)
+        || NULLS.contains(unguarded)
+        || DOUBTFUL_NULLS.contains(unguarded)
+        || isError(unguarded);
   }
 }

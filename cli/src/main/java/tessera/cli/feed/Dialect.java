@@ -4,8 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.charset.Charset;
 import java.time.ZoneId;
-import java.util.LinkedHashMap;
-import java.util.Map;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -14,6 +14,11 @@ public final class Dialect {
   enum DecimalMark {
     POINT,
     COMMA
+  }
+
+  enum Apostrophes {
+    STRIP,
+    KEEP
   }
 
   enum DateStyle {
@@ -27,7 +32,32 @@ public final class Dialect {
       names = "--map",
       paramLabel = "COLUMN=FIELD",
       description = "Import a column or JSON member as another field, or with COLUMN= not at all.")
-  Map<String, String> renames = new LinkedHashMap<>();
+  List<String> renames = new ArrayList<>();
+
+  @Option(
+      names = "--split",
+      paramLabel = "FIELD=SEPARATOR",
+      description = "Make a list of a field's text, such as 'tags=|', or 'tags=\\n' for lines.")
+  List<String> splits = new ArrayList<>();
+
+  @Option(
+      names = "--unwrap",
+      paramLabel = "MEMBER",
+      description = "Where JSON has its listings, such as products or hits.hits._source.")
+  @Nullable String wrapper;
+
+  @Option(
+      names = "--null",
+      paramLabel = "TEXT",
+      description = "What a table has for no value; '' for nothing. Default: NULL and \\N.")
+  @Nullable List<String> nulls;
+
+  @Option(
+      names = "--apostrophes",
+      paramLabel = "strip|keep",
+      description =
+          "The one in front of '007 or '=1+1. Default: strip, in a table that export wrote.")
+  @Nullable Apostrophes apostrophes;
 
   @Option(
       names = "--encoding",
@@ -38,7 +68,7 @@ public final class Dialect {
   @Option(
       names = "--decimal",
       paramLabel = "point|comma",
-      description = "The decimal mark. Default: the one that the first rows prove.")
+      description = "The decimal mark. Default: the one that the file proves.")
   @Nullable DecimalMark decimalMark;
 
   @Option(
@@ -50,8 +80,7 @@ public final class Dialect {
   @Option(
       names = "--dates",
       paramLabel = "dmy|mdy|seconds|millis",
-      description =
-          "How to read 01/02/2026, or a count from 1970. Default: as the first rows prove.")
+      description = "How to read 01/02/2026, or a count from 1970. Default: as the file proves.")
   @Nullable DateStyle dateStyle;
 
   @Option(
@@ -62,4 +91,14 @@ public final class Dialect {
 
   @Option(names = "--no-quotes", description = "In a table, a quotation mark is ordinary text.")
   boolean unquoted;
+
+  @Option(
+      names = "--trust-quotes",
+      description = "A quoted cell of several lines is one cell, even if its lines look like rows.")
+  boolean trustsQuotes;
+
+  /** The members that lead to the listings. */
+  List<String> path() {
+    return wrapper == null || wrapper.isEmpty() ? List.of() : List.of(wrapper.split("\\.", -1));
+  }
 }

@@ -22,6 +22,7 @@ public final class Exporter {
   private final Tessera tessera;
   private final Layout layout;
   private final Progress progress;
+  private final AtomicLong deletes = new AtomicLong();
   private final AtomicLong written = new AtomicLong();
 
   /** The columns matter only to a table. */
@@ -41,6 +42,11 @@ public final class Exporter {
       output.finish();
     }
     return written.get();
+  }
+
+  /** How many remembered deletes it has written besides. */
+  public long deletes() {
+    return deletes.get();
   }
 
   private void copyParts(Query query, int parts, Output output)
@@ -83,7 +89,9 @@ public final class Exporter {
   private void write(List<Listing> run, Output output) throws IOException {
     if (!run.isEmpty()) {
       output.writeItems(layout.items().of(run), layout.separator());
-      progress.update(written.addAndGet(run.size()), "");
+      long deleted = run.stream().filter(Listing::isDeleted).count();
+      deletes.addAndGet(deleted);
+      progress.update(written.addAndGet(run.size() - deleted), "");
       run.clear();
     }
   }

@@ -9,7 +9,9 @@ public enum Format {
   CSV,
   TSV,
   JSON,
-  NDJSON;
+  NDJSON,
+  /** An RSS or Atom feed, which is only imported. */
+  XML;
 
   private static final String GZIP = ".gz";
 
@@ -22,6 +24,7 @@ public enum Format {
       case "tsv", "tab" -> Optional.of(TSV);
       case "json" -> Optional.of(JSON);
       case "ndjson", "jsonl" -> Optional.of(NDJSON);
+      case "xml", "rss", "atom" -> Optional.of(XML);
       default -> Optional.empty();
     };
   }

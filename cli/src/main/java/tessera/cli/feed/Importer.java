@@ -1,165 +1,134 @@
 package tessera.cli.feed;
 
-import static java.util.concurrent.CompletableFuture.supplyAsync;
-import static java.util.stream.Collectors.joining;
-
-import java.io.FileInputStream;
 import java.io.IOException;
-import java.io.InputStream;
-import java.io.InterruptedIOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import tessera.cli.feed.Dialect.DecimalMark;
 import tessera.client.Operation;
+import tessera.client.Written;
 import tessera.index.schema.Schema;
 import tools.jackson.databind.node.ObjectNode;
 
-/** Streams one file's rows to a writer, in order. Used once. */
+/** Reads a file through to learn how it is written, and again to write its rows in order. */
 public final class Importer implements AutoCloseable {
-  private static final int CHUNK_ROWS = 1000;
-  private static final int CHUNK_CHARS = 1 << 20;
-  private static final int CHUNKS_AHEAD = 8;
   private static final int HOPELESS_ROWS_LISTED = 5;
 
-  private sealed interface Verdict {}
+  /** A row with its values, if they could be read, and its operation or else its fault. */
+  private record Verdict(
+      long line, @Nullable ObjectNode members, @Nullable Operation operation, String fault) {}
 
-  private record Good(long line, Operation put) implements Verdict {}
-
-  private record Bad(long line, String cause) implements Verdict {}
-
-  private final Schema schema;
+  private final Format format;
   private final Dialect dialect;
+  private final Mode mode;
+  private final Schema schema;
   private final Progress progress;
-  private final long sizeBytes;
   private final Names names;
-  private final Text text;
-  private final Rows rows;
-  private long lastLine;
-  private boolean ended;
-  private @Nullable IOException unreadable;
+  private final Source source;
 
-  /** Opens the file, and reads its header if it has one. */
-  public Importer(Path file, Format format, Dialect dialect, Schema schema, Progress progress)
+  public Importer(
+      Path file, Format format, Dialect dialect, Mode mode, Schema schema, Progress progress)
       throws IOException {
-    this.schema = schema;
-    this.dialect = dialect;
-    this.progress = progress;
-    this.names = new Names(schema, dialect.renames);
-    boolean piped = Format.isStandardStream(file);
-    this.sizeBytes = piped ? 0 : Files.size(file);
-    InputStream in = piped ? System.in : new FileInputStream(file.toFile());
-    try {
-      this.text = new Text(in, dialect.encoding);
-      this.rows =
-          switch (format) {
-            case CSV -> new TableRows(text, ',', !dialect.unquoted, names);
-            case TSV -> new TableRows(text, '\t', !dialect.unquoted, names);
-            case JSON -> new JsonRows(text, names).byValue();
-            case NDJSON -> new JsonRows(text, names).byLine();
-          };
-    } catch (IOException e) {
-      in.close();
-      throw e;
+    if (mode.patch && mode.replace) {
+      throw new IOException("give --patch or --replace, not both");
     }
+    if (!dialect.path().isEmpty() && format != Format.JSON && format != Format.NDJSON) {
+      throw new IOException("--unwrap is for JSON");
+    }
+    this.format = format;
+    this.dialect = dialect;
+    this.mode = mode;
+    this.schema = schema;
+    this.progress = progress;
+    this.names = new Names(schema, dialect);
+    this.source = new Source(file);
   }
 
   /**
    * Passes on each good row that starts on or after a line, and reports each bad one.
    *
-   * @throws IOException if the file cannot be read to its end, after passing on all before that
+   * @throws IOException before any is passed on, if the file cannot be read to its end or as a
+   *     whole would store wrong data
    */
-  public void run(long fromLine, Function<Operation, CompletableFuture<?>> writer, Ledger ledger)
+  public void run(
+      long fromLine,
+      Catalogue catalogue,
+      Function<Operation, CompletableFuture<Written>> writer,
+      Ledger ledger)
       throws IOException {
-    List<Row> chunk = nextChunk();
-    Listings listings = learnFrom(chunk);
-    if (fromLine <= 1 && !ended) {
-      requireHope(judge(chunk, listings, fromLine), ledger);
+    Survey survey = survey(catalogue, fromLine);
+    try (Text text = new Text(source.open(), dialect.encoding)) {
+      Rows rows = rows(text);
+      Listings listings = explain(survey, rows);
+      boolean isForeignTable = rows instanceof TableRows table && !table.isExport();
+      var continuations =
+          new Continuations(schema, mode.isGuarded(), mode.isGuarded() && isForeignTable);
+      Pass.over(
+          rows,
+          chunk -> chunk.stream().map(row -> judge(row, listings, fromLine)).toList(),
+          verdicts -> {
+            if (fromLine <= 1 && ledger.isBlank() && verdicts.size() < survey.rows()) {
+              requireHope(verdicts, ledger);
+            }
+            verdicts.forEach(each -> deliver(each, continuations, fromLine, writer, ledger));
+            progress.update(ledger.imported(), ", " + percentRead(text) + "% read");
+          });
     }
-    Queue<CompletableFuture<List<Verdict>>> ahead = new ArrayDeque<>();
-    while (!chunk.isEmpty() || !ahead.isEmpty()) {
-      if (!chunk.isEmpty()) {
-        List<Row> taken = chunk;
-        ahead.add(supplyAsync(() -> judge(taken, listings, fromLine)));
-        chunk = nextChunk();
-      }
-      if (chunk.isEmpty() || ahead.size() > CHUNKS_AHEAD) {
-        deliver(ahead.remove().join(), writer, ledger);
-      }
-    }
-    if (unreadable != null) {
-      String where = lastLine == 0 ? "its first row" : "on from the row on line " + lastLine;
-      throw new IOException("cannot read " + where, unreadable);
-    }
-    if (lastLine == 0) {
-      progress.say("note: the file has no rows");
-    }
-    names.unmet().forEach(name -> progress.say("note: no row has " + name + ", which --map names"));
+    source.requireUnchanged();
   }
 
   @Override
   public void close() throws IOException {
-    text.close();
+    source.close();
   }
 
-  private List<Row> nextChunk() throws InterruptedIOException {
-    if (Thread.currentThread().isInterrupted()) {
-      throw new InterruptedIOException("interrupted");
+  private Survey survey(Catalogue catalogue, long fromLine) throws IOException {
+    var survey = new Survey(schema, dialect, mode, names);
+    try (Text text = new Text(source.open(), dialect.encoding)) {
+      Pass.over(
+          rows(text),
+          chunk -> survey.of(chunk, catalogue, fromLine),
+          part -> {
+            survey.add(part);
+            progress.show(() -> "Checking the file: " + percentRead(text) + "%");
+          });
     }
-    List<Row> chunk = new ArrayList<>();
-    try {
-      for (long chars = 0; !ended && chunk.size() < CHUNK_ROWS && chars < CHUNK_CHARS; ) {
-        Row row = rows.next();
-        ended = row == null;
-        if (row != null) {
-          chunk.add(row);
-          chars += row.sizeChars();
-          lastLine = row.line();
-        }
+    survey.requireSound();
+    return survey;
+  }
+
+  private Rows rows(Text text) throws IOException {
+    var json = new JsonRows(text, names, dialect.path());
+    return switch (format) {
+      case CSV -> new TableRows(text, ',', dialect, schema, names);
+      case TSV -> new TableRows(text, '\t', dialect, schema, names);
+      case JSON -> json.byValue();
+      // A wrapper's line may hold any number of listings, so it cannot be one row.
+      case NDJSON -> dialect.path().isEmpty() ? json.byLine() : json.byValue();
+      case XML -> new XmlRows(text, names);
+    };
+  }
+
+  /** Says how the file will be read, and returns what reads it so. */
+  private Listings explain(Survey survey, Rows rows) {
+    Conventions.Form form = Conventions.Form.OTHER;
+    if (rows instanceof TableRows table) {
+      if (table.header().line() > 1) {
+        progress.say(
+            "note: the lines above the header, line " + table.header().line() + ", are skipped");
       }
-    } catch (IOException e) {
-      ended = true;
-      unreadable = e;
+      if (table.isExport()) {
+        form = Conventions.Form.EXPORT;
+      } else if (table.header().separator() == ',') {
+        form = Conventions.Form.COMMA_SEPARATED;
+      }
     }
-    return chunk;
-  }
-
-  private Listings learnFrom(List<Row> first) {
-    List<ObjectNode> sample = first.stream().flatMap(Importer::membersIfAny).toList();
-    Optional<DecimalMark> usualMark =
-        rows instanceof TableRows table && table.isCommaSeparated()
-            ? Optional.of(DecimalMark.POINT)
-            : Optional.empty();
-    Map<String, Conventions> conventions = Conventions.of(schema, sample, dialect, usualMark);
-    explain(sample, conventions);
-    return new Listings(schema, conventions, dialect.zone);
-  }
-
-  /** Says what the user may not expect of the way the file is read. */
-  private void explain(List<ObjectNode> sample, Map<String, Conventions> conventions) {
-    if (rows instanceof TableRows table && table.headerLine() > 1) {
-      progress.say(
-          "note: the lines above the header, line " + table.headerLine() + ", are skipped");
-    }
-    String unindexed =
-        sample.stream()
-            .flatMap(row -> row.propertyNames().stream())
-            .distinct()
-            .filter(field -> !names.isIndexed(field))
-            .limit(Schema.MAX_FIELDS)
-            .collect(joining(", "));
-    if (!unindexed.isEmpty()) {
-      progress.say("note: not in the schema, so stored and not indexed (see --map): " + unindexed);
-    }
+    survey
+        .notes(format.isTable(), form == Conventions.Form.EXPORT)
+        .forEach(note -> progress.say("note: " + note));
+    Map<String, Conventions> conventions = survey.conventions(form);
     conventions.forEach(
         (field, written) -> {
           if (dialect.currency == null && !written.currency().isEmpty()) {
@@ -167,52 +136,57 @@ public final class Importer implements AutoCloseable {
                 "note: " + field + " is in " + written.currency() + ", which is not stored");
           }
         });
+    return new Listings(schema, conventions, dialect.zone, names.separators(), mode);
   }
 
-  private static Stream<ObjectNode> membersIfAny(Row row) {
-    try {
-      return Stream.of(row.members().get());
-    } catch (BadRow reportedLater) {
-      return Stream.empty();
-    }
+  private long percentRead(Text text) {
+    return 100 * text.bytesRead() / Math.max(1, source.sizeBytes());
   }
 
   /** A long file that lacks an option should not fill the screen with one message. */
   private static void requireHope(List<Verdict> first, Ledger ledger) throws IOException {
-    if (first.size() > 2 * HOPELESS_ROWS_LISTED && first.stream().allMatch(Bad.class::isInstance)) {
-      first.stream()
-          .limit(HOPELESS_ROWS_LISTED)
-          .map(Bad.class::cast)
-          .forEach(bad -> ledger.reject(bad.line, bad.cause));
+    if (first.size() > 2 * HOPELESS_ROWS_LISTED
+        && first.stream().allMatch(verdict -> !verdict.fault.isEmpty())) {
+      first.stream().limit(HOPELESS_ROWS_LISTED).forEach(bad -> ledger.reject(bad.line, bad.fault));
       throw new IOException(
           "none of the first %d rows is valid; to go on regardless, give --from-line 2"
               .formatted(first.size()));
     }
   }
 
-  private static List<Verdict> judge(List<Row> chunk, Listings listings, long fromLine) {
-    List<Verdict> verdicts = new ArrayList<>(chunk.size());
-    for (Row row : chunk) {
-      try {
-        if (row.line() >= fromLine) {
-          verdicts.add(new Good(row.line(), listings.put(row)));
-        }
-      } catch (BadRow fault) {
-        verdicts.add(new Bad(row.line(), String.valueOf(fault.getMessage())));
-      }
+  /** A row that is skipped still has its values read, since the next may continue it. */
+  private Verdict judge(Row row, Listings listings, long fromLine) {
+    ObjectNode members = null;
+    try {
+      members = mode.patch ? row.members().get() : row.members().get().removeNulls();
+      boolean isSkipped =
+          row.line() < fromLine || (mode.noVersions && members.has(Carried.DELETED));
+      return new Verdict(row.line(), members, isSkipped ? null : listings.operation(members), "");
+    } catch (BadRow fault) {
+      return new Verdict(row.line(), members, null, String.valueOf(fault.getMessage()));
     }
-    return verdicts;
   }
 
   private void deliver(
-      List<Verdict> verdicts, Function<Operation, CompletableFuture<?>> writer, Ledger ledger) {
-    for (Verdict verdict : verdicts) {
-      switch (verdict) {
-        case Good(long line, Operation put) -> ledger.sent(line, put.id(), writer.apply(put));
-        case Bad(long line, String cause) -> ledger.reject(line, cause);
+      Verdict row,
+      Continuations continuations,
+      long fromLine,
+      Function<Operation, CompletableFuture<Written>> writer,
+      Ledger ledger) {
+    String fault = row.fault;
+    try {
+      long earlierLine = row.members == null ? 0 : continuations.see(row.line, row.members);
+      if (row.operation != null) {
+        if (earlierLine > 0 && !mode.patch) {
+          ledger.repeat(row.line, earlierLine, row.operation.id());
+        }
+        ledger.sent(row.line, row.operation.id(), mode.patch, writer.apply(row.operation));
       }
+    } catch (BadRow continuation) {
+      fault = String.valueOf(continuation.getMessage());
     }
-    String share = sizeBytes == 0 ? "" : ", " + 100 * text.bytesRead() / sizeBytes + "% read";
-    progress.update(ledger.imported(), share);
+    if (!fault.isEmpty() && row.line >= fromLine) {
+      ledger.reject(row.line, fault);
+    }
   }
 }

@@ -2,82 +2,153 @@ package tessera.cli.feed;
 
 import java.io.IOException;
 import java.io.LineNumberReader;
-import java.util.Map;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tessera.index.Json;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
 import tools.jackson.core.ObjectReadContext;
+import tools.jackson.core.TokenStreamContext;
 import tools.jackson.core.exc.JacksonIOException;
 import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.node.ArrayNode;
-import tools.jackson.databind.node.JsonNodeFactory;
+import tools.jackson.databind.node.MissingNode;
 import tools.jackson.databind.node.ObjectNode;
-import tools.jackson.databind.util.RawValue;
 
-/** The objects in a JSON or NDJSON file. Their numbers are raw values, which keep their digits. */
+/** The objects in a JSON or NDJSON file, or those that lie along a path of members within them. */
 final class JsonRows {
-  private static final JsonNodeFactory NODES = JsonNodeFactory.instance;
-
   private final Text text;
   private final Names names;
+  private final List<String> path;
 
-  JsonRows(Text text, Names names) {
+  JsonRows(Text text, Names names, List<String> path) {
     this.text = text;
     this.names = names;
+    this.path = path;
   }
 
   /** One object on each line, so a broken one spoils only itself. */
   Rows byLine() {
-    var lines = new LineNumberReader(text);
-    return () -> {
-      String line;
-      do {
-        text.startRow();
-        line = lines.readLine();
-      } while (line != null && line.isBlank());
-      String json = line;
-      return json == null ? null : new Row(lines.getLineNumber(), json.length(), () -> parse(json));
+    return sink -> {
+      var lines = new LineNumberReader(text);
+      for (String line = nextLine(lines); line != null; line = nextLine(lines)) {
+        String json = line;
+        if (!json.isBlank()) {
+          sink.accept(new Row(lines.getLineNumber(), json.length(), () -> parse(json)));
+        }
+      }
     };
   }
 
   /** An array of objects, or objects one after another. */
   Rows byValue() {
-    JsonParser parser = Json.FACTORY.createParser(ObjectReadContext.empty(), text);
-    return () -> {
+    return sink -> {
+      JsonParser parser = Json.FACTORY.createParser(ObjectReadContext.empty(), text);
       try {
-        return nextValue(parser);
+        while (parser.nextToken() != null) {
+          if (parser.hasToken(JsonToken.START_ARRAY)) {
+            readElements(parser, 0, sink);
+          } else {
+            readElement(parser, 0, sink);
+          }
+        }
       } catch (JacksonIOException e) {
-        throw e.getCause();
+        String advice = e.getCause() instanceof Text.LongRow ? wrapperAdvice(parser) : "";
+        throw new IOException("cannot read line " + lineOf(parser) + advice, e.getCause());
       } catch (JacksonException e) {
-        int line = parser.currentLocation().getLineNr();
-        throw new IOException("line " + line + " is " + Json.refusal(e).detail());
+        throw new IOException("line " + lineOf(parser) + " is " + Json.refusal(e).detail());
       }
     };
   }
 
-  private @Nullable Row nextValue(JsonParser parser) {
+  private @Nullable String nextLine(LineNumberReader lines) throws IOException {
     text.startRow();
-    JsonToken token = parser.nextToken();
-    while (token == JsonToken.END_ARRAY
-        || (token == JsonToken.START_ARRAY && parser.streamReadContext().getParent().inRoot())) {
-      token = parser.nextToken();
+    try {
+      return lines.readLine();
+    } catch (IOException e) {
+      String advice = e instanceof Text.LongRow ? " (for one long value, give --format json)" : "";
+      throw new IOException("cannot read line " + (lines.getLineNumber() + 1) + advice, e);
     }
-    if (token == null) {
-      return null;
+  }
+
+  private void readElements(JsonParser parser, int depth, Rows.Sink sink) throws IOException {
+    while (parser.nextToken() != JsonToken.END_ARRAY) {
+      readElement(parser, depth, sink);
     }
+  }
+
+  private void readElement(JsonParser parser, int depth, Rows.Sink sink) throws IOException {
+    text.startRow();
     var start = parser.currentTokenLocation();
-    JsonNode value = value(parser);
+    JsonNode value = descend(parser, depth, sink);
+    if (value == null) {
+      return;
+    }
     long sizeChars = parser.currentLocation().getCharOffset() - start.getCharOffset();
-    return new Row(start.getLineNr(), sizeChars, () -> members(decoded(value)));
+    sink.accept(
+        value.isMissingNode()
+            ? Row.bad(
+                start.getLineNr(),
+                "has nothing at " + String.join(".", path) + ", which --unwrap names")
+            : new Row(start.getLineNr(), sizeChars, () -> members(decoded(value))));
+  }
+
+  /**
+   * The value at the end of the path, which takes the id of its wrapper if it has none. It is a
+   * missing node if there is none, and null if the path met an array, whose rows are passed on.
+   */
+  private @Nullable JsonNode descend(JsonParser parser, int depth, Rows.Sink sink)
+      throws IOException {
+    if (depth == path.size() || !parser.hasToken(JsonToken.START_OBJECT)) {
+      JsonNode value = JsonValues.read(parser);
+      return depth == path.size() ? value : MissingNode.getInstance();
+    }
+    JsonNode found = MissingNode.getInstance();
+    JsonNode id = null;
+    for (String name = parser.nextName(); name != null; name = parser.nextName()) {
+      boolean isArray = parser.nextToken() == JsonToken.START_ARRAY;
+      if (name.equals(path.get(depth)) && isArray) {
+        readElements(parser, depth + 1, sink);
+        found = null;
+      } else if (name.equals(path.get(depth))) {
+        found = descend(parser, depth + 1, sink);
+      } else if (names.fieldOf(name).equals(Names.ID)) {
+        id = JsonValues.read(parser);
+      } else {
+        parser.skipChildren();
+      }
+    }
+    if (id != null
+        && found instanceof ObjectNode listing
+        && listing.propertyNames().stream().map(names::fieldOf).noneMatch(Names.ID::equals)) {
+      listing.set(Names.ID, id);
+    }
+    return found;
+  }
+
+  /** Names the outermost array that the parser is in, beyond the file's own. */
+  private static String wrapperAdvice(JsonParser parser) {
+    String advice = "";
+    for (TokenStreamContext at = parser.streamReadContext(); at != null; at = at.getParent()) {
+      String members = at.pathAsPointer().toString().replaceAll("/\\d+(?=/|$)", "");
+      if (at.inArray() && !members.isEmpty()) {
+        advice =
+            " (if it wraps the listings, give --unwrap %s)"
+                .formatted(members.substring(1).replace('/', '.'));
+      }
+    }
+    return advice;
+  }
+
+  private static int lineOf(JsonParser parser) {
+    return parser.currentLocation().getLineNr();
   }
 
   private ObjectNode parse(String line) {
     text.requireDecoded(line);
-    try (JsonParser parser = Json.FACTORY.createParser(ObjectReadContext.empty(), line)) {
+    try (JsonParser parser = JsonValues.parser(line)) {
       parser.nextToken();
-      JsonNode value = value(parser);
+      JsonNode value = JsonValues.read(parser);
       if (parser.nextToken() != null) {
         throw new BadRow("holds more than one JSON value");
       }
@@ -100,47 +171,6 @@ final class JsonRows {
     if (!value.isObject()) {
       throw new BadRow("is not a JSON object (for a file that is one array, give --format json)");
     }
-    ObjectNode members = NODES.objectNode();
-    for (Map.Entry<String, JsonNode> member : value.properties()) {
-      String name = member.getKey();
-      String field = names.fieldOf(name);
-      // Beside "price", a member "Price" is another, which an export may well hold.
-      if (!field.equals(name) && value.has(field) && !names.isRenamed(name)) {
-        field = name;
-      }
-      boolean dropped = field.equals(Names.DROPPED) && !name.isEmpty();
-      if (!dropped && members.replace(field, member.getValue()) != null) {
-        throw new BadRow("has two members for the field " + field);
-      }
-    }
-    return members;
-  }
-
-  private static JsonNode value(JsonParser parser) {
-    return switch (parser.currentToken()) {
-      case START_OBJECT -> {
-        ObjectNode object = NODES.objectNode();
-        for (String name = parser.nextName(); name != null; name = parser.nextName()) {
-          parser.nextToken();
-          object.set(name, value(parser));
-        }
-        yield object;
-      }
-      case START_ARRAY -> {
-        ArrayNode array = NODES.arrayNode();
-        while (parser.nextToken() != JsonToken.END_ARRAY) {
-          array.add(value(parser));
-        }
-        yield array;
-      }
-      case VALUE_STRING -> NODES.stringNode(parser.getString());
-      case VALUE_NUMBER_INT, VALUE_NUMBER_FLOAT -> number(parser.getString());
-      case VALUE_TRUE, VALUE_FALSE -> NODES.booleanNode(parser.getBooleanValue());
-      case null, default -> NODES.nullNode();
-    };
-  }
-
-  static JsonNode number(String literal) {
-    return NODES.rawValueNode(new RawValue(literal));
+    return names.byField(value);
   }
 }

@@ -27,11 +27,12 @@ record Layout(String start, Items items, String separator, String end) {
       case JSON -> new Layout("[\n", listings -> lines(listings, ",\n"), ",\n", "\n]\n");
       case CSV -> table(',', columns);
       case TSV -> table('\t', columns);
+      case XML -> throw new IOException("XML is only imported: export NDJSON, JSON, CSV or TSV");
     };
   }
 
   private static String lines(List<Listing> listings, String separator) {
-    return listings.stream().map(Listing::toString).collect(joining(separator));
+    return listings.stream().map(Carried::line).collect(joining(separator));
   }
 
   private static Layout table(char separator, List<String> columns) throws IOException {
@@ -65,7 +66,8 @@ record Layout(String start, Items items, String separator, String end) {
   }
 
   private static List<String> cells(Listing listing, List<String> columns) throws IOException {
-    JsonNode json = listing.json();
+    JsonNode json =
+        listing.versions().isEmpty() ? listing.json() : Json.MAPPER.readTree(Carried.line(listing));
     for (String name : json.propertyNames()) {
       if (!columns.contains(name)) {
         throw new IOException(

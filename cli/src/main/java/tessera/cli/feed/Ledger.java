@@ -1,24 +1,28 @@
 package tessera.cli.feed;
 
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAccumulator;
-import org.apache.lucene.internal.hppc.LongIntHashMap;
-import org.apache.lucene.util.BytesRef;
-import org.apache.lucene.util.StringHelper;
 import tessera.client.RefusedException;
+import tessera.client.Written;
 import tessera.index.Json;
 
 /** What became of each of an import's rows. */
 public final class Ledger {
-  private static final int MAX_REMEMBERED_IDS = 1_000_000;
   private static final int MAX_REPEATS_LISTED = 10;
+  private static final ThreadLocal<Map.Entry<List<String>, Set<String>>> LAST_LIST =
+      ThreadLocal.withInitial(() -> Map.entry(List.of(), Set.of()));
 
   private final Progress progress;
   private final AtomicLong imported = new AtomicLong();
   private final AtomicLong rejected = new AtomicLong();
   private final LongAccumulator firstUnwritten = new LongAccumulator(Math::min, Long.MAX_VALUE);
-  private final LongIntHashMap lineByIdHash = new LongIntHashMap();
+  private final AtomicLong stale = new AtomicLong();
+  private boolean hasSent;
   private long nextLine;
   private long repeats;
 
@@ -35,9 +39,14 @@ public final class Ledger {
     return rejected.get();
   }
 
-  /** Rows that replaced an earlier one with their id, among the file's first million ids. */
+  /** Rows that replaced an earlier one with their id, among the file's first five million ids. */
   public long repeats() {
     return repeats;
+  }
+
+  /** Imported rows of which some or all was left out, since the cluster had a version as new. */
+  public long stale() {
+    return stale.get();
   }
 
   /** Once the writer is closed: every row before this line is imported, or was reported. */
@@ -50,15 +59,20 @@ public final class Ledger {
     progress.say("line " + line + ": " + cause);
   }
 
-  void sent(long line, String id, CompletableFuture<?> outcome) {
-    noteRepeat(line, id);
+  /** Whether no row has been sent or rejected yet. */
+  boolean isBlank() {
+    return !hasSent && rejected.get() == 0;
+  }
+
+  void sent(long line, String id, boolean isPatch, CompletableFuture<Written> outcome) {
+    hasSent = true;
     // The next row may share this line, so the line itself is read again.
     nextLine = line;
     var _ =
         outcome.whenComplete(
-            (_, failure) -> {
+            (written, failure) -> {
               if (failure == null) {
-                imported.incrementAndGet();
+                settle(line, id, isPatch, written);
               } else if (failure instanceof RefusedException refusal && refusal.isAboutContent()) {
                 reject(line, Listings.withoutLine(refusal.detail()));
               } else {
@@ -67,15 +81,35 @@ public final class Ledger {
             });
   }
 
-  private void noteRepeat(long line, String id) {
-    long hash = StringHelper.murmurhash3_x64_128(new BytesRef(id))[0];
-    int earlier = lineByIdHash.get(hash);
-    if (earlier == 0 && lineByIdHash.size() < MAX_REMEMBERED_IDS) {
-      lineByIdHash.put(hash, (int) Math.min(line, Integer.MAX_VALUE));
-    } else if (earlier != 0 && ++repeats <= MAX_REPEATS_LISTED) {
+  void repeat(long line, long earlierLine, String id) {
+    if (++repeats <= MAX_REPEATS_LISTED) {
       progress.say(
           "note: line %d replaces line %d, which has the same id %s"
-              .formatted(line, earlier, Json.excerpt(id)));
+              .formatted(line, earlierLine, Json.excerpt(id)));
     }
+  }
+
+  private void settle(long line, String id, boolean isPatch, Written batch) {
+    if (isPatch && lists(batch.missing(), id)) {
+      reject(line, "no listing has the id " + Json.excerpt(id) + ", and a patch creates none");
+      return;
+    }
+    imported.incrementAndGet();
+    if (lists(batch.stale(), id)) {
+      stale.incrementAndGet();
+    }
+  }
+
+  /** A batch's rows are settled one after another on one thread, and all ask about one list. */
+  private static boolean lists(List<String> ids, String id) {
+    if (ids.isEmpty()) {
+      return false;
+    }
+    Map.Entry<List<String>, Set<String>> last = LAST_LIST.get();
+    if (!last.getKey().equals(ids)) {
+      last = Map.entry(ids, new HashSet<>(ids));
+      LAST_LIST.set(last);
+    }
+    return last.getValue().contains(id);
   }
 }

@@ -3,6 +3,8 @@ package tessera.cli.feed;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.time.format.DateTimeFormatter.ISO_OFFSET_DATE_TIME;
 
+import java.math.BigDecimal;
+import java.math.MathContext;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
@@ -18,71 +20,120 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tessera.cli.feed.Dialect.DateStyle;
 import tessera.client.Operation;
+import tessera.client.Versions;
 import tessera.index.Refusal;
 import tessera.index.listing.Operations;
 import tessera.index.schema.Field;
+import tessera.index.schema.FieldType;
 import tessera.index.schema.Schema;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.NullNode;
 import tools.jackson.databind.node.ObjectNode;
-import tools.jackson.databind.node.POJONode;
 import tools.jackson.databind.node.StringNode;
-import tools.jackson.databind.util.RawValue;
 
 /** Makes listings of rows, by giving their values the schema's types. Any thread may use it. */
 final class Listings {
   private static final Pattern DIGITS = Pattern.compile("-?\\d+");
-  private static final Pattern RFC_3339 =
-      Pattern.compile(
-          "\\d{4}-\\d\\d-\\d\\d[Tt]\\d\\d:\\d\\d:\\d\\d(\\.\\d+)?([Zz]|[+-]\\d\\d:\\d\\d)");
+  private static final Pattern BRACKETED = Pattern.compile("\\[[^\\[\\]]*]|\\{[^{}]*}");
+  private static final Pattern LONG_FRACTION = Pattern.compile("-?(?=.{17,24}$)\\d+\\.\\d+");
+  private static final MathContext SURE_DIGITS = new MathContext(15);
   private static final Pattern COUNT = Pattern.compile("-?\\d{1,15}");
 
   private final Schema schema;
   private final Map<String, Conventions> conventions;
   private final @Nullable ZoneId zone;
+  private final Map<String, Pattern> separators;
+  private final Mode mode;
 
-  Listings(Schema schema, Map<String, Conventions> conventions, @Nullable ZoneId zone) {
+  Listings(
+      Schema schema,
+      Map<String, Conventions> conventions,
+      @Nullable ZoneId zone,
+      Map<String, Pattern> separators,
+      Mode mode) {
     this.schema = schema;
     this.conventions = conventions;
     this.zone = zone;
+    this.separators = separators;
+    this.mode = mode;
   }
 
-  /** A put that the cluster will accept, or throws {@link BadRow}. */
-  Operation put(Row row) {
-    ObjectNode members = row.members().get();
+  /** An operation that the cluster will accept, or throws {@link BadRow}. It changes the row. */
+  Operation operation(ObjectNode row) {
+    Versions versions = Carried.take(row);
+    separators.forEach((field, separator) -> split(row, field, separator));
     for (Field field : schema.fields()) {
-      JsonNode value = members.path(field.name());
+      JsonNode value = row.path(field.name());
       try {
         if (value.isString() || value.isPojo()) {
-          members.set(field.name(), typed(field, value));
+          row.set(field.name(), typed(field, value));
+        } else if (value instanceof ArrayNode list) {
+          numbersToText(list);
         }
       } catch (BadRow fault) {
-        throw new BadRow("field \"" + field.name() + "\": " + fault.getMessage());
+        throw fault.in(field.name());
       }
     }
-    if (!members.path(Names.ID).isString()) {
+    JsonNode id = row.path(Names.ID);
+    if (id.isContainer()) {
+      throw BadRow.value(
+          Names.ID, id.toString(), "is an object or a list, not a text or an integer");
+    }
+    if (!id.isString()) {
       throw new BadRow("has no id: a text or an integer, called id or named by --map NAME=id");
     }
-    Operation put = Operation.put(members);
+    Operation operation = operation(id.asString(), row, versions);
     try {
-      Operations.parse(put.toString().getBytes(UTF_8), schema);
+      Operations.parse(operation.toString().getBytes(UTF_8), schema);
     } catch (Refusal refusal) {
       throw new BadRow(withoutLine(refusal.detail()));
     }
-    return put;
+    return operation;
+  }
+
+  private Operation operation(String id, ObjectNode row, @Nullable Versions versions) {
+    if (versions != null && !mode.noVersions) {
+      if (mode.patch) {
+        throw new BadRow(
+            "has versions, which are for a whole listing: give --no-versions to patch");
+      }
+      return Operation.restore(row, versions);
+    }
+    return mode.patch ? Operation.patch(id, row) : Operation.put(row);
+  }
+
+  /** A list may also stand in brackets or braces, as PostgreSQL writes it. */
+  private static void split(ObjectNode row, String field, Pattern separator) {
+    if (row.path(field).isString()) {
+      String text = row.path(field).asString().strip();
+      String inner =
+          BRACKETED.matcher(text).matches() ? text.substring(1, text.length() - 1) : text;
+      ArrayNode list = row.putArray(field);
+      separator
+          .splitAsStream(inner)
+          .map(String::strip)
+          .filter(value -> !value.isEmpty())
+          .forEach(list::add);
+    }
+  }
+
+  private static void numbersToText(ArrayNode list) {
+    for (int i = 0; i < list.size(); i++) {
+      if (list.get(i).isPojo() || list.get(i).isNumber()) {
+        list.set(i, JsonValues.text(list.get(i)));
+      }
+    }
   }
 
   /** A refusal counts the lines of a batch, which are not the file's. */
   static String withoutLine(String refusal) {
-    return refusal.replaceFirst("^line 1: ", "");
+    return refusal.replaceFirst("^line \\d+: ", "");
   }
 
   /** The value is a string, or a number from JSON. */
   private JsonNode typed(Field field, JsonNode value) {
-    String text =
-        value instanceof POJONode number && number.getPojo() instanceof RawValue raw
-            ? raw.rawValue().toString()
-            : value.asString();
+    String text = JsonValues.text(value);
     if (field.type().isNumeric() && text.isBlank()) {
       return NullNode.getInstance();
     }
@@ -94,12 +145,14 @@ final class Listings {
         yield StringNode.valueOf(text);
       }
       case TEXT, KEYWORD -> value.isString() ? value : StringNode.valueOf(text);
-      case DECIMAL, INTEGER, NUMBER -> value.isString() ? number(text, of(field)) : value;
+      case DECIMAL, INTEGER, NUMBER ->
+          JsonValues.number(
+              withoutFloatError(value.isString() ? number(text, of(field)) : text, field));
       case TIME -> StringNode.valueOf(time(text, of(field)));
     };
   }
 
-  private static JsonNode number(String text, Conventions written) {
+  private static String number(String text, Conventions written) {
     Numeral numeral = Numeral.parse(text).orElseThrow(() -> BadRow.value(text, "is not a number"));
     if (!numeral.currency().isEmpty() && !numeral.currency().equals(written.currency())) {
       throw BadRow.value(
@@ -107,12 +160,31 @@ final class Listings {
           "is in a currency that other rows are not: convert it, or if all are, give --currency "
               + numeral.currency());
     }
-    return JsonRows.number(
-        meaning(text, numeral.readings(), written.mark(), "--decimal", "point or comma"));
+    String json = meaning(text, numeral.readings(), written.mark(), "--decimal", "point or comma");
+    if (Numeral.hasThreePlaces(json) && !written.mayHaveThreePlaces()) {
+      return meaning(text, numeral.readings(), Optional.empty(), "--decimal", "point or comma");
+    }
+    return json;
+  }
+
+  /**
+   * A program that counts in floats writes 19.99 as 19.990000000000002. A float has 15 sure digits.
+   */
+  private static String withoutFloatError(String json, Field field) {
+    if (field.type() == FieldType.NUMBER || !LONG_FRACTION.matcher(json).matches()) {
+      return json;
+    }
+    BigDecimal exact = new BigDecimal(json);
+    BigDecimal sure = exact.round(SURE_DIGITS);
+    boolean isFloatError =
+        exact.scale() > field.places()
+            && sure.scale() > field.places()
+            && sure.stripTrailingZeros().scale() <= field.places();
+    return isFloatError ? sure.stripTrailingZeros().toPlainString() : json;
   }
 
   private String time(String text, Conventions written) {
-    if (RFC_3339.matcher(text).matches()) {
+    if (Moment.isRfc3339(text)) {
       return text;
     }
     if (COUNT.matcher(text).matches()) {

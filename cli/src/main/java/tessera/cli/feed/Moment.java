@@ -34,6 +34,9 @@ record Moment(Map<DateStyle, LocalDate> readings, LocalTime time, @Nullable Zone
       Pattern.compile(
           "(?i)(?<date>.*?\\d)(?:(?:T|,? +)(?<time>\\d\\d?:\\d\\d(?::\\d\\d(?:[.,]\\d{1,9})?)?)"
               + " ?(?<half>[AP]M)? ?(?<zone>UTC|GMT|Z)?(?<offset>[+-]\\d\\d(?::?\\d\\d)?)?)?");
+  private static final Pattern RFC_3339 =
+      Pattern.compile(
+          "\\d{4}-\\d\\d-\\d\\d[Tt]\\d\\d:\\d\\d:\\d\\d(\\.\\d+)?([Zz]|[+-]\\d\\d:\\d\\d)");
   private static final Pattern GAPS = Pattern.compile("[-/., ]+");
   private static final List<DateTimeFormatter> EITHER_ORDER =
       Stream.of("uuuu M d", "[EEE ]d MMM uuuu", "d MMMM uuuu", "[EEE ]MMM d uuuu", "MMMM d uuuu")
@@ -42,6 +45,10 @@ record Moment(Map<DateStyle, LocalDate> readings, LocalTime time, @Nullable Zone
   private static final Map<DateStyle, DateTimeFormatter> ONE_ORDER =
       Map.of(DMY, format("d M uuuu"), MDY, format("M d uuuu"));
   private static final DateTimeFormatter OF_12_HOURS = format("hh:mm[:ss[.SSS]]a");
+
+  static boolean isRfc3339(String text) {
+    return RFC_3339.matcher(text).matches();
+  }
 
   static Optional<Moment> parse(String text) {
     Matcher parts = PARTS.matcher(Normalizer.normalize(text, Normalizer.Form.NFKC).strip());

@@ -1,13 +1,22 @@
 package tessera.cli.feed;
 
+import java.io.IOException;
 import java.text.Normalizer;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
+import tessera.index.schema.Field;
+import tessera.index.schema.FieldType;
 import tessera.index.schema.Schema;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.JsonNodeFactory;
+import tools.jackson.databind.node.ObjectNode;
 
 /** Which field a column or a member is for. */
 final class Names {
@@ -17,22 +26,74 @@ final class Names {
   static final String DROPPED = "";
 
   private static final Pattern GAPS = Pattern.compile("[\\s_-]+");
+  private static final Set<String> MONGO_TYPES =
+      Set.of("$oid", "$date", "$numberInt", "$numberLong", "$numberDouble", "$numberDecimal");
   private static final int MAX_REMEMBERED = 1000;
 
   private final Schema schema;
   private final Map<String, String> fieldsByLooseName = new HashMap<>();
   private final Map<String, String> renamesByLooseName = new HashMap<>();
   private final Map<String, String> unmetByLooseName = new ConcurrentHashMap<>();
+  private final Map<String, Pattern> separators = new LinkedHashMap<>();
   private final Map<String, String> remembered = new ConcurrentHashMap<>();
 
-  Names(Schema schema, Map<String, String> renames) {
+  Names(Schema schema, Dialect dialect) throws IOException {
     this.schema = schema;
     schema.fields().forEach(field -> fieldsByLooseName.put(loose(field.name()), field.name()));
-    renames.forEach(
-        (column, field) -> {
-          renamesByLooseName.put(loose(column), field);
-          unmetByLooseName.put(loose(column), column);
-        });
+    for (String rename : dialect.renames) {
+      String[] pair = pair(rename, "--map", "COLUMN=FIELD");
+      if (renamesByLooseName.put(loose(pair[0]), pair[1]) != null) {
+        throw new IOException("--map names " + pair[0] + " twice, and a column has one field");
+      }
+      unmetByLooseName.put(loose(pair[0]), pair[0]);
+    }
+    for (String split : dialect.splits) {
+      String[] pair = pair(split, "--split", "FIELD=SEPARATOR");
+      String field = fieldOf(pair[0]);
+      FieldType type = schema.field(field).map(Field::type).orElse(FieldType.TEXT);
+      if (pair[1].isEmpty() || type == FieldType.ID || type.isNumeric()) {
+        throw new IOException(
+            "--split needs a field of text or keywords and a separator, such as 'tags=|'");
+      }
+      String separator = pair[1].equals("\\n") ? "\\R" : Pattern.quote(pair[1]);
+      separators.merge(field, Pattern.compile(separator), (a, b) -> Pattern.compile(a + "|" + b));
+    }
+  }
+
+  /** The field that says what a listing is: the first text field, or else the id. */
+  static String titleOf(Schema schema) {
+    return schema.fields().stream()
+        .filter(field -> field.type() == FieldType.TEXT)
+        .min(Comparator.comparing(field -> !field.headline()))
+        .map(Field::name)
+        .orElse(ID);
+  }
+
+  static boolean areAlike(String one, String other) {
+    return loose(one).equals(loose(other));
+  }
+
+  /** What separates the values of each field that {@code --split} names. */
+  Map<String, Pattern> separators() {
+    return separators;
+  }
+
+  /** An object's members under their fields' names, or throws {@link BadRow}. */
+  ObjectNode byField(JsonNode object) {
+    ObjectNode members = JsonNodeFactory.instance.objectNode();
+    for (Map.Entry<String, JsonNode> member : object.properties()) {
+      String name = member.getKey();
+      String field = fieldOf(name);
+      // Beside "price", a member "Price" is another, which an export may well hold.
+      if (!field.equals(name) && object.has(field) && !isRenamed(name)) {
+        field = name;
+      }
+      boolean dropped = field.equals(DROPPED) && !name.isEmpty();
+      if (!dropped && members.replace(field, plain(member.getValue(), field)) != null) {
+        throw new BadRow("has two members for the field " + field + ": drop one with --map NAME=");
+      }
+    }
+    return members;
   }
 
   /** Case, spaces, {@code _} and {@code -} do not count. An unknown name stands for itself. */
@@ -60,6 +121,26 @@ final class Names {
   /** The columns that {@code --map} names, and that have not been met. */
   List<String> unmet() {
     return List.copyOf(unmetByLooseName.values());
+  }
+
+  /**
+   * MongoDB's exports give a value's type as an object around it, such as {@code {"$oid": ...}}.
+   */
+  private JsonNode plain(JsonNode value, String field) {
+    boolean isTyped =
+        value.isObject()
+            && value.size() == 1
+            && isIndexed(field)
+            && MONGO_TYPES.containsAll(value.propertyNames());
+    return isTyped ? plain(value.iterator().next(), field) : value;
+  }
+
+  private static String[] pair(String text, String option, String form) throws IOException {
+    String[] pair = text.split("=", 2);
+    if (pair.length < 2) {
+      throw new IOException(option + " takes " + form + ", not " + text);
+    }
+    return pair;
   }
 
   private static String loose(String name) {

@@ -25,6 +25,13 @@ import tessera.cli.feed.Dialect.DecimalMark;
  */
 record Numeral(String currency, Map<DecimalMark, String> readings) {
   private static final int MAX_CHARS = 1000;
+
+  /** Nearly every number is such JSON already, and has only that meaning. */
+  private static final Pattern USUAL = Pattern.compile("(0|[1-9]\\d*)(\\.(\\d\\d?|\\d{4,}))?");
+
+  /** The dash of {@code 19,-}. */
+  private static final Pattern NO_CENTS = Pattern.compile("(?<=\\d[.,])[-–—]{1,2}");
+
   private static final Pattern PARTS =
       Pattern.compile(
           "(?<sign>[+-]?) *(?<before>[\\p{L}\\p{Sc}]*) *(?<late>-?)"
@@ -36,14 +43,20 @@ record Numeral(String currency, Map<DecimalMark, String> readings) {
   private static final Set<String> CODES =
       Stream.concat(
               Currency.availableCurrencies().map(Currency::getCurrencyCode),
-              Stream.of("KR", "ZŁ", "KČ", "FT", "LEI", "FR", "円", "元"))
+              Stream.of("KR", "ZŁ", "KČ", "FT", "LEI", "FR", "RP", "RS", "RM", "円", "元"))
           .collect(Collectors.toUnmodifiableSet());
 
   static Optional<Numeral> parse(String text) {
     if (text.length() > MAX_CHARS) {
       return Optional.empty();
     }
+    if (USUAL.matcher(text).matches()) {
+      return Optional.of(
+          new Numeral(
+              "", text.indexOf('.') < 0 ? Map.of(POINT, text, COMMA, text) : Map.of(POINT, text)));
+    }
     String plain = Normalizer.normalize(text, Normalizer.Form.NFKC).strip();
+    plain = NO_CENTS.matcher(plain).replaceFirst("00");
     Matcher parts = PARTS.matcher(plain.replace('−', '-').replace('’', '\''));
     if (!parts.matches() || hasBoth(parts, "before", "after") || hasBoth(parts, "sign", "late")) {
       return Optional.empty();
@@ -63,6 +76,13 @@ record Numeral(String currency, Map<DecimalMark, String> readings) {
           }
         });
     return readings.isEmpty() ? Optional.empty() : Optional.of(new Numeral(currency, readings));
+  }
+
+  /**
+   * Whether a reading has just the three decimal places that could also be a group of thousands.
+   */
+  static boolean hasThreePlaces(String json) {
+    return json.indexOf('.') >= 0 && json.indexOf('.') == json.length() - 4;
   }
 
   private static boolean hasBoth(Matcher parts, String one, String other) {

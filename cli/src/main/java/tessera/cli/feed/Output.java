@@ -3,15 +3,11 @@ package tessera.cli.feed;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
-import java.io.ByteArrayOutputStream;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.zip.Deflater;
-import java.util.zip.GZIPOutputStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,15 +18,17 @@ import org.jspecify.annotations.Nullable;
 final class Output implements AutoCloseable {
   private static final String SPOILER = "\n\"THIS EXPORT FAILED AND IS INCOMPLETE\n";
 
+  private record Piece(byte[] plain, byte[] stored) {}
+
   private final Path file;
-  private final boolean gzip;
+  private final @Nullable GzipMember gzip;
   private final @Nullable Path partial;
   private final FileOutputStream out;
   private boolean hasItems;
   private boolean whole;
 
   Output(Path name) throws IOException {
-    gzip = Format.isGzip(name);
+    gzip = Format.isGzip(name) ? new GzipMember() : null;
     boolean piped = Format.isStandardStream(name);
     boolean exists = !piped && Files.exists(name);
     if (piped || (exists && !Files.isRegularFile(name))) {
@@ -45,25 +43,25 @@ final class Output implements AutoCloseable {
   }
 
   void write(String text) throws IOException {
-    byte[] bytes = encode(text);
-    synchronized (this) {
-      out.write(bytes);
-    }
+    append(encode(text));
   }
 
   /** Any thread may write. The separator goes between one call's items and the next's. */
   void writeItems(String items, String separator) throws IOException {
-    byte[] bytes = encode(items);
+    Piece piece = encode(items);
     synchronized (this) {
       if (hasItems && !separator.isEmpty()) {
         write(separator);
       }
-      out.write(bytes);
+      append(piece);
       hasItems = true;
     }
   }
 
   void finish() throws IOException {
+    if (gzip != null) {
+      out.write(gzip.end());
+    }
     if (partial != null) {
       out.getFD().sync();
       Files.move(partial, file, ATOMIC_MOVE);
@@ -82,23 +80,15 @@ final class Output implements AutoCloseable {
     }
   }
 
-  /** A gzip file may be many joined together, so each thread compresses its own. */
-  private byte[] encode(String text) throws IOException {
-    if (!gzip) {
-      return text.getBytes(UTF_8);
-    }
-    var packed = new ByteArrayOutputStream();
-    try (var member = new QuickGzip(packed)) {
-      member.write(text.getBytes(UTF_8));
-    }
-    return packed.toByteArray();
+  private Piece encode(String text) {
+    byte[] plain = text.getBytes(UTF_8);
+    return new Piece(plain, gzip == null ? plain : GzipMember.compress(plain));
   }
 
-  /** At the usual level, compressing takes several times as long as all the rest. */
-  private static final class QuickGzip extends GZIPOutputStream {
-    QuickGzip(OutputStream out) throws IOException {
-      super(out, 1 << 16);
-      def.setLevel(Deflater.BEST_SPEED);
+  private synchronized void append(Piece piece) throws IOException {
+    if (gzip != null) {
+      out.write(gzip.before(piece.plain));
     }
+    out.write(piece.stored);
   }
 }

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import java.io.Console;
 import java.io.PrintWriter;
 import java.util.Locale;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** Messages for the person waiting, under which a terminal keeps one line of progress. */
@@ -51,11 +52,15 @@ public final class Progress {
         listings / seconds);
   }
 
-  synchronized void update(long listings, String detail) {
+  void update(long listings, String detail) {
+    show(() -> tally(listings) + detail);
+  }
+
+  synchronized void show(Supplier<String> state) {
     if (System.nanoTime() - shownNanos >= periodNanos) {
       shownNanos = System.nanoTime();
       clear();
-      err.print(tally(listings) + detail + (terminal ? "" : System.lineSeparator()));
+      err.print(state.get() + (terminal ? "" : System.lineSeparator()));
       err.flush();
       showing = terminal;
     }

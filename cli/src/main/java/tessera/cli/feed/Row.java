@@ -10,4 +10,13 @@ import tools.jackson.databind.node.ObjectNode;
  * @param members its values as they were written, under their fields' names, or throws {@link
  *     BadRow}. Any thread may ask.
  */
-record Row(long line, long sizeChars, Supplier<ObjectNode> members) {}
+record Row(long line, long sizeChars, Supplier<ObjectNode> members) {
+  static Row bad(long line, String cause) {
+    return new Row(
+        line,
+        cause.length(),
+        () -> {
+          throw new BadRow(cause);
+        });
+  }
+}

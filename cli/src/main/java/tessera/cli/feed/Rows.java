@@ -1,14 +1,18 @@
 package tessera.cli.feed;
 
 import java.io.IOException;
-import org.jspecify.annotations.Nullable;
 
 /** A file's rows, in order. */
 interface Rows {
+  /** Takes rows as they are read. */
+  interface Sink {
+    void accept(Row row) throws IOException;
+  }
+
   /**
-   * The next row that is not blank, or null after the last.
+   * Passes on each row that is not blank.
    *
-   * @throws IOException if it is not known where the next row starts or ends
+   * @throws IOException if it is not known where a row starts or ends
    */
-  @Nullable Row next() throws IOException;
+  void readInto(Sink sink) throws IOException;
 }

@@ -2,15 +2,18 @@ package tessera.cli.feed;
 
 import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvRecord;
+import de.siegmar.fastcsv.reader.CsvRecordHandler;
+import de.siegmar.fastcsv.reader.FieldModifier;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.BitSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.regex.Pattern;
 import org.apache.commons.io.IOUtils;
-import org.jspecify.annotations.Nullable;
 import tessera.index.Json;
+import tessera.index.schema.Schema;
 import tools.jackson.databind.node.ObjectNode;
 
 /** The rows under the header of a CSV or TSV file. */
@@ -19,68 +22,146 @@ final class TableRows implements Rows {
   private static final Pattern ROUNDED_ID = Pattern.compile("\\d([.,]\\d+)?[Ee]\\+\\d+");
   private static final Pattern FLOAT_ID = Pattern.compile("\\d+[.,]0+|\\d{1,3}(,\\d{3})+");
   private static final Pattern FURNITURE = Pattern.compile("(?i)(grand |sub)?total:?|[-=]{3,}");
+  private static final String QUOTE_ADVICE =
+      "double each quotation mark inside a quoted cell, or if no cell is quoted, give --no-quotes";
 
   private final Text text;
   private final Names names;
+  private final Dialect dialect;
   private final Header header;
   private final List<String> fields;
-  private final Iterator<CsvRecord> records;
+  private final boolean isExport;
+  private final CellReader cellReader;
+  private final LineFeed feed;
 
-  TableRows(Text text, char usualSeparator, boolean quoted, Names names) throws IOException {
+  /** Which cells of the row that the parser last read were in quotes. */
+  private final BitSet quotedCells = new BitSet();
+
+  TableRows(Text text, char usualSeparator, Dialect dialect, Schema schema, Names names)
+      throws IOException {
     this.text = text;
     this.names = names;
+    this.dialect = dialect;
     var reader = new BufferedReader(text);
     reader.mark(HEADER_CHARS);
     char[] start = new char[HEADER_CHARS];
     int length = IOUtils.read(reader, start);
     reader.reset();
-    header = Header.find(new String(start, 0, length), usualSeparator, quoted, names);
+    header =
+        Header.find(
+            new String(start, 0, length),
+            text.isMarked(),
+            usualSeparator,
+            !dialect.unquoted,
+            names);
     fields = header.columns().stream().map(names::fieldOf).toList();
     requireUsableHeader();
-    records = Header.reader(header.separator(), quoted).ofCsvRecord(reader).iterator();
+    isExport = header.savedLikeExport() && header.hasColumnsOf(schema);
+    cellReader = new CellReader(header, isExport, dialect, schema);
+    feed = new LineFeed(reader);
   }
 
-  /** Whether the separator leaves no room for decimal commas. */
-  boolean isCommaSeparated() {
-    return header.separator() == ',';
+  Header header() {
+    return header;
   }
 
-  long headerLine() {
-    return header.line();
+  /** Whether {@code export} wrote it, so that nothing in it is in doubt. */
+  boolean isExport() {
+    return isExport;
   }
 
   @Override
-  public @Nullable Row next() throws IOException {
-    try {
-      for (text.startRow(); records.hasNext(); text.startRow()) {
-        CsvRecord record = records.next();
-        List<String> cells = record.getFields();
-        if (record.getStartingLineNumber() > header.line() && holdsData(cells, record)) {
-          long sizeChars = cells.stream().mapToLong(cell -> cell.length() + 1L).sum();
-          return new Row(record.getStartingLineNumber(), sizeChars, () -> members(cells));
-        }
-      }
-      return null;
-    } catch (UncheckedIOException e) {
-      throw e.getCause();
-    } catch (CsvParseException e) {
-      Throwable cause = e.getCause() == null ? e : e.getCause();
-      throw new IOException(
-          cause.getMessage() + " (if quotation marks are ordinary text here, give --no-quotes)");
+  public void readInto(Sink sink) throws IOException {
+    while (!readToBadQuote(sink)) {
+      long line = feed.line();
+      feed.skipRestOfLine();
+      sink.accept(Row.bad(line, "has a quotation mark out of place: " + QUOTE_ADVICE));
     }
   }
 
+  /** Returns true at the end of the file, and false on a line that only spoils itself. */
+  private boolean readToBadQuote(Sink sink) throws IOException {
+    long linesBefore = feed.line();
+    Iterator<CsvRecord> records =
+        Header.reader(header.separator(), !dialect.unquoted, header.padded())
+            .skipEmptyLines(false)
+            .build(CsvRecordHandler.builder().fieldModifier(new QuoteNoter()).build(), feed)
+            .iterator();
+    long line = linesBefore + 1;
+    try {
+      for (text.startRow(); records.hasNext(); text.startRow()) {
+        CsvRecord record = records.next();
+        line = linesBefore + record.getStartingLineNumber();
+        List<String> cells = record.getFields();
+        // The parser may have read on, to see whether a line feed follows a carriage return.
+        long breaks = feed.line() == line ? 0 : breaksIn(cells);
+        if (line > header.line() && holdsData(cells)) {
+          sink.accept(row(cells, line, line + breaks));
+        }
+        line += breaks + 1;
+      }
+      return true;
+    } catch (UncheckedIOException e) {
+      if (e.getCause() instanceof Text.LongRow && feed.line() > line) {
+        throw unclosed(line);
+      }
+      throw new IOException("cannot read line " + line, e.getCause());
+    } catch (CsvParseException e) {
+      if (feed.line() > line) {
+        throw unclosed(line);
+      }
+      return false;
+    }
+  }
+
+  private final class QuoteNoter implements FieldModifier {
+    @Override
+    public String modify(long line, int column, boolean quoted, String cell) {
+      quotedCells.set(column, quoted);
+      return cell;
+    }
+  }
+
+  /** The lines between may be rows or a cell's text, so none of them can be trusted. */
+  private IOException unclosed(long line) {
+    return new IOException(
+        "a quotation mark in the row on line %d opens a cell that is not properly closed, as far as line %d: %s"
+            .formatted(line, feed.line(), QUOTE_ADVICE));
+  }
+
+  private Row row(List<String> cells, long line, long lastLine) throws IOException {
+    if (lastLine > line && !isExport && !dialect.trustsQuotes) {
+      long stray = StrayQuotes.lineOfStray(cells, line, header, fields.indexOf(Names.ID));
+      if (stray > 0) {
+        throw new IOException(
+            ("a stray quotation mark on line %d seems to join the rows up to line %d into one:"
+                    + " give --no-quotes if no cell is quoted, or --trust-quotes if it is one cell")
+                .formatted(stray, lastLine));
+      }
+    }
+    long sizeChars = 0;
+    for (String cell : cells) {
+      sizeChars += cell.length() + 1L;
+    }
+    BitSet quoted = quotedCells.get(0, cells.size());
+    return new Row(line, sizeChars, () -> members(cells, quoted, line, lastLine));
+  }
+
+  private static long breaksIn(List<String> cells) {
+    return cells.stream().mapToLong(cell -> (cell + ".").lines().count() - 1).sum();
+  }
+
   /** Files that were joined repeat their header. */
-  private boolean holdsData(List<String> cells, CsvRecord record) {
+  private boolean holdsData(List<String> cells) {
     boolean repeatsHeader =
         cells.getFirst().contains(header.columns().getFirst())
-            && Header.stripped(record).equals(header.columns());
+            && Header.stripped(cells).equals(header.columns());
     return !repeatsHeader && !cells.stream().allMatch(String::isBlank);
   }
 
-  private ObjectNode members(List<String> cells) {
+  private ObjectNode members(List<String> cells, BitSet quoted, long line, long lastLine) {
     if (cells.size() < header.columns().size() && hasNameFrom(cells.size())) {
-      throw wrongWidth(cells);
+      throw wrongWidth(cells, line, lastLine);
     }
     ObjectNode members = Json.MAPPER.createObjectNode();
     for (int i = 0; i < cells.size(); i++) {
@@ -89,7 +170,7 @@ final class TableRows implements Rows {
         continue;
       }
       if (i >= fields.size()) {
-        throw wrongWidth(cells);
+        throw wrongWidth(cells, line, lastLine);
       }
       if (header.columns().get(i).isEmpty()) {
         throw BadRow.value(cell, "is in column " + (i + 1) + ", which has no name");
@@ -100,7 +181,7 @@ final class TableRows implements Rows {
         if (field.equals(Names.ID)) {
           requireIntactId(cell.strip());
         }
-        members.set(field, Cells.read(cell));
+        cellReader.read(cell, quoted.get(i), field, members);
       }
     }
     return members;
@@ -112,7 +193,11 @@ final class TableRows implements Rows {
           id, "looks like an id that was reformatted as a number: save that column as text");
     }
     if (FURNITURE.matcher(id).matches()) {
-      throw BadRow.value(id, "does not look like an id: remove the row, or write '" + id);
+      throw BadRow.value(
+          id,
+          "does not look like an id: remove the row, or write '"
+              + id
+              + " and give --apostrophes strip");
     }
   }
 
@@ -120,8 +205,10 @@ final class TableRows implements Rows {
     return header.columns().stream().skip(column).anyMatch(name -> !name.isEmpty());
   }
 
-  private BadRow wrongWidth(List<String> cells) {
-    return new BadRow("has " + cells.size() + " cells, where the header has " + fields.size());
+  private BadRow wrongWidth(List<String> cells, long line, long lastLine) {
+    return new BadRow(
+        "has %d cells, where the header has %d".formatted(cells.size(), fields.size())
+            + (lastLine > line ? ", and a quotation mark makes it run to line " + lastLine : ""));
   }
 
   private void requireUsableHeader() throws IOException {
@@ -137,10 +224,19 @@ final class TableRows implements Rows {
     for (int i = 0; i < fields.size(); i++) {
       int first = fields.indexOf(fields.get(i));
       if (first < i && !fields.get(i).equals(Names.DROPPED)) {
+        String one = header.columns().get(first);
+        String other = header.columns().get(i);
         throw new IOException(
-            "the columns \"%s\" and \"%s\" are both for the field %s: rename one, or use --map"
-                .formatted(header.columns().get(first), header.columns().get(i), fields.get(i)));
+            "the columns \"%s\" and \"%s\" are both for the field %s: %s"
+                .formatted(one, other, fields.get(i), remedy(one, other)));
       }
     }
+  }
+
+  private String remedy(String one, String other) {
+    return names.isRenamed(one) == names.isRenamed(other) && Names.areAlike(one, other)
+        ? "rename one"
+        : "drop one with --map '%s=', or keep it with --map '%<s=OTHER'"
+            .formatted(names.isRenamed(one) ? other : one);
   }
 }

@@ -15,6 +15,7 @@ import java.io.Reader;
 import java.nio.charset.Charset;
 import java.nio.charset.CodingErrorAction;
 import java.util.zip.GZIPInputStream;
+import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 import org.apache.commons.io.input.BOMInputStream;
 import org.apache.commons.io.input.BoundedInputStream;
 
@@ -26,6 +27,16 @@ final class Text extends Reader {
   /** Stands for bytes that could not be decoded, so that their row can be named. No text has it. */
   private static final char UNDECODABLE = '\uD800';
 
+  /** A row went on for longer than any listing could. */
+  static final class LongRow extends IOException {
+    private static final long serialVersionUID = 1;
+
+    LongRow() {
+      super("a row is over 4 MiB long, where a listing may have 1 MiB");
+    }
+  }
+
+  private final boolean marked;
   private final BoundedInputStream counted;
   private final Charset charset;
   private final Reader decoded;
@@ -38,7 +49,8 @@ final class Text extends Reader {
             .setInputStream(unzipped(new BufferedInputStream(counted, BUFFER_BYTES)))
             .setByteOrderMarks(UTF_8, UTF_16LE, UTF_16BE, UTF_32LE, UTF_32BE)
             .get();
-    charset = bytes.hasBOM() ? Charset.forName(bytes.getBOMCharsetName()) : unlessMarked;
+    marked = bytes.hasBOM();
+    charset = marked ? Charset.forName(bytes.getBOMCharsetName()) : unlessMarked;
     decoded =
         new InputStreamReader(
             bytes,
@@ -52,6 +64,11 @@ final class Text extends Reader {
   /** How much of the file itself has been read. */
   long bytesRead() {
     return counted.getCount();
+  }
+
+  /** Whether it starts with a byte-order mark. */
+  boolean isMarked() {
+    return marked;
   }
 
   void startRow() {
@@ -72,7 +89,7 @@ final class Text extends Reader {
   @Override
   public int read(char[] into, int offset, int length) throws IOException {
     if (rowChars > MAX_ROW_CHARS) {
-      throw new IOException("a row is over 4 MiB long, where a listing may have 1 MiB");
+      throw new LongRow();
     }
     try {
       int count = decoded.read(into, offset, Math.min(length, BUFFER_BYTES));
@@ -92,6 +109,13 @@ final class Text extends Reader {
     in.mark(2);
     int magic = in.read() | in.read() << 8;
     in.reset();
-    return magic == GZIPInputStream.GZIP_MAGIC ? new GZIPInputStream(in, BUFFER_BYTES) : in;
+    if (magic != GZIPInputStream.GZIP_MAGIC) {
+      return in;
+    }
+    // The JDK's reader takes a damaged header of a later member for the end of the file.
+    return GzipCompressorInputStream.builder()
+        .setInputStream(in)
+        .setDecompressConcatenated(true)
+        .get();
   }
 }

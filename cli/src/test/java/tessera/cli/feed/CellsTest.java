@@ -2,24 +2,34 @@ package tessera.cli.feed;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.Chars;
 import net.jqwik.api.constraints.StringLength;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import tessera.index.Json;
+import tessera.index.schema.Schema;
+import tools.jackson.databind.node.ObjectNode;
 import tools.jackson.databind.node.StringNode;
 
 class CellsTest {
   @Property(tries = 20_000)
   void anyTextIsReadBackAsItWas(
       @ForAll
-          @Chars({'\'', '=', '1', 'a', ' ', '\n', '[', ']', '"', '.', '\u2003'})
+          @Chars({
+            '\'', '=', '1', 'a', ' ', '\n', '[', ']', '"', '.', '\u2003', 'N', 'A', '\\', ','
+          })
           @StringLength(max = 6)
           String text) {
     String cell = Cells.write(StringNode.valueOf(text));
     assertThat(cell).isNotBlank();
-    assertThat(Cells.read(cell).stringValue()).isEqualTo(text);
+    var header = new Header(1, ',', List.of("id", "title"), false, /* savedLikeExport= */ true);
+    ObjectNode row = Json.MAPPER.createObjectNode();
+    new CellReader(header, /* isExport= */ false, new Dialect(), Schema.listings())
+        .read(cell, /* quoted= */ true, "title", row);
+    assertThat(row.path("title").stringValue()).isEqualTo(text);
   }
 
   @ParameterizedTest

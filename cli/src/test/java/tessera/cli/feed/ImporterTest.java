@@ -11,28 +11,17 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.io.PrintWriter;
-import java.io.StringWriter;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import java.util.zip.GZIPOutputStream;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
-import picocli.CommandLine;
-import tessera.client.Operation;
-import tessera.index.Json;
-import tessera.index.schema.Schema;
-import tools.jackson.databind.JsonNode;
 
 class ImporterTest {
   private static final String CLEAN =
@@ -48,12 +37,12 @@ class ImporterTest {
       """;
 
   @TempDir Path directory;
-  private final StringWriter said = new StringWriter();
-  private final List<JsonNode> listings = new ArrayList<>();
-  private final Progress progress = new Progress(new PrintWriter(said));
-  private final Ledger ledger = new Ledger(progress, 1);
-  private Function<Operation, CompletableFuture<?>> writer =
-      put -> completedFuture(listings.add(Json.MAPPER.readTree(put.toString()).get("put")));
+  private ImportRun run;
+
+  @BeforeEach
+  void prepare() {
+    run = new ImportRun(directory);
+  }
 
   record Saved(String name, byte[] bytes) {
     Saved(String name, String text) {
@@ -91,6 +80,18 @@ class ImporterTest {
             """),
         new Saved("lines.jsonl", CLEAN_JSON.replace("\n", "\r\n\r\n")),
         new Saved("quoted.ndjson", CLEAN_JSON.replace("\"price\":9.99", "\"Price\":\"9.99\"")),
+        new Saved("padded.csv", CLEAN.replace(", ", "@").replace(",", ", ").replace("@", ", ")),
+        new Saved(
+            "merchant.xml",
+            """
+            <?xml version="1.0"?>
+            <rss xmlns:g="http://base.google.com/ns/1.0"><channel><title>Shop</title>
+            <item><g:id>007</g:id><title>Caf&#233; table</title><g:price>1234.50 USD</g:price>
+              <stock>1200</stock><created>2026-01-31T09:30:00Z</created><g:brand/></item>
+            <item><g:id>a2</g:id><title><![CDATA[Mug, "large"]]></title><g:price>9.99 USD</g:price>
+              <created>2026-02-01T00:00:00Z</created></item>
+            </channel></rss>
+            """),
         new Saved("lines.json", CLEAN_JSON),
         new Saved("array.json", "\uFEFF[\n" + CLEAN_JSON.replace("}\n{", "},\n{") + "]"));
   }
@@ -99,9 +100,9 @@ class ImporterTest {
   @MethodSource("savedFiles")
   void aFileAsPeopleSaveItGivesTheCleanResult(Saved file) throws IOException {
     run(file);
-    assertThat(listings.stream().map(listing -> listing + "\n").collect(joining()))
+    assertThat(run.listings().stream().map(listing -> listing + "\n").collect(joining()))
         .isEqualTo(CLEAN_JSON);
-    assertThat(ledger.rejected()).isZero();
+    assertThat(run.ledger.rejected()).isZero();
   }
 
   @ParameterizedTest
@@ -118,7 +119,28 @@ class ImporterTest {
           price   | 1,5              | --decimal=point   | does not fit the rest of the file
           price   | 1.2.3            |                   | is not a number
           price   | 12 kg            |                   | is not a number
-          price   | #N/A             |                   | is not a number
+          price   | #N/A             |                   | is a spreadsheet's error
+          price   | 19,-             |                   | "price":19.00}
+          price   | 0.30000000000000004 |                | "price":0.3}
+          price   | 0.30000000001    |                   | more than 2 decimal places
+          price   | NULL             |                   | {"id":"a"}
+          price   | N/A              |                   | {"id":"a"}
+          price   | '12.50           |                   | "price":12.50}
+          brand   | \\N              |                   | {"id":"a"}
+          brand   | NULL             |                   | read as no value
+          brand   | NULL             | --null=           | "brand":"NULL"}
+          brand   | "NULL"           |                   | may stand for no value
+          brand   | #WERT!           |                   | is a spreadsheet's error
+          brand   | None             |                   | may stand for no value
+          brand   | None             | --null=None       | {"id":"a"}
+          brand   | '47              |                   | "brand":"'47"}
+          brand   | '007             |                   | --apostrophes strip or keep
+          brand   | '007             | --apostrophes=keep | "brand":"'007"}
+          tags    | a, b             |                   | give --split 'tags=,'
+          tags    | a, b,            | --split=Tags=,    | "tags":["a","b"]}
+          tags    | {a,b}            | --split=tags=,    | "tags":["a","b"]}
+          tags    | ['a', "b's"]     |                   | "tags":["a","b's"]}
+          tags    | [3, 4]           |                   | "tags":["3","4"]}
           price   | 0.999            |                   | more than 2 decimal places
           price   | 5 gbp            | --currency=$      | is in a currency
           stock   | 1.5              |                   | must be an integer
@@ -133,7 +155,7 @@ class ImporterTest {
           created | 46023            |                   | is not a date
           created | 1767225600       | --dates=seconds   | "2026-01-01T00:00:00Z"
           tags    | ["a", "b"]       |                   | "tags":["a","b"]}
-          title   | '=1+1            |                   | "title":"=1+1"}
+          title   | '=1+1            | --apostrophes=strip | "title":"=1+1"}
           title   | '80s hits        |                   | "title":"'80s hits"}
           Maker   | Acme             | --map=maker=Brand | "brand":"Acme"}
           Maker   | Acme             | --map=maker=      | {"id":"a"}
@@ -143,8 +165,8 @@ class ImporterTest {
       throws IOException {
     String table = "id;" + column + "\na;" + cell + "\n";
     run(new Saved("a.csv", table), Stream.ofNullable(option).toArray(String[]::new));
-    assertThat(listings + said.toString()).contains(outcome);
-    assertThat(ledger.imported() + ledger.rejected()).isEqualTo(1);
+    assertThat(run.listings() + run.said()).contains(outcome);
+    assertThat(run.ledger.imported() + run.ledger.rejected()).isEqualTo(1);
   }
 
   @Test
@@ -164,10 +186,10 @@ class ImporterTest {
         Total,,74.71
         """;
     run(new Saved("a.csv", table.getBytes(ISO_8859_1)));
-    assertThat(listings)
+    assertThat(run.listings())
         .extracting(row -> row.get("title").asString())
         .containsExactly("two\nlines", "again");
-    assertThat(said.toString())
+    assertThat(run.said())
         .containsSubsequence(
             "line 4: field \"price\": \"69.71 gbp\" is in a currency",
             "line 5: \"1.23457E+12\" looks like an id that was reformatted",
@@ -182,8 +204,10 @@ class ImporterTest {
   @Test
   void aBrokenLineOfJsonSpoilsOnlyItself() throws IOException {
     run(new Saved("a.ndjson", "{\"id\":1,\"x\":[1e3]}\n{\"id\":\n{\"id\":1.5e12}\n[]\n{\"id\":2}"));
-    assertThat(listings).extracting(row -> row.get("id").asString()).containsExactly("1", "2");
-    assertThat(said.toString())
+    assertThat(run.listings())
+        .extracting(row -> row.get("id").asString())
+        .containsExactly("1", "2");
+    assertThat(run.said())
         .containsSubsequence("line 2: not valid JSON", "line 3: field \"id\"", "line 4: is not a");
   }
 
@@ -195,12 +219,22 @@ class ImporterTest {
         new Unreadable(new Saved("a.csv", "\n"), "the file is empty"),
         new Unreadable(new Saved("a.csv", "sku,title\n1,a"), "--map COLUMN=id"),
         new Unreadable(new Saved("a.csv", "id,price,Price\n"), "both for the field price"),
-        new Unreadable(new Saved("a.csv", "id,title\na,\"open\nb,c\n"), "Unclosed quote"),
+        new Unreadable(
+            new Saved("a.csv", "id,title\na,\"open\nb,c\n"), "row on line 2 opens a cell"),
         new Unreadable(
             new Saved("a.csv", "id,price\n" + "a,x\n".repeat(2000)), "none of the first"),
         new Unreadable(new Saved("a.json", "[{\"id\":1},\n{\"id\":2}"), "line 2 is not valid JSON"),
         new Unreadable(new Saved("a.ndjson", "x".repeat(5 << 20)), "over 4 MiB"),
-        new Unreadable(new Saved("a.csv.gz", Arrays.copyOf(packed, 90_000)), "ends early"));
+        new Unreadable(new Saved("a.csv.gz", Arrays.copyOf(packed, 90_000)), "ends early"),
+        new Unreadable(
+            new Saved("a.csv.gz", damagedBetween(packed, gzip("x\n"))), "after a valid .gz stream"),
+        new Unreadable(
+            new Saved("a.xml", "<a>\n<item><id>1</item></a>"), "line 2 is not valid XML"),
+        new Unreadable(
+            new Saved("a.csv", "id,title\na,\"open\n" + "b,c\n".repeat(2 << 20)), "row on line 2"),
+        new Unreadable(
+            new Saved("a.json", "{\"data\":{\"all\":[" + "{\"id\":[1]},".repeat(1 << 19)),
+            "--unwrap data.all"));
   }
 
   @ParameterizedTest
@@ -209,25 +243,29 @@ class ImporterTest {
     assertThatThrownBy(() -> run(example.file))
         .isInstanceOf(IOException.class)
         .hasStackTraceContaining(example.message);
+    assertThat(run.operations).isEmpty();
   }
 
   @Test
   void theLineToResumeFromIsTheFirstThatWasNotWritten() throws IOException {
-    writer =
-        put -> put.id().equals("4000") ? failedFuture(new IOException()) : completedFuture(put);
+    run.writer =
+        put ->
+            put.id().equals("4000")
+                ? failedFuture(new IOException())
+                : completedFuture(ImportRun.APPLIED);
     run(new Saved("a.csv", numbered(20_000)));
-    assertThat(ledger.resumeLine()).isEqualTo(4002);
-    assertThat(ledger.imported()).isEqualTo(19_999);
+    assertThat(run.ledger.resumeLine()).isEqualTo(4002);
+    assertThat(run.ledger.imported()).isEqualTo(19_999);
   }
 
   private void run(Saved saved, String... options) throws IOException {
-    Path file = Files.write(directory.resolve(saved.name), saved.bytes);
-    var dialect = new Dialect();
-    new CommandLine(dialect).setCaseInsensitiveEnumValuesAllowed(true).parseArgs(options);
-    Format format = Format.of(file).orElseThrow();
-    try (var importer = new Importer(file, format, dialect, Schema.listings(), progress)) {
-      importer.run(1, writer, ledger);
-    }
+    run.of(saved.name, saved.bytes, options);
+  }
+
+  private static byte[] damagedBetween(byte[] first, byte[] second) {
+    byte[] joined = Arrays.copyOf(first, first.length + second.length);
+    System.arraycopy(second, 1, joined, first.length + 1, second.length - 1);
+    return joined;
   }
 
   private static String numbered(int rows) {

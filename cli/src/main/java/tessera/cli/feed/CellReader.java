@@ -1,0 +1,101 @@
+package tessera.cli.feed;
+
+import java.util.List;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import tessera.cli.feed.Dialect.Apostrophes;
+import tessera.index.Json;
+import tessera.index.schema.Field;
+import tessera.index.schema.Schema;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.json.JsonReadFeature;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.ObjectReader;
+import tools.jackson.databind.node.ObjectNode;
+import tools.jackson.databind.node.StringNode;
+
+/** What a table's cells mean: text, a list, or no value. Any thread may use it. */
+final class CellReader {
+  /** The elided century of {@code '47} or {@code '65-70}. */
+  private static final Pattern YEAR = Pattern.compile("'\\d\\d([-/]'?\\d\\d)?");
+
+  private static final ObjectReader LISTS =
+      Json.MAPPER.reader().with(JsonReadFeature.ALLOW_SINGLE_QUOTES);
+
+  private final Schema schema;
+  private final boolean isExport;
+  private final boolean mayBeResavedExport;
+  private final @Nullable Apostrophes apostrophes;
+  private final @Nullable List<String> nulls;
+
+  CellReader(Header header, boolean isExport, Dialect dialect, Schema schema) {
+    this.schema = schema;
+    this.isExport = isExport;
+    this.mayBeResavedExport = header.hasColumnsOf(schema);
+    this.apostrophes =
+        dialect.apostrophes == null && header.savedLikeExport()
+            ? Apostrophes.STRIP
+            : dialect.apostrophes;
+    this.nulls = dialect.nulls == null && isExport ? List.of() : dialect.nulls;
+  }
+
+  /** Sets the field to what a cell that is not blank holds, or throws {@link BadRow}. */
+  void read(String cell, boolean quoted, String name, ObjectNode members) {
+    Field field = schema.field(name).orElse(null);
+    boolean isNumeric = field != null && field.type().isNumeric();
+    String text = cell.strip();
+    // A database puts the text NULL in quotes, but so does a program that quotes every cell.
+    boolean isMarker = Cells.NULLS.contains(text);
+    if (text.startsWith("'") && isGuard(cell, name, isNumeric)) {
+      members.put(name, cell.substring(cell.indexOf('\'') + 1));
+    } else if (nulls == null ? isMarker && (!quoted || isNumeric) : nulls.contains(text)) {
+      members.putNull(name);
+    } else if (nulls == null && field != null && Cells.isError(text)) {
+      throw BadRow.value(
+          name,
+          text,
+          "is a spreadsheet's error: mend it, or to read no value, give --null '" + text + "'");
+    } else if (nulls == null
+        && field != null
+        && (isMarker || Cells.DOUBTFUL_NULLS.contains(text))) {
+      if (!isNumeric) {
+        throw BadRow.value(
+            name,
+            text,
+            "may stand for no value: if so give --null '" + text + "', or else --null ''");
+      }
+    } else {
+      members.set(name, field == null || isExport ? Cells.read(text) : listOrText(text));
+    }
+  }
+
+  /** Whether the apostrophe in front is only there to keep a spreadsheet from converting it. */
+  private boolean isGuard(String cell, String name, boolean isNumeric) {
+    if (isNumeric || apostrophes == Apostrophes.STRIP) {
+      return Cells.isGuarded(cell.stripLeading());
+    }
+    String text = cell.strip();
+    if (apostrophes == Apostrophes.KEEP || !Cells.isGuarded(text)) {
+      return false;
+    }
+    if (YEAR.matcher(text).matches() && !mayBeResavedExport && !name.equals(Names.ID)) {
+      return false;
+    }
+    throw BadRow.value(
+        name,
+        text,
+        "starts with an apostrophe that may only be there for a spreadsheet: give --apostrophes strip or keep");
+  }
+
+  /** A field of the schema may also have a list as Python prints it, or one of numbers. */
+  private static JsonNode listOrText(String text) {
+    if (Cells.looksLikeList(text)) {
+      try {
+        return LISTS.readTree(text);
+      } catch (JacksonException prose) {
+        return StringNode.valueOf(text);
+      }
+    }
+    return StringNode.valueOf(text);
+  }
+}

@@ -1,0 +1,60 @@
+package tessera.cli.feed;
+
+import tessera.index.Json;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
+import tools.jackson.core.ObjectReadContext;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.JsonNodeFactory;
+import tools.jackson.databind.node.ObjectNode;
+import tools.jackson.databind.node.POJONode;
+import tools.jackson.databind.util.RawValue;
+
+/** JSON trees whose numbers are raw values, which keep their digits. */
+final class JsonValues {
+  private static final JsonNodeFactory NODES = JsonNodeFactory.instance;
+
+  private JsonValues() {}
+
+  static JsonParser parser(String json) {
+    return Json.FACTORY.createParser(ObjectReadContext.empty(), json);
+  }
+
+  /** Reads the value that starts at the parser's token. */
+  static JsonNode read(JsonParser parser) {
+    return switch (parser.currentToken()) {
+      case START_OBJECT -> {
+        ObjectNode object = NODES.objectNode();
+        for (String name = parser.nextName(); name != null; name = parser.nextName()) {
+          parser.nextToken();
+          object.set(name, read(parser));
+        }
+        yield object;
+      }
+      case START_ARRAY -> {
+        ArrayNode array = NODES.arrayNode();
+        while (parser.nextToken() != JsonToken.END_ARRAY) {
+          array.add(read(parser));
+        }
+        yield array;
+      }
+      case VALUE_STRING -> NODES.stringNode(parser.getString());
+      case VALUE_NUMBER_INT, VALUE_NUMBER_FLOAT -> number(parser.getString());
+      case VALUE_TRUE, VALUE_FALSE -> NODES.booleanNode(parser.getBooleanValue());
+      case null, default -> NODES.nullNode();
+    };
+  }
+
+  static JsonNode number(String literal) {
+    return NODES.rawValueNode(new RawValue(literal));
+  }
+
+  /** A string's characters, or any other value's JSON. */
+  static String text(JsonNode value) {
+    if (value instanceof POJONode number && number.getPojo() instanceof RawValue raw) {
+      return raw.rawValue().toString();
+    }
+    return value.isString() ? value.asString() : value.toString();
+  }
+}

@@ -1,0 +1,166 @@
+package tessera.cli.feed;
+
+import static java.util.stream.Collectors.joining;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import tessera.index.Json;
+import tessera.index.schema.Field;
+import tessera.index.schema.FieldType;
+import tessera.index.schema.Schema;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * What the first reading of a file finds, before anything is written. Each chunk of rows has its
+ * own, on one thread, and they are added up in the file's order.
+ */
+final class Survey {
+  private static final String LIST_SEPARATORS = "|;,\n";
+
+  private final Schema schema;
+  private final Dialect dialect;
+  private final Mode mode;
+  private final Names names;
+  private final Map<Field, Evidence> evidence = new LinkedHashMap<>();
+  private final Wrappers wrappers;
+  private final Losses losses;
+  private final Set<String> members = new LinkedHashSet<>();
+
+  /** For each keyword field, a note of the first value that may be a list. */
+  private final Map<String, String> listNotes = new LinkedHashMap<>();
+
+  private long rows;
+  private long firstLineWithNull;
+
+  Survey(Schema schema, Dialect dialect, Mode mode, Names names) {
+    this.schema = schema;
+    this.dialect = dialect;
+    this.mode = mode;
+    this.names = names;
+    this.wrappers = new Wrappers(schema, names);
+    this.losses = new Losses(schema);
+    schema.fields().stream()
+        .filter(field -> field.type().isNumeric())
+        .forEach(field -> evidence.put(field, new Evidence()));
+  }
+
+  /** The survey of one chunk. Any thread may ask. */
+  Survey of(List<Row> chunk, Catalogue catalogue, long fromLine) {
+    var part = new Survey(schema, dialect, mode, names);
+    part.rows = chunk.size();
+    boolean compares = mode.isGuarded() && !catalogue.equals(Catalogue.EMPTY);
+    for (Row row : chunk) {
+      try {
+        ObjectNode values = row.members().get();
+        part.see(row.line(), values);
+        if (compares) {
+          part.losses.see(
+              row.line(), values.removeNulls(), /* isWritten= */ row.line() >= fromLine);
+        }
+      } catch (BadRow reportedLater) {
+        // The second reading lists it, in its place among the others.
+      }
+    }
+    part.losses.check(catalogue, !mode.noVersions);
+    return part;
+  }
+
+  void add(Survey later) {
+    rows += later.rows;
+    later.evidence.forEach(
+        (field, found) -> Objects.requireNonNull(evidence.get(field)).add(found));
+    wrappers.add(later.wrappers);
+    losses.add(later.losses);
+    if (members.size() < Schema.MAX_FIELDS) {
+      members.addAll(later.members);
+    }
+    later.listNotes.forEach(listNotes::putIfAbsent);
+    firstLineWithNull = firstLineWithNull > 0 ? firstLineWithNull : later.firstLineWithNull;
+  }
+
+  long rows() {
+    return rows;
+  }
+
+  /** Throws if the file as a whole would store something other than its owner means. */
+  void requireSound() throws IOException {
+    if (dialect.wrapper == null) {
+      wrappers.requireNone(mode.patch);
+    }
+    losses.requireNone();
+  }
+
+  /** For each numeric field. */
+  Map<String, Conventions> conventions(Conventions.Form form) {
+    Map<String, Conventions> byField = new LinkedHashMap<>();
+    evidence.forEach(
+        (field, own) ->
+            byField.put(
+                field.name(), Conventions.of(field, own, evidence.values(), dialect, form)));
+    return byField;
+  }
+
+  /** What the user may not expect of the way the file is read. */
+  List<String> notes(boolean isTable, boolean isExport) {
+    List<String> notes = new ArrayList<>();
+    if (rows == 0) {
+      notes.add("the file has no rows");
+    }
+    String unindexed =
+        members.stream()
+            .filter(name -> !names.isIndexed(name) && !Carried.COLUMNS.contains(name))
+            .limit(Schema.MAX_FIELDS)
+            .collect(joining(", "));
+    if (!unindexed.isEmpty()) {
+      notes.add("not in the schema, so stored and not indexed (see --map): " + unindexed);
+    }
+    if (isTable && firstLineWithNull > 0 && dialect.nulls == null) {
+      notes.add(
+          "NULL and \\N, as on line %d, are read as no value (see --null)"
+              .formatted(firstLineWithNull));
+    }
+    if (!isExport) {
+      notes.addAll(listNotes.values());
+    }
+    names.unmet().forEach(name -> notes.add("no row has " + name + ", which --map names"));
+    names.separators().keySet().stream()
+        .filter(name -> !members.contains(name))
+        .forEach(name -> notes.add("no row has " + name + ", which --split names"));
+    return notes;
+  }
+
+  private void see(long line, ObjectNode row) {
+    members.addAll(row.propertyNames());
+    evidence.forEach((field, found) -> found.see(field, row.path(field.name())));
+    wrappers.see(line, row);
+    for (Field field : schema.fields()) {
+      if (field.type() == FieldType.KEYWORD && row.path(field.name()).isString()) {
+        noteList(line, field.name(), row.path(field.name()).asString());
+      }
+    }
+    for (JsonNode value : row) {
+      firstLineWithNull = firstLineWithNull == 0 && value.isNull() ? line : firstLineWithNull;
+    }
+  }
+
+  private void noteList(long line, String field, String value) {
+    for (int i = 0; i < LIST_SEPARATORS.length(); i++) {
+      char separator = LIST_SEPARATORS.charAt(i);
+      if (value.indexOf(separator) >= 0 && !names.separators().containsKey(field)) {
+        listNotes.computeIfAbsent(
+            field,
+            _ ->
+                "%s on line %d is taken as one value: if it is a list, give --split '%s=%s'"
+                    .formatted(
+                        Json.excerpt(value), line, field, separator == '\n' ? "\\n" : separator));
+      }
+    }
+  }
+}

@@ -1,0 +1,81 @@
+package tessera.cli.feed;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import picocli.CommandLine;
+import tessera.client.Operation;
+import tessera.client.Written;
+import tessera.index.Json;
+import tessera.index.schema.Schema;
+import tools.jackson.databind.JsonNode;
+
+/** One import with no cluster, and what came of it. */
+final class ImportRun {
+  static final Written APPLIED = new Written(1, "", List.of(), List.of());
+
+  private final Path directory;
+  private final StringWriter said = new StringWriter();
+  private final Progress progress = new Progress(new PrintWriter(said));
+  final Ledger ledger = new Ledger(progress, 1);
+  final List<Operation> operations = new ArrayList<>();
+
+  /** The JSON of the listings that exist, by id. */
+  final Map<String, String> existing = new HashMap<>();
+
+  long fromLine = 1;
+  Function<Operation, CompletableFuture<Written>> writer =
+      operation -> {
+        operations.add(operation);
+        return completedFuture(APPLIED);
+      };
+
+  ImportRun(Path directory) {
+    this.directory = directory;
+  }
+
+  void of(String name, String text, String... options) throws IOException {
+    of(name, text.getBytes(UTF_8), options);
+  }
+
+  void of(String name, byte[] bytes, String... options) throws IOException {
+    Path file = Files.write(directory.resolve(name), bytes);
+    var dialect = new Dialect();
+    var mode = new Mode();
+    new CommandLine(dialect)
+        .addMixin("mode", mode)
+        .setCaseInsensitiveEnumValuesAllowed(true)
+        .parseArgs(options);
+    Format format = Format.of(file).orElseThrow();
+    Catalogue catalogue =
+        (ids, withVersions, found) ->
+            ids.stream()
+                .filter(existing::containsKey)
+                .map(existing::get)
+                .map(line -> withVersions ? line : line.replaceFirst(",\"tessera:versions.*", "}"))
+                .forEach(found);
+    try (var importer = new Importer(file, format, dialect, mode, Schema.listings(), progress)) {
+      importer.run(fromLine, catalogue, writer, ledger);
+    }
+  }
+
+  /** What was put. */
+  List<JsonNode> listings() {
+    return operations.stream().map(put -> Json.MAPPER.readTree(put.toString()).get("put")).toList();
+  }
+
+  String said() {
+    return said.toString();
+  }
+}
