@@ -12,7 +12,7 @@ mkdir -p "$out"
 
 # measure CORES NAME COMMAND OPTION...
 measure() {
-  taskset -c "$1" "$bin/tessera-bench" "${@:3}" --java-options="$heap" --runs 1 --out "$out/$2" \
+  taskset -c "$1" "$bin/tessera-bench" "${@:3}" --java-options="$heap" --workload reference --runs 1 --out "$out/$2" \
     "${common[@]}" >>"$out/$2.log" 2>&1 || echo "$2 failed: see $out/$2.log"
 }
 

@@ -6,8 +6,9 @@ import static org.junit.jupiter.api.io.CleanupMode.ON_SUCCESS;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.regex.Pattern;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import tessera.bench.cluster.LocalCluster;
 import tessera.bench.engine.TesseraEngine;
 import tessera.bench.http.Http;
@@ -18,14 +19,16 @@ import tessera.bench.measure.Result;
 import tessera.bench.measure.Run;
 
 class BenchmarkIT {
-  @Test
-  void measuresARunningClusterAndChecksItsAnswers(@TempDir(cleanup = ON_SUCCESS) Path directory)
+  @ParameterizedTest
+  @CsvSource({"FLASH, 1, browse/s", "MARKET, 0, paged/s"})
+  void measuresARunningClusterAndChecksItsAnswers(
+      Mix mix, int batchSize, String classRate, @TempDir(cleanup = ON_SUCCESS) Path directory)
       throws Exception {
     var load =
         new Load(
-            new Catalogue(Mix.FLASH, 5_000),
+            new Catalogue(mix, 5_000),
             100,
-            1,
+            batchSize,
             0,
             50,
             "",
@@ -45,7 +48,7 @@ class BenchmarkIT {
 
     assertThat(result.faults()).isEmpty();
     assertThat(result.checked()).isGreaterThan(750);
-    assertThat(result.figures()).containsKeys("browse/s", "50-pages/s", "export/s");
+    assertThat(result.figures()).containsKeys(classRate, "50-pages/s", "export/s");
     for (String name :
         new String[] {
           "updates/CPU-s",

@@ -6,6 +6,7 @@ import java.util.Optional;
 import org.apache.lucene.util.BytesRefBuilder;
 import org.jspecify.annotations.Nullable;
 import tessera.bench.engine.Query;
+import tessera.bench.load.Breakdown;
 import tessera.bench.workload.Market;
 import tessera.index.Json;
 import tessera.index.listing.Projection;
@@ -26,11 +27,11 @@ final class EngineSearch {
   }
 
   /**
-   * Returns the nanoseconds that the read took.
+   * Returns the nanoseconds that the read took, and records them by its class.
    *
    * @param turnPage whether a search that shoppers follow further is timed on its second page
    */
-  long time(Snapshot snapshot, Query query, boolean turnPage) {
+  long time(Snapshot snapshot, Query query, boolean turnPage, Breakdown timings) {
     byte[] request = query.argument().getBytes(UTF_8);
     SearchAfter after =
         turnPage && query.kind().equals(Market.PAGED)
@@ -43,7 +44,9 @@ final class EngineSearch {
     } else {
       search(snapshot, request, after);
     }
-    return System.nanoTime() - startNanos;
+    long nanos = System.nanoTime() - startNanos;
+    timings.record(query.kind(), startNanos, true);
+    return nanos;
   }
 
   private Optional<SearchAfter> search(

@@ -3,23 +3,19 @@ package tessera.bench.aged;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongFunction;
 import java.util.stream.IntStream;
-import org.HdrHistogram.ConcurrentHistogram;
-import org.HdrHistogram.Histogram;
 import tessera.bench.engine.Query;
+import tessera.bench.load.Breakdown;
+import tessera.bench.load.Timings;
 import tessera.index.schema.Schema;
 import tessera.store.read.Snapshot;
 
 /** Searches a store flat out, and times each search by its class. No search is sent twice. */
 final class Shoppers {
   private static final String MIX = "mix";
-  private static final int SIGNIFICANT_DIGITS = 2;
 
   private record Slowest(long nanos, Query query) {}
 
@@ -36,59 +32,55 @@ final class Shoppers {
 
   /** Returns a table, with a row for each class and one for them all. */
   String time(int threads, Duration time) {
-    Map<String, Histogram> nanos = new ConcurrentHashMap<>();
+    var timings = new Breakdown(Timings.Window.fromNow());
     long endNanos = System.nanoTime() + time.toNanos();
     List<CompletableFuture<Slowest>> running =
         IntStream.range(0, threads)
             .mapToObj(
                 _ ->
                     CompletableFuture.supplyAsync(
-                        () -> searchUntil(endNanos, nanos), Thread.ofPlatform().daemon()::start))
+                        () -> searchUntil(endNanos, timings), Thread.ofPlatform().daemon()::start))
             .toList();
     Slowest slowest =
         running.stream()
             .map(CompletableFuture::join)
             .max(Comparator.comparingLong(Slowest::nanos))
             .orElseThrow();
-    var all = new Histogram(SIGNIFICANT_DIGITS);
-    nanos.values().forEach(all::add);
+    Timings all = timings.all();
     var table =
         new StringBuilder(
             "slowest, at %,d us: %s%n".formatted(slowest.nanos / 1_000, slowest.query.argument()));
     table.append(
         "%-9s %7s %7s %8s %8s %8s %9s%n"
             .formatted("class", "count %", "time %", "mean us", "p50 us", "p99 us", "p99.9 us"));
-    new TreeMap<>(nanos).forEach((kind, ofClass) -> table.append(row(kind, ofClass, all)));
+    timings.parts().forEach((kind, ofClass) -> table.append(row(kind, ofClass, all)));
     return table.append(row(MIX, all, all)).toString();
   }
 
-  private Slowest searchUntil(long endNanos, Map<String, Histogram> byClass) {
+  private Slowest searchUntil(long endNanos, Breakdown timings) {
     var search = new EngineSearch(schema);
     var slowest = new Slowest(0, Query.get(""));
     while (System.nanoTime() - endNanos < 0) {
       long n = next.getAndIncrement();
       Query query = queries.apply(n);
       try (Snapshot snapshot = store.newest()) {
-        long nanos = search.time(snapshot, query, n % 2 == 0);
-        byClass
-            .computeIfAbsent(query.kind(), _ -> new ConcurrentHistogram(SIGNIFICANT_DIGITS))
-            .recordValue(nanos);
+        long nanos = search.time(snapshot, query, n % 2 == 0, timings);
         slowest = nanos > slowest.nanos ? new Slowest(nanos, query) : slowest;
       }
     }
     return slowest;
   }
 
-  private static String row(String name, Histogram nanos, Histogram all) {
-    double share = (double) nanos.getTotalCount() / (double) all.getTotalCount();
+  private static String row(String name, Timings timings, Timings all) {
+    double share = (double) timings.served() / (double) all.served();
     return "%-9s %7.1f %7.1f %8.1f %8.1f %8.0f %9.0f%n"
         .formatted(
             name,
             100 * share,
-            100 * share * nanos.getMean() / all.getMean(),
-            nanos.getMean() / 1e3,
-            (double) nanos.getValueAtPercentile(50) / 1e3,
-            (double) nanos.getValueAtPercentile(99) / 1e3,
-            (double) nanos.getValueAtPercentile(99.9) / 1e3);
+            100 * share * timings.meanMicros() / all.meanMicros(),
+            timings.meanMicros(),
+            timings.microsAt(50),
+            timings.microsAt(99),
+            timings.microsAt(99.9));
   }
 }

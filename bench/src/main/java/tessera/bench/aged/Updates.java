@@ -9,8 +9,8 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 import tessera.bench.engine.Update;
-import tessera.bench.measure.Arrivals;
-import tessera.bench.measure.Flow;
+import tessera.bench.load.Arrivals;
+import tessera.bench.load.Flow;
 
 /** Writes numbered updates to a store at a steady rate, from the moment that it is made. */
 final class Updates implements AutoCloseable {

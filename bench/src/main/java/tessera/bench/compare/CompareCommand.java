@@ -16,6 +16,7 @@ import tessera.bench.engine.LuceneEngine;
 import tessera.bench.engine.OpenSearchEngine;
 import tessera.bench.measure.Catalogue;
 import tessera.bench.measure.Load;
+import tessera.bench.measure.Mix;
 
 /** {@code tessera-bench compare}. */
 @Command(
@@ -62,6 +63,9 @@ public final class CompareCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     Load load = traffic.load(0, 1);
     Catalogue catalogue = load.catalogue();
+    if (peers.contains(Peer.LUCENE) && catalogue.mix() == Mix.MARKET) {
+      throw new ParameterException(rig.spec.commandLine(), "Lucene needs --workload reference");
+    }
     List<Contender> contenders = new ArrayList<>();
     contenders.add(rig.tessera("tessera", Rig.HOME, rig.javaOptions, catalogue));
     peers.forEach(

@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -150,8 +151,13 @@ final class Rig {
     result.faults().stream()
         .limit(FAULTS_SHOWN)
         .forEach(fault -> System.err.println("WRONG: " + fault));
-    Path seconds = out.resolve(name + "-" + runs.of(name).size() + ".csv");
-    Files.writeString(seconds, Seconds.csv(result.timeline()));
+    String run = name + "-" + runs.of(name).size();
+    List<String> nodes =
+        Stream.concat(Stream.of(engine.primary()), engine.replicas().stream())
+            .map(Engine.Server::http)
+            .toList();
+    Files.writeString(out.resolve(run + ".csv"), Seconds.csv(result.timeline()));
+    Files.writeString(out.resolve(run + "-nodes.csv"), Seconds.csvByNode(result.timeline(), nodes));
     runs.add(name, result);
     Files.writeString(out.resolve("table.txt"), Table.full(runs));
     Files.writeString(out.resolve("plot.svg"), Plot.svg(runs));

@@ -51,9 +51,10 @@ record OpenSearchQuery(JsonNode search) {
   }
 
   ObjectNode words(String field) {
+    boolean unfinished = search.has("prefix") && !search.path("q").asString().endsWith(" ");
     ObjectNode clause = Json.object();
     ObjectNode match =
-        clause.putObject(search.has("prefix") ? "match_bool_prefix" : "match").putObject(field);
+        clause.putObject(unfinished ? "match_bool_prefix" : "match").putObject(field);
     match.put("operator", isScored() ? "or" : "and").set("query", search.get("q"));
     if (search.has("synonyms")) {
       match.put("analyzer", "synonyms");

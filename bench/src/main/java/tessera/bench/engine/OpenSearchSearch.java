@@ -19,15 +19,21 @@ import tools.jackson.databind.node.ObjectNode;
 
 /**
  * One search, as the cheapest requests to OpenSearch that give its answer. Its {@code fields} must
- * be absent or have doc values. A cursor is a hit's sort values, and so needs a single order: a
- * {@code sort}, or no {@code q}.
+ * be absent or have doc values. A cursor is a hit's sort values, with a mark if the hit is one of
+ * those that follow the matches in the headline.
  */
 record OpenSearchSearch(Http http, Server server, JsonNode search) {
   private static final String TARGET =
       OpenSearchEngine.INDEX + "/_search?preference=_only_local&request_cache=true";
 
-  /** What the requests so far have found. The total is over the bound if the matches are. */
-  private record Found(List<JsonNode> hits, long total, JsonNode aggregations) {
+  private static final String PAST_HEADLINE = "+";
+
+  /**
+   * What the requests so far have found. The total is over the bound if the matches are.
+   *
+   * @param mark what the cursor after the last hit starts with
+   */
+  private record Found(List<JsonNode> hits, long total, JsonNode aggregations, String mark) {
     static Found in(Reply reply) {
       JsonNode json = reply.isOk() ? reply.json() : Json.object();
       if (json.at("/_shards/successful").asInt(0) != 1) {
@@ -37,22 +43,27 @@ record OpenSearchSearch(Http http, Server server, JsonNode search) {
       return new Found(
           Json.values(json.at("/hits/hits")),
           json.at("/hits/total/value").asLong(0) + (more ? 1 : 0),
-          json.path("aggregations"));
+          json.path("aggregations"),
+          "");
     }
 
     Found followedBy(Found rest) {
       List<JsonNode> both = Stream.concat(hits.stream(), rest.hits.stream()).toList();
-      return new Found(both, total + rest.total, aggregations);
+      return new Found(both, total + rest.total, aggregations, PAST_HEADLINE);
+    }
+
+    Found pastHeadline() {
+      return new Found(hits, total, aggregations, PAST_HEADLINE);
     }
 
     Found countedBy(Found count) {
-      return new Found(hits, count.total, count.aggregations);
+      return new Found(hits, count.total, count.aggregations, mark);
     }
 
     Found withFacetsOf(Found other) {
       ObjectNode all = Json.object();
       List.of(aggregations, other.aggregations).forEach(some -> some.forEachEntry(all::set));
-      return new Found(hits, total, all);
+      return new Found(hits, total, all, mark);
     }
   }
 
@@ -95,21 +106,42 @@ record OpenSearchSearch(Http http, Server server, JsonNode search) {
    */
   private CompletableFuture<Found> page(boolean counted) {
     if (search.has("sort") || !search.has("q") || search.has("typos") || query().isScored()) {
-      return ask(hits("all", limit(), counted));
+      return ask(resumed(hits("all", limit(), counted)));
     }
-    return ask(hits("head", limit(), counted))
+    if (search.path("after").asString("").startsWith(PAST_HEADLINE)) {
+      CompletableFuture<Found> page =
+          ask(resumed(pastHeadline(limit(), false))).thenApply(Found::pastHeadline);
+      return counted ? page.thenCombine(count(), Found::countedBy) : page;
+    }
+    return ask(resumed(hits("head", limit(), counted)))
         .thenCompose(
             head -> {
               if (head.hits.size() < limit()) {
-                ObjectNode rest = hits("all", limit() - head.hits.size(), counted);
-                rest.withArray("/query/bool/must_not").add(query().words("head"));
-                return ask(rest).thenApply(head::followedBy);
+                return ask(pastHeadline(limit() - head.hits.size(), counted))
+                    .thenApply(head::followedBy);
               }
               return !counted || head.total > countUpTo()
                   ? completedFuture(head)
-                  : ask(query().matching("all", 0).put("track_total_hits", countUpTo()))
-                      .thenApply(head::countedBy);
+                  : count().thenApply(head::countedBy);
             });
+  }
+
+  private ObjectNode pastHeadline(int size, boolean counted) {
+    ObjectNode body = hits("all", size, counted);
+    body.withArray("/query/bool/must_not").add(query().words("head"));
+    return body;
+  }
+
+  private ObjectNode resumed(ObjectNode body) {
+    if (search.has("after")) {
+      String cursor = search.path("after").asString();
+      body.set("search_after", Json.parse(cursor.substring(cursor.indexOf('['))));
+    }
+    return body;
+  }
+
+  private CompletableFuture<Found> count() {
+    return ask(query().matching("all", 0).put("track_total_hits", countUpTo()));
   }
 
   private CompletableFuture<Found> ask(ObjectNode body) {
@@ -131,9 +163,7 @@ record OpenSearchSearch(Http http, Server server, JsonNode search) {
           .filter(name -> query().isScored() || !name.asString().equals("id"))
           .forEach(columns::add);
     }
-    if (search.has("after")) {
-      body.set("search_after", Json.parse(search.path("after").asString()));
-    }
+
     return body;
   }
 
@@ -192,7 +222,7 @@ record OpenSearchSearch(Http http, Server server, JsonNode search) {
       }
     }
     if (!hits.isEmpty() && hits.size() == limit()) {
-      answer.put("next", found.hits.getLast().path("sort").toString());
+      answer.put("next", found.mark + found.hits.getLast().path("sort"));
     }
     return answer;
   }

@@ -14,6 +14,7 @@ import java.util.stream.IntStream;
 import tessera.bench.engine.Engine;
 import tessera.bench.engine.Engine.Server;
 import tessera.bench.engine.Scan;
+import tessera.bench.load.Sender;
 
 /** Keeps some exports running. Each is read for 30 s, and then another starts. */
 final class Exporters implements Sender {

@@ -7,6 +7,7 @@ import java.util.function.ToDoubleFunction;
 import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 import tessera.bench.engine.Engine.Stats;
+import tessera.bench.load.Timings;
 
 /** Works out a run's figures from its timings and counters. What has no value is left out. */
 final class Figures {
@@ -53,8 +54,8 @@ final class Figures {
   void addSearches(Traffic traffic) {
     double searches = (double) (last.searches() - first.searches());
     put("searches/s", searches / seconds);
-    addTimings("search", traffic.searches);
-    traffic.searchesByClass.forEach(this::addTimings);
+    addTimings("search", traffic.searches.all());
+    traffic.searches.parts().forEach(this::addTimings);
     if (last.servers().size() > 1) {
       put("searches/CPU-s", searches / replicaGrowths(Stats::cpuSeconds).sum());
     }

@@ -2,9 +2,10 @@ package tessera.bench.measure;
 
 import java.util.List;
 import tessera.bench.engine.Engine.Stats;
+import tessera.bench.load.Timings.Recent;
 
 /**
- * A run's counters at one time.
+ * A run's counters at one time, and its times since the moment before.
  *
  * @param seconds since the end of the warm-up
  * @param worstSearchableMillis among the probes found since the moment before
@@ -15,14 +16,12 @@ public record Moment(
     long updates,
     long searches,
     long exported,
-    Times ackTimes,
-    Times searchTimes,
+    Recent ackTimes,
+    Recent searchTimes,
+    List<Recent> searchTimesByReplica,
     double worstSearchableMillis,
     double driverCpuSeconds,
     List<Stats> servers) {
-  /** Of the answers since the moment before. The times are of those served, or NaN if none was. */
-  public record Times(long refused, double p50Millis, double p99Millis, double maxMillis) {}
-
   public Stats primary() {
     return servers.getFirst();
   }

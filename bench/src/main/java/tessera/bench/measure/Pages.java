@@ -3,11 +3,11 @@ package tessera.bench.measure;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.ArrayDeque;
+import java.util.Optional;
 import java.util.Queue;
 import tessera.bench.engine.Engine.Answer;
 import tessera.bench.engine.Query;
 import tessera.bench.workload.Market;
-import tools.jackson.databind.JsonNode;
 
 /**
  * Shoppers who read a first page for a while and then ask for the second. A second page takes the
@@ -32,12 +32,17 @@ final class Pages {
   }
 
   void answered(Query query, Answer answer) {
-    if (answer.served() && query.kind().equals(Market.PAGED)) {
-      JsonNode cursor = answer.body().get().path("next");
-      if (cursor.isString()) {
-        add(new Query(SECOND_PAGE, Market.nextPage(query.argument(), cursor.toString())));
-      }
+    second(query, answer).ifPresent(this::add);
+  }
+
+  /** The page that follows, if shoppers go on from this search and its first page is full. */
+  static Optional<Query> second(Query first, Answer answer) {
+    if (!answer.served() || !first.kind().equals(Market.PAGED)) {
+      return Optional.empty();
     }
+    return Optional.ofNullable(answer.body().get().get("next"))
+        .map(
+            cursor -> new Query(SECOND_PAGE, Market.nextPage(first.argument(), cursor.toString())));
   }
 
   private synchronized void add(Query next) {

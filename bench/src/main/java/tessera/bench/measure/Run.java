@@ -19,11 +19,15 @@ import java.util.stream.Stream;
 import tessera.bench.cluster.Await;
 import tessera.bench.engine.Engine;
 import tessera.bench.engine.Engine.Ack;
+import tessera.bench.engine.Engine.Answer;
 import tessera.bench.engine.Engine.Server;
 import tessera.bench.engine.Engine.Stats;
 import tessera.bench.engine.Proc;
 import tessera.bench.engine.Query;
 import tessera.bench.engine.Update;
+import tessera.bench.load.Arrivals;
+import tessera.bench.load.Flow;
+import tessera.bench.load.Timings;
 
 /** Loads an empty engine, warms it, measures it under traffic, and checks its answers. */
 public final class Run {
@@ -235,10 +239,11 @@ public final class Run {
           new Moment(
               (double) (System.nanoTime() - startNanos) / 1e9,
               traffic.savedUpdates.sum(),
-              traffic.searches.everServed(),
+              traffic.searches.all().everServed(),
               traffic.exporters.listings(),
               traffic.acks.takeRecent(),
-              traffic.searches.takeRecent(),
+              traffic.searches.all().takeRecent(),
+              traffic.searchesByReplica.stream().map(Timings::takeRecent).toList(),
               traffic.freshness.worst(timings -> timings.takeRecent().maxMillis()),
               driverCpuSeconds(),
               Stream.concat(Stream.of(engine.primary()), engine.replicas().stream())
@@ -286,7 +291,11 @@ public final class Run {
     List<Optional<String>> checks = new ArrayList<>(sample.checkKeptReads());
     for (Query query : Stream.concat(searches, gets).toList()) {
       Server server = engine.readers().get(checks.size() % engine.readers().size());
-      checks.add(sample.fault(query, engine.read(server, query).orTimeout(1, MINUTES).join()));
+      Answer answer = engine.read(server, query).orTimeout(1, MINUTES).join();
+      checks.add(sample.fault(query, answer));
+      Pages.second(query, answer)
+          .map(next -> sample.fault(next, engine.read(server, next).orTimeout(1, MINUTES).join()))
+          .ifPresent(checks::add);
     }
     checks.addAll(tour.check());
     return checks;

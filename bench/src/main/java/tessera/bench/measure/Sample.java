@@ -97,7 +97,12 @@ final class Sample {
 
   /** Whether the oracle's few listings are all that the answer can depend on. */
   boolean covers(Query query) {
-    return query.isGet() ? watchedIds.contains(query.argument()) : watch.confines(query.argument());
+    if (query.isGet()) {
+      return watchedIds.contains(query.argument());
+    }
+    // The peers' nearest equivalent of typos matches other listings, in another order.
+    return watch.confines(query.argument())
+        && (engine.hasSnapshots() || !query.argument().contains("\"typos\""));
   }
 
   /** Offers the answer to a covered read, to be checked later. */
@@ -191,18 +196,10 @@ final class Sample {
     }
     // Past the bound on counting, the peers take their facets from other matches than Tessera does.
     boolean facetsAgreed = engine.hasSnapshots() || expected.at("/total/exact").asBoolean(true);
-    // Nor do they put exact matches before those with a typo.
-    boolean orderAgreed = engine.hasSnapshots() || !query.argument().contains("\"typos\"");
     for (String member : List.of("listing", "hits", "total", "facets")) {
       JsonNode should = emptyAsMissing(expected.path(member));
       JsonNode is = emptyAsMissing(actual.path(member));
-      boolean agreed =
-          switch (member) {
-            case "facets" -> facetsAgreed;
-            case "hits" -> orderAgreed;
-            default -> true;
-          };
-      if (agreed && !Json.same(should, is)) {
+      if (!Json.same(should, is) && (facetsAgreed || !member.equals("facets"))) {
         return Optional.of(
             "%s: %s should be %s but is %s".formatted(query.argument(), member, should, is));
       }

@@ -21,6 +21,11 @@ import tessera.bench.engine.Engine.Server;
 import tessera.bench.engine.Proc;
 import tessera.bench.engine.Query;
 import tessera.bench.engine.Scan;
+import tessera.bench.load.Arrivals;
+import tessera.bench.load.Circuit;
+import tessera.bench.load.Flow;
+import tessera.bench.load.Sender;
+import tessera.bench.load.Timings;
 import tessera.bench.workload.Workload;
 import tessera.verify.oracle.Json;
 import tools.jackson.databind.JsonNode;
@@ -177,8 +182,7 @@ final class Tour {
 
   /** In an open loop, from each search's due time. */
   private double p99Millis(Feature.Search search, double perSecond) throws InterruptedException {
-    long startNanos = System.nanoTime();
-    var timings = new Timings(new Timings.Window(startNanos, Long.MAX_VALUE + startNanos));
+    var timings = new Timings(Timings.Window.fromNow());
     long count = (long) Math.ceil(perSecond * (double) each.toNanos() / 1e9);
     LongFunction<Flow.Ready> maker =
         n -> {

@@ -3,9 +3,7 @@ package tessera.bench.measure;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.DoubleUnaryOperator;
 import java.util.stream.IntStream;
@@ -13,6 +11,13 @@ import tessera.bench.engine.Engine;
 import tessera.bench.engine.Engine.Ack;
 import tessera.bench.engine.Engine.Server;
 import tessera.bench.engine.Query;
+import tessera.bench.load.Arrivals;
+import tessera.bench.load.Breakdown;
+import tessera.bench.load.Circuit;
+import tessera.bench.load.Flow;
+import tessera.bench.load.Freshness;
+import tessera.bench.load.Sender;
+import tessera.bench.load.Timings;
 
 /** One driver's updates, searches and probes, with their timings. */
 final class Traffic implements AutoCloseable {
@@ -24,13 +29,24 @@ final class Traffic implements AutoCloseable {
 
   private static final int BACK_OFF_MILLIS = 250;
 
+  /** Prime, so that probes fall evenly over the cycle of any flush or refresh. */
+  private static final int PROBES_PER_SECOND = 23;
+
+  /** Each probe is a search on every replica, so a large cluster gets fewer. */
+  private static final double MOST_PROBE_SEARCHES_PER_SECOND = 3_100;
+
   private static final int READS_PER_THREAD_SECOND = 25_000;
   private static final int BATCHES_FOR_A_MEAN = 100_000;
 
   final LongAdder savedUpdates = new LongAdder();
   final Timings acks;
-  final Timings searches;
-  final Map<String, Timings> searchesByClass = new ConcurrentSkipListMap<>();
+
+  /** By class. */
+  final Breakdown searches;
+
+  /** In the order of the engine's readers. */
+  final List<Timings> searchesByReplica;
+
   final Timings heavy;
   final Freshness freshness;
   final Exporters exporters;
@@ -56,28 +72,30 @@ final class Traffic implements AutoCloseable {
     this.sample = sample;
     this.window = window;
     acks = new Timings(window);
-    searches = new Timings(window);
+    searches = new Breakdown(window);
+    searchesByReplica = engine.readers().stream().map(_ -> new Timings(window)).toList();
     heavy = new Timings(window);
     lateness = new Timings(window);
-    freshness = new Freshness(engine, sample, window);
+    freshness = new Freshness(engine.readers().stream().map(Server::http).toList(), window);
+    double probesPerSecond =
+        Math.min(PROBES_PER_SECOND, MOST_PROBE_SEARCHES_PER_SECOND / engine.readers().size());
     var probes =
         new Flow.Pace(
-            Arrivals.even(load.updatesPerSecond() > 0 ? freshness.probesPerSecond() : 0),
-            Freshness.PROBES_PER_SECOND * Freshness.GIVE_UP_SECONDS,
+            Arrivals.even(load.updatesPerSecond() > 0 ? probesPerSecond : 0),
+            PROBES_PER_SECOND * Freshness.GIVE_UP_SECONDS,
             Long.MAX_VALUE);
     Load.Besides besides = load.besides();
     exporters = new Exporters(engine, sample, "{}", besides.exports(), besides.exportRate());
     writers =
         List.of(
-            new Flow(writePace(), this::batch),
-            new Flow(probes, _ -> freshness.probe(feed.nextProbe())));
+            new Flow(writePace(), this::batch), new Flow(probes, 1, _ -> probe(feed.nextProbe())));
     readers = List.of(shoppers(), new Circuit(besides.heavySearches(), this::heavyRead), exporters);
   }
 
   /** Sends no more reads, and waits for the answers to those that were sent. */
   void finishReads() throws InterruptedException {
     finish(readers);
-    searches.addUnsent(readers.getFirst().unsent(window));
+    searches.all().addUnsent(readers.getFirst().unsent(window));
   }
 
   void finishWrites() throws InterruptedException {
@@ -155,19 +173,39 @@ final class Traffic implements AutoCloseable {
         : new CompletableFuture<Ack>().completeOnTimeout(ack, BACK_OFF_MILLIS, MILLISECONDS);
   }
 
+  /** A probe that is refused is not timed: this is the freshness of what was accepted. */
+  private Flow.Ready probe(Probe probe) {
+    return dueNanos ->
+        sample
+            .write(List.of(probe.put()), probe.word())
+            .thenCompose(
+                ack ->
+                    ack.saved()
+                        ? freshness.time(
+                            dueNanos, http -> probe.isFound(engine, reader(http), ack.token()))
+                        : CompletableFuture.allOf());
+  }
+
+  private Server reader(String http) {
+    return engine.readers().stream()
+        .filter(server -> server.http().equals(http))
+        .findAny()
+        .orElseThrow();
+  }
+
   private Flow.Ready read(long n) {
     Query query = feed.nextQuery(load.queryClass());
     boolean kept = engine.hasSnapshots() && sample.covers(query);
     Server replica = replica(n);
-    Timings ofClass = searchesByClass.computeIfAbsent(query.kind(), _ -> new Timings(window));
+    Timings ofReplica = searchesByReplica.get((int) (n % searchesByReplica.size()));
     return dueNanos -> {
       lateness.record(dueNanos, true);
       return engine
           .read(replica, query)
           .thenAccept(
               answer -> {
-                searches.record(dueNanos, answer.served());
-                ofClass.record(dueNanos, answer.served());
+                searches.record(query.kind(), dueNanos, answer.served());
+                ofReplica.record(dueNanos, answer.served());
                 feed.pages().answered(query, answer);
                 if (kept && answer.served() && window.holds(dueNanos)) {
                   sample.keep(query, answer);

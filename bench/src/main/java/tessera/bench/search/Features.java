@@ -16,6 +16,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.apache.lucene.util.BytesRefBuilder;
 import org.jspecify.annotations.Nullable;
+import tessera.bench.load.Timings;
 import tessera.bench.search.Contestant.Search;
 import tessera.bench.workload.Typist;
 import tessera.index.Json;
@@ -61,7 +62,7 @@ final class Features {
     for (Map.Entry<String, Supplier<Search>> kind : kinds.entrySet()) {
       if (chosen.matcher(kind.getKey()).find()) {
         spell(kind.getValue());
-        System.out.printf("%-42s %22s%n", kind.getKey(), spell(kind.getValue()).cell(Race.ALL));
+        System.out.printf("%-42s %22s%n", kind.getKey(), Race.cell(spell(kind.getValue())));
       }
     }
   }
@@ -128,15 +129,15 @@ final class Features {
     add("a word, facet all by brand", () -> words(1) + ",'facets':['brand'],'count_up_to':'all'");
   }
 
-  private static Times spell(Supplier<Search> kind) throws IOException {
-    Times times = new Times();
+  private static Timings spell(Supplier<Search> kind) throws IOException {
+    var times = new Timings(Timings.Window.fromNow());
     BytesRefBuilder json = new BytesRefBuilder();
     for (long end = System.nanoTime() + SPELL.toNanos(); System.nanoTime() < end; ) {
       Search search = kind.get();
       json.clear();
       long start = System.nanoTime();
       search.answer(json);
-      times.add(Race.ALL, System.nanoTime() - start);
+      times.record(start, true);
     }
     return times;
   }

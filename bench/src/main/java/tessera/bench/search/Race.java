@@ -8,13 +8,14 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
+import tessera.bench.load.Breakdown;
+import tessera.bench.load.Timings;
 import tessera.bench.workload.Workload;
 import tessera.index.Json;
 import tools.jackson.databind.JsonNode;
 
 /** Puts the reference searches to the contestants in turns, and requires equal answers. */
 final class Race {
-  static final String ALL = "all";
 
   /** Enough for a contestant to have the processor's caches to itself. */
   private static final int SEARCHES_PER_TURN = 2_000;
@@ -30,8 +31,9 @@ final class Race {
   }
 
   /** Goes on from where the last run stopped, so a warm-up's searches are not the timed ones. */
-  List<Times> run(int searches) throws IOException {
-    List<Times> times = contestants.stream().map(_ -> new Times()).toList();
+  List<Breakdown> run(int searches) throws IOException {
+    List<Breakdown> times =
+        contestants.stream().map(_ -> new Breakdown(Timings.Window.fromNow())).toList();
     for (int left = searches; left > 0; left -= SEARCHES_PER_TURN) {
       List<JsonNode> reads = draw(Math.min(left, SEARCHES_PER_TURN));
       List<BytesRef> first = turn(contestants.getFirst(), reads, times.getFirst());
@@ -42,6 +44,11 @@ final class Race {
     return times;
   }
 
+  /** The mean and the 99th percentile, in microseconds. */
+  static String cell(Timings timings) {
+    return "%,.1f / %,.0f".formatted(timings.meanMicros(), timings.microsAt(99));
+  }
+
   private List<JsonNode> draw(int count) {
     return Stream.generate(() -> Json.read(workload.query(drawn++).getBytes(UTF_8)))
         .filter(read -> read.has("search"))
@@ -49,17 +56,16 @@ final class Race {
         .toList();
   }
 
-  private List<BytesRef> turn(Contestant contestant, List<JsonNode> reads, Times times)
+  private List<BytesRef> turn(Contestant contestant, List<JsonNode> reads, Breakdown times)
       throws IOException {
     List<BytesRef> answers = new ArrayList<>();
     for (JsonNode read : reads) {
       Contestant.Search search = contestant.prepare(read.path("search"));
       json.clear();
+      String kind = read.path("class").asString();
       long start = System.nanoTime();
       search.answer(json);
-      long nanos = System.nanoTime() - start;
-      times.add(read.path("class").asString(), nanos);
-      times.add(ALL, nanos);
+      times.record(kind, start, true);
       answers.add(json.toBytesRef());
     }
     return answers;

@@ -15,6 +15,8 @@ import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Spec;
+import tessera.bench.load.Breakdown;
+import tessera.bench.load.Timings;
 import tessera.bench.search.lucene.TunedLucene;
 
 @Command(
@@ -78,19 +80,24 @@ public final class SearchCommand implements Callable<Integer> {
     return 0;
   }
 
-  private void print(List<Times> times) {
-    Times ours = times.getFirst();
-    Times theirs = times.getLast();
-    String row = alone ? "%-10s %18s%n" : "%-10s %18s %18s %12s%n";
+  private void print(List<Breakdown> times) {
+    Breakdown ours = times.getFirst();
+    Breakdown theirs = times.getLast();
     System.out.printf("%,d listings in %d segments; mean / p99 microseconds%n", listings, segments);
-    System.out.printf(row, "class", "Tessera", "tuned Lucene", "ratio");
-    for (String kind : ours.kinds()) {
-      String ratio =
-          "%.1f / %.1f"
-              .formatted(
-                  theirs.meanMicros(kind) / ours.meanMicros(kind),
-                  theirs.p99Micros(kind) / ours.p99Micros(kind));
-      System.out.printf(row, kind, ours.cell(kind), theirs.cell(kind), ratio);
-    }
+    printRow("class", "Tessera", "tuned Lucene", "ratio");
+    printRow("all", ours.all(), theirs.all());
+    ours.parts().forEach((kind, timings) -> printRow(kind, timings, theirs.of(kind)));
+  }
+
+  private void printRow(String kind, Timings ours, Timings theirs) {
+    String ratio =
+        "%.1f / %.1f"
+            .formatted(
+                theirs.meanMicros() / ours.meanMicros(), theirs.microsAt(99) / ours.microsAt(99));
+    printRow(kind, Race.cell(ours), Race.cell(theirs), ratio);
+  }
+
+  private void printRow(String kind, String ours, String theirs, String ratio) {
+    System.out.printf("%-10s %18s%s%n", kind, ours, alone ? "" : " %18s %12s".formatted(theirs, ratio));
   }
 }

@@ -3,8 +3,8 @@ package tessera.bench.soak;
 import java.util.Formatter;
 import java.util.Locale;
 import java.util.SortedMap;
-import org.HdrHistogram.Histogram;
-import tessera.bench.traffic.Latencies;
+import tessera.bench.load.Breakdown;
+import tessera.bench.load.Timings;
 import tessera.bench.traffic.Measurements;
 import tessera.bench.traffic.StatusWatch;
 import tessera.verify.check.Verdict;
@@ -21,10 +21,10 @@ public record Report(Measurements measured, SortedMap<String, Long> refusals, Ve
     try (Formatter out = new Formatter(Locale.ROOT)) {
       addRates(out);
       out.format("%n%-36s %9s %9s %9s %9s%n", "ms from the due time", "p50", "p99", "p99.9", "max");
-      addRow(out, "acknowledgement", measured.acknowledgements().all());
+      addRow(out, "acknowledgement", measured.acknowledgements());
       addRows(out, "served read", measured.reads());
       addRows(out, "searchable", measured.searchable());
-      addRow(out, "the driver's own lateness", measured.driverLateness().all());
+      addRow(out, "the driver's own lateness", measured.driverLateness());
       addVerdict(out);
       return out.toString();
     }
@@ -54,17 +54,17 @@ public record Report(Measurements measured, SortedMap<String, Long> refusals, Ve
     out.format("refusals   %s%n", refusals.isEmpty() ? "none" : refusals);
   }
 
-  private static void addRows(Formatter out, String name, Latencies latencies) {
+  private static void addRows(Formatter out, String name, Breakdown latencies) {
     addRow(out, name, latencies.all());
     latencies
         .worst()
         .ifPresent(worst -> addRow(out, "  worst node, " + worst.getKey(), worst.getValue()));
   }
 
-  private static void addRow(Formatter out, String name, Histogram micros) {
+  private static void addRow(Formatter out, String name, Timings timings) {
     out.format("%-36s", name);
     for (double percentile : new double[] {50, 99, 99.9, 100}) {
-      out.format(" %,9.1f", micros.getValueAtPercentile(percentile) / 1e3);
+      out.format(" %,9.1f", timings.millisAt(percentile));
     }
     out.format("%n");
   }

@@ -1,6 +1,8 @@
 package tessera.bench.traffic;
 
 import java.time.Duration;
+import tessera.bench.load.Breakdown;
+import tessera.bench.load.Timings;
 
 /**
  * What traffic achieved.
@@ -14,18 +16,18 @@ import java.time.Duration;
 public record Measurements(
     Plan plan,
     Duration elapsed,
-    Latencies acknowledgements,
-    Latencies reads,
-    Latencies searchable,
-    Latencies driverLateness,
+    Timings acknowledgements,
+    Breakdown reads,
+    Breakdown searchable,
+    Timings driverLateness,
     SlowExports exports,
     StatusWatch status) {
   public double updatesPerSecond() {
-    return perSecond(acknowledgements.count() * plan.batchLines());
+    return perSecond(acknowledgements.served() * plan.batchLines());
   }
 
   public double readsPerSecond() {
-    return perSecond(reads.count());
+    return perSecond(reads.all().served());
   }
 
   public double mergesPerMinute() {

@@ -7,6 +7,8 @@ import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import tessera.bench.load.Breakdown;
+import tessera.bench.load.Timings;
 import tessera.bench.workload.Typist;
 import tessera.bench.workload.Workload;
 import tessera.verify.history.Answer;
@@ -34,8 +36,8 @@ final class Reads {
   private final Workload workload;
   private final List<String> replicas;
   private final Writes writes;
-  private final Latencies latencies = new Latencies();
-  private final Latencies lateness = new Latencies();
+  private final Breakdown latencies = new Breakdown(Timings.Window.fromNow());
+  private final Timings lateness = new Timings(Timings.Window.fromNow());
 
   // Only reads of the newest snapshot add to these, or reading them would pin them for ever.
   private final AtomicLongArray recentSnapshots = new AtomicLongArray(RECENT_SNAPSHOTS);
@@ -51,7 +53,7 @@ final class Reads {
   }
 
   void send(long number, long dueNanos) {
-    lateness.record("driver", driver.nowNanos() - dueNanos);
+    lateness.record(dueNanos, true);
     RandomGenerator random = ThreadLocalRandom.current();
     boolean typed = number % Math.max(KINDS, plan.readsPerSecond() / TYPED_PER_SECOND) == 0;
     JsonNode query = Json.parse(typed ? typed(number) : workload.query(number));
@@ -67,7 +69,7 @@ final class Reads {
             ? driver.get(node, query.path("id").stringValue(), request)
             : driver.search(node, request, checked);
     if (answer.isServed()) {
-      latencies.record(node, driver.nowNanos() - dueNanos);
+      latencies.record(node, dueNanos, true);
       recentSnapshots.set(slot, request.has("at") ? 0 : answer.seq());
     }
     if ((typed || kind == 4) && answer.next() != null) {
@@ -77,11 +79,11 @@ final class Reads {
   }
 
   /** Of the reads that were served. */
-  Latencies latencies() {
+  Breakdown latencies() {
     return latencies;
   }
 
-  Latencies lateness() {
+  Timings lateness() {
     return lateness;
   }
 

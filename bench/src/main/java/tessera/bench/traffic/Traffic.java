@@ -1,9 +1,19 @@
 package tessera.bench.traffic;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import tessera.bench.load.Arrivals;
+import tessera.bench.load.Flow;
+import tessera.bench.load.Freshness;
+import tessera.bench.load.Timings;
 import tessera.bench.workload.Workload;
+import tessera.verify.history.Answer;
+import tessera.verify.history.SentBatch;
+import tessera.verify.oracle.Json;
+import tools.jackson.databind.JsonNode;
 
 /** A marketplace's writes, searches and exports, sent in the background. Use one per cluster. */
 public final class Traffic implements AutoCloseable {
@@ -18,10 +28,10 @@ public final class Traffic implements AutoCloseable {
   private final Writes writes;
   private final Reads reads;
   private final SynonymChanges synonyms;
-  private final Probes probes;
+  private final Freshness freshness;
   private final SlowExports exports;
   private final StatusWatch status;
-  private final List<Pacer> pacers = new ArrayList<>();
+  private final List<Flow> flows = new ArrayList<>();
   private long startNanos;
 
   /** Reads go to the given replicas, whatever their roles become. Writes go to any node. */
@@ -32,7 +42,7 @@ public final class Traffic implements AutoCloseable {
     writes = new Writes(driver, plan, workload);
     reads = new Reads(driver, plan, workload, replicas, writes);
     synonyms = new SynonymChanges(driver, plan, workload);
-    probes = new Probes(driver, replicas);
+    freshness = new Freshness(replicas, Timings.Window.fromNow());
     exports = new SlowExports(driver, plan, replicas);
     status = new StatusWatch(driver);
   }
@@ -46,7 +56,7 @@ public final class Traffic implements AutoCloseable {
     startNanos = driver.nowNanos();
     pace((double) plan.updatesPerSecond() / plan.batchLines(), MAX_BATCHES_IN_FLIGHT, writes::send);
     pace(plan.readsPerSecond(), MAX_READS_IN_FLIGHT, reads::send);
-    pace(plan.probesPerSecond(), MAX_PROBES_IN_FLIGHT, probes::send);
+    pace(plan.probesPerSecond(), MAX_PROBES_IN_FLIGHT, this::probe);
     pace(SYNONYM_CHANGES_PER_SECOND, 1, (number, _) -> synonyms.send(number));
     double exportsPerSecond = 1000.0 * plan.exports() / (double) plan.exportTime().toMillis();
     pace(exportsPerSecond, plan.exports(), (number, _) -> exports.send(number));
@@ -59,8 +69,8 @@ public final class Traffic implements AutoCloseable {
   public String progress() {
     return "%,d updates, %,d reads, %d exports, %d merges; refusals %s"
         .formatted(
-            writes.latencies().count() * plan.batchLines(),
-            reads.latencies().count(),
+            writes.latencies().served() * plan.batchLines(),
+            reads.latencies().all().served(),
             exports.finished(),
             status.merges(),
             driver.refusals());
@@ -69,19 +79,19 @@ public final class Traffic implements AutoCloseable {
   /** Sends nothing new, and returns once every batch is resolved and every read has ended. */
   public Measurements finish() throws InterruptedException {
     close();
-    pacers.getFirst().join();
+    flows.getFirst().join();
     Duration elapsed = Duration.ofNanos(driver.nowNanos() - startNanos);
-    probes.stop();
+    freshness.giveUp();
     exports.stop();
-    for (Pacer pacer : pacers) {
-      pacer.join();
+    for (Flow flow : flows) {
+      flow.join();
     }
     return new Measurements(
         plan,
         elapsed,
         writes.latencies(),
         reads.latencies(),
-        probes.latencies(),
+        freshness.timings(),
         reads.lateness(),
         exports,
         status);
@@ -90,10 +100,20 @@ public final class Traffic implements AutoCloseable {
   /** Sends nothing new, without waiting. */
   @Override
   public void close() {
-    pacers.forEach(Pacer::stop);
+    flows.forEach(Flow::close);
   }
 
-  private void pace(double perSecond, int maxInFlight, Pacer.Task task) {
-    pacers.add(new Pacer(driver, perSecond, Long.MAX_VALUE, maxInFlight, task));
+  private void probe(long number, long dueNanos) throws InterruptedException {
+    String word = "probe" + number;
+    String put = "{\"put\":{\"id\":\"" + word + "\",\"title\":\"" + word + "\"}}";
+    Answer ack = driver.commit(SentBatch.of(word, put.getBytes(UTF_8)));
+    JsonNode search = Json.object().put("q", word).put("token", ack.token());
+    freshness
+        .time(dueNanos, replica -> !driver.search(replica, search).json().path("hits").isEmpty())
+        .join();
+  }
+
+  private void pace(double perSecond, int maxInFlight, Flow.Task task) {
+    flows.add(Flow.of(new Flow.Pace(Arrivals.even(perSecond), maxInFlight, Long.MAX_VALUE), task));
   }
 }

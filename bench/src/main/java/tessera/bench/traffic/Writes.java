@@ -7,6 +7,9 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
+import tessera.bench.load.Arrivals;
+import tessera.bench.load.Flow;
+import tessera.bench.load.Timings;
 import tessera.bench.workload.Workload;
 import tessera.verify.history.Answer;
 import tessera.verify.history.SentBatch;
@@ -20,7 +23,7 @@ final class Writes {
   private final Driver driver;
   private final Plan plan;
   private final Workload workload;
-  private final Latencies latencies = new Latencies();
+  private final Timings latencies = new Timings(Timings.Window.fromNow());
   private final AtomicReference<@Nullable String> latestToken = new AtomicReference<>();
 
   Writes(Driver driver, Plan plan, Workload workload) {
@@ -31,7 +34,7 @@ final class Writes {
 
   /** Puts the whole catalogue, as fast as the cluster takes it. */
   void load() throws InterruptedException {
-    Pacer.Task put =
+    Flow.Task put =
         (number, _) -> {
           long from = number * LOAD_BATCH_LINES;
           long to = Math.min(plan.listings(), from + LOAD_BATCH_LINES);
@@ -39,7 +42,9 @@ final class Writes {
               batch("load-" + number, from, to, n -> "{\"put\":" + workload.listing(n) + "}"));
         };
     long batches = Math.ceilDiv(plan.listings(), LOAD_BATCH_LINES);
-    new Pacer(driver, Double.POSITIVE_INFINITY, batches, LOAD_BATCHES_IN_FLIGHT, put).join();
+    var pace =
+        new Flow.Pace(Arrivals.even(Double.POSITIVE_INFINITY), LOAD_BATCHES_IN_FLIGHT, batches);
+    Flow.of(pace, put).join();
   }
 
   void send(long number, long dueNanos) throws InterruptedException {
@@ -47,14 +52,14 @@ final class Writes {
     LongFunction<String> line = number % 2 == 0 ? workload::write : workload::versionedWrite;
     SentBatch batch = batch("write-" + number, from, from + plan.batchLines(), line);
     Answer ack = driver.commit(batch);
-    latencies.record("any node", driver.nowNanos() - dueNanos);
+    latencies.record(dueNanos, true);
     latestToken.set(ack.token());
     if (number % BATCHES_PER_NEEDLESS_REPEAT == 0) {
       driver.commit(batch);
     }
   }
 
-  Latencies latencies() {
+  Timings latencies() {
     return latencies;
   }
 

@@ -1,9 +1,7 @@
 /**
- * How is a cluster put under load? Every request goes through one {@link
- * tessera.bench.traffic.Driver}, which records it for the checker.
- *
- * <p>Load is open loop: each request has a due time and a virtual thread of its own, and is timed
- * from when it was due, so a stall counts against every request that it delays.
+ * What do the soak and the fault runs send? Every request goes through one {@link
+ * tessera.bench.traffic.Driver}, which records it for the checker. Each has a virtual thread of its
+ * own, and {@link tessera.bench.load} paces and times it.
  */
 @NullMarked
 package tessera.bench.traffic;

@@ -18,7 +18,7 @@ class RaceTest {
     Contestant tessera = new TesseraIndex(catalogue, home.resolve("tessera"));
     Contestant lucene = TunedLucene.open(catalogue, home.resolve("lucene"));
     assertThat(new Race(catalogue.workload(), List.of(tessera, lucene)).run(3_000))
-        .allSatisfy(times -> assertThat(times.kinds()).hasSize(6));
+        .allSatisfy(times -> assertThat(times.parts()).hasSize(5));
 
     Contestant fewer = new TesseraIndex(new Catalogue(2_000, 2), home.resolve("fewer"));
     assertThatThrownBy(() -> new Race(catalogue.workload(), List.of(fewer, lucene)).run(100))

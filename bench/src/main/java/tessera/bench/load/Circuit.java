@@ -1,4 +1,4 @@
-package tessera.bench.measure;
+package tessera.bench.load;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * Keeps so many numbered requests in flight. Each is made up and sent by the thread that took the
  * answer before it, which wakes no other, so this suits requests that are quick to make.
  */
-final class Circuit implements Sender {
+public final class Circuit implements Sender {
   private static final long DRAIN_SECONDS = 120;
 
   private final LongFunction<Flow.Ready> maker;
@@ -21,7 +21,7 @@ final class Circuit implements Sender {
   private final CompletableFuture<@Nullable Void> drained = new CompletableFuture<>();
   private volatile boolean stopping;
 
-  Circuit(int inFlight, LongFunction<Flow.Ready> maker) {
+  public Circuit(int inFlight, LongFunction<Flow.Ready> maker) {
     this.maker = maker;
     running = new AtomicInteger(inFlight + 1);
     for (int i = 0; i < inFlight; i++) {

@@ -1,7 +1,7 @@
-package tessera.bench.measure;
+package tessera.bench.load;
 
 /** Sends requests from the moment that it is made. */
-interface Sender extends AutoCloseable {
+public interface Sender extends AutoCloseable {
   /** Waits until all is sent and answered, and throws if making or sending a request did. */
   void join() throws InterruptedException;
 

@@ -1,4 +1,4 @@
-package tessera.bench.measure;
+package tessera.bench.load;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -21,11 +21,16 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Flow implements Sender {
   private static final long STOP_CHECK_MILLIS = 100;
-  private static final long DRAIN_SECONDS = 120;
+  private static final long DRAIN_SECONDS = 600;
 
   /** A request that is ready to go. */
   public interface Ready {
     CompletableFuture<?> send(long dueNanos);
+  }
+
+  /** A request that blocks its thread until it is answered. */
+  public interface Task {
+    void run(long number, long dueNanos) throws InterruptedException;
   }
 
   /** The arrivals belong to one flow, which uses them up. */
@@ -44,7 +49,7 @@ public final class Flow implements Sender {
   private volatile boolean stopping;
 
   /** For requests that take long to make, on a thread for each core. */
-  Flow(Pace pace, LongFunction<Ready> maker) {
+  public Flow(Pace pace, LongFunction<Ready> maker) {
     this(pace, Runtime.getRuntime().availableProcessors(), maker);
   }
 
@@ -60,6 +65,25 @@ public final class Flow implements Sender {
     threads.forEach(Thread::start);
   }
 
+  /** Runs each task on a virtual thread of its own. */
+  public static Flow of(Pace pace, Task task) {
+    return new Flow(pace, 1, number -> dueNanos -> start(task, number, dueNanos));
+  }
+
+  private static CompletableFuture<?> start(Task task, long number, long dueNanos) {
+    var done = new CompletableFuture<Long>();
+    Thread.startVirtualThread(
+        () -> {
+          try {
+            task.run(number, dueNanos);
+            done.complete(number);
+          } catch (InterruptedException | RuntimeException | Error e) {
+            done.completeExceptionally(e);
+          }
+        });
+    return done;
+  }
+
   @Override
   public void join() throws InterruptedException {
     for (Thread thread : threads) {
@@ -68,6 +92,7 @@ public final class Flow implements Sender {
     if (!slots.tryAcquire(pace.maxInFlight, DRAIN_SECONDS, SECONDS)) {
       throw new IllegalStateException("requests are unanswered after " + DRAIN_SECONDS + " s");
     }
+    slots.release(pace.maxInFlight);
     Throwable cause = failure.get();
     if (cause != null) {
       throw new IllegalStateException(cause.getMessage(), cause);

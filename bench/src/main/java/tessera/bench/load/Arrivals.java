@@ -1,4 +1,4 @@
-package tessera.bench.measure;
+package tessera.bench.load;
 
 import java.util.SplittableRandom;
 import java.util.function.DoubleUnaryOperator;
@@ -27,7 +27,7 @@ public final class Arrivals {
    *
    * @param swell from the seconds since the start to a multiple of the rate
    */
-  static Arrivals atRandom(double perSecond, DoubleUnaryOperator swell, long seed) {
+  public static Arrivals atRandom(double perSecond, DoubleUnaryOperator swell, long seed) {
     return new Arrivals(perSecond, swell, new SplittableRandom(seed));
   }
 

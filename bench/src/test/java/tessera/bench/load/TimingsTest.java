@@ -1,4 +1,4 @@
-package tessera.bench.measure;
+package tessera.bench.load;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;

@@ -1,4 +1,4 @@
-package tessera.bench.measure;
+package tessera.bench.load;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -10,54 +10,51 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.ToDoubleFunction;
-import tessera.bench.engine.Engine;
-import tessera.bench.engine.Engine.Ack;
-import tessera.bench.engine.Engine.Server;
 
 /**
  * Times probes from when they were due until a search finds them, on every replica. The searches
  * start at the acknowledgement, so this is an upper bound.
  */
-final class Freshness implements AutoCloseable {
-  /** Prime, so that probes fall evenly over the cycle of any flush or refresh. */
-  static final int PROBES_PER_SECOND = 23;
-
-  /** Each probe is a search on every replica, so a large cluster gets fewer. */
-  private static final double MOST_SEARCHES_PER_SECOND = 3_100;
-
-  static final int GIVE_UP_SECONDS = 30;
+public final class Freshness implements AutoCloseable {
+  public static final int GIVE_UP_SECONDS = 30;
   private static final int POLL_MILLIS = 10;
 
-  private final Engine engine;
-  private final Sample sample;
+  /** Asks a replica for a probe. It may block. */
+  public interface Search {
+    boolean finds(String replica);
+  }
 
+  private final Breakdown timings;
   private final List<Poller> pollers;
   private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
+  private volatile boolean givingUp;
 
-  Freshness(Engine engine, Sample sample, Timings.Window window) {
-    this.engine = engine;
-    this.sample = sample;
-
-    pollers =
-        engine.readers().stream().map(server -> new Poller(server, new Timings(window))).toList();
+  public Freshness(List<String> replicas, Timings.Window window) {
+    timings = new Breakdown(window);
+    pollers = replicas.stream().map(Poller::new).toList();
   }
 
-  double probesPerSecond() {
-    return Math.min(PROBES_PER_SECOND, MOST_SEARCHES_PER_SECOND / pollers.size());
+  /** Call it when a probe is acknowledged. One that is never found is a miss. */
+  public CompletableFuture<Void> time(long dueNanos, Search search) {
+    return CompletableFuture.allOf(
+        pollers.stream()
+            .map(poller -> CompletableFuture.runAsync(() -> poller.time(search, dueNanos), threads))
+            .toArray(CompletableFuture<?>[]::new));
   }
 
-  /** A probe that is refused is not timed: this is the freshness of what was accepted. */
-  Flow.Ready probe(Probe probe) {
-    return dueNanos ->
-        sample
-            .write(List.of(probe.put()), probe.word())
-            .thenCompose(ack -> timeEverywhere(probe, ack, dueNanos));
+  /** By replica. */
+  public Breakdown timings() {
+    return timings;
+  }
+
+  /** From now on a probe that is not found at its next try is a miss. */
+  public void giveUp() {
+    givingUp = true;
   }
 
   /** The highest figure of any replica. */
-  double worst(ToDoubleFunction<Timings> figure) {
-    return pollers.stream()
-        .map(poller -> poller.timings)
+  public double worst(ToDoubleFunction<Timings> figure) {
+    return timings.parts().values().stream()
         .mapToDouble(figure)
         .filter(value -> !Double.isNaN(value))
         .max()
@@ -69,39 +66,29 @@ final class Freshness implements AutoCloseable {
     threads.shutdownNow();
   }
 
-  private CompletableFuture<Void> timeEverywhere(Probe probe, Ack ack, long dueNanos) {
-    return CompletableFuture.allOf(
-        pollers.stream()
-            .filter(_ -> ack.saved())
-            .map(
-                poller ->
-                    CompletableFuture.runAsync(() -> poller.time(probe, ack, dueNanos), threads))
-            .toArray(CompletableFuture<?>[]::new));
-  }
-
   /**
    * One replica's probes. So as not to bury a stale replica in searches, only the oldest is polled
    * for; the others are tried again whenever one is found.
    */
   private final class Poller {
-    private final Server server;
-    private final Timings timings;
+    private final String replica;
     private final NavigableSet<Long> pendingDueNanos = new TreeSet<>();
     private final AtomicLong ended = new AtomicLong();
 
-    Poller(Server server, Timings timings) {
-      this.server = server;
-      this.timings = timings;
+    Poller(String replica) {
+      this.replica = replica;
     }
 
-    void time(Probe probe, Ack ack, long dueNanos) {
+    void time(Search search, long dueNanos) {
       begin(dueNanos);
       try {
         while (true) {
           long endedBefore = ended.get();
-          boolean found = probe.isFound(engine, server, ack.token());
-          if (found || System.nanoTime() - dueNanos > SECONDS.toNanos(GIVE_UP_SECONDS)) {
-            timings.record(dueNanos, found);
+          boolean found = search.finds(replica);
+          if (found
+              || givingUp
+              || System.nanoTime() - dueNanos > SECONDS.toNanos(GIVE_UP_SECONDS)) {
+            timings.record(replica, dueNanos, found);
             return;
           }
           if (awaitTurn(dueNanos, endedBefore)) {
