@@ -3,7 +3,7 @@
 #
 #   taskset -c 8-23 experiments/busy-replicas.sh HOME_TO_MEASURE OUT [OPTION]...
 #
-# A primary and three replicas of two cores take 60,000 updates and a few searches a second. By
+# A primary and three replicas of two cores take a stream of updates and a few searches. By
 # turns, further drivers then offer some of the replicas more searches than they can answer. Each
 # second, segments.txt gets the time, the turn, the primary's segments and how many are merging.
 set -euo pipefail
@@ -14,7 +14,7 @@ turns=(none replica none standby none standby,standby,replica none)
 mkdir -p "$out"
 
 "$bench" run --home "$home" "${shared[@]}" --replicas 3 --replica-cores 2 --driver-cores 4 \
-  --updates 60000 --searches 600 --warm-up "${settle}s" --duration "$((${#turns[@]} * (turn + 4)))s" \
+  --updates "${UPDATES:-60000}" --searches 600 --warm-up "${settle}s" --duration "$((${#turns[@]} * (turn + 4)))s" \
   --first-port "$port" --out "$out" "${@:3}" >"$out/run.log" 2>&1 &
 until grep -qs ' 0 s: ' "$out/run.log"; do kill -0 $! && sleep 1; done
 primary=$(grep -om1 '127[0-9.:]*' "$out/run.log" | head -1)
@@ -30,7 +30,7 @@ for roles in "${turns[@]}"; do
       --duration "${turn}s" --out "$out/$roles-$i" >"$out/$roles-$i.log" 2>&1 &
   done
   for ((end = SECONDS + turn + 3; SECONDS < end; )); do
-    curl -s "$primary/v1/storage" | jq -r --arg at "$SECONDS $roles" \
+    curl -s "$primary/v1/storage" | jq -r --arg at "$EPOCHSECONDS $roles" \
       '.segments | "\($at) \(length) \(map(select(.merging)) | length)"'
     sleep 1
   done >>"$out/segments.txt"

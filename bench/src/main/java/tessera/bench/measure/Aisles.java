@@ -28,11 +28,13 @@ final class Aisles {
     return isWatched(new Update(json).text("category"));
   }
 
-  /** Whether a search names a watched category, or has one of its own words. */
+  /** Whether a search names a watched category, or must have one of its own words exactly. */
   static boolean confines(String search) {
     return holds(search)
-        || Arrays.stream(new Update(search).text("q").split(" ", -1))
-            .anyMatch(word -> isWatched(categoryOf(word)));
+        || (!search.contains("\"prefix\"")
+            && !search.contains("\"typos\"")
+            && Arrays.stream(new Update(search).text("q").split(" ", -1))
+                .anyMatch(word -> isWatched(categoryOf(word))));
   }
 
   /** The only category whose listings have the word, or an empty string. */

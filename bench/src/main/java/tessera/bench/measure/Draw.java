@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.joining;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import tessera.bench.engine.Update;
@@ -26,6 +27,26 @@ record Draw(
   String words(int count, String... fields) {
     String text = Stream.of(fields).map(this::text).collect(joining(" "));
     return someOf(count, List.of(text.strip().split(" ", -1)));
+  }
+
+  /**
+   * Listings that have only a title, of those of their words that pass. This one's may be empty.
+   */
+  Draw keeping(Predicate<String> kept) {
+    Supplier<Update> others =
+        () ->
+            Stream.generate(another)
+                .map(other -> keeping(kept, other))
+                .filter(other -> !other.text("title").isEmpty())
+                .findFirst()
+                .orElseThrow();
+    return new Draw(keeping(kept, listing), random, others, common);
+  }
+
+  private static Update keeping(Predicate<String> kept, Update listing) {
+    String text = listing.text("title") + " " + listing.text("description");
+    String title = Stream.of(text.split(" ", -1)).filter(kept).collect(joining(" "));
+    return new Update("{\"title\":\"" + title + "\"}");
   }
 
   String commonWords(int count) {

@@ -15,6 +15,7 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongFunction;
 import java.util.function.LongSupplier;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import tessera.bench.engine.Engine;
 import tessera.bench.engine.Engine.Answer;
 import tessera.bench.engine.Engine.Server;
@@ -38,7 +39,7 @@ import tools.jackson.databind.node.ObjectNode;
  *
  * <p>The oracle holds too few listings to judge a search for a common word. So each feature is
  * checked twice: as it is timed, by comparing the engines' answers before any update; and at the
- * end, on the aged index, by the oracle, with a filter that confines it to a watched category.
+ * end, on the aged index, by the oracle, once it is confined to the watched listings.
  */
 final class Tour {
   private static final int CHECKED_SEARCHES = 8;
@@ -138,11 +139,12 @@ final class Tour {
         case Feature.Search search -> {
           if (search.compared() || engine.hasSnapshots()) {
             LongStream.iterate(0, n -> n + 1)
-                .mapToObj(scenario::draw)
                 .limit(MAX_DRAWS)
-                .filter(draw -> scenario.confines(confined(Json.object(), draw).toString()))
+                .mapToObj(scenario::draw)
+                .filter(draw -> scenario.holds(draw.listing().line()))
+                .flatMap(draw -> confined(search, draw).stream())
                 .limit(CHECKED_SEARCHES)
-                .forEach(draw -> checks.add(check(search, draw)));
+                .forEach(body -> checks.add(check(search, body)));
           }
         }
         case Feature.Export export -> checks.add(check(export));
@@ -246,16 +248,33 @@ final class Tour {
     return Json.hash(agreed.at("/total/exact").asBoolean() ? agreed : agreed.without("facets"));
   }
 
-  private Optional<String> check(Feature.Search search, Draw draw) {
-    ObjectNode confined = confined((ObjectNode) Json.parse(search.body().apply(draw)), draw);
+  private Optional<String> check(Feature.Search search, ObjectNode confined) {
     Answer answer = await(walk(search, confined.toString(), () -> {}));
     confined.put("limit", search.pages() * confined.path("limit").asInt(20));
     return sample.fault(new Query(search.name(), confined.toString()), answer);
   }
 
-  private static ObjectNode confined(ObjectNode search, Draw draw) {
-    search.withObject("/filter").put("category", draw.text("category"));
-    return search;
+  /** The search, changed so that its answer depends on watched listings alone, if it can be. */
+  private Optional<ObjectNode> confined(Feature.Search search, Draw draw) {
+    var body = (ObjectNode) Json.parse(search.body().apply(draw));
+    if (!body.has("match")) {
+      ObjectNode aisle = Json.object();
+      aisle.putObject("filter").put("category", draw.text("category"));
+      body.withObject("/filter").put("category", draw.text("category"));
+      return Optional.of(body).filter(_ -> scenario.confines(aisle.toString()));
+    }
+    // How many words a match may lack is decided before any filter, so each word must confine it.
+    return Optional.of(draw.keeping(word -> confines(Json.object(), word)))
+        .filter(watched -> !watched.text("title").isEmpty())
+        .map(watched -> (ObjectNode) Json.parse(search.body().apply(watched)))
+        .filter(
+            words ->
+                Stream.of(words.path("q").asString().split(" ", -1))
+                    .allMatch(word -> confines(words.deepCopy(), word)));
+  }
+
+  private boolean confines(ObjectNode search, String word) {
+    return scenario.confines(search.put("q", word).toString());
   }
 
   private Optional<String> check(Feature.Export export) {

@@ -98,6 +98,7 @@ public final class SearchCommand implements Callable<Integer> {
   }
 
   private void printRow(String kind, String ours, String theirs, String ratio) {
-    System.out.printf("%-10s %18s%s%n", kind, ours, alone ? "" : " %18s %12s".formatted(theirs, ratio));
+    System.out.printf(
+        "%-10s %18s%s%n", kind, ours, alone ? "" : " %18s %12s".formatted(theirs, ratio));
   }
 }

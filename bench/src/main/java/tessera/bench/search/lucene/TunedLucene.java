@@ -77,10 +77,17 @@ public final class TunedLucene implements Contestant {
       append(i == 0 ? "" : ",", json);
       json.append(top.leaves[i].hit(top.docs[i]));
     }
-    append("],\"total\":{\"value\":" + Math.min(total, COUNT), json);
-    append(total <= COUNT ? ",\"exact\":true}" : ",\"exact\":false}", json);
+    String counted =
+        "{\"value\":" + Math.min(total, COUNT) + ",\"exact\":" + (total <= COUNT) + "}";
+    append("],\"total\":" + counted, json);
     if (ask.facets()) {
       facets.write(active, json);
+      String before = ",\"facet_totals\":{\"";
+      for (String field : Builder.FACETS) {
+        append(before + field + "\":" + counted, json);
+        before = ",\"";
+      }
+      append("}", json);
     }
   }
 
