@@ -62,13 +62,17 @@ public final class AgedCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     Catalogue catalogue = workload.catalogue();
     Files.createDirectories(scratch);
-    String name = "tessera-aged-%s-%d-%d".formatted(catalogue.name(), catalogue.listings(), seed);
+    Scenario scenario = catalogue.scenario(seed);
+    // A store from another seed, or from before a change to the workload, would find nothing.
+    String name =
+        "tessera-aged-%s-%d-%x"
+            .formatted(catalogue.name(), catalogue.listings(), scenario.load(0).line().hashCode());
     Path directory =
         keep
             ? scratch.resolve(name.replaceAll("\\W+", "-"))
             : Files.createTempDirectory(scratch, "tessera-aged-");
     try {
-      measure(catalogue, directory);
+      measure(catalogue, scenario, directory);
     } finally {
       if (!keep) {
         IOUtils.rm(directory);
@@ -77,9 +81,8 @@ public final class AgedCommand implements Callable<Integer> {
     return 0;
   }
 
-  private void measure(Catalogue catalogue, Path directory)
+  private void measure(Catalogue catalogue, Scenario scenario, Path directory)
       throws IOException, InterruptedException {
-    Scenario scenario = catalogue.scenario(seed);
     Schema schema = catalogue.schema();
     // It says how many updates the store has had, and exists once the load is complete.
     Path count = directory.resolve("updates.txt");

@@ -66,7 +66,7 @@ final class Traits {
     wordSkew = near(0.95);
     topicalWords = about(0.35);
     descriptionWords = about(32);
-    longDescriptionWords = about(290);
+    longDescriptionWords = about(315);
     categorySkew = near(0.8);
     sellerSkew = near(0.8);
     twoCategories = about(0.1);

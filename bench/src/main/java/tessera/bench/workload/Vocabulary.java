@@ -74,7 +74,10 @@ final class Vocabulary {
 
   /** Rarer words are longer. */
   private static String spell(SplittableRandom random, int rank) {
-    int length = 3 + (int) (0.7 * Math.log10(rank + 1.0)) + random.nextInt(3) + random.nextInt(2);
+    int length =
+        3
+            + (int) (0.55 * Math.log10(rank + 1.0))
+            + (int) Math.min(7, 1.5 * random.nextExponential());
     StringBuilder word = new StringBuilder();
     boolean vowel = happens(random, 0.2);
     while (word.length() < length - 1) {
