@@ -39,6 +39,15 @@ final class MemberJoin {
     }
   }
 
+  /** Appends those of some changes that an earlier set of changes does not have. */
+  static void subtract(BytesRef earlier, BytesRef later, BytesRefBuilder to) {
+    for (MemberJoin join = new MemberJoin(earlier, later); join.next(); ) {
+      if (join.inChange && !(join.inOld && join.change.hasSameValueAs(join.old))) {
+        join.change.appendTo(to);
+      }
+    }
+  }
+
   /**
    * Appends those of some changes that alter a listing. Both must be packed, or neither.
    *

@@ -100,6 +100,18 @@ public record Overlay(byte[] bytes) {
     return finish(out);
   }
 
+  /** What this overlay adds to an earlier one of the same listing. */
+  public Overlay since(Overlay earlier) {
+    if (earlier.isEmpty()) {
+      return this;
+    }
+    BytesRefBuilder out = start(bytes.length);
+    MemberJoin.subtract(earlier.numbers(), numbers(), out);
+    endNumbers(out);
+    MemberJoin.subtract(earlier.changes(), changes(), out);
+    return finish(out);
+  }
+
   /** Replaces a stored listing with what the overlay makes of it. */
   public void applyTo(BytesRefBuilder stored) {
     if (!isEmpty()) {

@@ -169,6 +169,6 @@ class OverloadTest extends Scenario {
    */
   private static String put(int number) {
     return "{\"put\":{\"id\":\"k%d\",\"title\":\"%s\"}}"
-        .formatted(number % 300, number / 300 % 2 == 0 ? "kettle" : "bottle");
+        .formatted(number % 300, number / 300 % 2 == 0 ? "kettle" : "Kettle");
   }
 }

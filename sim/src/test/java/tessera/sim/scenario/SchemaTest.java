@@ -1,6 +1,8 @@
 package tessera.sim.scenario;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tessera.sim.cluster.Cluster.carrying;
@@ -10,6 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import tessera.cluster.ReadTerms;
+import tessera.cluster.env.Message.Ack;
 import tessera.cluster.env.Message.Chunk;
 import tessera.index.Refusal.Code;
 import tessera.sim.cluster.Machine;
@@ -113,13 +116,42 @@ class SchemaTest extends Scenario {
   @Test
   void anEditionOfAFieldThatWasCancelledMissesNoPatchWhenItIsAddedAgain() {
     start(3);
-    var chunks = indexAllButALargeSegment();
+    write("old", "{'put':{'id':'old'}}");
     p.loop().stall(Lane.MERGE);
-    cancelFields();
-    write("patch", "{'patch':{'id':'new','colour':'blue'}}");
     cluster.await(cluster.addFields(p, COLOUR));
+    write("new", "{'put':{'id':'new','colour':'red'}}");
+    // The last edition is made while another change is uncommitted, which keeps the field waiting.
+    Rule acks = drop(carrying(Ack.class));
+    var _ =
+        p.call(
+            service ->
+                service.reconfigure(
+                    new ConfigChange.SetLimits(null, null, ofMinutes(9), null, null)));
+    cluster.runFor(ofMillis(50));
     p.loop().unstall(Lane.MERGE);
-    chunks.lift();
+    cluster.runFor(ofMillis(50));
+    p.loop().stall(Lane.MERGE);
+    var _ = p.call(service -> service.reconfigure(new ConfigChange.CancelFields()));
+    var _ = send("patch", "{'patch':{'id':'new','colour':'blue'}}");
+    cluster.runFor(ofMillis(50));
+    var _ = cluster.addFields(p, COLOUR);
+    cluster.runFor(ofMillis(50));
+    acks.lift();
+    cluster.runFor(ofSeconds(1));
+    p.loop().unstall(Lane.MERGE);
+
+    assertOnlyBlueIsFound();
+  }
+
+  @Test
+  void aMemberThatAnEditionHasIndexedIsNotCarriedOverItWithALaterPatch() {
+    start(3);
+    write("new", "{'put':{'id':'new','colour':'red'}}");
+    write("patch", "{'patch':{'id':'new','colour':'blue'}}");
+    p.loop().stall(Lane.MERGE);
+    cluster.await(cluster.addFields(p, COLOUR));
+    write("stock", "{'patch':{'id':'new','stock':1}}");
+    p.loop().unstall(Lane.MERGE);
 
     assertOnlyBlueIsFound();
   }

@@ -150,19 +150,23 @@ final class SegmentRewrite implements Rewrite {
             });
   }
 
-  /** Each overlay is carried whole. What the merge has folded in already, it merely sets again. */
+  /**
+   * Only what is new is carried. A member that was folded in may be a field of a second edition.
+   */
   private PatchSet movedPatches(List<LiveSegment> now) {
     PatchSet.Builder patches = new PatchSet.Builder();
     for (int i = 0; i < inputs.size(); i++) {
       int input = i;
+      LiveSegment before = accounted.get(input);
       LiveSegment live = now.get(input);
       IntConsumer carry =
           doc -> {
             if (live.isLive(doc)) {
-              patches.add(moved.applyAsInt(input, doc), live.overlay(doc));
+              patches.add(
+                  moved.applyAsInt(input, doc), live.overlay(doc).since(before.overlay(doc)));
             }
           };
-      live.patches().forEachDoc(accounted.get(input).patched(), live.patched(), carry);
+      live.patches().forEachDoc(before.patched(), live.patched(), carry);
     }
     return patches.build();
   }
