@@ -2,6 +2,7 @@ package tessera.index.io;
 
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
+import java.util.Arrays;
 
 /**
  * Cache lines that are wanted soon, fetched together. One thread uses it, briefly.
@@ -57,6 +58,12 @@ public final class Loads {
       sum += ((MemorySegment) memories[i]).get(ValueLayout.JAVA_BYTE, offsets[i]);
     }
     keep(sum);
+    count = 0;
+  }
+
+  /** Lets go of the memory that it has been given. */
+  public void clear() {
+    Arrays.fill(memories, null);
     count = 0;
   }
 }

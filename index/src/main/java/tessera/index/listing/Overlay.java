@@ -162,7 +162,7 @@ public record Overlay(byte[] bytes) {
     return new BytesRef(bytes, HEADER_BYTES, numbersEnd() - HEADER_BYTES);
   }
 
-  private BytesRef changes() {
+  BytesRef changes() {
     return new BytesRef(bytes, numbersEnd(), bytes.length - numbersEnd());
   }
 

@@ -1,10 +1,8 @@
 package tessera.index.listing;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
@@ -14,8 +12,10 @@ import tessera.index.schema.Schema;
 
 /** Writes chosen fields of stored listings as JSON objects, without parsing them. Immutable. */
 public final class Projection {
-  /** By ordinal, what goes before the field's value, or null if it is not chosen. */
-  private final byte[] @Nullable [] prefixes;
+  private final Schema schema;
+
+  /** By ordinal, or null for all fields. */
+  private final boolean @Nullable [] chosen;
 
   /** The chosen names outside the schema, or null for all. */
   private final @Nullable Set<BytesRef> others;
@@ -23,56 +23,73 @@ public final class Projection {
   /** No member after this tag is chosen. */
   private final int lastTag;
 
-  private Projection(List<Field> chosen, @Nullable Set<BytesRef> others, Schema schema) {
+  private Projection(
+      Schema schema, boolean @Nullable [] chosen, @Nullable Set<BytesRef> others, int lastTag) {
+    this.schema = schema;
+    this.chosen = chosen;
     this.others = others;
-    prefixes = new byte[schema.fields().size()][];
-    prefixes[Member.ID] = "{\"id\":".getBytes(UTF_8);
-    int lastOrdinal = Member.ID;
-    for (Field field : chosen) {
-      if (field.ordinal() != Member.ID) {
-        // A schema's names have no character that JSON escapes.
-        prefixes[field.ordinal()] = (",\"" + field.name() + "\":").getBytes(UTF_8);
-        lastOrdinal = Math.max(lastOrdinal, field.ordinal());
-      }
-    }
-    lastTag = others != null && others.isEmpty() ? lastOrdinal : Member.NAMED;
+    this.lastTag = lastTag;
   }
 
   public static Projection all(Schema schema) {
-    return new Projection(schema.fields(), null, schema);
+    return new Projection(schema, null, null, Member.NAMED);
   }
 
   /** The named fields, in the schema or not, and {@code id}. */
   public static Projection of(List<String> names, Schema schema) {
-    List<Field> chosen = new ArrayList<>(names.size());
+    boolean[] chosen = new boolean[schema.fields().size()];
+    chosen[Member.ID] = true;
     Set<BytesRef> others = new HashSet<>();
+    int lastTag = Member.ID;
     for (String name : names) {
-      schema
-          .field(name)
-          .ifPresentOrElse(chosen::add, () -> others.add(new BytesRef(Member.escape(name))));
+      Optional<Field> field = schema.field(name);
+      if (field.isPresent()) {
+        chosen[field.get().ordinal()] = true;
+      } else {
+        others.add(new BytesRef(Member.escape(name)));
+      }
+      lastTag = Math.max(lastTag, field.isPresent() ? field.get().ordinal() : Member.NAMED);
     }
-    return new Projection(chosen, others, schema);
+    return new Projection(schema, chosen, others, lastTag);
   }
 
   /** Appends one JSON object, on one line. The listing may be packed. */
   public void write(BytesRef stored, BytesRefBuilder json) {
-    Members members = new Members(stored.bytes, stored.offset, stored.length);
-    while (members.next() && members.tag <= lastTag) {
-      if (members.tag != Member.NAMED) {
-        byte[] prefix = prefixes[members.tag];
-        if (prefix != null) {
-          json.append(prefix, 0, prefix.length);
-          Packing.appendJson(stored.bytes, members.valueOffset, members.valueLength, json);
-        }
-      } else if (others == null || others.contains(members.name())) {
-        json.append((byte) ',');
-        json.append((byte) '"');
-        json.append(stored.bytes, members.nameOffset, members.nameLength);
-        json.append((byte) '"');
-        json.append((byte) ':');
-        Packing.appendJson(stored.bytes, members.valueOffset, members.valueLength, json);
+    write(stored, Overlay.EMPTY, json);
+  }
+
+  /** The same, for a listing under an overlay. */
+  public void write(BytesRef stored, Overlay overlay, BytesRefBuilder json) {
+    for (MemberJoin join = new MemberJoin(stored, overlay.changes()); join.next(); ) {
+      Members member = join.newest();
+      if (member.tag > lastTag) {
+        break;
+      }
+      if (member.valueLength > 0 && isChosen(member)) {
+        // Every listing starts with its id.
+        json.append((byte) (member.tag == Member.ID ? '{' : ','));
+        appendName(member, json);
+        Packing.appendJson(member.bytes, member.valueOffset, member.valueLength, json);
       }
     }
     json.append((byte) '}');
+  }
+
+  private boolean isChosen(Members member) {
+    return member.tag == Member.NAMED
+        ? others == null || others.contains(member.name())
+        : chosen == null || chosen[member.tag];
+  }
+
+  private void appendName(Members member, BytesRefBuilder json) {
+    if (member.tag == Member.NAMED) {
+      json.append((byte) '"');
+      json.append(member.bytes, member.nameOffset, member.nameLength);
+      json.append((byte) '"');
+      json.append((byte) ':');
+    } else {
+      byte[] label = schema.jsonLabel(member.tag);
+      json.append(label, 0, label.length);
+    }
   }
 }

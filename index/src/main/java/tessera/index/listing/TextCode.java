@@ -29,28 +29,38 @@ final class TextCode {
     "!#$%&*+;=?@JKQUVXYZ^_`{|}~"
   };
 
-  /** So many codes fit in a word beside the bits that are left of a byte. */
-  private static final int CODES_PER_WORD = (Long.SIZE - Byte.SIZE) / MAX_BITS;
+  /** So many of the longest codes fit in a word beside the bits that are left of a byte. */
+  private static final int STEPS_PER_WORD = (Long.SIZE - Byte.SIZE) / MAX_BITS;
 
   /** By byte: its code, first bit lowest, above a byte that holds the code's length. */
   private static final int[] CODES = new int[1 << Byte.SIZE];
 
-  /** By the next {@link #MAX_BITS} bits: the byte that they start with, above its code's length. */
-  private static final char[] BYTES = new char[1 << MAX_BITS];
+  /** Each look-up waits for the one before, so a step decodes up to this many bytes at once. */
+  private static final int BYTES_PER_STEP = 3;
+
+  private static final int COUNT_SHIFT = 6;
+
+  /**
+   * By the next {@link #MAX_BITS} bits: the bytes whose codes they start with, above a byte that
+   * holds how many bytes those are and, in its low six bits, the length of their codes.
+   */
+  private static final int[] STEPS = new int[1 << MAX_BITS];
 
   static {
+    char[] first = new char[STEPS.length];
     int code = 0;
     for (int bits = MIN_BITS; bits <= MAX_BITS; bits++, code <<= 1) {
       for (int value = 0; value < CODES.length; value++) {
         if (lengthOf(value) == bits) {
           int reversed = Integer.reverse(code++) >>> (Integer.SIZE - bits);
           CODES[value] = (reversed << Byte.SIZE) | bits;
-          for (int next = reversed; next < BYTES.length; next += 1 << bits) {
-            BYTES[next] = (char) ((value << Byte.SIZE) | bits);
+          for (int next = reversed; next < first.length; next += 1 << bits) {
+            first[next] = (char) value;
           }
         }
       }
     }
+    Arrays.setAll(STEPS, next -> step(next, first));
   }
 
   private TextCode() {}
@@ -77,18 +87,19 @@ final class TextCode {
   /** Appends the {@code length} bytes whose code starts at {@code from}. */
   static void decode(byte[] code, int from, int length, BytesRefBuilder to) {
     Objects.checkIndex(length, (long) (code.length - from) * Byte.SIZE + 1); // No code is empty.
-    to.grow(to.length() + length + CODES_PER_WORD);
+    to.grow(to.length() + length + STEPS_PER_WORD * BYTES_PER_STEP + Integer.BYTES);
     byte[] out = to.bytes();
     int end = to.length() + length;
     int bitsRead = 0;
     // The last round may decode past the end, into the slack.
-    for (int at = to.length(); at < end; at += CODES_PER_WORD) {
+    for (int at = to.length(); at < end; ) {
       long word = wordAt(code, from + (bitsRead >>> 3)) >>> (bitsRead & 7);
-      for (int i = 0; i < CODES_PER_WORD; i++) {
-        int entry = BYTES[(int) word & (BYTES.length - 1)];
-        out[at + i] = (byte) (entry >>> Byte.SIZE);
-        word >>>= entry; // A shift takes only the low six bits.
-        bitsRead += entry & 0xFF;
+      for (int i = 0; i < STEPS_PER_WORD; i++) {
+        int step = STEPS[(int) word & (STEPS.length - 1)];
+        BitUtil.VH_LE_INT.set(out, at, step >>> Byte.SIZE);
+        word >>>= step; // A shift takes only the low six bits.
+        bitsRead += step & ((1 << COUNT_SHIFT) - 1);
+        at += (step & 0xFF) >>> COUNT_SHIFT;
       }
     }
     to.setLength(end);
@@ -98,6 +109,22 @@ final class TextCode {
     return offset + Long.BYTES <= bytes.length
         ? (long) BitUtil.VH_LE_LONG.get(bytes, offset)
         : (long) BitUtil.VH_LE_LONG.get(Arrays.copyOfRange(bytes, offset, offset + Long.BYTES), 0);
+  }
+
+  /** The entry of {@link #STEPS} for some bits, given the first byte that any bits stand for. */
+  private static int step(int next, char[] first) {
+    int bytes = 0;
+    int count = 0;
+    int bits = 0;
+    for (; count < BYTES_PER_STEP; count++) {
+      int value = first[next >>> bits];
+      if (bits + (CODES[value] & 0xFF) > MAX_BITS) {
+        break;
+      }
+      bytes |= value << (Byte.SIZE * count);
+      bits += CODES[value] & 0xFF;
+    }
+    return (bytes << Byte.SIZE) | (count << COUNT_SHIFT) | bits;
   }
 
   private static int lengthOf(int value) {

@@ -38,12 +38,18 @@ public final class Schema {
   private final Field rank;
   private final String json;
   private final long fingerprint;
+  private final byte[][] jsonLabels;
 
   Schema(List<Field> fields, Field rank) {
     this.fields = List.copyOf(fields);
     this.rank = rank;
     fields.forEach(field -> byName.put(field.name(), field));
     json = SchemaFile.write(fields, rank);
+    // A schema's names have no character that JSON escapes.
+    jsonLabels =
+        fields.stream()
+            .map(field -> ('"' + field.name() + "\":").getBytes(UTF_8))
+            .toArray(byte[][]::new);
     fingerprint = StringHelper.murmurhash3_x64_128(new BytesRef(json))[0];
   }
 
@@ -83,6 +89,13 @@ public final class Schema {
 
   public Optional<Field> field(String name) {
     return Optional.ofNullable(byName.get(name));
+  }
+
+  /**
+   * What comes before a field's value in JSON: its name in quotes, and a colon. Do not change it.
+   */
+  public byte[] jsonLabel(int ordinal) {
+    return jsonLabels[ordinal];
   }
 
   /** The numeric field that orders listings, highest first. Absent counts as zero. */

@@ -1,12 +1,12 @@
 package tessera.index.search;
 
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.apache.lucene.util.BytesRefBuilder;
 import org.jspecify.annotations.Nullable;
 import tessera.index.Refusal;
 import tessera.index.listing.Projection;
+import tessera.index.search.answer.HitWriter;
 import tessera.index.search.answer.JsonOutput;
 import tessera.index.search.collect.GradedPage;
 import tessera.index.search.collect.Hit;
@@ -20,13 +20,12 @@ import tessera.index.search.request.SearchRequest;
 import tessera.index.search.sort.SortedPage;
 import tessera.index.segment.IndexView;
 import tessera.index.segment.LiveSegment;
-import tessera.index.segment.Prefetcher;
 
 /** Answers searches and gets for one thread, reusing its buffers. */
 public final class Searcher {
   private final DocBatch batch = new DocBatch();
   private final long[] values = new long[DocBatch.CAPACITY];
-  private final BytesRefBuilder stored = new BytesRefBuilder();
+  private final HitWriter hitWriter = new HitWriter();
   private final FacetWriter sidebar = new FacetWriter(batch, values);
 
   /**
@@ -66,7 +65,10 @@ public final class Searcher {
     List<Hit> hits = request.limit == 0 ? List.of() : page(strata, request, after, checkpoint);
 
     JsonOutput out = new JsonOutput(json);
-    writeHits(hits, request.fields, out, json);
+    for (Hit hit : hits) {
+      hitWriter.add(hit.live(), hit.doc());
+    }
+    hitWriter.writePage(request.fields, out, json);
     out.raw(",\"total\":").total(count, request.countUpTo);
     if (request.query.leniency().most()) {
       out.raw(",\"fallback\":" + strata.fellBack());
@@ -83,8 +85,7 @@ public final class Searcher {
     for (LiveSegment live : view.segments()) {
       int doc = live.find(id);
       if (doc >= 0) {
-        live.segment().expectStored(doc);
-        write(live, doc, fields, json);
+        hitWriter.write(live, doc, fields, json);
         return true;
       }
     }
@@ -113,27 +114,5 @@ public final class Searcher {
       hits.addAll(new GradedPage(limit - hits.size(), batch).collect(strata.near(), null));
     }
     return hits;
-  }
-
-  private void writeHits(List<Hit> hits, Projection fields, JsonOutput out, BytesRefBuilder json) {
-    List<LiveSegment> segments = new ArrayList<>(hits.size());
-    for (Hit hit : hits) {
-      batch.docs[segments.size()] = hit.doc();
-      segments.add(hit.live());
-      hit.live().segment().expectStored(hit.doc());
-    }
-    Prefetcher.stored(segments, batch.docs);
-    out.raw("\"hits\":[");
-    for (int i = 0; i < hits.size(); i++) {
-      out.commaUnlessFirst(i);
-      write(segments.get(i), batch.docs[i], fields, json);
-      out.requireRoom();
-    }
-    out.raw("]");
-  }
-
-  private void write(LiveSegment live, int doc, Projection fields, BytesRefBuilder json) {
-    live.stored(doc, stored);
-    fields.write(stored.get(), json);
   }
 }

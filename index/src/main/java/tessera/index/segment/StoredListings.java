@@ -71,8 +71,18 @@ public final class StoredListings {
     starts.addTo(loads, doc);
   }
 
-  long offsetOf(int doc) {
-    return starts.get(doc);
+  /** Adds some of a listing's cache lines, numbered from 0. With the first it gets the pages in. */
+  void addLines(int doc, int from, int to, Loads loads) {
+    if (from == 0) {
+      expect(doc);
+    }
+    long start = starts.get(doc);
+    long end = start + lengthOf(doc, start) + Integer.BYTES;
+    long firstLine = start & -Loads.LINE_BYTES;
+    end = Math.min(end, firstLine + (long) to * Loads.LINE_BYTES);
+    for (long at = firstLine + (long) from * Loads.LINE_BYTES; at < end; at += Loads.LINE_BYTES) {
+      loads.add(file, at);
+    }
   }
 
   private int lengthOf(int doc, long start) {

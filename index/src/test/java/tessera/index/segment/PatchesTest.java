@@ -20,8 +20,10 @@ import tessera.index.listing.Listing;
 import tessera.index.listing.Operation;
 import tessera.index.listing.Operations;
 import tessera.index.listing.Overlay;
+import tessera.index.listing.Projection;
 import tessera.index.schema.Field;
 import tessera.index.schema.Schema;
+import tessera.index.search.answer.HitWriter;
 import tessera.index.updates.Deletes;
 import tessera.index.updates.PatchSet;
 import tessera.index.write.SegmentMerger;
@@ -53,9 +55,16 @@ class PatchesTest {
       BytesRefBuilder stored = new BytesRefBuilder();
       for (int doc = 0; doc < size; doc++) {
         assertThat(stock.value(doc)).isEqualTo(listings[doc].number(STOCK));
+        assertThat(json(doc)).isEqualTo(listings[doc].toString());
         live.stored(doc, stored);
         assertThat(stored.toBytesRef().bytes).isEqualTo(listings[doc].packed());
       }
+    }
+
+    private String json(int doc) {
+      BytesRefBuilder json = new BytesRefBuilder();
+      new HitWriter().write(live, doc, Projection.all(SCHEMA), json);
+      return json.get().utf8ToString();
     }
 
     private static void checkRange(NumericColumn column, long[] values, long low, long high) {
@@ -152,7 +161,6 @@ class PatchesTest {
     Overlay weight = Overlay.setting(wider.field("weight").orElseThrow(), "6", wider);
     before.live.patches().apply(new PatchSet.Builder().add(1, weight).build());
 
-    Prefetcher.stored(List.of(before.live), new int[] {1});
     before.check();
   }
 

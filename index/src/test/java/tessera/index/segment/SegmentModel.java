@@ -138,7 +138,6 @@ final class SegmentModel {
   private void prefetchTheEdges(Segment segment) {
     LiveSegment live = new LiveSegment(segment, Deletes.allocate(size(), Arena.ofAuto()), 0);
     Prefetcher.eachTerm(List.of(live), List.of(Term.word(new BytesRef("b"))));
-    Prefetcher.stored(List.of(live, live), new int[] {0, size() - 1});
     KeywordColumn tags = segment.keywords(SCHEMA.field("tags").orElseThrow());
     int[] ordinals = IntStream.range(0, tags.valueCount()).toArray();
     Prefetcher.values(segment, tags, ordinals, ordinals.length);

@@ -1,0 +1,92 @@
+package tessera.index.segment;
+
+import java.util.Arrays;
+import java.util.Objects;
+import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.BytesRefBuilder;
+import org.jspecify.annotations.Nullable;
+import tessera.index.io.Loads;
+import tessera.index.listing.Overlay;
+
+/**
+ * Reads stored listings that lie anywhere in any segments, in the order in which they were added.
+ * One thread reuses it.
+ *
+ * <p>A listing is two cache misses away, one for its address and one for its bytes, and so is its
+ * overlay. Taking each step for a group of listings at a time lets those misses overlap.
+ */
+public final class ListingReader {
+  /** Few enough that what is fetched for them stays in the processor's first cache. */
+  private static final int GROUP = 32;
+
+  /** The processor fetches the rest of a longer listing by itself. */
+  private static final int LINES_PER_LISTING = 8;
+
+  private final Loads loads = new Loads();
+  private final BytesRefBuilder written = new BytesRefBuilder();
+  private @Nullable LiveSegment[] segments = new LiveSegment[GROUP];
+  private int[] docs = new int[GROUP];
+  private int count;
+  private int current = -1;
+
+  public void add(LiveSegment live, int doc) {
+    if (count == docs.length) {
+      docs = Arrays.copyOf(docs, 2 * count);
+      segments = Arrays.copyOf(segments, 2 * count);
+    }
+    segments[count] = live;
+    docs[count++] = doc;
+  }
+
+  /** Moves to the next listing, and says whether there was one. */
+  public boolean next() {
+    if (++current >= count) {
+      return false;
+    }
+    if (current % GROUP == 0) {
+      fetch(current, Math.min(count, current + GROUP));
+    }
+    segment(current).segment().stored(docs[current], written);
+    return true;
+  }
+
+  /** The present listing as its segment has it, until the next move. */
+  public BytesRef written() {
+    return written.get();
+  }
+
+  /** What its snapshot lays over the present listing. */
+  public Overlay overlay() {
+    return segment(current).overlay(docs[current]);
+  }
+
+  /** Forgets the listings, and lets go of their segments. */
+  public void clear() {
+    Arrays.fill(segments, 0, count, null);
+    loads.clear();
+    count = 0;
+    current = -1;
+  }
+
+  private void fetch(int from, int to) {
+    for (int i = from; i < to; i++) {
+      segment(i).segment().listings().addStart(docs[i], loads);
+      segment(i).patches().addHead(docs[i], loads);
+    }
+    loads.fetch();
+    for (int i = from; i < to; i++) {
+      // The first line of each comes first, since it also misses the page tables.
+      segment(i).segment().listings().addLines(docs[i], 0, 1, loads);
+      segment(i).patches().addOverlay(docs[i], loads);
+    }
+    loads.fetch();
+    for (int i = from; i < to; i++) {
+      segment(i).segment().listings().addLines(docs[i], 1, LINES_PER_LISTING, loads);
+    }
+    loads.fetch();
+  }
+
+  private LiveSegment segment(int index) {
+    return Objects.requireNonNull(segments[index]);
+  }
+}
