@@ -75,6 +75,20 @@ It is in no hurry, so it uses one lasting Curator session of 15 s. These were we
   other for ever. A process now evicts only when it first registers. If it is evicted itself, it logs an error and waits for the name
   to come free. It does not exit: a mistyped command on another machine should not stop a primary.
 
+## Other people's ensembles
+
+On ZooKeeper 3.5.10, `init` succeeded, every node logged that it had joined, and no primary was ever chosen. The registry fetched
+entries with a `multi` of reads, which came in 3.6, and the failure was logged only for debugging. Asking the server's version and
+refusing was one way out, but servers often block `srvr`, and reads sent one after another without waiting cost the same round trip. So
+3.5 now works, and `ReleaseIT` runs on it.
+
+A read-only ACL was as silent, for a wider reason: every `KeeperException` counted as "no answer", to be tried again. The codes that
+mean *the server answered, and will say so again* are now a `CoordinatorRefusal`, which `init` prints and a node logs every 30 s. Writing
+its test showed a second fault: ZooKeeper checks the parent's ACL before it checks that a znode exists, so a cluster that had been
+given its own `/tessera` under a closed root could not be created.
+
+A record that is made read-only under a running cluster is still found only when the group next changes.
+
 ## Losing all three
 
 Tried once on real processes: every coordinator stopped and emptied under a running cluster, a new ensemble, and `init --cluster-id`.

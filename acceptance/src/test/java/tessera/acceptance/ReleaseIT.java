@@ -8,14 +8,11 @@ import static tessera.acceptance.Testbed.PATIENCE;
 
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -64,9 +61,18 @@ class ReleaseIT {
   @Test
   void theArchiveFailsOverOnAnExistingZooKeeperEnsemble() throws Exception {
     assumeTrue(Files.exists(DEBIANS_ZOOKEEPER), "libzookeeper-java is not installed");
+    assertFailsOver(DEBIANS_ZOOKEEPER.toString());
+  }
+
+  @Test
+  void theArchiveFailsOverOnZooKeeperThreePointFive() throws Exception {
+    assertFailsOver(HOME + "/acceptance/target/old-zookeeper/*");
+  }
+
+  private void assertFailsOver(String zooKeeperClassPath) throws Exception {
     String command = unpack();
-    List<Integer> ports = freePorts(5 * MACHINES);
-    String ensemble = startZooKeeper(ports.subList(0, 3 * MACHINES));
+    List<Integer> ports = FreePorts.inARow(5 * MACHINES);
+    String ensemble = startZooKeeper(zooKeeperClassPath, ports.subList(0, 3 * MACHINES));
     run(command, "init", "--coordinators", ensemble, "--timeout", "2m");
     List<String> addresses = new ArrayList<>();
     List<Process> nodes = new ArrayList<>();
@@ -115,7 +121,7 @@ class ReleaseIT {
   }
 
   /** With the timings of ZooKeeper's sample configuration, and none of Tessera's own. */
-  private String startZooKeeper(List<Integer> ports) throws IOException {
+  private String startZooKeeper(String classPath, List<Integer> ports) throws IOException {
     String members =
         IntStream.range(0, MACHINES)
             .mapToObj(
@@ -132,23 +138,9 @@ class ReleaseIT {
           Files.writeString(data.resolve("zoo.cfg"), settings + members + "dataDir=" + data);
       String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
       String main = "org.apache.zookeeper.server.quorum.QuorumPeerMain";
-      serve(java, "-Xmx256m", "-cp", DEBIANS_ZOOKEEPER.toString(), main, file.toString());
+      serve(java, "-Xmx256m", "-cp", classPath, main, file.toString());
     }
     return ports.stream().limit(MACHINES).map(port -> "127.0.0.1:" + port).collect(joining(","));
-  }
-
-  /** They are below those that outgoing connections take, and above those that clusters choose. */
-  private static List<Integer> freePorts(int count) {
-    int first = 32_000 + ThreadLocalRandom.current().nextInt(500);
-    return IntStream.range(first, 32_768).filter(ReleaseIT::isFree).limit(count).boxed().toList();
-  }
-
-  private static boolean isFree(int port) {
-    try (var socket = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
-      return socket.isBound();
-    } catch (IOException taken) {
-      return false;
-    }
   }
 
   private static JsonNode cluster(String address) {

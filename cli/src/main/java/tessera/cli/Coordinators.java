@@ -11,6 +11,7 @@ import org.apache.lucene.util.IOSupplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 import tessera.cluster.net.Address;
+import tessera.cluster.zookeeper.CoordinatorRefusal;
 import tessera.cluster.zookeeper.CoordinatorTls;
 
 /** The options by which a command reaches the coordinators. */
@@ -51,7 +52,7 @@ final class Coordinators {
     do {
       try {
         return call.get();
-      } catch (InterruptedIOException e) {
+      } catch (InterruptedIOException | CoordinatorRefusal e) {
         throw e;
       } catch (IOException e) {
         // They may be starting, or voting. Each try takes a second.

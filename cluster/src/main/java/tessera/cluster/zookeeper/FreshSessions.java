@@ -5,14 +5,18 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicReference;
 import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.ZooKeeper;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.cluster.net.Address;
@@ -48,13 +52,18 @@ final class FreshSessions {
   }
 
   <T> T race(Call<T> call) throws IOException {
+    var refusal = new AtomicReference<@Nullable CoordinatorRefusal>();
     List<Callable<T>> runners =
-        servers.stream().<Callable<T>>map(server -> () -> persist(server, call)).toList();
+        servers.stream().<Callable<T>>map(server -> () -> persist(server, call, refusal)).toList();
     try {
       return threads.invokeAny(runners, DEADLINE_MILLIS, MILLISECONDS);
     } catch (TimeoutException e) {
-      throw new IOException("no quorum of the coordinators answered");
+      throw Objects.requireNonNullElseGet(
+          refusal.get(), () -> new IOException("no quorum of the coordinators answered"));
     } catch (ExecutionException e) {
+      if (e.getCause() instanceof CoordinatorRefusal refused) {
+        throw refused;
+      }
       throw new IllegalStateException("the coordinators' answer is unusable", e.getCause());
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
@@ -63,11 +72,18 @@ final class FreshSessions {
   }
 
   /** A server drops its clients while it votes. The end of the race interrupts this. */
-  private <T> T persist(Server server, Call<T> call) throws InterruptedException {
+  private <T> T persist(
+      Server server, Call<T> call, AtomicReference<@Nullable CoordinatorRefusal> refusal)
+      throws InterruptedException, CoordinatorRefusal {
     while (true) {
       try {
         return attempt(server, call);
       } catch (KeeperException | IOException e) {
+        Optional<CoordinatorRefusal> refused = CoordinatorRefusal.of(e);
+        if (refused.isPresent()) {
+          refusal.set(refused.get());
+          throw refused.get();
+        }
         LOG.debug("No answer from {}: {}", server.address, e.toString());
         Thread.sleep(PAUSE_MILLIS);
       }

@@ -22,7 +22,8 @@ import tessera.store.Limits;
 
 /**
  * The cluster's record. Any thread may call it. A call blocks for about a second at most, and
- * throws an {@link IOException} if no quorum answered, when a write may yet land.
+ * throws an {@link IOException} if no quorum answered, when a write may yet land, or a {@link
+ * CoordinatorRefusal}.
  */
 public final class RecordKeeper {
   static final String ROOT = "/tessera";
@@ -121,7 +122,10 @@ public final class RecordKeeper {
   private void create(ZooKeeper session, String path, byte[] data)
       throws KeeperException, InterruptedException {
     try {
-      session.create(path, data, acl, PERSISTENT);
+      // A parent that this client may not add to refuses even the creation of what exists.
+      if (session.exists(path, false) == null) {
+        session.create(path, data, acl, PERSISTENT);
+      }
     } catch (KeeperException.NodeExistsException e) {
       // The first creation stands.
     }

@@ -10,13 +10,15 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.BlockingQueue;
 import java.util.stream.Gatherers;
 import org.apache.curator.framework.CuratorFramework;
 import org.apache.curator.framework.CuratorFrameworkFactory;
 import org.apache.curator.retry.RetryNTimes;
 import org.apache.zookeeper.CreateMode;
-import org.apache.zookeeper.Op;
-import org.apache.zookeeper.OpResult;
+import org.apache.zookeeper.KeeperException;
+import org.apache.zookeeper.KeeperException.Code;
 import org.apache.zookeeper.ZooKeeper;
 import org.apache.zookeeper.data.ACL;
 import org.apache.zookeeper.data.Stat;
@@ -42,6 +44,9 @@ final class Registry implements AutoCloseable {
   private static final int REFRESHES_PER_COMPLAINT = 15;
 
   private record Entry(Member member, long createdZxid, long sessionId) {}
+
+  @SuppressWarnings("ArrayRecordComponent")
+  private record Fetched(String child, Code code, byte[] data, Stat stat) {}
 
   private final CuratorFramework curator;
   private final List<ACL> acl;
@@ -110,16 +115,25 @@ final class Registry implements AutoCloseable {
     listedAt = now;
   }
 
+  /** The reads are sent together, but not as a {@code multi}, which ZooKeeper 3.5 does not take. */
   private void fetch(ZooKeeper session, List<String> children) throws Exception {
-    List<OpResult> results =
-        session.multi(children.stream().map(child -> Op.getData(PATH + "/" + child)).toList());
+    BlockingQueue<Fetched> answers = new ArrayBlockingQueue<>(children.size());
+    for (String child : children) {
+      session.getData(
+          PATH + "/" + child,
+          false,
+          (code, _, _, data, stat) -> answers.add(new Fetched(child, Code.get(code), data, stat)),
+          null);
+    }
     for (int i = 0; i < children.size(); i++) {
-      // Any other result is for an entry that has just gone.
-      if (results.get(i) instanceof OpResult.GetDataResult found) {
-        Stat stat = found.getStat();
+      Fetched found = answers.take();
+      if (found.code == Code.OK) {
+        Stat stat = found.stat;
         entries.put(
-            children.get(i),
-            new Entry(CODEC.decode(found.getData()), stat.getCzxid(), stat.getEphemeralOwner()));
+            found.child,
+            new Entry(CODEC.decode(found.data), stat.getCzxid(), stat.getEphemeralOwner()));
+      } else if (found.code != Code.NONODE) {
+        throw KeeperException.create(found.code, PATH + "/" + found.child);
       }
     }
   }

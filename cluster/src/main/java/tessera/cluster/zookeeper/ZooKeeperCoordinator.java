@@ -4,7 +4,9 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -22,6 +24,7 @@ public final class ZooKeeperCoordinator implements Coordinator, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ZooKeeperCoordinator.class);
   private static final Duration SESSION = Duration.ofSeconds(15);
   private static final Duration PATIENCE = Duration.ofSeconds(1);
+  private static final Duration COMPLAINT_INTERVAL = Duration.ofSeconds(30);
 
   /** Longer than a node's own interval, so that upkeep adds no calls while the node is asking. */
   private static final Duration UPKEEP_AFTER = Duration.ofSeconds(3);
@@ -47,6 +50,7 @@ public final class ZooKeeperCoordinator implements Coordinator, AutoCloseable {
       CompletableFuture.completedFuture(Optional.empty());
 
   private long upkeepDueNanos = System.nanoTime();
+  private final Map<String, Long> complaintDueNanos = new HashMap<>();
 
   public ZooKeeperCoordinator(List<Address> coordinators, CoordinatorTls tls, Executor loop) {
     this(coordinators, tls, loop, SESSION);
@@ -79,7 +83,7 @@ public final class ZooKeeperCoordinator implements Coordinator, AutoCloseable {
     try {
       return RecordKeeper.glance(registry.session());
     } catch (Exception e) {
-      LOG.debug("Could not read the record", e);
+      report("Could not read the record", e);
       return Optional.empty();
     }
   }
@@ -98,11 +102,11 @@ public final class ZooKeeperCoordinator implements Coordinator, AutoCloseable {
         });
   }
 
-  private static Optional<Versioned> attempt(RecordCall call) {
+  private Optional<Versioned> attempt(RecordCall call) {
     try {
       return call.run();
     } catch (IOException e) {
-      LOG.debug("A call to the coordinators failed", e);
+      report("Could not read or change the record", e);
     } catch (RuntimeException e) {
       LOG.error("A call to the coordinators failed unexpectedly", e);
     }
@@ -146,9 +150,23 @@ public final class ZooKeeperCoordinator implements Coordinator, AutoCloseable {
       upkeepDueNanos = System.nanoTime() + UPKEEP_AFTER.toNanos();
       return Optional.of(members);
     } catch (Exception e) {
-      LOG.debug("Could not list the nodes", e);
+      report("Could not register this node or list the others", e);
       upkeepDueNanos = System.nanoTime();
       return Optional.empty();
+    }
+  }
+
+  /** Silence passes by itself, and the node says that it waits. A refusal needs an operator. */
+  private void report(String what, Exception failure) {
+    LOG.debug(what, failure);
+    CoordinatorRefusal.of(failure).ifPresent(refusal -> complain(what, refusal));
+  }
+
+  private synchronized void complain(String what, CoordinatorRefusal refusal) {
+    long now = System.nanoTime();
+    if (now - complaintDueNanos.getOrDefault(what, now) >= 0) {
+      complaintDueNanos.put(what, now + COMPLAINT_INTERVAL.toNanos());
+      LOG.error("{}: {}", what, refusal.getMessage());
     }
   }
 
