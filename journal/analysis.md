@@ -69,3 +69,17 @@ the distinct words of a real title, and under 0.1% to the workload's.
 - On 51,884 lines of real titles, passages, queries and English, German and Japanese categories,
   every spaced part and every substring of a Japanese run found its line: 2.66M checks, no miss.
 - Every code point, alone and beside letters and digits, finds a text that holds it.
+
+## A library's tables are part of the format
+
+The analysis version was a number that we had to remember to raise. But ICU came in through Lucene, at whatever version Lucene chose,
+and ICU 78 gives other words than 77 for 283 characters. Listings with those would have stopped matching, on upgraded nodes only.
+
+| option | outcome |
+| --- | --- |
+| Put the libraries' versions in the analysis version | Every upgrade of Lucene would index every listing again, mostly for nothing. |
+| Checksum every character's words when a node starts | Exact, but it takes seconds of processor time at every start. |
+| **That checksum in a test, ICU's version in our own pom, and its Unicode version checked at the start** | Ships. |
+
+The test catches a change in ICU, in Lucene's folding or tokenizer, or in our own rules for single characters. The check at the start is
+for a jar that was swapped after the build.

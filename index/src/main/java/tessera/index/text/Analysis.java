@@ -2,6 +2,8 @@ package tessera.index.text;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.ibm.icu.lang.UCharacter;
+import com.ibm.icu.util.VersionInfo;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -14,8 +16,11 @@ import org.apache.lucene.util.UnicodeUtil;
 
 /** Turns text into words. Thread-safe, and independent of the locale. */
 public final class Analysis {
-  /** Changes whenever any text would give other words. */
+  /** Changes whenever any text would give other words, as it may after an upgrade of a library. */
   public static final int VERSION = 1;
+
+  /** The characters that this version knows. A later Unicode makes letters of what were breaks. */
+  private static final VersionInfo UNICODE = VersionInfo.getInstance(16);
 
   /** No word is longer than this as UTF-8, and none is empty. */
   public static final int MAX_WORD_BYTES =
@@ -44,6 +49,18 @@ public final class Analysis {
       lowered[at] = Ascii.lower(lowered[at]);
     }
     plainWord = new BytesRef(lowered);
+  }
+
+  /**
+   * Throws if ICU's jar has been replaced by one that would split queries unlike the stored text.
+   */
+  public static void requireItsUnicode() {
+    VersionInfo found = UCharacter.getUnicodeVersion();
+    if (found.compareTo(UNICODE) != 0) {
+      throw new IllegalStateException(
+          "text is indexed by Unicode %s, but ICU %s has Unicode %s; use this release's own icu4j jar"
+              .formatted(UNICODE, VersionInfo.ICU_VERSION, found));
+    }
   }
 
   /**

@@ -7,8 +7,8 @@
  *
  * <p>Invariant: a query's words never depend on what lies beyond a space. So any words copied from
  * a text find it. Character properties come from ICU and Lucene, not from the JDK or the locale, so
- * every node agrees. Upgrading either library may need a new {@link
- * tessera.index.text.Analysis#VERSION}. Everything here is thread-safe.
+ * every node agrees. If an upgrade of either changes any character's words, {@code
+ * AnalysisVersionTest} fails. Everything here is thread-safe.
  */
 @NullMarked
 package tessera.index.text;
