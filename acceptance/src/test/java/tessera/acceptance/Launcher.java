@@ -22,9 +22,11 @@ final class Launcher {
   }
 
   static Process start(Object... arguments) throws IOException {
+    return command(arguments).start();
+  }
+
+  static ProcessBuilder command(Object... arguments) {
     Stream<Object> words = Stream.concat(Stream.of(TESSERA), Stream.of(arguments));
-    return new ProcessBuilder(words.map(String::valueOf).toList())
-        .redirectErrorStream(true)
-        .start();
+    return new ProcessBuilder(words.map(String::valueOf).toList()).redirectErrorStream(true);
   }
 }

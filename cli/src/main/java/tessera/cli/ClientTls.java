@@ -33,8 +33,8 @@ final class ClientTls {
       description = "Further names for the default certificate, such as a load balancer's.")
   List<String> names = new ArrayList<>();
 
-  /** Null without secrets. The node listens at one address, and is advertised at the other. */
-  @Nullable Rotation start(@Nullable Path secrets, Address listening, Address advertised)
+  /** Null without secrets. The node listens at one address, and is advertised at the others. */
+  @Nullable Rotation start(@Nullable Path secrets, Address listening, List<Address> advertised)
       throws IOException {
     if (secrets == null) {
       if (chain != null || key != null || !names.isEmpty()) {
@@ -53,8 +53,10 @@ final class ClientTls {
         secrets, new ServerCertificate.Own(authority, hosts(listening, advertised)));
   }
 
-  private Set<String> hosts(Address listening, Address advertised) throws IOException {
-    Set<String> hosts = new LinkedHashSet<>(List.of(advertised.host(), "localhost"));
+  private Set<String> hosts(Address listening, List<Address> advertised) throws IOException {
+    Set<String> hosts = new LinkedHashSet<>();
+    advertised.forEach(address -> hosts.add(address.host()));
+    hosts.add("localhost");
     names.forEach(name -> hosts.add(name.strip()));
     InetAddress bound = listening.resolve().getAddress();
     if (bound.isAnyLocalAddress()) {

@@ -75,6 +75,7 @@ public final class Main {
   private Main() {}
 
   public static void main(String[] arguments) {
+    Address.forgetLookUpsSoon();
     var status = new CompletableFuture<Integer>();
     Thread command = Thread.currentThread();
     Runnable onSignal =

@@ -3,6 +3,7 @@ package tessera.cli;
 import static java.util.Objects.requireNonNullElse;
 
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.UnknownHostException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -17,6 +18,7 @@ import picocli.CommandLine.Option;
 import tessera.cluster.NodeSettings;
 import tessera.cluster.net.Address;
 import tessera.cluster.runtime.RunningNode;
+import tessera.index.text.Analysis;
 import tessera.server.Entrance;
 import tessera.server.HttpServer;
 import tessera.server.Rotation;
@@ -95,6 +97,7 @@ final class NodeCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
+    Analysis.requireItsUnicode();
     exposure.permit(List.of(http, peer));
     exposure.permit(coordinators.addresses);
     var options =
@@ -108,7 +111,8 @@ final class NodeCommand implements Callable<Integer> {
             coordinators.tls(exposure.secrets));
     // The HTTP server starts last, and a node that cannot have it must not join first.
     http.requireFree();
-    try (Rotation rotation = clientTls.start(exposure.secrets, http, advertised(http));
+    try (Rotation rotation =
+            clientTls.start(exposure.secrets, http, List.of(advertised(http), advertisedHttp()));
         var node = RunningNode.start(options);
         var server = HttpServer.start(entrance(rotation), node.service(), node::io)) {
       LoggerFactory.getLogger(NodeCommand.class)
@@ -151,9 +155,24 @@ final class NodeCommand implements Callable<Integer> {
     return new NodeSettings(
         name,
         (advertisedPeer != null ? advertisedPeer : advertised(peer)).toString(),
-        advertised(http).toString(),
+        advertisedHttp().toString(),
         zone,
         TuningProperties.read(System.getProperties()));
+  }
+
+  /** Every client learns this from the cluster, so it must be one that every client can use. */
+  private Address advertisedHttp() throws UnknownHostException {
+    Address named = advertised(http);
+    if (named.fitsInUrl()) {
+      return named;
+    }
+    InetAddress ip = named.resolve().getAddress();
+    if (ip.isLoopbackAddress() && !http.resolve().getAddress().isLoopbackAddress()) {
+      throw new Failure(
+          named.host()
+              + " cannot be the host of a URL, and here it stands for loopback; --advertise an IP address or another name");
+    }
+    return new Address(ip, http.port());
   }
 
   private Address advertised(Address bound) throws UnknownHostException {

@@ -1,6 +1,5 @@
 package tessera.client;
 
-import java.net.URI;
 import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -81,8 +80,7 @@ public final class Tessera extends Session implements AutoCloseable {
     private Builder(List<String> addresses) {
       require(!addresses.isEmpty(), "a client needs the address of at least one node");
       for (String address : addresses) {
-        URI uri = URI.create("//" + address);
-        require(address.equals(uri.getHost() + ":" + uri.getPort()), address + " is not HOST:PORT");
+        require(Transport.canReach(address), address + Transport.UNUSABLE);
       }
       this.addresses = addresses;
     }

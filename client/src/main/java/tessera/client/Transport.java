@@ -4,6 +4,9 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import java.io.IOException;
 import java.io.InterruptedIOException;
+import java.net.ConnectException;
+import java.net.URI;
+import java.net.URISyntaxException;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
@@ -16,6 +19,9 @@ import java.util.concurrent.TimeoutException;
 
 /** Carries one request to one node, over a pool of connections. It repeats nothing. */
 final class Transport implements AutoCloseable {
+  static final String UNUSABLE =
+      " is not HOST:PORT as Java takes it; for a host whose name has an underscore, give its IP address";
+
   private final Credentials credentials;
   private final HttpClient http;
 
@@ -32,6 +38,9 @@ final class Transport implements AutoCloseable {
 
   /** Has no time limit. Cancelling the future closes the request's connection. */
   CompletableFuture<Reply> start(String address, Request request) {
+    if (!canReach(address)) {
+      return CompletableFuture.failedFuture(unusable(address));
+    }
     return http.sendAsync(toHttp(address, request), BodyHandlers.ofByteArray())
         .thenApply(response -> new Reply(response.statusCode(), response.body()));
   }
@@ -42,6 +51,9 @@ final class Transport implements AutoCloseable {
 
   /** Starts an export, which fails once the node has been silent for the timeout. */
   Export stream(String address, Request request, Duration timeout) throws IOException {
+    if (!canReach(address)) {
+      throw unusable(address);
+    }
     var headers = http.sendAsync(toHttp(address, request), BodyHandlers.ofPublisher());
     var response = await(headers, address, timeout);
     var body = new PacedBody(timeout);
@@ -59,6 +71,21 @@ final class Transport implements AutoCloseable {
         throw new LinkageError("HttpClient.shutdownNow", e);
       }
     }
+  }
+
+  /** Whether it is a HOST:PORT that the JDK takes, which one with an underscore is not. */
+  static boolean canReach(String address) {
+    try {
+      URI uri = new URI("//" + address);
+      return address.equals(uri.getHost() + ":" + uri.getPort());
+    } catch (URISyntaxException e) {
+      return false;
+    }
+  }
+
+  /** It counts as that one node's failure, so the client goes on with the others. */
+  private static ConnectException unusable(String address) {
+    return new ConnectException(address + UNUSABLE);
   }
 
   private HttpRequest toHttp(String address, Request request) {

@@ -44,6 +44,10 @@ final class FakeCluster implements AutoCloseable {
 
   volatile Script script = request -> page(1);
   volatile int unready = -1;
+
+  /** The node that is listed under a name which the JDK refuses before any look-up. */
+  volatile int misnamed = -1;
+
   private final List<HttpServer> servers = new ArrayList<>();
   private final ExecutorService threads = Executors.newCachedThreadPool();
 
@@ -124,7 +128,7 @@ final class FakeCluster implements AutoCloseable {
               .mapToObj(
                   n ->
                       "{\"name\":\"n%d\",\"http\":\"%s\",\"serving\":true}"
-                          .formatted(n, address(n)))
+                          .formatted(n, n == misnamed ? "shop_node:7400" : address(n)))
               .collect(joining(","));
       return new Answer(200, "{\"primary\":\"n0\",\"nodes\":[" + nodes + "]}");
     }

@@ -34,6 +34,17 @@ class ReadsTest {
   }
 
   @Test
+  void aNodeWhoseNameCannotBeUsedFailsNoRead() {
+    tessera.close();
+    cluster.misnamed = 1;
+    tessera = cluster.client().connect();
+
+    search(100);
+
+    assertThat(tessera.replicas()).containsExactly(cluster.address(2));
+  }
+
+  @Test
   void aLaggingReplicaIsLeftAloneUntilItIsReady() {
     cluster.unready = 1;
     cluster.script = request -> request.node() == 1 ? problem(503, "lagging") : page(1);

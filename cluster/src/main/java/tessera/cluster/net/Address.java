@@ -1,10 +1,14 @@
 package tessera.cluster.net;
 
 import java.io.IOException;
+import java.net.Inet6Address;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.net.URI;
+import java.net.URISyntaxException;
 import java.net.UnknownHostException;
+import java.security.Security;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -22,6 +26,10 @@ public record Address(String host, int port) {
     }
   }
 
+  public Address(InetAddress ip, int port) {
+    this(ip instanceof Inet6Address ? "[" + ip.getHostAddress() + "]" : ip.getHostAddress(), port);
+  }
+
   public static Address parse(String text) {
     Matcher parts = HOST_AND_PORT.matcher(text);
     if (!parts.matches()) {
@@ -36,6 +44,24 @@ public record Address(String host, int port) {
 
   public Address plus(int ports) {
     return new Address(host, port + ports);
+  }
+
+  /**
+   * Makes this JVM remember a look-up for a second. It would keep a host's old address for 30, and
+   * the lack of one for 10, which holds off a node that has moved. Call it before any look-up.
+   */
+  public static void forgetLookUpsSoon() {
+    Security.setProperty("networkaddress.cache.ttl", "1");
+    Security.setProperty("networkaddress.cache.negative.ttl", "1");
+  }
+
+  /** Whether Java's HTTP client can use the host. It refuses a name with an underscore. */
+  public boolean fitsInUrl() {
+    try {
+      return new URI("//" + this).getHost() != null;
+    } catch (URISyntaxException e) {
+      return false;
+    }
   }
 
   /** Looks the host up, which may block. */
