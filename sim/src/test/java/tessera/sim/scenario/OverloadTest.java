@@ -165,10 +165,16 @@ class OverloadTest extends Scenario {
   }
 
   /**
-   * Each put of an id has another title than the last, or it would change nothing and cost nothing.
+   * A put that changes nothing costs nothing, so each round of the ids has other capitals in its
+   * title. Its size and its words stay the same.
    */
   private static String put(int number) {
-    return "{\"put\":{\"id\":\"k%d\",\"title\":\"%s\"}}"
-        .formatted(number % 300, number / 300 % 2 == 0 ? "kettle" : "Kettle");
+    char[] title = "kettle".toCharArray();
+    for (int letter = 0; letter < title.length; letter++) {
+      if (((number / 300 >> letter) & 1) != 0) {
+        title[letter] = Character.toUpperCase(title[letter]);
+      }
+    }
+    return "{\"put\":{\"id\":\"k%d\",\"title\":\"%s\"}}".formatted(number % 300, new String(title));
   }
 }
