@@ -102,3 +102,5 @@ caught six of eight: patches lost from a merge's record (27 seeds), its trailer 
 seeing new values (36), lost decimals (30), and a text patch that missed a number set in the same flush (9). They missed
 uncommitted patches not being undone, and a column's maximum not being widened. Each of those has a test of its own now.
 The simulator's catalogues are too small to have sorted prefixes.
+
+This design served release 0.1.0. [Overlays](overlays.md) replaced it.
