@@ -22,6 +22,8 @@ The same rule decides the rest. A time without a zone is refused until `--time-z
 run. A currency sign is dropped only if the whole column has it. In the Google half of the Amazon-GoogleProducts data, 62 of 3,226 prices read
 like `69.71 gbp` among bare numbers. Stripping letters would have stored pounds as dollars; instead 3,164 rows go in and 62 are listed by line.
 
+The limit of 1,000 rows and that default were both wrong, and are gone: see [reading the whole file](import-whole-file.md).
+
 ## Bad rows
 
 The cluster refuses a whole batch for one bad line, and the client's writer then halves it until the line stands alone. That is about twenty

@@ -62,6 +62,21 @@ class ExportStreamTest {
     assertThatThrownBy(this::export).hasMessageContaining("snapshot_expired");
   }
 
+  @Test
+  void noDeleteIsSkippedWhenAnEarlierOneExpiresBetweenTwoResponses() {
+    String deleted = "{\"versions\":{\"deleted\":true,\"whole\":1},\"listing\":{\"id\":\"%s\"}}\n";
+    String done = "{\"done\":true}\n";
+    var legs = new AtomicInteger();
+    serve(
+        whole ->
+            whole.replace(
+                done,
+                legs.getAndIncrement() == 0
+                    ? deleted.repeat(3).formatted("x", "y", "z")
+                    : deleted.repeat(2).formatted("y", "z") + done));
+    assertThat(export()).hasSize(LISTINGS + 3).endsWith("x", "y", "z");
+  }
+
   private List<String> export() {
     try (ExportStream export = tessera.export(Query.all().fresh())) {
       return export.stream().map(Listing::id).toList();

@@ -58,12 +58,9 @@ final class CellReader {
     } else if (nulls == null
         && field != null
         && (isMarker || Cells.DOUBTFUL_NULLS.contains(text))) {
-      if (!isNumeric) {
-        throw BadRow.value(
-            name,
-            text,
-            "may stand for no value: if so give --null '" + text + "', or else --null ''");
-      }
+      String otherwise = isNumeric ? "" : ", or else --null ''";
+      throw BadRow.value(
+          name, text, "may stand for no value: if so give --null '" + text + "'" + otherwise);
     } else {
       members.set(name, field == null || isExport ? Cells.read(text) : listOrText(text));
     }

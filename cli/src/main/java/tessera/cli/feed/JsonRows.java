@@ -154,7 +154,11 @@ final class JsonRows {
       }
       return members(value);
     } catch (JacksonException e) {
-      throw new BadRow(Json.refusal(e).detail());
+      boolean opensValue = line.strip().equals("[") || line.strip().equals("{");
+      throw new BadRow(
+          opensValue
+              ? "starts JSON of several lines: give --format json"
+              : Json.refusal(e).detail());
     }
   }
 

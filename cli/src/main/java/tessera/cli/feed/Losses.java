@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 import tessera.index.listing.Operations;
 import tessera.index.schema.Schema;
 import tools.jackson.core.JsonParser;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /** What putting a file's rows would take from the listings that exist. For one thread. */
@@ -26,7 +27,7 @@ final class Losses {
 
   private record Sent(long line, ObjectNode members) {}
 
-  private final Schema schema;
+  private final String title;
   private final Map<String, Sent> unchecked = new HashMap<>();
   private final Set<String> inFile = new HashSet<>();
 
@@ -36,7 +37,7 @@ final class Losses {
   private @Nullable String firstOfRow;
 
   Losses(Schema schema) {
-    this.schema = schema;
+    this.title = Names.titleOf(schema);
   }
 
   void see(long line, ObjectNode row, boolean isWritten) {
@@ -83,31 +84,42 @@ final class Losses {
     }
   }
 
+  /** Only the listing's names are needed, and its id comes first. */
   private void compare(String line) {
-    ObjectNode old;
     try (JsonParser parser = JsonValues.parser(line)) {
       parser.nextToken();
-      old = (ObjectNode) JsonValues.read(parser);
-    }
-    Sent row = Objects.requireNonNull(unchecked.get(old.path(Names.ID).asString()));
-    for (String name : old.propertyNames()) {
-      if (!row.members.has(name) && !name.equals(Carried.VERSIONS)) {
-        noteDropped(name, row.line);
+      parser.nextValue();
+      Sent row = Objects.requireNonNull(unchecked.get(parser.getString()));
+      for (String name = parser.nextName(); name != null; name = parser.nextName()) {
+        parser.nextToken();
+        parser.skipChildren();
+        if (name.equals(Carried.VERSIONS)) {
+          checkVersions(row, line);
+        } else if (!row.members.has(name)) {
+          noteLacking(row, name);
+        }
       }
     }
-    if (firstOfRow != null) {
-      return;
-    }
-    String title = Names.titleOf(schema);
-    if (old.has(Carried.VERSIONS) && isEdited(row.members, old)) {
-      firstOfRow =
-          ("line %d differs from its listing but has the same versions, so it would not apply:"
-                  + " give --no-versions to import an export that was edited")
-              .formatted(row.line);
-    } else if (old.has(title) && !row.members.has(title)) {
+  }
+
+  private void noteLacking(Sent row, String name) {
+    noteDropped(name, row.line);
+    if (firstOfRow == null && name.equals(title)) {
       firstOfRow =
           "line %d has no %s, which the import would remove from its listing: %s"
               .formatted(row.line, title, ADVICE);
+    }
+  }
+
+  private void checkVersions(Sent row, String line) {
+    try (JsonParser parser = JsonValues.parser(line)) {
+      parser.nextToken();
+      if (firstOfRow == null && isEdited(row.members, JsonValues.read(parser))) {
+        firstOfRow =
+            ("line %d differs from its listing but has the same versions, so it would not apply:"
+                    + " give --no-versions to import an export that was edited")
+                .formatted(row.line);
+      }
     }
   }
 
@@ -118,7 +130,7 @@ final class Losses {
   }
 
   /** A table has every value as text, so that is how they are compared. */
-  private static boolean isEdited(ObjectNode row, ObjectNode old) {
+  private static boolean isEdited(ObjectNode row, JsonNode old) {
     Predicate<String> agrees =
         name -> JsonValues.text(row.path(name)).equals(JsonValues.text(old.path(name)));
     return agrees.test(Carried.VERSIONS)

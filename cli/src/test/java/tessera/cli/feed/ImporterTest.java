@@ -124,7 +124,7 @@ class ImporterTest {
           price   | 0.30000000000000004 |                | "price":0.3}
           price   | 0.30000000001    |                   | more than 2 decimal places
           price   | NULL             |                   | {"id":"a"}
-          price   | N/A              |                   | {"id":"a"}
+          price   | N/A              |                   | may stand for no value
           price   | '12.50           |                   | "price":12.50}
           brand   | \\N              |                   | {"id":"a"}
           brand   | NULL             |                   | read as no value
