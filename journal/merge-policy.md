@@ -20,7 +20,7 @@ It is a pure function of sizes, and merges runs of idempotency keys too. Around 
 - Each tier may run two merges, so a small merge never waits behind a large one.
 - No merge retires more than a quarter of the limit on pinned bytes, or [6 GiB](large-merges.md). Otherwise one merge could expire every export.
   The exception is a segment with no live listing, which is always dropped: else it could never go. Under a very low limit the
-  segments stay small, and their number grows with the catalogue.
+  segments stayed small, and their number grew with the catalogue. [That rule filled disks](full-disk.md), and has been relaxed.
 - A segment is rewritten alone only when deleted listings are over 15% (at first a quarter) of the *whole* index. Half of all updates go to hot
   listings, so young segments lose theirs fast, and a rule for each segment would rewrite them just before their tier did.
 - After two idle seconds the segments of up to 4 MiB are merged into one. That also frees the log files in which they lay.

@@ -81,6 +81,30 @@ class FullDiskTest {
   }
 
   @Test
+  void aQuotaIsLearntWhenItIsMetAndForgottenWhenItIsRaised() {
+    primary.quota.hideLimit();
+    primary.quota.leaveFree(400 << 10);
+    int listings = 0;
+    for (int refusals = 0; refusals < 5; ) {
+      if (primary.write(puts(listings, 100, 1), null) instanceof WriteOutcome.Saved) {
+        listings += 100;
+        primary.logMerges();
+      } else {
+        refusals++;
+        primary.rest();
+      }
+    }
+    assertThat(primary.store.stats().freeBytes()).isLessThan(200 << 10);
+    assertThat(primary.store.stats().shortOfDisk()).isTrue();
+    primary.save(Rig.delete("k1"));
+
+    primary.quota.leaveFree(10 << 20);
+    primary.loop.pass(Duration.ofMinutes(1));
+    primary.save(puts(listings, 100, 1));
+    assertThat(primary.stock()).hasSize(listings + 99);
+  }
+
+  @Test
   void aPromiseNeedsNoRoom() {
     replica.quota.leaveFree(0);
     replica.store.promise(new Epoch(5));

@@ -14,17 +14,27 @@ final class QuotaDisk implements Disk {
   private final Disk disk;
   private final Map<String, Long> used = new HashMap<>();
   private long capacityBytes = 1L << 40;
+  private boolean hidden;
 
   QuotaDisk(Disk disk) {
     this.disk = disk;
   }
 
   void leaveFree(long bytes) {
-    capacityBytes += bytes - freeBytes();
+    capacityBytes += bytes - leftBytes();
+  }
+
+  /** Makes the limit a user's quota, which the free space does not show. */
+  void hideLimit() {
+    hidden = true;
   }
 
   @Override
   public long freeBytes() {
+    return hidden ? 1L << 40 : leftBytes();
+  }
+
+  private long leftBytes() {
     return capacityBytes - used.values().stream().mapToLong(Long::longValue).sum();
   }
 
@@ -72,14 +82,14 @@ final class QuotaDisk implements Disk {
 
     @Override
     public void write(long offset, MemorySegment bytes) {
-      long limit = used.getOrDefault(name, 0L) + freeBytes();
+      long limit = used.getOrDefault(name, 0L) + leftBytes();
       long fits = Math.clamp(limit - offset, 0, bytes.byteSize());
       if (fits > 0) {
         file.write(offset, bytes.asSlice(0, fits));
         used.merge(name, offset + fits, Math::max);
       }
       if (fits < bytes.byteSize()) {
-        throw new DiskFullException(name);
+        throw new DiskFullException(name, hidden);
       }
     }
 

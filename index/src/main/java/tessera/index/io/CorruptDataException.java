@@ -2,6 +2,9 @@ package tessera.index.io;
 
 /** Stored or shipped bytes are not the ones that were written. */
 public final class CorruptDataException extends RuntimeException {
+  /** The source of damage that may be in any file. */
+  public static final String SOME_FILE = "a file";
+
   private static final long serialVersionUID = 1;
 
   private final String source;

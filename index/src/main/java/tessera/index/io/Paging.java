@@ -40,7 +40,14 @@ public final class Paging {
       checksLeft = Math.max(0, checksLeft - 1);
     } else {
       checksLeft = CHECKS_AFTER_A_MISS;
-      wanted.load();
+      try {
+        wanted.load();
+      } catch (InternalError fault) {
+        // The read that follows meets the same page, and can name the file.
+        if (!MappedReads.isFault(fault)) {
+          throw fault;
+        }
+      }
     }
   }
 }

@@ -12,6 +12,7 @@ import tessera.index.io.CheckedBytes;
 import tessera.index.io.CorruptDataException;
 import tessera.index.io.Loads;
 import tessera.index.io.Longs;
+import tessera.index.io.MappedReads;
 import tessera.index.io.Packed;
 import tessera.index.io.SegmentOutput;
 import tessera.index.io.Varints;
@@ -53,9 +54,14 @@ public final class StoredListings {
     long start = starts.get(doc);
     int length = lengthOf(doc, start);
     into.growNoCopy(length + Integer.BYTES);
-    MemorySegment.copy(file, ValueLayout.JAVA_BYTE, start, into.bytes(), 0, length + Integer.BYTES);
-    if (checksum(into.bytes(), 0, length) != (int) BitUtil.VH_LE_INT.get(into.bytes(), length)) {
-      throw new CorruptDataException(bytes.name(), "listing " + doc + " fails its checksum");
+    try {
+      MemorySegment.copy(
+          file, ValueLayout.JAVA_BYTE, start, into.bytes(), 0, length + Integer.BYTES);
+      if (checksum(into.bytes(), 0, length) != (int) BitUtil.VH_LE_INT.get(into.bytes(), length)) {
+        throw new CorruptDataException(bytes.name(), "listing " + doc + " fails its checksum");
+      }
+    } catch (InternalError fault) {
+      throw MappedReads.damage(bytes.name(), fault);
     }
     into.setLength(length);
   }

@@ -246,6 +246,13 @@ public final class Machine {
     everRotted = true;
   }
 
+  /** Makes one sector of a file unreadable, whether or not a process is up. */
+  public void spoilSector(String file, int offset) {
+    note("cannot read byte %d of %s".formatted(offset, file));
+    disk.spoilSector(file, offset);
+    everRotted = true;
+  }
+
   /** What faults have done to the disk since it belonged to this run of the node. */
   public Loss lossSince(Member member) {
     // Damage may be found at any later time, so it never stops counting.

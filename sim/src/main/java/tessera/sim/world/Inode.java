@@ -4,7 +4,9 @@ import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
+import tessera.store.file.Sectors;
 
 /** One file: what programs see, what the medium holds, and the changes between the two. */
 final class Inode {
@@ -28,6 +30,9 @@ final class Inode {
   /** Each is a copy in its own arena, so it dies with the arena as a real mapping does. */
   private final List<MemorySegment> mappings = new ArrayList<>();
 
+  /** The sectors that cannot be read. A mapping shows zeros for them, as does a power cut. */
+  private final BitSet unreadable = new BitSet();
+
   Inode(Content durable) {
     this.durable = durable;
     this.visible = durable.copy();
@@ -37,7 +42,30 @@ final class Inode {
     return visible;
   }
 
+  void spoil(int offset) {
+    int start = offset - offset % Sectors.BYTES;
+    int end = Math.min(start + Sectors.BYTES, visible.length());
+    Change.Write lost = new Change.Write(start, new byte[end - start]);
+    if (end <= durable.length()) {
+      lost.applyTo(durable);
+    }
+    change(lost, start, end);
+    unreadable.set(offset / Sectors.BYTES);
+  }
+
+  boolean canRead(int from, int to) {
+    int bad = unreadable.nextSetBit(from / Sectors.BYTES);
+    return bad < 0 || from == to || bad * Sectors.BYTES >= to;
+  }
+
+  /** A write of part of a sector must read the rest. */
+  boolean canWrite(int from, int to) {
+    return canRead(from - from % Sectors.BYTES, from)
+        && (to % Sectors.BYTES == 0 || canRead(to, to + 1));
+  }
+
   void write(int offset, byte[] bytes) {
+    unreadable.clear(offset / Sectors.BYTES, (offset + bytes.length) / Sectors.BYTES);
     change(new Change.Write(offset, bytes), offset, offset + bytes.length);
   }
 

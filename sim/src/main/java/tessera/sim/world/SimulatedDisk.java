@@ -18,6 +18,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import tessera.index.io.CorruptDataException;
 import tessera.store.env.Disk;
 import tessera.store.env.DiskFullException;
 
@@ -228,6 +229,11 @@ public final class SimulatedDisk implements Disk {
     Objects.requireNonNull(visible.get(name), name).flip(offset);
   }
 
+  /** Makes the sector with this byte unreadable, until all of it is written. */
+  public void spoilSector(String name, int offset) {
+    Objects.requireNonNull(visible.get(name), name).spoil(offset);
+  }
+
   /** The length of a file that is there. */
   public int length(String name) {
     return Objects.requireNonNull(visible.get(name), name).content().length();
@@ -301,6 +307,9 @@ public final class SimulatedDisk implements Disk {
       requireOpen();
       byte[] bytes = source.toArray(ValueLayout.JAVA_BYTE);
       int at = Math.toIntExact(offset);
+      if (!inode.canWrite(at, at + bytes.length)) {
+        throw failure("a write to " + name + " needed a sector that cannot be read");
+      }
       int fitting =
           isFilled() ? inode.content().fitting(at, bytes.length, freeBytes()) : bytes.length;
       world.witness(Arrays.hashCode(bytes));
@@ -318,6 +327,9 @@ public final class SimulatedDisk implements Disk {
     public void read(long offset, MemorySegment into) {
       if (offset + into.byteSize() > length()) {
         throw failure("a read went past the end of " + name);
+      }
+      if (!inode.canRead(Math.toIntExact(offset), Math.toIntExact(offset + into.byteSize()))) {
+        throw new CorruptDataException(name, "it cannot be read");
       }
       inode.content().read(Math.toIntExact(offset), into);
     }

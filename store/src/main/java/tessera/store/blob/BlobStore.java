@@ -79,11 +79,12 @@ public final class BlobStore implements Blobs {
       return;
     }
     int available = (int) Math.min(length, extent.lengthBytes() - offset);
+    // The receiver verifies it, and a peer with damage of its own may lack only what can be read.
     host.jobs()
         .run(
             Lane.COPY,
             List.of(extent.file()),
-            () -> Optional.of(extent.file().read(extent.offset() + offset, available)),
+            () -> Optional.of(extent.file().salvage(extent.offset() + offset, available)),
             done,
             failure -> {
               host.absorb(failure);

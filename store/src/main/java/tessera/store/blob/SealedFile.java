@@ -3,7 +3,6 @@ package tessera.store.blob;
 import org.jspecify.annotations.Nullable;
 import tessera.index.io.CorruptDataException;
 import tessera.store.Blob;
-import tessera.store.file.Checksums;
 import tessera.store.file.DataFile;
 import tessera.store.file.Directory;
 import tessera.store.file.Extent;
@@ -18,7 +17,7 @@ import tessera.store.part.StoredSegment;
  * @param journals those that a segment starts with
  */
 public record SealedFile(Part part, Extent extent, @Nullable Journals journals) {
-  /** Syncs a finished file and reads it through its mapping. Slow, so for a job. */
+  /** Syncs a finished file and reads all of it. Slow, so for a job. */
   public static SealedFile seal(DataFile file, Directory directory) {
     if (file.length() == 0) {
       throw new CorruptDataException(file.name(), "it is empty");
@@ -26,7 +25,11 @@ public record SealedFile(Part part, Extent extent, @Nullable Journals journals) 
     file.sync();
     directory.sync();
     PartId id = PartId.parse(file.name()).orElseThrow();
-    Extent extent = new Extent(file, 0, file.bytes().byteSize(), Checksums.of(file.bytes()));
+    Extent extent = Extent.allOf(file);
+    if (extent.bytes().isMapped()) {
+      // Or the first searches would each pay for some of its page faults.
+      extent.bytes().load();
+    }
     Journals journals = id.kind().isSegment() ? StoredSegment.loadJournals(extent) : null;
     return new SealedFile(Part.filling(id, extent), extent, journals);
   }

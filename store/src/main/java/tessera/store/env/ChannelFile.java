@@ -61,7 +61,7 @@ final class ChannelFile implements Disk.File {
         MemorySegment step = stepOf(into, done);
         MemorySegment target = step.isNative() ? step : staging.asSlice(0, step.byteSize());
         long at = offset + done;
-        FileCalls.run(path, () -> readFully(at, target.asByteBuffer()));
+        FileCalls.runReading(path, () -> readFully(at, target.asByteBuffer()));
         if (!step.isNative()) {
           step.copyFrom(target);
         }

@@ -39,7 +39,10 @@ public interface Disk {
 
     void write(long offset, MemorySegment bytes);
 
-    /** Fills {@code into}, which must not reach past the end. */
+    /**
+     * Fills {@code into}, which must not reach past the end. A sector that cannot be read is a
+     * {@link tessera.index.io.CorruptDataException}, and is cured by writing all of it.
+     */
     void read(long offset, MemorySegment into);
 
     /**

@@ -72,7 +72,18 @@ public final class DataFile {
   /** Puts right bytes that readers may have seen wrong. */
   public void mend(long offset, byte[] bytes) {
     mendings.incrementAndGet();
-    write(offset, bytes);
+    overwrite(offset, bytes);
+  }
+
+  /** As {@link #write}, even beside bytes that can no longer be read. See {@link Sectors}. */
+  public void overwrite(long offset, byte[] bytes) {
+    Sectors.overwrite(file, offset, bytes);
+    usedBytes.accumulateAndGet(offset + bytes.length, Math::max);
+  }
+
+  /** As {@link #read}, with zeros for the sectors that cannot be read. */
+  public byte[] salvage(long offset, int length) {
+    return Sectors.salvage(file, offset, length);
   }
 
   public int mendings() {

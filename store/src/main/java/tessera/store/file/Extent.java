@@ -2,7 +2,9 @@ package tessera.store.file;
 
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import java.util.Objects;
 import java.util.zip.CRC32C;
+import tessera.index.io.CorruptDataException;
 
 /** A range of a file that never changes, and the CRC32C that it must have. */
 public record Extent(DataFile file, long offset, long lengthBytes, int checksum) {
@@ -21,12 +23,29 @@ public record Extent(DataFile file, long offset, long lengthBytes, int checksum)
 
   /** Reads all of it, so it is slow. */
   public boolean isSound() {
-    if (!isPresent()) {
+    try {
+      return isPresent() && presentChecksum() == checksum;
+    } catch (CorruptDataException unreadable) {
       return false;
     }
+  }
+
+  /** All of a file, with the checksum that it has now. Reads all of it, so it is slow. */
+  public static Extent allOf(DataFile file) {
+    long lengthBytes = file.length();
+    return new Extent(file, 0, lengthBytes, new Extent(file, 0, lengthBytes, 0).presentChecksum());
+  }
+
+  /** Copies a range of it. Unlike the mapping, this throws at once if the disk cannot read it. */
+  public MemorySegment read(long from, int length) {
+    Objects.checkFromIndexSize(from, length, lengthBytes);
+    return MemorySegment.ofArray(file.read(offset + from, length));
+  }
+
+  private int presentChecksum() {
     CRC32C crc = new CRC32C();
     addTo(crc, 0, lengthBytes);
-    return (int) crc.getValue() == checksum;
+    return (int) crc.getValue();
   }
 
   /**
@@ -39,7 +58,7 @@ public record Extent(DataFile file, long offset, long lengthBytes, int checksum)
       for (long at = from; at < to; at += STEP_BYTES) {
         MemorySegment step = buffer.asSlice(0, Math.min(STEP_BYTES, to - at));
         file.read(offset + at, step);
-        Checksums.update(crc, step);
+        crc.update(step.asByteBuffer());
       }
     }
   }

@@ -20,7 +20,12 @@ public record Host(
   public void absorb(Exception failure) {
     switch (failure) {
       case CorruptDataException damage -> onDamage.accept(damage);
-      case DiskFullException _ -> room.ranOut();
+      case DiskFullException full -> {
+        room.ranOut();
+        if (full.isQuota()) {
+          room.metQuota(directory.usedBytes());
+        }
+      }
       default -> throw Jobs.fatal(failure);
     }
   }

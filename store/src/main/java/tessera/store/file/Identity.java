@@ -1,6 +1,5 @@
 package tessera.store.file;
 
-import java.lang.foreign.MemorySegment;
 import java.util.Optional;
 import tessera.store.env.Disk;
 import tessera.store.log.Epoch;
@@ -86,9 +85,7 @@ public final class Identity {
     if (file.length() < offset + SLOT.sizeBytes()) {
       return Optional.empty();
     }
-    byte[] bytes = new byte[SLOT.sizeBytes()];
-    file.read(offset, MemorySegment.ofArray(bytes));
-    return SLOT.decode(bytes);
+    return SLOT.decode(Sectors.salvage(file, offset, SLOT.sizeBytes()));
   }
 
   private void store(long... values) {
@@ -97,7 +94,7 @@ public final class Identity {
   }
 
   private void write(int offset, long[] values) {
-    file.write(offset, MemorySegment.ofArray(SLOT.encode(values)));
+    Sectors.overwrite(file, offset, SLOT.encode(values));
     file.sync();
     clusterId = values[0];
     diskId = values[1];

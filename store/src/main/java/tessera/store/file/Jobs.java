@@ -10,6 +10,8 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Consumer;
+import tessera.index.io.CorruptDataException;
+import tessera.index.io.MappedReads;
 import tessera.store.env.Loop;
 import tessera.store.env.Loop.Lane;
 
@@ -107,6 +109,8 @@ public final class Jobs {
         throw new CancellationException("the store is closed");
       }
       return job.call();
+    } catch (InternalError fault) {
+      throw MappedReads.damage(CorruptDataException.SOME_FILE, fault);
     } finally {
       running.readLock().unlock();
     }

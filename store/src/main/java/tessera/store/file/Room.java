@@ -4,6 +4,7 @@ import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import tessera.store.env.Disk;
 import tessera.store.env.DiskFullException;
@@ -29,6 +30,11 @@ public final class Room {
   private long freeBytes;
   private long headroomBytes;
   private long passingBytes;
+  private long filesBytes;
+
+  /** What the store's files and the ballast took when a write last met a quota. */
+  private OptionalLong quotaBytes = OptionalLong.empty();
+
   private boolean spent;
   private boolean ranOut;
 
@@ -42,7 +48,8 @@ public final class Room {
   /** Measures the disk, and if allowed and there is room grows the ballast by one step. */
   public void refresh(boolean mayGrow) {
     reservations.forEach(Reservation::refresh);
-    freeBytes = disk.freeBytes();
+    long underQuotaBytes = quotaBytes.orElse(Long.MAX_VALUE) - filesBytes - ballastBytes;
+    freeBytes = Math.clamp(underQuotaBytes, 0, disk.freeBytes());
     long missingBytes = marginBytes + 2 * checkpointBytes - ballastBytes;
     boolean hasRoom = mayGrow && freeBytes >= missingBytes + leastBytes();
     if (hasRoom && missingBytes > 0) {
@@ -54,9 +61,11 @@ public final class Room {
   /**
    * Sets the headroom.
    *
-   * @param passingBytes the files that will go by themselves, such as those of old snapshots
+   * @param filesBytes all the store's files
+   * @param passingBytes those that will go by themselves, such as those of old snapshots
    */
-  public void keepFree(long headroomBytes, long passingBytes) {
+  public void keepFree(long headroomBytes, long filesBytes, long passingBytes) {
+    this.filesBytes = filesBytes;
     this.headroomBytes = headroomBytes;
     this.passingBytes = passingBytes;
   }
@@ -144,6 +153,22 @@ public final class Room {
   /** Notes that a write found no room. */
   public void ranOut() {
     ranOut = true;
+  }
+
+  /**
+   * Notes that a quota, which the disk's free space does not show, allows no more files than these.
+   */
+  void metQuota(long sizeBytes) {
+    quotaBytes = OptionalLong.of(sizeBytes + ballastBytes);
+  }
+
+  /** Whether a quota has been met, and is taken to be still in force. */
+  public boolean hasQuota() {
+    return quotaBytes.isPresent();
+  }
+
+  public void forgetQuota() {
+    quotaBytes = OptionalLong.empty();
   }
 
   /** Whether a write has lacked room since the last call, or the ballast still does. */

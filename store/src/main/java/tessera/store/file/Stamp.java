@@ -47,6 +47,12 @@ public record Stamp(int magic, int version, int values) {
     return Optional.of(numbers);
   }
 
+  /** Decodes the stamp with which an extent ends. */
+  public Optional<long[]> decodeFooter(Extent extent) {
+    long at = extent.lengthBytes() - sizeBytes();
+    return at < 0 ? Optional.empty() : decodeFooter(extent.read(at, sizeBytes()));
+  }
+
   /** Decodes the stamp with which the bytes end. */
   public Optional<long[]> decodeFooter(MemorySegment bytes) {
     long at = bytes.byteSize() - sizeBytes();

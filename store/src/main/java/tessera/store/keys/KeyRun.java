@@ -7,21 +7,25 @@ import static tessera.store.file.Layouts.LONG;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.apache.lucene.store.ByteArrayDataInput;
+import org.jspecify.annotations.Nullable;
 import tessera.index.Prefixed;
 import tessera.index.io.CorruptDataException;
 import tessera.store.file.Checksums;
 import tessera.store.file.Extent;
+import tessera.store.file.Layouts;
 import tessera.store.file.Stamp;
 import tessera.store.part.Part;
 import tessera.store.part.Stored;
 
 /**
- * Idempotency keys of about one age with their receipts, sorted and read in place. {@link KeyRuns}
+ * Idempotency keys of about one age with their receipts, sorted. The loop looks keys up too, and
+ * could not survive a fault in a mapping, so they are read with system calls. {@link KeyRuns}
  * writes them and gives the format. Thread-safe.
  */
 public final class KeyRun implements Stored {
@@ -37,21 +41,20 @@ public final class KeyRun implements Stored {
 
   private final Part part;
   private final Extent extent;
-  private final MemorySegment bytes;
-  private final KeyFilter filter;
   private final long size;
   private final long oldestMillis;
   private final long newestMillis;
 
+  /** Copied at the first look-up, so only a primary has it: 2 bytes a key. */
+  private volatile @Nullable KeyFilter filter;
+
   public KeyRun(Part part, Extent extent) {
     this.part = part;
     this.extent = extent;
-    this.bytes = extent.bytes();
-    long[] footer = FOOTER.decodeFooter(bytes).orElseThrow(() -> damaged("bad footer"));
+    long[] footer = FOOTER.decodeFooter(extent).orElseThrow(() -> damaged("bad footer"));
     this.size = footer[0];
     this.oldestMillis = footer[1];
     this.newestMillis = footer[2];
-    this.filter = new KeyFilter(bytes.asSlice(size * ENTRY_BYTES, KeyFilter.sizeBytes(size)));
   }
 
   @Override
@@ -83,11 +86,25 @@ public final class KeyRun implements Stored {
   }
 
   public Optional<Receipt> find(RequestKey key) {
-    return switch (filter.test(key)) {
+    return switch (filter().test(key)) {
       case ABSENT -> Optional.empty();
       case PERHAPS -> search(key);
-      case DAMAGED -> throw damaged("its filter has changed");
+      case DAMAGED -> {
+        filter = null; // It is copied again once the file has been mended.
+        throw damaged("its filter has changed");
+      }
     };
+  }
+
+  private KeyFilter filter() {
+    KeyFilter copy = filter;
+    if (copy == null) {
+      copy =
+          new KeyFilter(
+              extent.read(size * ENTRY_BYTES, Math.toIntExact(KeyFilter.sizeBytes(size))));
+      filter = copy;
+    }
+    return copy;
   }
 
   private Optional<Receipt> search(RequestKey key) {
@@ -99,7 +116,7 @@ public final class KeyRun implements Stored {
       double share =
           probes < MAX_GUESSES ? ((double) key.high() - fromHash) / (toHash - fromHash) : 0.5;
       long at = Math.clamp(from + (long) (share * (double) (to - from + 1)), from, to);
-      Entry entry = entry(at);
+      Entry entry = entries(at, 1).getFirst();
       int order = entry.key().compareTo(key);
       if (order == 0) {
         return Optional.of(Receipt.of(entry.digest, entry.seq, listAt(entry.listOffset)));
@@ -114,9 +131,19 @@ public final class KeyRun implements Stored {
     return Optional.empty();
   }
 
+  /** Up to so many entries from this one on. */
+  List<Entry> entries(long first, int most) {
+    int count = (int) Math.min(most, size - first);
+    MemorySegment bytes = extent.read(first * ENTRY_BYTES, count * ENTRY_BYTES);
+    List<Entry> entries = new ArrayList<>(count);
+    for (int i = 0; i < count; i++) {
+      entries.add(entry(bytes, (long) i * ENTRY_BYTES, first + i));
+    }
+    return entries;
+  }
+
   /** Checks each entry that it reads: damage that hid a key would apply a batch twice. */
-  Entry entry(long index) {
-    long at = index * ENTRY_BYTES;
+  private Entry entry(MemorySegment bytes, long at, long index) {
     Entry entry =
         new Entry(
             bytes.get(LONG, at),
@@ -130,24 +157,35 @@ public final class KeyRun implements Stored {
     return entry;
   }
 
-  /** The lists of missing and stale ids, which entries point into. */
-  MemorySegment lists() {
-    long from = size * ENTRY_BYTES + KeyFilter.sizeBytes(size);
-    return bytes.asSlice(from, bytes.byteSize() - FOOTER.sizeBytes() - from);
+  /** The length of the lists of missing and stale ids, which entries point into. */
+  long listsBytes() {
+    return extent.lengthBytes() - FOOTER.sizeBytes() - listsOffset();
+  }
+
+  /** A range of those lists. */
+  byte[] readLists(long from, int length) {
+    return extent.read(listsOffset() + from, length).toArray(JAVA_BYTE);
+  }
+
+  private long listsOffset() {
+    return size * ENTRY_BYTES + KeyFilter.sizeBytes(size);
   }
 
   private List<String> listAt(int offset) {
     if (offset == NO_LIST) {
       return List.of();
     }
-    MemorySegment rest = lists().asSlice(offset + 2L * Integer.BYTES);
-    int length = lists().get(INT, offset);
-    if (length <= 0
-        || length > rest.byteSize()
-        || Checksums.of(rest.asSlice(0, length)) != lists().get(INT, offset + 4L)) {
+    ByteBuffer header = Layouts.wrap(readLists(offset, 2 * Integer.BYTES));
+    long start = (long) offset + header.capacity();
+    int length = header.getInt();
+    if (length <= 0 || length > listsBytes() - start) {
+      throw damaged("the length of a list of ids has changed");
+    }
+    byte[] list = readLists(start, length);
+    if (Checksums.of(list, length) != header.getInt()) {
       throw damaged("a list of ids has changed");
     }
-    ByteArrayDataInput in = new ByteArrayDataInput(rest.asSlice(0, length).toArray(JAVA_BYTE));
+    ByteArrayDataInput in = new ByteArrayDataInput(list);
     List<String> ids = new ArrayList<>();
     try {
       while (!in.eof()) {

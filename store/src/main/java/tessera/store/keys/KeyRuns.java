@@ -7,7 +7,9 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import java.util.ArrayDeque;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
@@ -58,26 +60,30 @@ public final class KeyRuns {
   public static void merge(List<KeyRun> runs, OutputStream out, Arena scratch) throws IOException {
     long keys = runs.stream().mapToLong(KeyRun::size).sum();
     KeyFilter filter = new KeyFilter(scratch.allocate(KeyFilter.sizeBytes(keys), Long.BYTES));
-    PriorityQueue<Cursor> cursors =
-        new PriorityQueue<>(Comparator.comparing((Cursor cursor) -> cursor.entry.key()));
+    PriorityQueue<Cursor> cursors = new PriorityQueue<>(Comparator.comparing(Cursor::nextKey));
     long listsBytes = 0;
     for (KeyRun run : runs) {
-      cursors.add(new Cursor(run, Math.toIntExact(listsBytes), 0, run.entry(0)));
-      listsBytes += run.lists().byteSize();
+      Cursor cursor = new Cursor(run, Math.toIntExact(listsBytes));
+      if (cursor.hasNext()) {
+        cursors.add(cursor);
+      }
+      listsBytes += run.listsBytes();
     }
     long index = 0;
     while (!cursors.isEmpty()) {
       Cursor cursor = cursors.remove();
-      write(out, index++, cursor.movedEntry());
-      filter.add(cursor.entry.key());
-      long next = cursor.index + 1;
-      if (next < cursor.run.size()) {
-        cursors.add(new Cursor(cursor.run, cursor.listsBase, next, cursor.run.entry(next)));
+      Entry entry = cursor.next();
+      write(out, index++, entry);
+      filter.add(entry.key());
+      if (cursor.hasNext()) {
+        cursors.add(cursor);
       }
     }
     copy(filter.finish(), out);
     for (KeyRun run : runs) {
-      copy(run.lists(), out);
+      for (long at = 0; at < run.listsBytes(); at += COPY_BYTES) {
+        out.write(run.readLists(at, (int) Math.min(COPY_BYTES, run.listsBytes() - at)));
+      }
     }
     long oldest = runs.stream().mapToLong(KeyRun::oldestMillis).min().orElseThrow();
     long newest = runs.stream().mapToLong(KeyRun::newestMillis).max().orElseThrow();
@@ -114,8 +120,35 @@ public final class KeyRuns {
     out.write(bytes);
   }
 
-  private record Cursor(KeyRun run, int listsBase, long index, Entry entry) {
-    Entry movedEntry() {
+  /** A place in one run, which it reads many entries at a time. */
+  private static final class Cursor {
+    private static final int ENTRIES_AT_ONCE = 1024;
+
+    private final KeyRun run;
+    private final int listsBase;
+    private final Deque<Entry> ahead = new ArrayDeque<>();
+    private long read;
+
+    Cursor(KeyRun run, int listsBase) {
+      this.run = run;
+      this.listsBase = listsBase;
+    }
+
+    boolean hasNext() {
+      if (ahead.isEmpty() && read < run.size()) {
+        ahead.addAll(run.entries(read, ENTRIES_AT_ONCE));
+        read += ahead.size();
+      }
+      return !ahead.isEmpty();
+    }
+
+    RequestKey nextKey() {
+      return ahead.getFirst().key();
+    }
+
+    /** The next entry, pointing at where its list will be in the output. */
+    Entry next() {
+      Entry entry = ahead.removeFirst();
       if (entry.listOffset() == KeyRun.NO_LIST) {
         return entry;
       }

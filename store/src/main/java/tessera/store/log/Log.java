@@ -151,6 +151,11 @@ public final class Log {
     }
   }
 
+  /** Puts right what stands between the records, in those of these files that are the log's. */
+  public void restoreFraming(Collection<DataFile> damaged) {
+    files.stream().filter(file -> damaged.contains(file.file())).forEach(LogFile::restoreFraming);
+  }
+
   /** The files that hold its records. */
   public List<DataFile> files() {
     return files.stream().map(LogFile::file).toList();

@@ -2,6 +2,7 @@ package tessera.store.log;
 
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.regex.Matcher;
@@ -81,7 +82,7 @@ final class LogFile {
   static LogFile open(Directory directory, Name name) {
     LogFile found = new LogFile(name, directory.open(name.text()));
     long offset = found.endOffset;
-    for (int length; (length = found.frameLength(offset)) > 0; ) {
+    for (int length; (length = found.readableFrameLength(offset)) > 0; ) {
       offset += FRAME_BYTES + length;
     }
     found.file.usedUpTo(Math.min(offset, found.file.length()));
@@ -111,7 +112,7 @@ final class LogFile {
   List<Piece> framed() {
     List<Extent> framed = new ArrayList<>();
     long offset = HEADER.sizeBytes();
-    for (int length; (length = frameLength(offset)) > 0; offset += FRAME_BYTES + length) {
+    for (int length; (length = readableFrameLength(offset)) > 0; offset += FRAME_BYTES + length) {
       framed.add(unread(offset, length));
     }
     return pieces(framed);
@@ -139,11 +140,19 @@ final class LogFile {
       file.extendSparsely(wanted);
       capacityBytes = wanted;
     }
-    byte[] frame = new byte[FRAME_BYTES];
-    Layouts.wrap(frame).putInt(length).putInt(check(endOffset, length));
-    file.write(endOffset, frame);
+    file.overwrite(endOffset, frame(endOffset, length));
     file.write(endOffset + FRAME_BYTES, record.bytes());
     accept(record);
+  }
+
+  /** Puts right the frames and trailers, which belong to no piece that a peer could supply. */
+  void restoreFraming() {
+    for (Extent record : records) {
+      long frameOffset = record.offset() - FRAME_BYTES;
+      restore(
+          frameOffset, frame(frameOffset, (int) record.lengthBytes() + LogRecord.TRAILER_BYTES));
+      restore(record.offset() + record.lengthBytes(), LogRecord.trailer(record.checksum()));
+    }
   }
 
   LogRecord read(long position) {
@@ -216,7 +225,7 @@ final class LogFile {
 
   void markSynced(Position synced) {
     try {
-      file.write(0, HEADER.encode(synced.value()));
+      file.overwrite(0, HEADER.encode(synced.value()));
     } catch (DiskFullException full) {
       // Only a file with no record yet can lack the room, and the mark before it still stands.
     }
@@ -232,8 +241,28 @@ final class LogFile {
   private Extent unread(long frameOffset, int length) {
     long offset = frameOffset + FRAME_BYTES;
     int checkedBytes = length - LogRecord.TRAILER_BYTES;
-    int checksum = Layouts.wrap(file.read(offset + checkedBytes, Integer.BYTES)).getInt();
+    int checksum = Layouts.wrap(file.salvage(offset + checkedBytes, Integer.BYTES)).getInt();
     return new Extent(file, offset, checkedBytes, checksum);
+  }
+
+  private void restore(long offset, byte[] right) {
+    if (file.length() >= offset + right.length
+        && !Arrays.equals(right, file.salvage(offset, right.length))) {
+      file.overwrite(offset, right);
+    }
+  }
+
+  private byte[] frame(long offset, int length) {
+    return Layouts.wrap(new byte[FRAME_BYTES]).putInt(length).putInt(check(offset, length)).array();
+  }
+
+  /** Not for finding where the log ends: a frame that cannot be read is no sign of that. */
+  private int readableFrameLength(long offset) {
+    try {
+      return frameLength(offset);
+    } catch (CorruptDataException unreadable) {
+      return 0;
+    }
   }
 
   /** The length of the record framed here, or 0. Not through the mapping, which may be a hole. */

@@ -130,6 +130,11 @@ public final class LogRecord {
     return edit instanceof Edit.Commit || edit.parts().stream().anyMatch(Part::inline);
   }
 
+  /** How a record with this checksum ends. */
+  static byte[] trailer(int checksum) {
+    return Layouts.wrap(new byte[TRAILER_BYTES]).putInt(checksum).putInt(MAGIC).array();
+  }
+
   /** The checksum of all but its trailer. */
   int checksum() {
     return Layouts.wrap(bytes).getInt(bytes.length - TRAILER_BYTES);

@@ -91,7 +91,7 @@ public final class Ledger {
         host.room().writeEvenIfFull(record.bytes().length, () -> log.append(record));
       }
     } catch (DiskFullException full) {
-      host.room().ranOut();
+      host.absorb(full);
       throw full;
     }
     host.room().took(record.bytes().length);

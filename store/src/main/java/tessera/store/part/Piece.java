@@ -1,5 +1,6 @@
 package tessera.store.part;
 
+import tessera.index.io.CorruptDataException;
 import tessera.store.Blob;
 import tessera.store.file.Extent;
 
@@ -19,6 +20,8 @@ public record Piece(Blob blob, Extent extent) {
 
   /** Whether a report of damage with this source could be about it. */
   public boolean isIn(String source) {
-    return blob.name().equals(source) || extent.file().name().equals(source);
+    return source.equals(CorruptDataException.SOME_FILE)
+        || blob.name().equals(source)
+        || extent.file().name().equals(source);
   }
 }

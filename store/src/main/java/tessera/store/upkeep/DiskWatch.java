@@ -20,12 +20,14 @@ final class DiskWatch {
 
   private final Host host;
   private final Ledger ledger;
+  private final QuotaProbe quotaProbe;
   private boolean warned;
   private long lastShortNanos;
 
   DiskWatch(Host host, Ledger ledger) {
     this.host = host;
     this.ledger = ledger;
+    this.quotaProbe = new QuotaProbe(host);
   }
 
   void measure(boolean ballastMayGrow) {
@@ -33,14 +35,17 @@ final class DiskWatch {
     Manifest newest = ledger.committed();
     Set<DataFile> lasting = new HashSet<>(newest.files());
     lasting.add(ledger.log().files().getLast());
+    long filesBytes = host.directory().usedBytes();
     long lastingBytes = lasting.stream().mapToLong(DataFile::usedBytes).sum();
     room.keepFree(
         newest.parts().stream().mapToLong(each -> each.part().lengthBytes()).max().orElse(0),
-        Math.max(0, host.directory().usedBytes() - lastingBytes));
+        filesBytes,
+        Math.max(0, filesBytes - lastingBytes));
     room.refresh(ballastMayGrow);
     if (room.isShort()) {
       ledger.log().leaveFileOver(room.marginBytes() / 4);
     }
+    quotaProbe.consider();
     report(room);
   }
 

@@ -2,6 +2,7 @@ package tessera.store.upkeep;
 
 import java.util.Collection;
 import java.util.List;
+import tessera.store.file.DataFile;
 import tessera.store.part.Piece;
 
 /** What a store ought to have on its disk, as far as it knows. */
@@ -13,6 +14,9 @@ public interface Holdings {
   default List<Piece> offered() {
     return pieces();
   }
+
+  /** Puts right the bytes of these files that it knows without a peer. */
+  default void restoreOwnBytes(Collection<DataFile> files) {}
 
   /**
    * Sets about letting go of these pieces, at the price of its older snapshots. Returns false, and

@@ -10,6 +10,7 @@ import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tessera.index.io.CorruptDataException;
+import tessera.index.io.MappedReads;
 import tessera.store.Blob;
 import tessera.store.Image;
 import tessera.store.blob.BlobStore;
@@ -77,6 +78,14 @@ public final class Recovery {
    * {@link CorruptDataException}.
    */
   public Upkeep recover() {
+    try {
+      return replay();
+    } catch (InternalError fault) {
+      throw MappedReads.damage(CorruptDataException.SOME_FILE, fault);
+    }
+  }
+
+  private Upkeep replay() {
     kept.revokeAll();
     blobs.forgetAll();
     long diskId = identity.diskId();

@@ -75,6 +75,7 @@ public final class Repairs implements Blobs {
               found -> {
                 examining.remove(source);
                 damaged.addAll(found);
+                holdings.get().restoreOwnBytes(filesOf(suspects));
               });
     }
   }

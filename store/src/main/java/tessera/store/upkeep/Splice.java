@@ -1,19 +1,19 @@
 package tessera.store.upkeep;
 
-import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
-import tessera.store.file.Checksums;
+import tessera.index.io.CorruptDataException;
 import tessera.store.file.DataFile;
 import tessera.store.file.Extent;
 
 /**
  * Mends a piece in place from another copy of it, which may itself be damaged somewhere else.
- * Nothing is written unless the result has the piece's checksum. Slow, so for a job.
+ * Nothing is written unless the result has the piece's checksum. Sectors that cannot be read count
+ * as zeros. Slow, so for a job.
  */
 record Splice(Extent piece, Extent copy) {
   private static final int BLOCK_BYTES = 64 << 10;
@@ -32,7 +32,7 @@ record Splice(Extent piece, Extent copy) {
   boolean apply() {
     Optional<List<Range>> wanted =
         copy.isSound() ? Optional.of(List.of(new Range(0, piece.lengthBytes()))) : soundChoice();
-    wanted.ifPresent(ranges -> ranges.forEach(this::take));
+    wanted.ifPresent(this::take);
     return wanted.isPresent();
   }
 
@@ -52,45 +52,78 @@ record Splice(Extent piece, Extent copy) {
         .findFirst();
   }
 
-  /** Stops once there are too many. */
+  /** Stops once there are too many. Zeros make no gap, since a lost sector agrees with them. */
   private List<Range> differences() {
     List<Range> found = new ArrayList<>();
-    MemorySegment own = piece.bytes();
-    MemorySegment other = copy.bytes();
-    for (long at = 0; found.size() <= MOST_DIFFERENCES; at++) {
-      long same = own.asSlice(at).mismatch(other.asSlice(at));
-      if (same < 0) {
-        break;
+    long gapBytes = LEAST_GAP_BYTES;
+    for (long at = 0;
+        at < piece.lengthBytes() && found.size() <= MOST_DIFFERENCES;
+        at += BLOCK_BYTES) {
+      byte[] own = blockOf(piece, at);
+      byte[] other = blockOf(copy, at);
+      if (gapBytes >= LEAST_GAP_BYTES && Arrays.equals(own, other)) {
+        continue;
       }
-      at += same;
-      long from = !found.isEmpty() && same < LEAST_GAP_BYTES ? found.removeLast().from : at;
-      found.add(new Range(from, at + 1));
+      for (int i = 0; i < own.length; i++) {
+        if (own[i] != other[i]) {
+          long from = gapBytes < LEAST_GAP_BYTES ? found.removeLast().from : at + i;
+          found.add(new Range(from, at + i + 1));
+          gapBytes = 0;
+        } else if (own[i] != 0) {
+          gapBytes++;
+        }
+      }
     }
     return found;
   }
 
   private int checksumWith(List<Range> taken) {
     CRC32C crc = new CRC32C();
-    long at = 0;
-    for (Range range : taken) {
-      Checksums.update(crc, piece.bytes().asSlice(at, range.from - at));
-      Checksums.update(crc, copy.bytes().asSlice(range.from, range.to - range.from));
-      at = range.to;
+    for (long at = 0; at < piece.lengthBytes(); at += BLOCK_BYTES) {
+      crc.update(blockWith(taken, at));
     }
-    Checksums.update(crc, piece.bytes().asSlice(at));
     return (int) crc.getValue();
   }
 
-  /** Writes only the blocks that differ. */
-  private void take(Range range) {
-    DataFile file = piece.file();
-    for (long at = range.from; at < range.to; at += BLOCK_BYTES) {
-      int length = (int) Math.min(BLOCK_BYTES, range.to - at);
-      long offset = piece.offset() + at;
-      byte[] right = copy.file().read(copy.offset() + at, length);
-      if (file.length() < offset + length || !Arrays.equals(right, file.read(offset, length))) {
-        file.mend(offset, right);
+  /** Writes only the blocks that differ, or cannot be read. */
+  private void take(List<Range> taken) {
+    for (long at = 0; at < piece.lengthBytes(); at += BLOCK_BYTES) {
+      byte[] right = blockWith(taken, at);
+      if (!holds(piece.offset() + at, right)) {
+        piece.file().mend(piece.offset() + at, right);
       }
     }
+  }
+
+  private boolean holds(long offset, byte[] bytes) {
+    DataFile file = piece.file();
+    try {
+      return file.length() >= offset + bytes.length
+          && Arrays.equals(bytes, file.read(offset, bytes.length));
+    } catch (CorruptDataException unreadable) {
+      return false;
+    }
+  }
+
+  /** A block of the piece, with these ranges taken from the copy. */
+  private byte[] blockWith(List<Range> taken, long at) {
+    long end = Math.min(at + BLOCK_BYTES, piece.lengthBytes());
+    if (taken.stream().anyMatch(range -> range.from <= at && end <= range.to)) {
+      return blockOf(copy, at);
+    }
+    byte[] block = blockOf(piece, at);
+    for (Range range : taken) {
+      int from = Math.clamp(range.from - at, 0, block.length);
+      int to = Math.clamp(range.to - at, 0, block.length);
+      if (from < to) {
+        System.arraycopy(blockOf(copy, at), from, block, from, to - from);
+      }
+    }
+    return block;
+  }
+
+  private static byte[] blockOf(Extent extent, long at) {
+    int length = (int) Math.min(BLOCK_BYTES, extent.lengthBytes() - at);
+    return extent.file().salvage(extent.offset() + at, length);
   }
 }

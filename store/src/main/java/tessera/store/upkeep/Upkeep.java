@@ -14,6 +14,7 @@ import java.util.stream.Stream;
 import tessera.store.Blob;
 import tessera.store.Image;
 import tessera.store.blob.BlobStore;
+import tessera.store.env.DiskFullException;
 import tessera.store.file.DataFile;
 import tessera.store.file.Host;
 import tessera.store.log.Position;
@@ -108,6 +109,15 @@ public final class Upkeep implements Holdings {
   public List<Piece> offered() {
     return Stream.concat(pieces().stream(), ledger.log().recordsAfter(Position.START).stream())
         .toList();
+  }
+
+  @Override
+  public void restoreOwnBytes(Collection<DataFile> files) {
+    try {
+      ledger.log().restoreFraming(files);
+    } catch (DiskFullException full) {
+      host.absorb(full);
+    }
   }
 
   @Override
