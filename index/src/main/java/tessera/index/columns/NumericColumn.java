@@ -119,6 +119,11 @@ public final class NumericColumn {
     return patches == null ? origin + codes.get(doc) * step : value(doc).orElse(0);
   }
 
+  /** Loads the cache lines of a doc's value, and returns a sum to {@code Loads.keep}. */
+  public int load(int doc) {
+    return codes.load(doc) + cell(doc);
+  }
+
   public OptionalLong value(int doc) {
     if (patches == null || patched == null) {
       return written(doc);

@@ -42,6 +42,16 @@ public final class BytesColumn {
     bytes.appendTo(into, offset + start, requireFrom(start, doc));
   }
 
+  /** Returns a sum to {@link Loads#keep}. */
+  public int loadStart(int doc) {
+    return starts.load(doc);
+  }
+
+  /** Returns a sum to {@link Loads#keep}. */
+  public int loadString(int doc) {
+    return bytes.byteAt(offset + starts.get(doc));
+  }
+
   public void addStart(int doc, Loads loads) {
     starts.addTo(loads, doc);
   }
@@ -67,11 +77,14 @@ public final class BytesColumn {
     long otherStart = other.starts.get(otherDoc);
     int length = requireFrom(start, doc);
     int otherLength = other.requireFrom(otherStart, otherDoc);
-    for (int i = 0; i < Math.min(length, otherLength); i++) {
-      int difference =
-          bytes.byteAt(offset + start + i) - other.bytes.byteAt(other.offset + otherStart + i);
-      if (difference != 0) {
-        return difference;
+    int limit = Math.min(length, otherLength);
+    // A word may reach past the strings, into bytes that are there but count for nothing.
+    for (int i = 0; i < limit; i += Long.BYTES) {
+      long word = bytes.longAt(offset + start + i);
+      long otherWord = other.bytes.longAt(other.offset + otherStart + i);
+      int shift = Long.numberOfTrailingZeros(word ^ otherWord) & -Byte.SIZE;
+      if (word != otherWord && i + shift / Byte.SIZE < limit) {
+        return (int) ((word >>> shift) & 0xFF) - (int) ((otherWord >>> shift) & 0xFF);
       }
     }
     return length - otherLength;

@@ -115,6 +115,11 @@ public final class Packed {
     return offset + (((long) index * width) >>> 3);
   }
 
+  /** Loads a number's cache line, and returns a sum to {@link Loads#keep}. */
+  public int load(int index) {
+    return bytes.byteAt(offsetOf(index));
+  }
+
   public void addTo(Loads loads, int index) {
     loads.add(bytes, offsetOf(index));
   }

@@ -1,5 +1,6 @@
 package tessera.index.postings;
 
+import jdk.incubator.vector.VectorOperators;
 import java.io.IOException;
 import java.nio.ByteOrder;
 import java.util.Arrays;
@@ -41,10 +42,34 @@ public final class DensePostings extends ListedPostings {
 
   @Override
   public int decode(int from, int to, int[] batch, int limit) {
+    return decode(offset, from, to, batch, limit);
+  }
+
+  @Override
+  int decodeByHeadlineBits(int from, int to, int[] batch, int limit) {
+    return decode(headlineOffset, from, to, batch, limit);
+  }
+
+  @Override
+  public int load(int[] batch, int count, int link, boolean inHeadline) {
+    long bitmap = inHeadline && headline == Headline.SOME ? headlineOffset : offset;
+    int sum = 0;
+    for (int i = 0; link == 0 && i < count; i++) {
+      sum += bytes.byteAt(bitmap + (batch[i] >>> 3));
+    }
+    return sum;
+  }
+
+  @Override
+  public int loadFrom(int doc, int link) {
+    return link == 0 ? bytes.byteAt(offset + (doc >>> 3)) : 0;
+  }
+
+  private int decode(long bitmap, int from, int to, int[] batch, int limit) {
     int end = Math.min(to, segmentSize);
     int count = 0;
     for (int start = from; start < end; start = (start | 63) + 1) {
-      long bits = bytes.longAt(offset + (long) (start >>> 6) * Long.BYTES) >>> start;
+      long bits = bytes.longAt(bitmap + (long) (start >>> 6) * Long.BYTES) >>> start;
       if (end - start < Long.SIZE) {
         bits &= (1L << (end - start)) - 1;
       }
@@ -60,15 +85,20 @@ public final class DensePostings extends ListedPostings {
 
   @Override
   public void andWords(int firstWord, long[] words, int count) {
-    and(offset, firstWord, words, count);
+    and(offset, firstWord, words, count, 0);
+  }
+
+  @Override
+  public void andNotWords(int firstWord, long[] words, int count) {
+    and(offset, firstWord, words, count, -1);
   }
 
   @Override
   public void andHeadlineWords(int firstWord, long[] words, int count) {
     switch (headline) {
       case NONE, KEYWORD -> Arrays.fill(words, 0, count, 0);
-      case SOME -> and(headlineOffset, firstWord, words, count);
-      case ALL -> and(offset, firstWord, words, count);
+      case SOME -> and(headlineOffset, firstWord, words, count, 0);
+      case ALL -> and(offset, firstWord, words, count, 0);
     }
   }
 
@@ -91,18 +121,19 @@ public final class DensePostings extends ListedPostings {
     return count;
   }
 
-  private void and(long bitmap, int firstWord, long[] words, int count) {
+  private void and(long bitmap, int firstWord, long[] words, int count, long flip) {
     Objects.checkFromIndexSize(firstWord, count, wordCount(segmentSize));
     long start = bitmap + (long) firstWord * Long.BYTES;
     int i = 0;
     for (; i < WORDS.loopBound(count); i += WORDS.length()) {
       long at = start + (long) i * Long.BYTES;
       LongVector.fromMemorySegment(WORDS, bytes.memory(), at, ByteOrder.LITTLE_ENDIAN)
+          .lanewise(VectorOperators.XOR, flip)
           .and(LongVector.fromArray(WORDS, words, i))
           .intoArray(words, i);
     }
     for (; i < count; i++) {
-      words[i] &= bytes.longAt(start + (long) i * Long.BYTES);
+      words[i] &= bytes.longAt(start + (long) i * Long.BYTES) ^ flip;
     }
   }
 

@@ -54,10 +54,19 @@ public final class InlinePostings extends Postings {
 
   @Override
   public int decode(int from, int to, int[] batch, int limit) {
+    return decode(from, to, batch, limit, 1);
+  }
+
+  @Override
+  public int decodeHeadline(int from, int to, int[] batch, int limit) {
+    return decode(from, to, batch, limit, 0);
+  }
+
+  private int decode(int from, int to, int[] batch, int limit, int anywhere) {
     int count = 0;
     for (int i = 0; i < size && count < limit; i++) {
       int doc = PostingList.docOf(postings[i]);
-      if (from <= doc && doc < to) {
+      if (from <= doc && doc < to && PostingList.headlineBitOf(postings[i] | anywhere) != 0) {
         batch[count++] = doc;
       }
     }

@@ -95,6 +95,17 @@ public abstract sealed class ListedPostings extends Postings permits DensePostin
     return SortedPrefix.open(context, prefixesOffset, prefixSize, field, descending);
   }
 
+  @Override
+  public final int decodeHeadline(int from, int to, int[] batch, int limit) {
+    return switch (headline) {
+      case NONE, KEYWORD -> 0;
+      case SOME -> decodeByHeadlineBits(from, to, batch, limit);
+      case ALL -> decode(from, to, batch, limit);
+    };
+  }
+
+  abstract int decodeByHeadlineBits(int from, int to, int[] batch, int limit);
+
   abstract int keepByHeadlineBits(int[] batch, int count);
 
   /** The headline bit of a member, given where it would be among the headline bits. */

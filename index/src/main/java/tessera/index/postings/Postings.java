@@ -48,6 +48,11 @@ public abstract sealed class Postings permits InlinePostings, ListedPostings {
     throw new IllegalStateException("the list is not dense");
   }
 
+  /** As {@link #andWords}, but clears the bits of members. */
+  public void andNotWords(int firstWord, long[] words, int count) {
+    throw new IllegalStateException("the list is not dense");
+  }
+
   /** As {@link #andWords}, but keeps only the members that have the word in a headline field. */
   public void andHeadlineWords(int firstWord, long[] words, int count) {
     throw new IllegalStateException("the list is not dense");
@@ -66,6 +71,22 @@ public abstract sealed class Postings permits InlinePostings, ListedPostings {
   public int loadHead() {
     return 0;
   }
+
+  /**
+   * As {@link #loadHead}, for a test of some docs. Link 0 is what a doc leads to directly, and link
+   * 1 what is found through that.
+   */
+  public int load(int[] batch, int count, int link, boolean inHeadline) {
+    return 0;
+  }
+
+  /** As {@link #load}, for a {@link #decode} from a doc of the segment on. */
+  public int loadFrom(int doc, int link) {
+    return 0;
+  }
+
+  /** As {@link #decode}, for the members that have the word in a headline field. */
+  public abstract int decodeHeadline(int from, int to, int[] batch, int limit);
 
   /** Keeps the members if {@code invert} is 0, and the others if it is 1. */
   abstract int filter(int[] batch, int count, int invert);

@@ -95,6 +95,46 @@ public final class SparsePostings extends ListedPostings {
   }
 
   @Override
+  int decodeByHeadlineBits(int from, int to, int[] batch, int limit) {
+    int end = countBelow(to);
+    int count = 0;
+    for (int index = countBelow(from), window = from >>> WINDOW_SHIFT; index < end; ) {
+      int windowEnd = wide ? end : Math.min(end, countBelowWindow(window + 1));
+      int base = wide ? 0 : window++ << WINDOW_SHIFT;
+      for (; index < windowEnd; index = Math.min(windowEnd, index + Integer.SIZE)) {
+        long bits = bytes.longAt(headlineOffset + (index >>> 3)) >>> (index & 7);
+        bits &= (1L << Math.min(Integer.SIZE, windowEnd - index)) - 1;
+        for (; bits != 0; bits &= bits - 1) {
+          batch[count++] = base | member(index + Long.numberOfTrailingZeros(bits));
+          if (count == limit) {
+            return count;
+          }
+        }
+      }
+    }
+    return count;
+  }
+
+  @Override
+  public int load(int[] batch, int count, int link, boolean inHeadline) {
+    int sum = 0;
+    for (int i = 0; i < count; i++) {
+      int start = bucketStart(batch[i] >>> shift);
+      sum += link == 0 ? start : loadMembers(start);
+      if (link > 0 && inHeadline && headline == Headline.SOME) {
+        sum += bytes.byteAt(headlineOffset + (start >>> 3));
+      }
+    }
+    return sum;
+  }
+
+  @Override
+  public int loadFrom(int doc, int link) {
+    int start = bucketStart(doc >>> shift);
+    return link == 0 ? start : loadMembers(start);
+  }
+
+  @Override
   public int loadHead() {
     int sum = 0;
     for (int line = 0; line < HEAD_LINES; line++) {
@@ -196,8 +236,7 @@ public final class SparsePostings extends ListedPostings {
     int i = 0;
     for (int window = from >>> WINDOW_SHIFT; i < count; window++) {
       int base = window << WINDOW_SHIFT;
-      int next = base + (1 << WINDOW_SHIFT);
-      int end = next >= segmentSize ? count : Math.min(count, bucketStart(next >>> shift) - first);
+      int end = Math.min(count, countBelowWindow(window + 1) - first);
       VectorProbe.widen(bytes.memory(), start, base, batch, i, end);
       i = end;
     }
@@ -211,11 +250,9 @@ public final class SparsePostings extends ListedPostings {
     if (count < 2 || isReadThrough(batch[0], batch[count - 1], count)) {
       return;
     }
-    int memberShift = wide ? 2 : 1;
     int sum = 0;
     for (int i = 0; i < count; i++) {
-      long start = membersOffset + ((long) bucketStart(batch[i] >>> shift) << memberShift);
-      sum += bytes.byteAt(start) + bytes.byteAt(start + VectorProbe.BYTES - 1);
+      sum += loadMembers(bucketStart(batch[i] >>> shift));
     }
     Loads.keep(sum);
   }
@@ -259,6 +296,17 @@ public final class SparsePostings extends ListedPostings {
       }
     }
     return low;
+  }
+
+  private int countBelowWindow(int window) {
+    int doc = window << WINDOW_SHIFT;
+    return doc >= segmentSize ? size : bucketStart(doc >>> shift);
+  }
+
+  /** Loads the lines of a probe that starts at this index. */
+  private int loadMembers(int index) {
+    long start = membersOffset + ((long) index << (wide ? 2 : 1));
+    return bytes.byteAt(start) + bytes.byteAt(start + VectorProbe.BYTES - 1);
   }
 
   private int bucketStart(int bucket) {

@@ -57,7 +57,7 @@ public final class Export {
     if (merge.isDone()) {
       return Step.DONE;
     }
-    Hit hit = merge.step(false);
+    Hit hit = merge.step();
     if (hit == null) {
       return Step.WORKING;
     }

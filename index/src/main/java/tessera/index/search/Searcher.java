@@ -1,5 +1,8 @@
 package tessera.index.search;
 
+import tessera.index.search.collect.RankOrder;
+import tessera.index.search.plan.FrequentRanges;
+import tessera.index.search.plan.Matches;
 import java.util.List;
 import java.util.Optional;
 import org.apache.lucene.util.BytesRefBuilder;
@@ -57,12 +60,14 @@ public final class Searcher {
       @Nullable SearchAfter after,
       Runnable checkpoint,
       BytesRefBuilder json) {
+    FrequentRanges.of(view).note(request.query);
     MatchTiers strata = MatchTiers.of(view, request.query, batch, checkpoint);
-    if (request.facets.isPresent() || !(request.order instanceof Order.ByValue)) {
-      strata.survey(request.countUpTo);
+    RankOrder ranked = new RankOrder(view, batch);
+    if (request.facets.isPresent() || !Matches.countWithoutListing(strata.exact())) {
+      ranked.survey(strata.exact(), request.countUpTo);
     }
     long count = strata.count(request.countUpTo);
-    List<Hit> hits = request.limit == 0 ? List.of() : page(strata, request, after, checkpoint);
+    List<Hit> hits = request.limit == 0 ? List.of() : page(strata, ranked, request, after, checkpoint);
 
     JsonOutput out = new JsonOutput(json);
     for (Hit hit : hits) {
@@ -74,7 +79,7 @@ public final class Searcher {
       out.raw(",\"fallback\":" + strata.fellBack());
     }
     if (request.facets.isPresent()) {
-      sidebar.write(request.facets.get(), request, strata, count, out);
+      sidebar.write(request.facets.get(), request, strata, ranked, count, out);
     }
     return hits.isEmpty() || hits.size() < request.limit
         ? Optional.empty()
@@ -93,23 +98,23 @@ public final class Searcher {
   }
 
   private List<Hit> page(
-      MatchTiers strata, SearchRequest request, @Nullable SearchAfter after, Runnable checkpoint) {
+      MatchTiers strata, RankOrder ranked, SearchRequest request, @Nullable SearchAfter after, Runnable checkpoint) {
     return switch (request.order) {
       case Order.ByValue order ->
           new SortedPage(order, request.limit, batch, values, checkpoint)
               .collect(strata.all(), request.query, after);
       case Order.BestMatch _ when !request.query.words().isEmpty() ->
-          bestMatches(strata, request.limit, after);
+          bestMatches(strata, ranked, request.limit, after);
       case Order.BestMatch _, Order.ByRank _ ->
-          new RankedPage(strata.all(), request.limit, batch).inOneTier(after);
+          new RankedPage(ranked, strata.all(), request.limit, batch).inOneTier(after);
     };
   }
 
-  private List<Hit> bestMatches(MatchTiers strata, int limit, @Nullable SearchAfter after) {
+  private List<Hit> bestMatches(MatchTiers strata, RankOrder ranked, int limit, @Nullable SearchAfter after) {
     if (GradedPage.holds(after)) {
       return new GradedPage(limit, batch).collect(strata.near(), after);
     }
-    List<Hit> hits = new RankedPage(strata.exact(), limit, batch).headlineFirst(after);
+    List<Hit> hits = new RankedPage(ranked, strata.exact(), limit, batch).headlineFirst(after);
     if (hits.size() < limit && !strata.near().isEmpty()) {
       hits.addAll(new GradedPage(limit - hits.size(), batch).collect(strata.near(), null));
     }

@@ -160,10 +160,23 @@ public final class Segment {
     ranks.gather(batch, count, into, 0);
   }
 
+  /**
+   * Loads what {@link #compareRankOrder} reads of a doc, and returns a sum to {@link
+   * tessera.index.io.Loads#keep}. Link 0 is its rank and the place of its id, and link 1 the id.
+   */
+  public int loadRankKey(int doc, int link) {
+    return link == 0 ? ranks.load(doc) + ids.loadStart(doc) : ids.loadString(doc);
+  }
+
   /** Negative if the first listing comes before the second in rank order; 0 for equal keys. */
   public static int compareRankOrder(Segment a, int docA, Segment b, int docB) {
     int byRank = Long.compare(b.rank(docB), a.rank(docA));
-    return byRank != 0 ? byRank : a.ids.compare(docA, b.ids, docB);
+    return byRank != 0 ? byRank : compareIds(a, docA, b, docB);
+  }
+
+  /** The same, for listings of one rank. */
+  public static int compareIds(Segment a, int docA, Segment b, int docB) {
+    return a.ids.compare(docA, b.ids, docB);
   }
 
   /**
@@ -171,8 +184,13 @@ public final class Segment {
    * gives the first doc whose rank is at most {@code rank}.
    */
   public int firstAfter(long rank, BytesRef id) {
-    int low = 0;
-    int high = size;
+    return firstAfter(rank, id, 0, size);
+  }
+
+  /** The same, given that it lies between two docs, both included. */
+  public int firstAfter(long rank, BytesRef id, int least, int most) {
+    int low = least;
+    int high = most;
     while (low < high) {
       int middle = (low + high) >>> 1;
       long there = ranks.get(middle);

@@ -75,9 +75,30 @@ public final class Deletes {
 
   /** Removes from a batch the docs among the first {@code count} deletes. */
   public int removeFrom(int[] batch, int batchCount, int count) {
-    return count == 0
-        ? batchCount
-        : stamped.keep(batch, batchCount, 0, count, doc -> !contains(doc, count));
+    return count == 0 ? batchCount : stamped.keep(batch, batchCount, 0, count, exactly(count));
+  }
+
+  /** As {@link #removeFrom}, for docs given as in {@link StampedBits#and}. */
+  public void removeFromWords(int firstWord, long[] docs, int wordCount, int count) {
+    if (count > 0) {
+      stamped.and(firstWord, docs, wordCount, 0, count, exactly(count));
+    }
+  }
+
+  /** As {@link StampedBits#load}, for {@link #removeFrom}. */
+  public int load(int[] batch, int batchCount) {
+    return stamped.load(batch, batchCount);
+  }
+
+  private StampedBits.Exact exactly(int count) {
+    return (batch, batchCount) -> {
+      int kept = 0;
+      for (int i = 0; i < batchCount; i++) {
+        batch[kept] = batch[i];
+        kept += contains(batch[i], count) ? 0 : 1;
+      }
+      return kept;
+    };
   }
 
   private boolean isStamped(int doc, int count) {

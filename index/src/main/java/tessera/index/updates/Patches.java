@@ -116,7 +116,13 @@ public final class Patches {
    * Visits, once each, the docs with an entry after one stamp that a snapshot with another sees.
    */
   public void forEachDoc(int after, int seen, IntConsumer visitor) {
-    for (int entry = after; entry < seen; ) {
+    forSomeDocs(after, seen, Integer.MAX_VALUE, visitor);
+  }
+
+  /** As {@link #forEachDoc}, for no more than so many entries. Returns the stamp reached. */
+  public int forSomeDocs(int after, int seen, int maxEntries, IntConsumer visitor) {
+    int entry = after;
+    for (int read = 0; entry < seen && read < maxEntries; read++) {
       entry = journal.next(entry);
       int doc = journal.doc(entry);
       // Of a doc's entries in the range, only the first follows one that is outside it.
@@ -124,6 +130,7 @@ public final class Patches {
         visitor.accept(doc);
       }
     }
+    return entry;
   }
 
   /** The first of the two cache misses on the way to a doc's overlay. */

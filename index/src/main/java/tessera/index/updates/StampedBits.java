@@ -1,38 +1,58 @@
 package tessera.index.updates;
 
 import java.lang.foreign.Arena;
-import java.util.function.IntPredicate;
+import java.lang.foreign.MemorySegment;
+import tessera.index.io.HugePages;
+import tessera.index.io.Loads;
 import tessera.index.io.Longs;
 
 /**
  * A bit for each doc, as of the newest change, from which a reader of any snapshot can tell whether
  * the bit is good for it. One thread writes while any number read.
  *
- * <p>A word holds 32 bits and, above them, the greatest stamp with which any of them has changed.
- * It is read and written whole, so a reader needs no fence beyond the one that published its own
- * stamp. If the word's stamp is later than that, the reader is in <i>doubt</i> and asks the
- * journal. At two bits a listing this stays in the processor's cache, which the journals do not.
+ * <p>A word holds 32 bits and, above them, the greatest stamp with which any of them was set. It is
+ * read and written whole, so a reader needs no fence beyond the one that published its own stamp.
+ * If the word's stamp is later than that, the reader is in <i>doubt</i> and asks the journals. At
+ * two bits a listing this stays in the processor's cache, which the journals do not.
  */
 public final class StampedBits {
   private static final int WORD_SHIFT = 5;
-  private static final int BIT_MASK = Integer.SIZE - 1;
+  private static final int SIGN_SHIFT = Integer.SIZE - 1;
+  private static final long BITS = 0xFFFF_FFFFL;
 
-  /** Marks a doc of a batch that was kept in doubt. */
-  private static final int DOUBT = Integer.MIN_VALUE;
+  /** Keeps the docs of a batch that have the wanted bit in the reader's snapshot, however slowly. */
+  @FunctionalInterface
+  public interface Exact {
+    int keep(int[] batch, int count);
+  }
 
   private final Longs words;
 
-  StampedBits(int size, Arena arena) {
-    words = Longs.allocateHuge(Math.ceilDiv(size, Integer.SIZE), arena);
+  /** Takes zeroed memory of {@link #sizeBytes}. */
+  public StampedBits(MemorySegment memory) {
+    words = new Longs(memory);
   }
 
-  void set(int doc, int bit, int stamp) {
+  StampedBits(int size, Arena arena) {
+    this(HugePages.allocate(sizeBytes(size), arena));
+  }
+
+  public static long sizeBytes(int size) {
+    return 2L * Long.BYTES * Math.ceilDiv(size, Long.SIZE);
+  }
+
+  /** Puts older snapshots in doubt even if the bit stays, since it may have differed in between. */
+  public void set(int doc, int bit, int stamp) {
     long word = words.get(doc >>> WORD_SHIFT);
     int bits = ((int) word & ~(1 << doc)) | (bit << doc);
-    if (bits != (int) word) {
-      long latest = Math.max(stamp, stampOf(word));
-      words.set(doc >>> WORD_SHIFT, (latest << Integer.SIZE) | Integer.toUnsignedLong(bits));
-    }
+    long latest = Math.max(stamp, stampOf(word));
+    words.set(doc >>> WORD_SHIFT, (latest << Integer.SIZE) | Integer.toUnsignedLong(bits));
+  }
+
+  /** Sets the 64 bits of docs from {@code 64 * index} on, none of which has been set before. */
+  public void setWord(int index, long bits, int stamp) {
+    words.set(2L * index, ((long) stamp << Integer.SIZE) | (bits & BITS));
+    words.set(2L * index + 1, ((long) stamp << Integer.SIZE) | (bits >>> Integer.SIZE));
   }
 
   /** The newest bit, as 0 or 1. */
@@ -40,35 +60,77 @@ public final class StampedBits {
     return bitOf(words.get(doc >>> WORD_SHIFT), doc);
   }
 
+  /** Keeps the docs whose bit, for the snapshot with this stamp, equals the wanted one. */
+  public int keep(int[] batch, int count, int wanted, int seen, Exact exactly) {
+    int kept = keepUnlessRuledOut(batch, count, wanted ^ 1, seen);
+    return kept >= 0 ? kept : exactly.keep(batch, ~kept);
+  }
+
   /**
-   * Keeps the docs whose bit, for the snapshot with this stamp, equals the wanted one.
-   *
-   * @param exactly says the same of one doc, however slowly
+   * As {@link #keep}, for docs given as bits. Bit b of {@code docs[i]} stands for doc {@code 64 *
+   * (firstWord + i) + b}.
    */
-  int keep(int[] batch, int count, int wanted, int seen, IntPredicate exactly) {
+  public void and(int firstWord, long[] docs, int count, int wanted, int seen, Exact exactly) {
+    if (andUnlessInDoubt(firstWord, docs, count, wanted - 1L, seen)) {
+      return;
+    }
+    int[] batch = new int[Long.SIZE];
+    for (int i = 0; i < count; i++) {
+      long index = 2L * (firstWord + i);
+      if (Math.max(stampOf(words.get(index)), stampOf(words.get(index + 1))) > seen) {
+        docs[i] = filterWord(firstWord + i, docs[i], exactly, batch);
+      }
+    }
+  }
+
+  /** Keeps those of 64 docs that pass a test, given room for them. */
+  public static long filterWord(int index, long docs, Exact test, int[] batch) {
+    int count = 0;
+    for (long rest = docs; rest != 0; rest &= rest - 1) {
+      batch[count++] = (index << 6) + Long.numberOfTrailingZeros(rest);
+    }
+    long passed = 0;
+    for (int i = count == 0 ? 0 : test.keep(batch, count); i > 0; i--) {
+      passed |= 1L << batch[i - 1];
+    }
+    return passed;
+  }
+
+  /** Loads the words of a batch, and returns a sum to {@link Loads#keep}. */
+  public int load(int[] batch, int count) {
+    int sum = 0;
+    for (int i = 0; i < count; i++) {
+      sum += (int) words.get(batch[i] >>> WORD_SHIFT);
+    }
+    return sum;
+  }
+
+  /** Returns the count inverted if any doc was kept in doubt. */
+  private int keepUnlessRuledOut(int[] batch, int count, int unwanted, int seen) {
     int kept = 0;
     int anyDoubt = 0;
     for (int i = 0; i < count; i++) {
       int doc = batch[i];
       long word = words.get(doc >>> WORD_SHIFT);
-      int doubt = (seen - stampOf(word)) & DOUBT;
+      int doubt = (seen - stampOf(word)) >>> SIGN_SHIFT;
       anyDoubt |= doubt;
-      batch[kept] = doc | doubt;
-      kept += (bitOf(word, doc) ^ wanted ^ 1) | (doubt >>> BIT_MASK);
+      batch[kept] = doc;
+      kept += (bitOf(word, doc) ^ unwanted) | doubt;
     }
-    return anyDoubt == 0 ? kept : settle(batch, kept, exactly);
+    return kept ^ -anyDoubt;
   }
 
-  /** A pass of its own, since even a call that is never made keeps checks inside a loop. */
-  private static int settle(int[] batch, int count, IntPredicate exactly) {
-    int kept = 0;
+  /** Returns false if it has left some docs as they were, being in doubt. */
+  private boolean andUnlessInDoubt(int firstWord, long[] docs, int count, long flip, int seen) {
+    int anyDoubt = 0;
     for (int i = 0; i < count; i++) {
-      int doc = batch[i] & ~DOUBT;
-      if (batch[i] >= 0 || exactly.test(doc)) {
-        batch[kept++] = doc;
-      }
+      long low = words.get(2L * (firstWord + i));
+      long high = words.get(2L * (firstWord + i) + 1);
+      int doubt = ((seen - stampOf(low)) | (seen - stampOf(high))) >> SIGN_SHIFT;
+      anyDoubt |= doubt;
+      docs[i] &= (((low & BITS) | (high << Integer.SIZE)) ^ flip) | doubt;
     }
-    return kept;
+    return anyDoubt == 0;
   }
 
   private static int stampOf(long word) {

@@ -11,7 +11,7 @@ import tessera.index.segment.LiveSegment;
 import tessera.index.segment.Segment;
 
 /**
- * The matches of several segments as one sequence in rank order.
+ * The matches of several segments as one sequence in rank order, for an export.
  *
  * <p>A segment waits in the queue under its next match or, if it has none in hand, under the first
  * doc that it has not examined. It is read only when it comes to the front, so no segment is
@@ -55,7 +55,7 @@ public final class RankMerge {
     }
 
     /** Every match before this doc has been taken, and no other. */
-    public int head() {
+    private int head() {
       return hasMatch() ? inHand[taken] : unexamined;
     }
 
@@ -122,14 +122,12 @@ public final class RankMerge {
 
   /**
    * Takes the next match, or reads one batch and returns null. The merge must not be done.
-   *
-   * @param lowerTier what to record in the hit
    */
-  public @Nullable Hit step(boolean lowerTier) {
+  public @Nullable Hit step() {
     Lane lane = queue.top();
     Hit hit = null;
     if (lane.hasMatch()) {
-      hit = new Hit(0, lowerTier, lane.live, lane.inHand[lane.taken++]);
+      hit = new Hit(0, false, lane.live, lane.inHand[lane.taken++]);
     } else {
       lane.refill(batch);
     }
@@ -142,10 +140,4 @@ public final class RankMerge {
     return hit;
   }
 
-  /** Passes over this many matches, or all if there are fewer. */
-  public void skip(long count) {
-    for (long skipped = 0; skipped < count && !isDone(); ) {
-      skipped += step(false) == null ? 0 : 1;
-    }
-  }
 }

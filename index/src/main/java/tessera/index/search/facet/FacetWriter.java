@@ -1,5 +1,6 @@
 package tessera.index.search.facet;
 
+import tessera.index.search.collect.RankOrder;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tessera.index.columns.NumericColumn;
@@ -26,7 +27,7 @@ public final class FacetWriter {
 
   /** Appends {@code ,"facets":{...}} and {@code ,"facet_totals":{...}}. */
   public void write(
-      List<Facet> asked, SearchRequest request, MatchTiers strata, long count, JsonOutput out) {
+      List<Facet> asked, SearchRequest request, MatchTiers strata, RankOrder order, long count, JsonOutput out) {
     @Nullable List<Facets.Span> usual = null;
     long[] totals = new long[asked.size()];
     out.raw(",\"facets\":{");
@@ -37,10 +38,10 @@ public final class FacetWriter {
       if (facet.ignoresOwnFilter() && request.query.filters(facet.field())) {
         MatchTiers wider = strata.under(request.query.withoutFilterOn(facet.field()));
         counted = wider.count(request.countUpTo);
-        spans = spans(wider, counted, request.countUpTo);
+        spans = spans(wider, order, counted, request.countUpTo);
       } else {
         counted = count;
-        usual = usual == null ? spans(strata, count, request.countUpTo) : usual;
+        usual = usual == null ? spans(strata, order, count, request.countUpTo) : usual;
         spans = usual;
       }
       out.commaUnlessFirst(i).string(facet.field().name()).raw(":");
@@ -59,8 +60,8 @@ public final class FacetWriter {
     out.raw("}");
   }
 
-  private List<Facets.Span> spans(MatchTiers strata, long count, long countUpTo) {
-    return count <= countUpTo ? Facets.all(strata.all()) : facets.first(countUpTo, strata.all());
+  private static List<Facets.Span> spans(MatchTiers strata, RankOrder order, long count, long countUpTo) {
+    return count <= countUpTo ? Facets.all(strata.all()) : Facets.first(countUpTo, strata.all(), order);
   }
 
   private void writeRanges(Facet facet, List<Facets.Span> spans, JsonOutput out) {

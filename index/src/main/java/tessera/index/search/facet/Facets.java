@@ -9,7 +9,7 @@ import tessera.index.columns.KeywordColumn;
 import tessera.index.columns.ValueCode;
 import tessera.index.schema.Field;
 import tessera.index.search.answer.JsonOutput;
-import tessera.index.search.collect.RankMerge;
+import tessera.index.search.collect.RankOrder;
 import tessera.index.search.plan.DocBatch;
 import tessera.index.search.plan.Matches;
 import tessera.index.search.request.CodeIndex;
@@ -38,15 +38,11 @@ final class Facets {
   }
 
   /** Where, in each segment, the first so many matches in rank order end. */
-  List<Span> first(long count, List<Matches> segments) {
-    List<RankMerge.Lane> lanes = new ArrayList<>(segments.size());
-    for (Matches matches : segments) {
-      lanes.add(new RankMerge.Lane(matches.plan, matches::read, null));
-    }
-    new RankMerge(lanes, batch).skip(count);
+  static List<Span> first(long count, List<Matches> segments, RankOrder order) {
+    int[] ends = order.ends(segments, count);
     List<Span> spans = new ArrayList<>(segments.size());
     for (int i = 0; i < segments.size(); i++) {
-      spans.add(new Span(segments.get(i), lanes.get(i).head()));
+      spans.add(new Span(segments.get(i), ends[i]));
     }
     return spans;
   }

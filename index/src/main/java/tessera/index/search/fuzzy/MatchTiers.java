@@ -8,7 +8,6 @@ import tessera.index.search.plan.DocBatch;
 import tessera.index.search.plan.Matches;
 import tessera.index.search.plan.Plan;
 import tessera.index.search.plan.Planner;
-import tessera.index.search.plan.UnionPostings;
 import tessera.index.search.request.Leniency;
 import tessera.index.search.request.Query;
 import tessera.index.segment.IndexView;
@@ -27,9 +26,6 @@ import tessera.index.text.Synonyms;
 public final class MatchTiers {
   /** With {@code match: most}, words are given up until this many listings have the rest. */
   static final int ENOUGH = 10;
-
-  private static final int MAX_SURVEYED = 10_000;
-  private static final double SURVEY_SLACK = 1.08;
 
   /** Matches that all lack so many words, and of which none has a lesser grade than this. */
   public record Near(Matches matches, SegmentTerms wording, int missing, int leastGrade) {}
@@ -137,33 +133,6 @@ public final class MatchTiers {
         : count + count(matchesOf(near()), budget - count);
   }
 
-  /**
-   * Finds about the first so many matches in rank order, on the guess that ranks are spread alike
-   * in every segment. The count can use any matches, so it may as well use those that a page or the
-   * facets will need.
-   */
-  public void survey(long wanted) {
-    if (exact.size() < 2 || wanted > MAX_SURVEYED || exact.getFirst().plan.matchesAllLive()) {
-      return;
-    }
-    long listings = 0;
-    for (Matches part : exact) {
-      listings += part.segment().size();
-    }
-    Matches first = exact.getFirst();
-    double quota = SURVEY_SLACK * (double) wanted * first.segment().size() / (double) listings;
-    long found = first.count((long) quota, batch);
-    if (found > quota) {
-      double share = first.knownShare() * quota / (double) found;
-      for (Matches part : exact) {
-        // One that has yet to look for its completions may never have to.
-        if (UnionPostings.areGathered(part.plan.unions())) {
-          part.survey(share, (int) wanted, batch);
-        }
-      }
-    }
-  }
-
   /** Whether some match lacks a word. */
   public boolean fellBack() {
     return count(exact, ENOUGH - 1) < ENOUGH && !near().isEmpty() && fellBack;
@@ -219,7 +188,7 @@ public final class MatchTiers {
   }
 
   private @Nullable Matches matches(SegmentTerms wording, Demand demand) {
-    Plan plan = Planner.plan(wording.live, view.schema().rank(), query, demand, batch);
+    Plan plan = Planner.plan(view, wording.live, query, demand, batch);
     return plan == null ? null : new Matches(plan, checkpoint);
   }
 

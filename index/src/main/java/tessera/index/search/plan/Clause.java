@@ -18,21 +18,9 @@ public interface Clause extends DocFilter {
    */
   int read(int from, int to, int want, DocBatch batch);
 
-  record Everything(int size) implements Clause {
-    @Override
-    public int read(int from, int to, int want, DocBatch batch) {
-      int count = Math.min(want, to - from);
-      for (int i = 0; i < count; i++) {
-        batch.docs[i] = from + i;
-      }
-      batch.count = count;
-      return from + count;
-    }
-
-    @Override
-    public int keep(int[] docs, int count) {
-      return count;
-    }
+  /** As {@link #load}, for the start of a {@link #read}. */
+  default int loadStart(int from, int link) {
+    return 0;
   }
 
   /** The docs of one word or keyword. */
@@ -51,6 +39,40 @@ public interface Clause extends DocFilter {
     @Override
     public int keep(int[] docs, int count) {
       return postings.keep(docs, count);
+    }
+
+    @Override
+    public int load(int[] docs, int count, int link) {
+      return postings.load(docs, count, link, false);
+    }
+
+    @Override
+    public int loadStart(int from, int link) {
+      return postings.loadFrom(from, link);
+    }
+  }
+
+  /** The docs that have one word in a headline field. */
+  record InHeadline(Postings postings) implements Clause {
+    @Override
+    public int size() {
+      return postings.size();
+    }
+
+    @Override
+    public int read(int from, int to, int want, DocBatch batch) {
+      batch.count = postings.decodeHeadline(from, to, batch.docs, want);
+      return batch.count < want ? to : batch.docs[want - 1] + 1;
+    }
+
+    @Override
+    public int keep(int[] docs, int count) {
+      return postings.keepHeadline(docs, count);
+    }
+
+    @Override
+    public int load(int[] docs, int count, int link) {
+      return postings.load(docs, count, link, true);
     }
   }
 

@@ -1,6 +1,5 @@
 package tessera.index.search.plan;
 
-import java.util.Arrays;
 import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.BytesRefBuilder;
 import org.apache.lucene.util.IntsRefBuilder;
@@ -24,9 +23,14 @@ public final class DocBatch {
 
   final IntsRefBuilder ordinals = new IntsRefBuilder();
   public final BytesRefBuilder value = new BytesRefBuilder();
+  private final Sweep sweep = new Sweep(this);
   private long[] codes = {};
 
   private @Nullable UnionScratch aside;
+
+  public Sweep sweep() {
+    return sweep;
+  }
 
   public UnionScratch aside() {
     if (aside == null) {
@@ -60,16 +64,25 @@ public final class DocBatch {
     return kept;
   }
 
-  /** The index of the first of some ascending docs that is at least this one. */
-  static int lowerBound(int[] docs, int count, int doc) {
-    int found = Arrays.binarySearch(docs, 0, count, doc);
-    return found >= 0 ? found : -found - 1;
+  /** The index of the first of some ascending docs, between two indexes, that is at least this. */
+  static int lowerBound(int[] docs, int from, int to, int doc) {
+    if (from == to || docs[to - 1] < doc) {
+      return to;
+    }
+    // Without a branch on what it reads, which a processor could not predict.
+    int low = from;
+    for (int length = to - from; length > 1; ) {
+      int half = length >>> 1;
+      low += half & ((docs[low + half - 1] - doc) >> (Integer.SIZE - 1));
+      length -= half;
+    }
+    return low;
   }
 
   /** As {@link Clause#read}, from some ascending docs. */
   int copy(int[] source, int sourceCount, int from, int to, int want) {
-    int first = from == 0 ? 0 : lowerBound(source, sourceCount, from);
-    int available = lowerBound(source, sourceCount, to) - first;
+    int first = from == 0 ? 0 : lowerBound(source, 0, sourceCount, from);
+    int available = lowerBound(source, first, sourceCount, to) - first;
     count = Math.min(want, available);
     System.arraycopy(source, first, docs, 0, count);
     return count == available ? to : source[first + count];

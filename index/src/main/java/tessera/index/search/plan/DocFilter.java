@@ -11,6 +11,16 @@ public interface DocFilter {
   /** Moves the docs that pass to the front, in their order, and returns how many they are. */
   int keep(int[] docs, int count);
 
+  /**
+   * Loads the cache lines that {@link #keep} will read for a few docs, so that the misses of many
+   * segments overlap. Link 0 is what a doc leads to directly, and link 1 what is found through that.
+   *
+   * @return a sum to {@link tessera.index.io.Loads#keep}
+   */
+  default int load(int[] docs, int count, int link) {
+    return 0;
+  }
+
   static DocFilter where(IntPredicate passes) {
     return (docs, count) -> {
       int kept = 0;

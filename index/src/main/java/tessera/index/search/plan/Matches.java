@@ -1,6 +1,8 @@
 package tessera.index.search.plan;
 
+import java.util.List;
 import org.apache.lucene.util.ArrayUtil;
+import org.jspecify.annotations.Nullable;
 import tessera.index.segment.Segment;
 
 /**
@@ -8,12 +10,16 @@ import tessera.index.segment.Segment;
  * facets can each make a plain pass of their own and the lists are still intersected only once.
  */
 public final class Matches {
+  /** The most that a {@link Sweep} may be asked to find. */
+  public static final int MAX_SWEPT = 12_288;
+
   /** Enough for any shopper's count. Later matches are found again by each pass that needs them. */
-  private static final int MAX_REMEMBERED = 16_384;
+  private static final int MAX_REMEMBERED = MAX_SWEPT + 2 * DocBatch.CAPACITY;
 
   private static final int[] NONE = {};
 
   public final Plan plan;
+
   private final Runnable checkpoint;
 
   /** Every match before the frontier, ascending. */
@@ -34,11 +40,31 @@ public final class Matches {
 
   /** Whether all the matches are remembered, so that reading them costs next to nothing. */
   public boolean isComplete() {
-    return frontier == plan.end();
+    return frontier >= plan.end();
   }
 
   public boolean isKnownEmpty() {
     return isComplete() && rememberedCount == 0;
+  }
+
+  /** Every match before this doc is known. */
+  public int frontier() {
+    return frontier;
+  }
+
+  /** How many matches have been found and kept so far. */
+  public int knownCount() {
+    return rememberedCount;
+  }
+
+  /** The known match with this index. They ascend. */
+  public int known(int index) {
+    return remembered[index];
+  }
+
+  /** How many known matches lie before a doc, given that this is between two numbers. */
+  public int knownBefore(int doc, int least, int most) {
+    return DocBatch.lowerBound(remembered, least, most, doc);
   }
 
   /** As {@link Plan#read}, for a range within the plan's. */
@@ -49,10 +75,7 @@ public final class Matches {
     }
     int next = plan.read(from, to, want, batch);
     if (from == frontier && rememberedCount + batch.count <= MAX_REMEMBERED) {
-      remembered = ArrayUtil.grow(remembered, rememberedCount + batch.count);
-      System.arraycopy(batch.docs, 0, remembered, rememberedCount, batch.count);
-      rememberedCount += batch.count;
-      frontier = next;
+      remember(batch.docs, batch.count, next);
     }
     return next;
   }
@@ -68,55 +91,20 @@ public final class Matches {
     return next;
   }
 
-  /** As {@link #read}, for the matches that have every word in their headline. */
-  public int readHeadline(int from, int to, int want, DocBatch batch) {
-    if (!plan.mayHaveHeadline()) {
-      batch.count = 0;
-      return to;
-    }
-    Plan narrowed = from < frontier ? null : plan.inHeadline();
-    if (narrowed != null) {
-      checkpoint.run();
-      return narrowed.read(from, to, want, batch);
-    }
-    int next = read(from, to, want, batch);
-    batch.count = plan.keepHeadline(batch.docs, batch.count);
-    return next;
-  }
-
-  /** As {@link #read}, for the matches that {@link #readHeadline} leaves out. */
-  public int readOthers(int from, int to, int want, DocBatch batch) {
-    int next = read(from, to, want, batch);
-    batch.count = batch.keepRejected(plan::keepHeadline, batch.docs, batch.count);
-    return next;
-  }
-
-  /** How many matches have been found and kept so far. */
-  public int knownCount() {
-    return rememberedCount;
-  }
-
-  /** The share of the segment's docs in which every match is known. */
-  public double knownShare() {
-    return (double) frontier / segment().size();
-  }
-
-  /** Finds the matches in a leading share of the docs, until it knows more than so many. */
-  public void survey(double share, int enough, DocBatch batch) {
-    int to = (int) Math.min(plan.end(), Math.ceil(share * segment().size()));
-    for (int next = frontier; next < to && rememberedCount <= enough && next == frontier; ) {
-      next = read(next, to, DocBatch.CAPACITY / 2, batch);
-    }
-  }
-
   /** The number of matches, or any number past the budget if there are more than that. */
   public long count(long budget, DocBatch batch) {
+    if (isComplete()) {
+      return rememberedCount;
+    }
     if (plan.matchesAllLive()) {
       return plan.live().liveCount();
     }
-    long count = 0;
-    int want = (int) Math.min(budget, DocBatch.CAPACITY / 2) + DocBatch.FIRST_WANT;
-    for (int next = plan.start(); next < plan.end() && count <= budget; ) {
+    long count = rememberedCount;
+    if (plan.filters().isEmpty() && plan.lead() instanceof Bitmaps bitmaps) {
+      return count + bitmaps.count(frontier, plan.end(), budget - count, batch, checkpoint);
+    }
+    int want = Math.clamp(budget - count, 0, DocBatch.CAPACITY / 2) + DocBatch.FIRST_WANT;
+    for (int next = frontier; next < plan.end() && count <= budget; ) {
       next = read(next, plan.end(), want, batch);
       count += batch.count;
       // Ask for as many candidates as should bring the missing matches, at the rate just seen.
@@ -124,5 +112,108 @@ public final class Matches {
       want = Math.clamp(missing * want / (batch.count + 1), DocBatch.FIRST_WANT, DocBatch.CAPACITY);
     }
     return count;
+  }
+
+  /** Whether the largest part is so dense that {@link #count} need not list its matches. */
+  public static boolean countWithoutListing(List<Matches> parts) {
+    return !parts.isEmpty()
+        && parts.getFirst().plan.filters().isEmpty()
+        && parts.getFirst().plan.lead() instanceof Bitmaps bitmaps
+        && bitmaps.lists().size() < 2;
+  }
+
+  /** Those from a doc on. */
+  public Matches from(int start) {
+    return start <= plan.start() ? this : subset(start, false, List.of(), 1);
+  }
+
+  /** Those from a doc on that have every word in their headline; null if there can be none. */
+  public @Nullable Matches inHeadline(int start) {
+    return plan.mayHaveHeadline()
+        ? subset(start, true, plan.headlineFilters(), plan.headlineShare())
+        : null;
+  }
+
+  /**
+   * Those from a doc on that {@link #inHeadline} leaves out.
+   *
+   * @param upper all that it gave, if they are known
+   */
+  public Matches outsideHeadline(int start, @Nullable Matches upper, DocBatch batch) {
+    DocFilter inHeadline;
+    if (upper != null && upper.isComplete() && upper.plan.start() == plan.start()) {
+      if (upper.rememberedCount == 0) {
+        return from(start);
+      }
+      inHeadline =
+          new Clause.Chosen(ArrayUtil.copyOfSubArray(upper.remembered, 0, upper.rememberedCount));
+    } else if (plan.mayHaveHeadline()) {
+      List<DocFilter> tests = plan.headlineFilters();
+      inHeadline = (docs, count) -> DocFilter.keepAll(tests, docs, count);
+    } else {
+      return from(start);
+    }
+    DocFilter others = (docs, count) -> batch.keepRejected(inHeadline, docs, count);
+    return subset(start, false, List.of(others), 1);
+  }
+
+  /** Fills the batch from the plan's lead, from the frontier on. See {@link Clause#read}. */
+  int readCandidates(int to, int want, DocBatch batch) {
+    checkpoint.run();
+    return plan.lead().read(frontier, to, want, batch);
+  }
+
+  /** Takes all the matches from the frontier up to the next one. */
+  void remember(int[] docs, int count, int next) {
+    if (count > 0) {
+      remembered = ArrayUtil.grow(remembered, rememberedCount + count);
+      System.arraycopy(docs, 0, remembered, rememberedCount, count);
+      rememberedCount += count;
+    }
+    frontier = next;
+  }
+
+  private Matches subset(int start, boolean inHeadline, List<DocFilter> filters, double share) {
+    return new Matches(plan.of(start, new AsLead(inHeadline), filters, share), checkpoint);
+  }
+
+  /** These matches as the lead of another plan. */
+  private final class AsLead implements Clause {
+    /** Whether it may pass over those that lack a word in their headline. */
+    private final boolean inHeadline;
+
+    private @Nullable Plan beyond;
+
+    AsLead(boolean inHeadline) {
+      this.inHeadline = inHeadline;
+    }
+
+    /** A guess, unless all are known. */
+    @Override
+    public int size() {
+      if (frontier == plan.start()) {
+        return plan.lead().size();
+      }
+      long span = plan.end() - plan.start();
+      return isComplete()
+          ? rememberedCount
+          : (int) Math.min(span, (rememberedCount + 1L) * span / (frontier - plan.start()));
+    }
+
+    @Override
+    public int read(int from, int to, int want, DocBatch batch) {
+      if (from < frontier) {
+        return batch.copy(remembered, rememberedCount, from, Math.min(to, frontier), want);
+      }
+      if (beyond == null) {
+        beyond = inHeadline ? plan.towardsHeadline() : plan;
+      }
+      return beyond.read(from, to, want, batch);
+    }
+
+    @Override
+    public int keep(int[] docs, int count) {
+      return plan.keepMatches(docs, count, DocFilter.ALL);
+    }
   }
 }

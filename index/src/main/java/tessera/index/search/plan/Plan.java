@@ -1,5 +1,6 @@
 package tessera.index.search.plan;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tessera.index.postings.Postings;
@@ -16,6 +17,7 @@ import tessera.index.segment.Segment;
  * @param words the lists of the query's words
  * @param unions its words that have more than one list, which are also the lead or filters
  * @param rarest the smallest list that every match is in, if there is one
+ * @param likelyShare a guess at how many of the lead's docs are matches
  */
 public record Plan(
     LiveSegment live,
@@ -25,9 +27,13 @@ public record Plan(
     List<DocFilter> filters,
     List<Postings> words,
     List<UnionPostings> unions,
-    @Nullable Postings rarest) {
+    @Nullable Postings rarest,
+    double likelyShare) {
 
   private static final int MAX_COVER = 64;
+
+  /** A guess at how often a listing that has a word has it in a headline field. */
+  private static final double HEADLINE_SHARE = 0.3;
 
   public Segment segment() {
     return live.segment();
@@ -48,7 +54,11 @@ public record Plan(
   }
 
   public boolean matchesAllLive() {
-    return lead instanceof Clause.Everything && filters.isEmpty();
+    return filters.isEmpty()
+        && lead instanceof Bitmaps bitmaps
+        && bitmaps.lists().isEmpty()
+        && bitmaps.masks().stream().allMatch(Mask.Undeleted.class::isInstance)
+        && end - start == segment().size();
   }
 
   /** False if no match has every word in its headline. */
@@ -66,27 +76,51 @@ public record Plan(
     return true;
   }
 
-  /**
-   * A quicker plan for just the matches that have every word in their headline, if there is one.
-   * Bitmaps pass over words that are common, but seldom in headlines, 64 docs at a time.
-   */
-  @Nullable Plan inHeadline() {
-    if (lead instanceof Bitmaps bitmaps && unions.isEmpty()) {
-      Clause narrowed = new Bitmaps(bitmaps.lists(), words, segment().size());
-      return new Plan(live, start, end, narrowed, filters, words, unions, rarest);
+  /** The tests that a match has every word in its headline. */
+  List<DocFilter> headlineFilters() {
+    List<DocFilter> tests = new ArrayList<>(words.size() + unions.size());
+    for (int i = 0; i < words.size(); i++) {
+      tests.add(new Clause.InHeadline(words.get(i)));
     }
-    return null;
+    for (int i = 0; i < unions.size(); i++) {
+      tests.add(unions.get(i)::keepHeadline);
+    }
+    return tests;
   }
 
-  int keepHeadline(int[] docs, int count) {
-    int kept = count;
-    for (int i = 0; i < words.size() && kept > 0; i++) {
-      kept = words.get(i).keepHeadline(docs, kept);
+  /** A guess at how many of the matches pass those. */
+  double headlineShare() {
+    double share = 1;
+    for (int i = 0; i < words.size() + unions.size(); i++) {
+      share *= HEADLINE_SHARE;
     }
-    for (int i = 0; i < unions.size() && kept > 0; i++) {
-      kept = unions.get(i).keepHeadline(docs, kept);
-    }
-    return kept;
+    return share;
+  }
+
+  /** A quicker plan, whose lead passes over docs that lack one of its words in their headline. */
+  Plan towardsHeadline() {
+    Clause narrowed =
+        switch (lead) {
+          case Bitmaps all -> new Bitmaps(all.lists(), words, all.masks(), all.segmentSize());
+          case Clause.Listed(Postings list) when words.contains(list) ->
+              new Clause.InHeadline(list);
+          default -> lead;
+        };
+    return of(start, narrowed, filters, likelyShare);
+  }
+
+  /** A plan for some of these matches, none of which lies before a doc. */
+  Plan of(int from, Clause otherLead, List<DocFilter> otherFilters, double share) {
+    int first = Math.clamp(from, start, end);
+    return new Plan(live, first, end, otherLead, otherFilters, words, unions, rarest, share);
+  }
+
+  /** As {@link Clause#loadStart}, for the two lists that most docs go through. */
+  int loadStart(int from, int link) {
+    return lead.loadStart(from, link)
+        + (!filters.isEmpty() && filters.getFirst() instanceof Clause second
+            ? second.loadStart(from, link)
+            : 0);
   }
 
   /** The first, in this order, of a superset of the matches; null if a scan would be as cheap. */
@@ -130,7 +164,6 @@ public record Plan(
   }
 
   private int sift(int[] docs, int count) {
-    int kept = DocFilter.keepAll(filters, docs, count);
-    return kept == 0 || live.deleted() == 0 ? kept : live.keepLive(docs, kept);
+    return DocFilter.keepAll(filters, docs, count);
   }
 }

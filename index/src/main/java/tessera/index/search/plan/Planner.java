@@ -22,9 +22,17 @@ import tessera.index.terms.Term;
  * Turns a query into one segment's plan, giving up at the first sign that nothing there matches.
  */
 public final class Planner {
+  // Guesses: a mask passes most docs, and any other filter about half.
+  private static final double MASK_SHARE = 0.85;
+  private static final double FILTER_SHARE = 0.5;
+
+  /** Words that are typed together occur together more often than chance would have it. */
+  private static final double AFFINITY = 1.5;
+
   private final LiveSegment live;
   private final Segment segment;
   private final Field rank;
+  private final FrequentRanges frequent;
   private final DocBatch batch;
 
   private final List<Clause> clauses = new ArrayList<>();
@@ -34,13 +42,19 @@ public final class Planner {
   /** These drop few candidates. */
   private final List<DocFilter> mildFilters = new ArrayList<>();
 
+  private final List<Mask> masks = new ArrayList<>(2);
+
+  /** Whether one of those leaves out the deleted docs. */
+  private boolean masksDeletes;
+
   private int start;
   private int end;
 
-  private Planner(LiveSegment live, Field rank, DocBatch batch) {
+  private Planner(IndexView view, LiveSegment live, DocBatch batch) {
     this.live = live;
     this.segment = live.segment();
-    this.rank = rank;
+    this.rank = view.schema().rank();
+    this.frequent = FrequentRanges.of(view);
     this.batch = batch;
     end = segment.size();
   }
@@ -54,7 +68,7 @@ public final class Planner {
     List<Term> terms = requiredTerms(query);
     for (RequiredLists opened :
         RequiredLists.inEach(view.segments(), terms, query.words().size(), checkpoint)) {
-      Planner planner = new Planner(opened.live(), view.schema().rank(), batch);
+      Planner planner = new Planner(view, opened.live(), batch);
       Plan plan = planner.plan(query, opened, List.of(), List.of());
       if (plan != null) {
         plans.add(plan);
@@ -65,8 +79,8 @@ public final class Planner {
 
   /** The plan for a query's filters and a demand that takes the place of its words. */
   public static @Nullable Plan plan(
-      LiveSegment live, Field rank, Query query, Demand demand, DocBatch batch) {
-    Planner planner = new Planner(live, rank, batch);
+      IndexView view, LiveSegment live, Query query, Demand demand, DocBatch batch) {
+    Planner planner = new Planner(view, live, batch);
     List<UnionPostings> unions = new ArrayList<>(1);
     List<Postings> lists = new ArrayList<>();
     for (UnionPostings holders : demand.words()) {
@@ -121,9 +135,21 @@ public final class Planner {
     }
     query.exclude().forEach(this::exclude);
     unions.forEach(this::addClause);
-    addListClauses(lists);
-    Clause lead = clauses.isEmpty() ? new Clause.Everything(segment.size()) : clauses.removeFirst();
+    if (!masksDeletes && live.deleted() > 0) {
+      masks.addFirst(new Mask.Undeleted(live));
+    }
+    // Density goes by size, so if the rarest list is a bitmap then they all are.
+    boolean isDense = lists.isEmpty() || lists.getFirst().isDense();
+    if (isDense) {
+      addClause(new Bitmaps(lists, List.of(), masks, segment.size()));
+    } else {
+      lists.forEach(list -> addClause(new Clause.Listed(list)));
+    }
+    Clause lead = clauses.removeFirst();
     List<DocFilter> all = new ArrayList<>(clauses);
+    if (!isDense) {
+      all.addAll(masks);
+    }
     all.addAll(filters);
     all.addAll(mildFilters);
     all.addAll(last);
@@ -134,18 +160,22 @@ public final class Planner {
       }
     }
     Postings rarest = lists.isEmpty() ? null : lists.getFirst();
-    return new Plan(live, start, end, lead, all, opened.words(), unions, rarest);
+    return new Plan(live, start, end, lead, all, opened.words(), unions, rarest, share(lists));
   }
 
-  private void addListClauses(List<Postings> lists) {
-    if (!lists.isEmpty() && lists.getFirst().isDense()) {
-      // Density goes by size, so if the rarest list is a bitmap then they all are.
-      addClause(new Bitmaps(lists, List.of(), segment.size()));
-      return;
+  /** See {@link Plan#likelyShare}. */
+  private double share(List<Postings> lists) {
+    double share = (double) live.liveCount() / segment.size();
+    for (int i = 1; i < lists.size(); i++) {
+      share *= Math.min(1, AFFINITY * lists.get(i).size() / segment.size());
     }
-    for (int i = 0; i < lists.size(); i++) {
-      addClause(new Clause.Listed(lists.get(i)));
+    for (Mask mask : masks) {
+      share *= mask instanceof Mask.Undeleted ? 1 : MASK_SHARE;
     }
+    for (int i = 0; i < filters.size(); i++) {
+      share *= FILTER_SHARE;
+    }
+    return share;
   }
 
   /** Keeps the clauses in order of size. */
@@ -190,8 +220,7 @@ public final class Planner {
     long min = ranges.min();
     long max = ranges.max();
     if (min > column.min() || max < column.max() || !column.isComplete()) {
-      (column.hasBitsFor(min, max) ? mildFilters : filters)
-          .add((docs, count) -> column.keepInRange(docs, count, min, max));
+      addRangeFilter(ranges, column);
     }
     if (ranges.valueCount() > 1) {
       filters.add(DocFilter.where(inRanges(ranges, column)));
@@ -210,6 +239,18 @@ public final class Planner {
     return start < end;
   }
 
+  private void addRangeFilter(Condition.Ranges ranges, NumericColumn column) {
+    FrequentRanges.Range range = frequent.find(ranges);
+    Mask mask = range == null ? null : Mask.InRange.of(live, column, range);
+    if (mask != null) {
+      masks.add(mask);
+      masksDeletes = true;
+    } else {
+      (column.hasBitsFor(ranges.min(), ranges.max()) ? mildFilters : filters)
+          .add(new RangeFilter(column, ranges.min(), ranges.max()));
+    }
+  }
+
   private void exclude(Condition condition) {
     switch (condition) {
       case Condition.Ids ids -> {
@@ -223,7 +264,9 @@ public final class Planner {
               new KeywordFilter(keywords, segment.keywords(keywords.field()), false, batch));
       case Condition.Keywords keywords -> {
         Postings list = onlyList(keywords);
-        if (list != null) {
+        if (list != null && list.isDense()) {
+          masks.add(new Mask.Outside(list));
+        } else if (list != null) {
           mildFilters.add(list::remove);
         }
       }

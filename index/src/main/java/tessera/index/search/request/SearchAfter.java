@@ -72,4 +72,9 @@ public final class SearchAfter {
   public int firstAfter(Segment segment) {
     return segment.firstAfter(rank, id);
   }
+
+  /** The same, given that it lies between two docs, both included. */
+  public int firstAfter(Segment segment, int least, int most) {
+    return segment.firstAfter(rank, id, least, most);
+  }
 }

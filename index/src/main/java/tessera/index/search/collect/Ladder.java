@@ -1,0 +1,132 @@
+package tessera.index.search.collect;
+
+import java.util.List;
+import org.apache.lucene.util.BytesRefBuilder;
+import org.jspecify.annotations.Nullable;
+import tessera.index.segment.Derived;
+import tessera.index.segment.LiveSegment;
+import tessera.index.segment.Segment;
+
+/**
+ * Places in rank order that all the segments of a snapshot share. It belongs to one search.
+ *
+ * <p>A <i>rung</i> is a listing of the largest segment, and each is about 2% deeper in it than the
+ * one before. So rungs are evenly spread however many listings tie in rank, and whatever their ids
+ * look like. Where a rung falls in another segment is found on first use, and kept with that
+ * segment. Rung 0 is before every listing, and the {@link #top} is after them all.
+ */
+final class Ladder {
+  private static final int STEP_BITS = 5;
+  private static final int RUNGS_PER_DOUBLING = 1 << STEP_BITS;
+
+  /** Stands for a segment whose listings are rungs, and does not keep it alive. */
+  private static final Derived.Key<Object> NAME = new Derived.Key<>();
+
+  private static final Derived.Key<Shelf> SHELF = new Derived.Key<>();
+
+  /** Where one ladder's rungs fall in a segment, plus one; 0 if not yet known. Threads race. */
+  private record Bounds(Object ladder, int[] docs) {}
+
+  /** Old snapshots go on using the ladder before. */
+  private static final class Shelf {
+    volatile @Nullable Bounds newer;
+    volatile @Nullable Bounds older;
+  }
+
+  private final Segment source;
+  private final Object name;
+  private final int top;
+
+  /** There is at least one segment, and the largest comes first. */
+  Ladder(List<LiveSegment> segments) {
+    source = largestLoaded(segments);
+    name = source.derived().get(NAME, Object::new);
+    top = rungAtDepth(source.size());
+  }
+
+  int top() {
+    return top;
+  }
+
+  /** About what share of all listings lie before a rung. */
+  double share(int rung) {
+    return rung >= top ? 1 : (double) depth(rung) / source.size();
+  }
+
+  /** The first rung with at least this share. */
+  int rungAt(double share) {
+    return share >= 1 ? top : rungAtDepth((int) Math.ceil(share * source.size()));
+  }
+
+  /** What {@link #bound} takes for a segment. */
+  @SuppressWarnings("ReferenceEquality") // A name has nothing but its identity.
+  int[] boundsOf(Segment segment) {
+    Shelf shelf = segment.derived().get(SHELF, Shelf::new);
+    Bounds newer = shelf.newer;
+    if (newer != null && newer.ladder == name) {
+      return newer.docs;
+    }
+    Bounds older = shelf.older;
+    if (older != null && older.ladder == name) {
+      return older.docs;
+    }
+    Bounds made = new Bounds(name, new int[top]);
+    shelf.older = newer;
+    shelf.newer = made;
+    return made.docs;
+  }
+
+  /** How many docs of a segment lie before a rung. */
+  int bound(Segment segment, int[] bounds, int rung) {
+    if (rung >= top) {
+      return segment.size();
+    }
+    int known = bounds[rung];
+    return known > 0 ? known - 1 : locate(segment, bounds, rung);
+  }
+
+  /** The last rung that is not after a place, which is given as its first doc in each segment. */
+  int rungBefore(int firstDocInSource) {
+    int rung = rungAtDepth(firstDocInSource);
+    return Math.min(top - 1, depth(rung) > firstDocInSource ? rung - 1 : rung);
+  }
+
+  Segment source() {
+    return source;
+  }
+
+  private int locate(Segment segment, int[] bounds, int rung) {
+    int bound = 0;
+    if (rung > 0) {
+      BytesRefBuilder id = new BytesRefBuilder();
+      source.id(depth(rung) - 1, id);
+      bound = segment.firstAfter(source.rank(depth(rung) - 1), id.get());
+    }
+    bounds[rung] = bound + 1;
+    return bound;
+  }
+
+  /** A rung is a floating-point number, whose value is how many docs of the source precede it. */
+  private static int depth(int rung) {
+    int doublings = Math.max(0, (rung >>> STEP_BITS) - 1);
+    return (rung - (doublings << STEP_BITS)) << doublings;
+  }
+
+  private static int rungAtDepth(int depth) {
+    if (depth < 2 * RUNGS_PER_DOUBLING) {
+      return depth;
+    }
+    int doublings = Integer.SIZE - 1 - Integer.numberOfLeadingZeros(depth) - STEP_BITS;
+    return (doublings << STEP_BITS) + Math.ceilDiv(depth, 1 << doublings);
+  }
+
+  /** What is found through a segment that is not loaded cannot be kept. */
+  private static Segment largestLoaded(List<LiveSegment> segments) {
+    for (LiveSegment live : segments) {
+      if (live.segment().bytes().isLoaded()) {
+        return live.segment();
+      }
+    }
+    return segments.getFirst().segment();
+  }
+}

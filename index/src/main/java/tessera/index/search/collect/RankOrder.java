@@ -1,0 +1,206 @@
+package tessera.index.search.collect;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tessera.index.search.plan.DocBatch;
+import tessera.index.search.plan.Matches;
+import tessera.index.search.request.SearchAfter;
+import tessera.index.segment.IndexView;
+import tessera.index.segment.Segment;
+
+/**
+ * Finds the first matches of a search in rank order. They come in disjoint parts, each within one
+ * segment. It belongs to one search.
+ *
+ * <p>All parts are read down to one rung of a {@link Ladder}, and then to a deeper one, until
+ * enough matches lie before it. So no segment is searched much beyond the rank of the last match
+ * that is needed, and only the few around that one are compared with each other.
+ */
+public final class RankOrder {
+  /** Reading a part with so few candidates costs less than coming back to it. */
+  private static final int SMALL_PART = 48;
+
+  // A first round reads no more candidates than this, or than so many for each wanted match.
+  private static final int MAX_FIRST_CANDIDATES = 600;
+  private static final int MAX_FIRST_RATIO = 8;
+
+  /** A round goes at most this much deeper than the last, since few matches are a poor guide. */
+  private static final double MAX_GROWTH = 24;
+
+  /** From this share on, a round reads all there is. */
+  private static final double NEARLY_ALL = 0.7;
+
+  /** Stands for the ladder's top, whichever rung that is. */
+  static final int TOP = Integer.MAX_VALUE;
+
+  private final IndexView view;
+  private final DocBatch batch;
+  private @Nullable Ladder ladder;
+
+  // The last survey's, which is where the facets' cut will be.
+  private int surveyed = -1;
+  private int surveyedRung;
+
+  public RankOrder(IndexView view, DocBatch batch) {
+    this.view = view;
+    this.batch = batch;
+  }
+
+  /**
+   * Finds more than so many matches, or all if there are no more. A count can use any, so it may as
+   * well use those that the page and the facets will need.
+   */
+  public void survey(List<Matches> parts, long count) {
+    surveyed = (int) Math.min(count, Matches.MAX_SWEPT - 1);
+    surveyedRung = reach(parts, surveyed + 1, -1, true);
+  }
+
+  /** For each part, the doc before which its share of the first so many matches lies. */
+  public int[] ends(List<Matches> parts, long count) {
+    int[] ends = new int[parts.size()];
+    List<Matches> rest = parts;
+    for (long left = count; ; left -= Matches.MAX_SWEPT) {
+      int wanted = (int) Math.min(left, Matches.MAX_SWEPT);
+      int[] taken = window(rest, wanted, false).cut();
+      boolean exhausted = true;
+      for (int i = 0; i < ends.length; i++) {
+        Matches part = rest.get(i);
+        ends[i] = taken[i] < part.knownCount() ? part.known(taken[i]) : part.frontier();
+        exhausted &= ends[i] >= part.plan.end();
+      }
+      if (left == wanted || exhausted) {
+        return ends;
+      }
+      rest = new ArrayList<>(ends.length);
+      for (int i = 0; i < ends.length; i++) {
+        rest.add(parts.get(i).from(ends[i]));
+      }
+    }
+  }
+
+  /** Adds the first so many matches to a page. */
+  void addFirst(List<Matches> parts, int count, boolean lowerTier, List<Hit> page) {
+    window(parts, count, true).addTo(page, lowerTier);
+  }
+
+  /** For each part, its first doc after a place. */
+  int[] startsAfter(List<Matches> parts, SearchAfter place) {
+    int[] starts = new int[parts.size()];
+    if (!parts.isEmpty()) {
+      Ladder rungs = ladder();
+      int rung = rungs.rungBefore(place.firstAfter(rungs.source()));
+      for (int i = 0; i < starts.length; i++) {
+        Segment segment = parts.get(i).segment();
+        int[] bounds = rungs.boundsOf(segment);
+        starts[i] =
+            place.firstAfter(
+                segment,
+                rungs.bound(segment, bounds, rung),
+                rungs.bound(segment, bounds, rung + 1));
+      }
+    }
+    return starts;
+  }
+
+  Ladder ladder() {
+    if (ladder == null) {
+      ladder = new Ladder(view.segments());
+    }
+    return ladder;
+  }
+
+  private Window window(List<Matches> parts, int wanted, boolean forPage) {
+    int rung = reach(parts, wanted, wanted == surveyed ? surveyedRung : -1, false);
+    return new Window(this, parts, wanted, rung, forPage);
+  }
+
+  /**
+   * Reads on until the first so many matches are among the known ones, and returns a rung before
+   * which they lie.
+   *
+   * @param firstRung how deep to read at first, or -1 to guess
+   * @param anyWillDo whether to stop once so many are known, wherever they lie
+   */
+  private int reach(List<Matches> parts, int wanted, int firstRung, boolean anyWillDo) {
+    if (areComplete(parts)) {
+      return TOP;
+    }
+    int[] bounds = new int[parts.size()];
+    int[] ends = new int[parts.size()];
+    double start = startShare(parts);
+    int rung = firstRung >= 0 ? firstRung : rungAt(start + firstShare(parts, wanted));
+    while (true) {
+      for (int i = 0; i < ends.length; i++) {
+        Matches part = parts.get(i);
+        bounds[i] = part.isKnownEmpty() ? 0 : bound(part.segment(), rung);
+        boolean isSmall = part.plan.lead().size() <= SMALL_PART;
+        ends[i] = isSmall ? part.plan.end() : Math.min(part.plan.end(), bounds[i]);
+      }
+      batch.sweep().advance(parts, ends, wanted, anyWillDo ? wanted : Integer.MAX_VALUE);
+      if (rung == TOP) {
+        return TOP;
+      }
+      long found = 0;
+      for (int i = 0; i < ends.length; i++) {
+        int known = parts.get(i).knownCount();
+        found += anyWillDo ? known : parts.get(i).knownBefore(bounds[i], 0, known);
+      }
+      if (found >= wanted) {
+        return rung;
+      }
+      double covered = Math.max(0, ladder().share(rung) - start);
+      rung = Math.max(rungAt(start + covered * growth(found, wanted)), rung + 1);
+      rung = rung >= ladder().top() ? TOP : rung;
+    }
+  }
+
+  private int bound(Segment segment, int rung) {
+    return rung == TOP ? segment.size() : ladder().bound(segment, ladder().boundsOf(segment), rung);
+  }
+
+  private int rungAt(double share) {
+    int rung = share >= NEARLY_ALL ? TOP : ladder().rungAt(share);
+    return rung != TOP && rung >= ladder().top() ? TOP : rung;
+  }
+
+  /** At the rate seen so far, with about two standard deviations to spare. */
+  private static double growth(long found, int wanted) {
+    double rate = Math.max(0.1, (double) found);
+    double doubt = Math.sqrt((double) (wanted - found) * wanted / rate);
+    return Math.min(MAX_GROWTH, (wanted + 2 * doubt) / rate);
+  }
+
+  /** The share of all listings in which the plans expect so many matches. */
+  private static double firstShare(List<Matches> parts, int wanted) {
+    double candidates = 1;
+    double matches = 0;
+    for (int i = 0; i < parts.size(); i++) {
+      int size = parts.get(i).plan.lead().size();
+      candidates += size;
+      matches += size * parts.get(i).plan.likelyShare();
+    }
+    double most = Math.max(MAX_FIRST_CANDIDATES, (double) MAX_FIRST_RATIO * wanted);
+    return Math.min(most / candidates, (wanted + 2 * Math.sqrt(wanted)) / (matches + 1));
+  }
+
+  /** The share of all listings that lie before the parts' starts. */
+  private static double startShare(List<Matches> parts) {
+    long before = 0;
+    long all = 1;
+    for (int i = 0; i < parts.size(); i++) {
+      before += parts.get(i).plan.start();
+      all += parts.get(i).segment().size();
+    }
+    return (double) before / (double) all;
+  }
+
+  private static boolean areComplete(List<Matches> parts) {
+    for (int i = 0; i < parts.size(); i++) {
+      if (!parts.get(i).isComplete()) {
+        return false;
+      }
+    }
+    return true;
+  }
+}
