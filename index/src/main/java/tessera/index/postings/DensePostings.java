@@ -1,11 +1,11 @@
 package tessera.index.postings;
 
-import jdk.incubator.vector.VectorOperators;
 import java.io.IOException;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.Objects;
 import jdk.incubator.vector.LongVector;
+import jdk.incubator.vector.VectorOperators;
 import jdk.incubator.vector.VectorSpecies;
 import tessera.index.io.SegmentOutput;
 

@@ -1,8 +1,5 @@
 package tessera.index.search;
 
-import tessera.index.search.collect.RankOrder;
-import tessera.index.search.plan.FrequentRanges;
-import tessera.index.search.plan.Matches;
 import java.util.List;
 import java.util.Optional;
 import org.apache.lucene.util.BytesRefBuilder;
@@ -13,10 +10,13 @@ import tessera.index.search.answer.HitWriter;
 import tessera.index.search.answer.JsonOutput;
 import tessera.index.search.collect.GradedPage;
 import tessera.index.search.collect.Hit;
+import tessera.index.search.collect.RankOrder;
 import tessera.index.search.collect.RankedPage;
 import tessera.index.search.facet.FacetWriter;
 import tessera.index.search.fuzzy.MatchTiers;
 import tessera.index.search.plan.DocBatch;
+import tessera.index.search.plan.FrequentRanges;
+import tessera.index.search.plan.Matches;
 import tessera.index.search.request.Order;
 import tessera.index.search.request.SearchAfter;
 import tessera.index.search.request.SearchRequest;
@@ -67,7 +67,8 @@ public final class Searcher {
       ranked.survey(strata.exact(), request.countUpTo);
     }
     long count = strata.count(request.countUpTo);
-    List<Hit> hits = request.limit == 0 ? List.of() : page(strata, ranked, request, after, checkpoint);
+    List<Hit> hits =
+        request.limit == 0 ? List.of() : page(strata, ranked, request, after, checkpoint);
 
     JsonOutput out = new JsonOutput(json);
     for (Hit hit : hits) {
@@ -98,7 +99,11 @@ public final class Searcher {
   }
 
   private List<Hit> page(
-      MatchTiers strata, RankOrder ranked, SearchRequest request, @Nullable SearchAfter after, Runnable checkpoint) {
+      MatchTiers strata,
+      RankOrder ranked,
+      SearchRequest request,
+      @Nullable SearchAfter after,
+      Runnable checkpoint) {
     return switch (request.order) {
       case Order.ByValue order ->
           new SortedPage(order, request.limit, batch, values, checkpoint)
@@ -110,7 +115,8 @@ public final class Searcher {
     };
   }
 
-  private List<Hit> bestMatches(MatchTiers strata, RankOrder ranked, int limit, @Nullable SearchAfter after) {
+  private List<Hit> bestMatches(
+      MatchTiers strata, RankOrder ranked, int limit, @Nullable SearchAfter after) {
     if (GradedPage.holds(after)) {
       return new GradedPage(limit, batch).collect(strata.near(), after);
     }

@@ -20,7 +20,9 @@ public final class StampedBits {
   private static final int SIGN_SHIFT = Integer.SIZE - 1;
   private static final long BITS = 0xFFFF_FFFFL;
 
-  /** Keeps the docs of a batch that have the wanted bit in the reader's snapshot, however slowly. */
+  /**
+   * Keeps the docs of a batch that have the wanted bit in the reader's snapshot, however slowly.
+   */
   @FunctionalInterface
   public interface Exact {
     int keep(int[] batch, int count);

@@ -120,9 +120,7 @@ public final class RankMerge {
     return queue.size() == 0;
   }
 
-  /**
-   * Takes the next match, or reads one batch and returns null. The merge must not be done.
-   */
+  /** Takes the next match, or reads one batch and returns null. The merge must not be done. */
   public @Nullable Hit step() {
     Lane lane = queue.top();
     Hit hit = null;
@@ -139,5 +137,4 @@ public final class RankMerge {
     }
     return hit;
   }
-
 }

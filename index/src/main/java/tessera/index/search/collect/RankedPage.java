@@ -74,6 +74,8 @@ public final class RankedPage {
 
   private boolean hasOneMatchAtMost() {
     return parts.isEmpty()
-        || (parts.size() == 1 && parts.getFirst().isComplete() && parts.getFirst().knownCount() < 2);
+        || (parts.size() == 1
+            && parts.getFirst().isComplete()
+            && parts.getFirst().knownCount() < 2);
   }
 }

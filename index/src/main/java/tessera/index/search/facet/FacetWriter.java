@@ -1,10 +1,10 @@
 package tessera.index.search.facet;
 
-import tessera.index.search.collect.RankOrder;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tessera.index.columns.NumericColumn;
 import tessera.index.search.answer.JsonOutput;
+import tessera.index.search.collect.RankOrder;
 import tessera.index.search.fuzzy.MatchTiers;
 import tessera.index.search.plan.DocBatch;
 import tessera.index.search.plan.DocFilter;
@@ -27,7 +27,12 @@ public final class FacetWriter {
 
   /** Appends {@code ,"facets":{...}} and {@code ,"facet_totals":{...}}. */
   public void write(
-      List<Facet> asked, SearchRequest request, MatchTiers strata, RankOrder order, long count, JsonOutput out) {
+      List<Facet> asked,
+      SearchRequest request,
+      MatchTiers strata,
+      RankOrder order,
+      long count,
+      JsonOutput out) {
     @Nullable List<Facets.Span> usual = null;
     long[] totals = new long[asked.size()];
     out.raw(",\"facets\":{");
@@ -60,8 +65,11 @@ public final class FacetWriter {
     out.raw("}");
   }
 
-  private static List<Facets.Span> spans(MatchTiers strata, RankOrder order, long count, long countUpTo) {
-    return count <= countUpTo ? Facets.all(strata.all()) : Facets.first(countUpTo, strata.all(), order);
+  private static List<Facets.Span> spans(
+      MatchTiers strata, RankOrder order, long count, long countUpTo) {
+    return count <= countUpTo
+        ? Facets.all(strata.all())
+        : Facets.first(countUpTo, strata.all(), order);
   }
 
   private void writeRanges(Facet facet, List<Facets.Span> spans, JsonOutput out) {

@@ -13,7 +13,8 @@ public interface DocFilter {
 
   /**
    * Loads the cache lines that {@link #keep} will read for a few docs, so that the misses of many
-   * segments overlap. Link 0 is what a doc leads to directly, and link 1 what is found through that.
+   * segments overlap. Link 0 is what a doc leads to directly, and link 1 what is found through
+   * that.
    *
    * @return a sum to {@link tessera.index.io.Loads#keep}
    */

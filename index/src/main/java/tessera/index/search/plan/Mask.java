@@ -1,8 +1,8 @@
 package tessera.index.search.plan;
 
-import tessera.index.postings.Postings;
 import org.jspecify.annotations.Nullable;
 import tessera.index.columns.NumericColumn;
+import tessera.index.postings.Postings;
 import tessera.index.search.plan.FrequentRanges.Range;
 import tessera.index.segment.LiveSegment;
 import tessera.index.updates.StampedBits;

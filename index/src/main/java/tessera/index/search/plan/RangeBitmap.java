@@ -137,10 +137,15 @@ final class RangeBitmap {
       int[] docs = new int[Math.min(STEP_PATCHES, live.patched() - patched)];
       int[] count = {0};
       int reachedEntry =
-          live.patches().forSomeDocs(patched, live.patched(), docs.length, doc -> {
-            docs[count[0]] = doc;
-            count[0] += doc < built ? 1 : 0;
-          });
+          live.patches()
+              .forSomeDocs(
+                  patched,
+                  live.patched(),
+                  docs.length,
+                  doc -> {
+                    docs[count[0]] = doc;
+                    count[0] += doc < built ? 1 : 0;
+                  });
       refresh(docs, count[0], test);
       patched = reachedEntry;
     }
