@@ -155,20 +155,25 @@ class SearcherTest {
   }
 
   @Test
-  void canBeUsedAgainAfterACancelledSearch() {
+  void canBeUsedAgainWhereverASearchIsCancelled() {
     SearchRequest request = search("{\"q\":\"mug\",\"count_up_to\":\"all\"}");
-    AtomicInteger batches = new AtomicInteger();
-    Runnable cancelsMidway =
-        () -> {
-          if (batches.incrementAndGet() == 10) {
-            throw new CancellationException();
-          }
-        };
-    assertThatThrownBy(() -> searcher.search(WAREHOUSE, request, null, cancelsMidway, json))
-        .isInstanceOf(CancellationException.class);
-    json.clear();
-    searcher.search(WAREHOUSE, request, null, () -> {}, json);
-    assertThat(answer().at("/total/value").intValue()).isEqualTo(40_000);
+    AtomicInteger checkpoints = new AtomicInteger();
+    searcher.search(WAREHOUSE, request, null, checkpoints::incrementAndGet, json);
+    assertThat(checkpoints.get()).isGreaterThan(2);
+    for (int last = 1; last <= checkpoints.get(); last++) {
+      AtomicInteger left = new AtomicInteger(last);
+      Runnable cancels =
+          () -> {
+            if (left.decrementAndGet() == 0) {
+              throw new CancellationException();
+            }
+          };
+      assertThatThrownBy(() -> searcher.search(WAREHOUSE, request, null, cancels, json))
+          .isInstanceOf(CancellationException.class);
+      json.clear();
+      searcher.search(WAREHOUSE, request, null, () -> {}, json);
+      assertThat(answer().at("/total/value").intValue()).isEqualTo(40_000);
+    }
   }
 
   @Test
