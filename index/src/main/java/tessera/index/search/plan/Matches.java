@@ -194,7 +194,7 @@ public final class Matches {
       if (frontier == plan.start()) {
         return plan.lead().size();
       }
-      long span = plan.end() - plan.start();
+      int span = plan.end() - plan.start();
       return isComplete()
           ? rememberedCount
           : (int) Math.min(span, (rememberedCount + 1L) * span / (frontier - plan.start()));
