@@ -67,6 +67,11 @@ public final class TermFinder {
     return block == HashIndex.NONE ? null : dictionaries[segment].postings(terms[term], block);
   }
 
+  /** False if {@link #postings} would surely give null. */
+  public boolean mayHave(int segment, int term) {
+    return blocks[segment * terms.length + term] != HashIndex.NONE;
+  }
+
   private TermFinder follow(boolean needsAll) {
     int[] slots = findSlots();
     dropAbsent(slots, needsAll);
@@ -120,7 +125,19 @@ public final class TermFinder {
     for (int i = 0; i < chainCount; i++) {
       offsets[i] = dictionaries[segmentOf[i]].blockOffset(blocks[blockIndexOf(i)]);
     }
-    fetch(Loads.LINE_BYTES);
+    fetchBlocks();
+  }
+
+  /** A term is in the first two lines' worth of its block, unless the terms are unusually long. */
+  private void fetchBlocks() {
+    int sum = 0;
+    for (int i = 0; i < chainCount; i++) {
+      MemorySegment memory = memories[segmentOf[i]];
+      sum += memory.get(ValueLayout.JAVA_BYTE, offsets[i]);
+      sum += memory.get(ValueLayout.JAVA_BYTE, offsets[i] + Loads.LINE_BYTES - 1);
+      sum += memory.get(ValueLayout.JAVA_BYTE, Math.min(offsets[i] + 100, memory.byteSize() - 1));
+    }
+    Loads.keep(sum);
   }
 
   /** Brings in so many bytes at each offset: a line's worth at most, which the padding allows. */

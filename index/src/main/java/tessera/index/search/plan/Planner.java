@@ -67,7 +67,7 @@ public final class Planner {
     }
     List<Term> terms = requiredTerms(query);
     for (RequiredLists opened :
-        RequiredLists.inEach(view.segments(), terms, query.words().size(), checkpoint)) {
+        Shortlist.of(view, terms, query.words().size(), batch, checkpoint)) {
       Planner planner = new Planner(view, opened.live(), batch);
       Plan plan = planner.plan(query, opened, List.of(), List.of());
       if (plan != null) {
@@ -99,13 +99,14 @@ public final class Planner {
       }
       lists.add(list);
     }
-    RequiredLists opened = RequiredLists.of(live, lists.toArray(new Postings[0]), wordCount);
+    RequiredLists opened = RequiredLists.of(live, lists.toArray(new Postings[0]), wordCount, null);
     return planner.plan(query, opened, unions, demand.filters());
   }
 
   /** Some of the terms that every match has. Looking them up is nearly all cache misses. */
   public static List<Term> firstTerms(Query query) {
-    return RequiredLists.foundTogether(requiredTerms(query));
+    List<Term> terms = requiredTerms(query);
+    return terms.subList(0, Math.min(terms.size(), 12));
   }
 
   private static List<Term> requiredTerms(Query query) {
@@ -139,11 +140,19 @@ public final class Planner {
       masks.addFirst(new Mask.Undeleted(live));
     }
     // Density goes by size, so if the rarest list is a bitmap then they all are.
-    boolean isDense = lists.isEmpty() || lists.getFirst().isDense();
+    RequiredLists.Pair pair = opened.pair();
+    boolean isDense = pair == null && (lists.isEmpty() || lists.getFirst().isDense());
     if (isDense) {
       addClause(new Bitmaps(lists, List.of(), masks, segment.size()));
     } else {
-      lists.forEach(list -> addClause(new Clause.Listed(list)));
+      if (pair != null) {
+        addClause(new Clause.Chosen(pair.docs()));
+      }
+      for (int i = 0; i < lists.size(); i++) {
+        if (pair == null || !pair.has(lists.get(i))) {
+          addClause(new Clause.Listed(lists.get(i)));
+        }
+      }
     }
     Clause lead = clauses.removeFirst();
     List<DocFilter> all = new ArrayList<>(clauses);
