@@ -41,7 +41,8 @@ final class TermFrequencies {
     int level = LEVEL_MASK - belowAll;
     // Writing only what is news spares the other threads' caches.
     if (size >= MIN_SIZE && level != level(term)) {
-      slots[term.hash() >>> (Integer.SIZE - SLOT_BITS)] = (char) ((term.hash() << Byte.SIZE) | level);
+      slots[term.hash() >>> (Integer.SIZE - SLOT_BITS)] =
+          (char) ((term.hash() << Byte.SIZE) | level);
     }
   }
 }
