@@ -70,12 +70,12 @@ public final class ValueOrder {
 
   /** No entry before this index was written with the value or a greater one. */
   public int start(long value) {
-    return value <= origin ? 0 : countBelow(gradeOf(value));
+    return value <= origin ? 0 : value > greatest ? size : countBelow(gradeOf(value));
   }
 
   /** No entry from this index on was written with the value or a lesser one. */
   public int end(long value) {
-    return value < origin ? 0 : countBelow(gradeOf(value) + 1);
+    return value < origin ? 0 : value >= greatest ? size : countBelow(gradeOf(value) + 1);
   }
 
   /** No entry from this index on was written with less. */

@@ -1,9 +1,7 @@
 package tessera.index.postings;
 
 import org.apache.lucene.util.BytesRefBuilder;
-import org.jspecify.annotations.Nullable;
 import tessera.index.io.Varints;
-import tessera.index.schema.Field;
 
 /**
  * A list so short that it stands in its dictionary entry, as varints: each {@linkplain PostingList
@@ -85,11 +83,6 @@ public final class InlinePostings extends Postings {
   @Override
   public int keepHeadline(int[] batch, int count) {
     return filter(batch, count, 0, 0);
-  }
-
-  @Override
-  public @Nullable SortedPrefix best(Field field, boolean descending) {
-    return null;
   }
 
   @Override

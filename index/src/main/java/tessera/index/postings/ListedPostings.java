@@ -1,10 +1,8 @@
 package tessera.index.postings;
 
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import tessera.index.io.CheckedBytes;
 import tessera.index.io.Varints;
-import tessera.index.schema.Field;
 
 /**
  * A list outside the dictionary, as {@link tessera.index.write.PostingsWriter} lays it out. Its
@@ -41,13 +39,12 @@ public abstract sealed class ListedPostings extends Postings permits DensePostin
   final long offset;
   final long headlineOffset;
   final long prefixesOffset;
-  private final ListContext context;
 
   /** Where a list is and what it holds. */
   record Address(int size, Headline headline, long offset) {}
 
   ListedPostings(ListContext context, Address address, long membersBytes, long headlineBytes) {
-    this.context = context;
+
     bytes = context.bytes();
     segmentSize = context.segmentSize();
     size = address.size();
@@ -87,12 +84,6 @@ public abstract sealed class ListedPostings extends Postings permits DensePostin
       case SOME -> keepByHeadlineBits(batch, count);
       case ALL -> keep(batch, count);
     };
-  }
-
-  @Override
-  public final @Nullable SortedPrefix best(Field field, boolean descending) {
-    int prefixSize = SortedPrefix.sizeFor(size, headline == Headline.KEYWORD);
-    return SortedPrefix.open(context, prefixesOffset, prefixSize, field, descending);
   }
 
   @Override

@@ -1,8 +1,5 @@
 package tessera.index.postings;
 
-import org.jspecify.annotations.Nullable;
-import tessera.index.schema.Field;
-
 /** The docs in one segment that have a term, deleted or not. Never empty. Immutable. */
 public abstract sealed class Postings permits InlinePostings, ListedPostings {
   Postings() {}
@@ -57,12 +54,6 @@ public abstract sealed class Postings permits InlinePostings, ListedPostings {
   public void andHeadlineWords(int firstWord, long[] words, int count) {
     throw new IllegalStateException("the list is not dense");
   }
-
-  /**
-   * The first members in order of a numeric field. Null if the list is short enough to scan, or if
-   * that order is doc order: the rank field descending, or a field that no listing has.
-   */
-  public abstract @Nullable SortedPrefix best(Field field, boolean descending);
 
   /**
    * Loads the cache lines that its first use will read, and returns a sum to {@link

@@ -3,6 +3,8 @@ package tessera.index.segment;
 import java.lang.foreign.Arena;
 import org.apache.lucene.util.BytesRefBuilder;
 import tessera.index.columns.NumericColumn;
+import tessera.index.columns.PatchedNumbers;
+import tessera.index.columns.WrittenNumbers;
 import tessera.index.listing.Overlay;
 import tessera.index.schema.Field;
 import tessera.index.updates.Deletes;
@@ -53,10 +55,11 @@ public record LiveSegment(
   /** As {@link Segment#numbers}, with this snapshot's values. */
   public NumericColumn numbers(Field field) {
 
-    NumericColumn written = segment.numbers(field);
+    WrittenNumbers written = segment.numbers(field);
     return patched == 0 || patches.column(field.ordinal()) == null
         ? written
-        : new NumericColumn(written, patches, field.ordinal(), patched);
+        : new PatchedNumbers(
+            written, segment.bytes().isLoaded(), patches, field.ordinal(), patched);
   }
 
   /** As {@link Segment#stored}, with this snapshot's overlay. */

@@ -9,7 +9,7 @@ import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
 import org.jspecify.annotations.Nullable;
 import tessera.index.columns.KeywordColumn;
-import tessera.index.columns.NumericColumn;
+import tessera.index.columns.WrittenNumbers;
 import tessera.index.io.BytesColumn;
 import tessera.index.io.CheckedBytes;
 import tessera.index.io.HashIndex;
@@ -21,7 +21,6 @@ import tessera.index.listing.Listing;
 import tessera.index.postings.ListContext;
 import tessera.index.postings.Postings;
 import tessera.index.postings.SortOrders;
-import tessera.index.postings.SortedPrefix;
 import tessera.index.schema.Field;
 import tessera.index.schema.FieldType;
 import tessera.index.schema.Schema;
@@ -50,10 +49,9 @@ public final class Segment {
   private final BytesColumn ids;
   private final HashIndex idIndex;
   private final Packed large;
-  private final NumericColumn[] numbers;
-  private final NumericColumn ranks;
-  private final ListContext listContext;
-  private final long prefixesOffset;
+  private final WrittenNumbers[] numbers;
+  private final WrittenNumbers ranks;
+
   private final KeywordColumn[] keywords;
   private final TermDictionary dictionary;
   private final Derived derived = new Derived();
@@ -74,8 +72,8 @@ public final class Segment {
     numbers = openNumbers(contents, schema, size);
     ranks = numbers[schema.rank().ordinal()];
     SortOrders orders = new SortOrders(schema, ordinal -> !numbers[ordinal].isEmpty());
-    listContext = new ListContext(bytes, size, orders);
-    prefixesOffset = contents.nextLong();
+    ListContext listContext = new ListContext(bytes, size, orders);
+    var _ = contents.nextLong(); // Where format 4 has sorted prefixes, which nothing reads.
     List<KeywordColumn.Layout> layouts = new ArrayList<>();
     List<Field> keywordFields =
         schema.fields().stream().filter(field -> field.type() == FieldType.KEYWORD).toList();
@@ -210,14 +208,8 @@ public final class Segment {
     return dictionary.postings(term);
   }
 
-  /** As {@link Postings#best}, for the list of all docs. */
-  public @Nullable SortedPrefix best(Field field, boolean descending) {
-    int prefixSize = SortedPrefix.sizeFor(size, false);
-    return SortedPrefix.open(listContext, prefixesOffset, prefixSize, field, descending);
-  }
-
   /** The values as they were written. A snapshot reads {@link LiveSegment#numbers}. */
-  public NumericColumn numbers(Field field) {
+  public WrittenNumbers numbers(Field field) {
     return Objects.requireNonNull(numbers[field.ordinal()], "not a numeric field");
   }
 
@@ -283,11 +275,11 @@ public final class Segment {
     return dictionary.cursor();
   }
 
-  private static NumericColumn[] openNumbers(Varints.Reader contents, Schema schema, int size) {
-    NumericColumn[] columns = new NumericColumn[schema.fields().size()];
+  private static WrittenNumbers[] openNumbers(Varints.Reader contents, Schema schema, int size) {
+    WrittenNumbers[] columns = new WrittenNumbers[schema.fields().size()];
     for (Field field : schema.fields()) {
       if (field.type().isNumeric()) {
-        columns[field.ordinal()] = new NumericColumn(contents, size);
+        columns[field.ordinal()] = new WrittenNumbers(contents, size);
       }
     }
     return columns;

@@ -41,8 +41,7 @@ public final class Term {
 
   /**
    * Every word that starts so. A segment has this term only if very many of its words do; otherwise
-   * they are found through a {@link tessera.index.segment.Lexicon}. Its list must not be asked for
-   * {@link tessera.index.postings.Postings#best}.
+   * they are found through a {@link tessera.index.segment.Lexicon}.
    */
   public static Term start(BytesRef start) {
     return ended(start, AND_MORE);

@@ -1,28 +1,36 @@
 package tessera.index.updates;
 
 import java.lang.foreign.Arena;
+import java.lang.foreign.ValueLayout;
+import java.lang.invoke.VarHandle;
 import java.util.Objects;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import tessera.index.io.Ints;
 import tessera.index.io.Longs;
 
 /**
- * The newest patch of one numeric field, for each doc of a segment, where a filter or a sort reads
+ * The newest value of one numeric field, for each doc of a segment, where a filter or a sort reads
  * it with one load. It knows nothing of snapshots: see {@link Patches#mayHaveChanged}.
  *
- * <p>A doc's <i>cell</i> is {@link #UNPATCHED}, {@link #ABSENT} or {@link #WIDE}; or else it is
- * odd, and its other 31 bits are the value.
+ * <p>A doc's <i>cell</i> is {@link #BLANK}, {@link #ABSENT} or {@link #WIDE}; or else it is odd,
+ * and its other 31 bits are the value. Readers {@linkplain #fill fill} blank cells with the written
+ * values, so that they need not look in two places, while replay still reads no segment.
  */
 public final class PatchedColumn {
-  public static final int UNPATCHED = 0;
+  /** The doc has the value that it was written with. */
+  public static final int BLANK = 0;
 
-  /** A patch has removed the value. */
+  /** The doc has no value. */
   public static final int ABSENT = 2;
 
   /** The value does not fit in a cell: see {@link #wideValue}. */
   public static final int WIDE = 4;
 
+  private static final VarHandle CELL = ValueLayout.JAVA_INT.varHandle();
+
   private final int segmentSize;
+  private final PatchIndex index;
   private final Arena arena;
   private final Ints cells;
   private volatile @Nullable Longs wideValues;
@@ -32,7 +40,8 @@ public final class PatchedColumn {
   private volatile long max = Long.MIN_VALUE;
   private volatile boolean hasRemovals;
 
-  PatchedColumn(int segmentSize, Arena arena) {
+  PatchedColumn(int segmentSize, PatchIndex index, Arena arena) {
+    this.index = index;
     this.segmentSize = segmentSize;
     this.arena = arena;
     cells = Ints.allocateHuge(segmentSize, arena);
@@ -45,6 +54,24 @@ public final class PatchedColumn {
   /** The value of a doc whose cell is {@link #WIDE}. */
   public long wideValue(int doc) {
     return Objects.requireNonNull(wideValues).get(doc);
+  }
+
+  /** Gives a doc its written value, which fits a cell, unless a patch has given it another. */
+  public void fill(int doc, OptionalLong written) {
+    int cell = written.isPresent() ? cellOf(written.getAsLong()) : ABSENT;
+    var _ = (boolean) CELL.compareAndSet(cells.memory(), (long) doc * Integer.BYTES, BLANK, cell);
+  }
+
+  public PatchIndex index() {
+    return index;
+  }
+
+  public static boolean fitsCell(long value) {
+    return cellOf(value) >> 1 == value;
+  }
+
+  private static int cellOf(long value) {
+    return ((int) value << 1) | 1;
   }
 
   /** No patch has set less; {@code Long.MAX_VALUE} if none has set a value. */
@@ -69,9 +96,8 @@ public final class PatchedColumn {
     if (value > max) {
       max = value;
     }
-    int cell = ((int) value << 1) | 1;
-    if (cell >> 1 == value) {
-      cells.set(doc, cell);
+    if (fitsCell(value)) {
+      cells.set(doc, cellOf(value));
       return;
     }
     Longs wide = wideValues;
@@ -89,6 +115,6 @@ public final class PatchedColumn {
   }
 
   void restore(int doc) {
-    cells.set(doc, UNPATCHED);
+    cells.set(doc, BLANK);
   }
 }

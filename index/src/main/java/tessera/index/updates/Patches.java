@@ -203,7 +203,7 @@ public final class Patches {
   private PatchedColumn columnToWrite(int ordinal) {
     PatchedColumn column = column(ordinal);
     if (column == null) {
-      column = new PatchedColumn(segmentSize, arena);
+      column = new PatchedColumn(segmentSize, new PatchIndex(journal, ordinal, arena), arena);
       @Nullable PatchedColumn[] more =
           Arrays.copyOf(columns, Math.max(columns.length, ordinal + 1));
       more[ordinal] = column;

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.function.IntToLongFunction;
 import org.apache.lucene.util.BytesRefBuilder;
+import org.jspecify.annotations.Nullable;
 import tessera.index.io.SegmentOutput;
 import tessera.index.io.Varints;
 import tessera.index.postings.DensePostings;
@@ -16,16 +17,16 @@ import tessera.index.postings.SparsePostings;
  *
  * <pre>
  * list     members: {@link DensePostings} or {@link SparsePostings}, as the two sizes decide;
- *          headline bits, if only some members have one; then {@link SortedPrefixWriter prefixes}
+ *          headline bits, if only some members have one; in format 4, {@link SortedPrefixWriter prefixes}
  * address  varint size * 4 + {@link ListedPostings.Headline} code, varint offset
  * </pre>
  */
 final class PostingsWriter {
   private final SegmentOutput out;
-  private final SortedPrefixWriter prefixes;
+  private final @Nullable SortedPrefixWriter prefixes;
   private final int segmentSize;
 
-  PostingsWriter(SegmentOutput out, SortedPrefixWriter prefixes, int segmentSize) {
+  PostingsWriter(SegmentOutput out, @Nullable SortedPrefixWriter prefixes, int segmentSize) {
     this.out = out;
     this.prefixes = prefixes;
     this.segmentSize = segmentSize;
@@ -35,7 +36,9 @@ final class PostingsWriter {
   void write(PostingList list, boolean ofKeyword, BytesRefBuilder address) throws IOException {
     ListedPostings.Headline headline = survey(list);
     writeMembers(list, ofKeyword ? ListedPostings.Headline.KEYWORD : headline, address);
-    prefixes.write(out, list, ofKeyword);
+    if (prefixes != null) {
+      prefixes.write(out, list, ofKeyword);
+    }
   }
 
   void writeWithoutPrefixes(PostingList list, BytesRefBuilder address) throws IOException {

@@ -19,8 +19,7 @@ import tessera.index.text.Analysis;
  *
  * <p>Such a term sorts just after the last of its words, so one pass suffices: the postings under
  * the current first letter are kept end to end, and those of each open start are a tail of them.
- * The lists have no {@linkplain tessera.index.postings.SortedPrefix sorted prefixes}, which would
- * double a merge's time.
+ * The lists have no sorted prefixes, which would double a merge's time.
  */
 public final class PrefixLists {
   /** A search for any other start reads fewer lists than this in a segment. */

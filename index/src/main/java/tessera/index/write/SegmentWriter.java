@@ -6,6 +6,7 @@ import java.lang.foreign.Arena;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.apache.lucene.util.BytesRef;
+import org.jspecify.annotations.Nullable;
 import tessera.index.io.BytesColumn;
 import tessera.index.io.HashIndex;
 import tessera.index.io.Longs;
@@ -32,7 +33,7 @@ import tessera.index.text.Analysis;
  * ids        a {@link BytesColumn}, and a {@link HashIndex} from an id to its doc
  * large      {@link Packed} 1 for each listing near the size limit; of no width if none is
  * numbers    for each numeric field, its {@linkplain NumericValues#write column}
- * prefixes   contents: offset; then the {@linkplain SortedPrefixWriter prefixes} of all docs
+ * prefixes   contents: offset; in format 4, the {@linkplain SortedPrefixWriter prefixes} of all docs
  * words      the {@linkplain PostingsWriter lists} of words
  * keywords   for each keyword field, its lists and its {@linkplain KeywordColumnWriter column}
  * terms      the {@linkplain TermDictionaryWriter dictionary}
@@ -81,8 +82,7 @@ public final class SegmentWriter {
     StoredListings.write(out, size, source::stored, starts);
     writeIds(starts);
     writeLarge();
-    SortedPrefixWriter prefixes = new SortedPrefixWriter(schema, writeNumbers(), size);
-    writePrefixesOfAll(prefixes);
+    SortedPrefixWriter prefixes = writePrefixesOfAll(writeNumbers());
     writeTerms(new TermDictionaryWriter(new PostingsWriter(out, prefixes, size), scratch));
     out.finish();
   }
@@ -124,12 +124,19 @@ public final class SegmentWriter {
     return numbers;
   }
 
-  private void writePrefixesOfAll(SortedPrefixWriter prefixes) throws IOException {
+  /** Returns what writes the lists' prefixes, in a format that has them. */
+  private @Nullable SortedPrefixWriter writePrefixesOfAll(NumericValues[] numbers)
+      throws IOException {
+    out.describe(out.offset());
+    if (out.version() > Segment.OLDEST_FORMAT) {
+      return null;
+    }
     for (int doc = 0; doc < size; doc++) {
       postings.add(PostingList.posting(doc, 0));
     }
-    out.describe(out.offset());
+    SortedPrefixWriter prefixes = new SortedPrefixWriter(schema, numbers, size);
     prefixes.write(out, postings, false);
+    return prefixes;
   }
 
   private void writeTerms(TermDictionaryWriter dictionary) throws IOException {

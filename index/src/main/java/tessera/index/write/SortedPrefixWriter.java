@@ -7,15 +7,20 @@ import tessera.index.io.Packed;
 import tessera.index.io.SegmentOutput;
 import tessera.index.postings.PostingList;
 import tessera.index.postings.SortOrders;
-import tessera.index.postings.SortedPrefix;
 import tessera.index.schema.Schema;
 
 /**
- * Writes a list's {@linkplain SortedPrefix prefixes}: for each of the {@link SortOrders}, the docs,
- * bit-packed at the width of the segment's last and filled out to a byte.
+ * Writes what only segment format 4 has, for the nodes that know no other: the first docs of a long
+ * list in each of the {@link SortOrders}, by value, those without one last, and ties by doc. Each
+ * such prefix is bit-packed at the width of the segment's last doc, and filled out to a byte.
  */
 final class SortedPrefixWriter {
   private static final int CHUNK = 256;
+  private static final int MIN_LIST_SIZE = 1_024;
+  private static final int MIN_KEYWORD_LIST_SIZE = 128;
+  private static final int SHARE = 32;
+  private static final int MIN_SIZE = 16;
+  private static final int MAX_SIZE = 16_384;
 
   private final List<Selection> selections = new ArrayList<>();
   private final NumericValues ranks;
@@ -30,7 +35,7 @@ final class SortedPrefixWriter {
     SortOrders orders = new SortOrders(schema, at -> valuesByOrdinal[at].presentCount() > 0);
     for (SortOrders.Order order : orders.all()) {
       NumericValues field = valuesByOrdinal[order.field().ordinal()];
-      Best best = new Best(SortedPrefix.sizeFor(segmentSize, true));
+      Best best = new Best(sizeFor(segmentSize, true));
       selections.add(new Selection(field, order.descending() ? -1 : 0, best));
     }
     ranks = valuesByOrdinal[schema.rank().ordinal()];
@@ -38,7 +43,7 @@ final class SortedPrefixWriter {
   }
 
   void write(SegmentOutput out, PostingList list, boolean ofKeyword) throws IOException {
-    int size = SortedPrefix.sizeFor(list.size(), ofKeyword);
+    int size = sizeFor(list.size(), ofKeyword);
     if (size == 0) {
       return;
     }
@@ -63,6 +68,12 @@ final class SortedPrefixWriter {
     for (Selection selection : selections) {
       writePrefix(out, list, size, selection);
     }
+  }
+
+  /** How many entries each prefix of a list has; 0 if it has none. */
+  private static int sizeFor(int listSize, boolean ofKeyword) {
+    int least = ofKeyword ? MIN_KEYWORD_LIST_SIZE : MIN_LIST_SIZE;
+    return listSize < least ? 0 : Math.clamp(listSize / SHARE, MIN_SIZE, MAX_SIZE);
   }
 
   /** Gathering apart from offering lets the cache misses overlap, and serves both directions. */

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.lang.foreign.Arena;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -22,7 +23,7 @@ import tessera.index.segment.LiveSegment;
 import tessera.index.updates.PatchSet;
 import tools.jackson.databind.JsonNode;
 
-/** Narrow ranges of a field whose values patches have moved far. */
+/** Sorts and narrow ranges of a field whose values patches have moved far. */
 class PatchedRangeTest {
   private static final Schema SCHEMA = Schema.listings();
   private static final Field STOCK = SCHEMA.field("stock").orElseThrow();
@@ -43,6 +44,47 @@ class PatchedRangeTest {
         assertNarrowRangesMatch(snapshots.get(random.nextInt(snapshots.size())));
       }
     }
+  }
+
+  @Test
+  void sortEachSnapshotFromAnyValueWithoutAScan() {
+    List<Snapshot> snapshots = new ArrayList<>(List.of(unpatched()));
+    for (int round = 0; round < 30; round++) {
+      snapshots.add(patched(snapshots.getLast()));
+      // The first search after a round also files its patches.
+      assertThat(checkSort(snapshots.getLast())).isLessThan(LISTINGS / DocBatch.CAPACITY);
+      for (int again = 0; again < 5; again++) {
+        assertThat(checkSort(snapshots.get(random.nextInt(snapshots.size()))))
+            .isLessThan(LISTINGS / DocBatch.CAPACITY / 2);
+      }
+    }
+  }
+
+  /** Returns how many batches the search took. */
+  private int checkSort(Snapshot snapshot) {
+    int sign = random.nextBoolean() ? 1 : -1;
+    int from = sign * random.nextInt(-1_200, 800);
+    String body =
+        "{\"filter\":{\"stock\":{\"%s\":%d}},\"sort\":\"stock:%s\",\"limit\":50,\"count_up_to\":0}"
+            .formatted(sign > 0 ? "gte" : "lte", from, sign > 0 ? "asc" : "desc");
+    var json = new BytesRefBuilder();
+    var batches = new AtomicInteger();
+    var view = new IndexView(SCHEMA, List.of(snapshot.live));
+    new Searcher().search(view, RequestsTest.search(body), null, batches::incrementAndGet, json);
+
+    List<String> expected =
+        IntStream.range(0, LISTINGS)
+            .filter(id -> sign * snapshot.stock[id] >= sign * from)
+            .boxed()
+            .sorted(
+                Comparator.<Integer>comparingInt(id -> sign * snapshot.stock[id])
+                    .thenComparing(Object::toString))
+            .limit(50)
+            .map(Object::toString)
+            .toList();
+    JsonNode answer = Json.read(("{" + json.get().utf8ToString() + "}").getBytes(UTF_8));
+    assertThat(answer.path("hits").findValuesAsString("id")).isEqualTo(expected);
+    return batches.get();
   }
 
   private void assertNarrowRangesMatch(Snapshot snapshot) {

@@ -7,7 +7,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,7 +26,6 @@ import tessera.index.columns.KeywordColumn;
 import tessera.index.columns.NumericColumn;
 import tessera.index.listing.Listing;
 import tessera.index.postings.Postings;
-import tessera.index.postings.SortedPrefix;
 import tessera.index.schema.Field;
 import tessera.index.schema.FieldType;
 import tessera.index.schema.Schema;
@@ -85,8 +83,7 @@ final class SegmentModel {
       if (field.type().isNumeric()) {
         checks.add(segment -> checkNumbers(segment.numbers(field), numbers.get(field), random));
         checks.add(segment -> checkRanges(segment.numbers(field), numbers.get(field), random));
-        checks.add(
-            segment -> checkPrefixes(all(), 1_024, field, down -> segment.best(field, down)));
+
       } else if (field.type() == FieldType.KEYWORD) {
         Function<BytesRef, Term> term = value -> Term.keyword(field, value);
         checks.add(segment -> checkTerms(segment, keywords.get(field), term, random));
@@ -179,42 +176,11 @@ final class SegmentModel {
           Postings postings = segment.postings(termOf.apply(text));
           assertThat(postings).isNotNull();
           model.check(postings, size(), random);
-          boolean ofKeyword = termOf.apply(text).key()[0] != Term.WORD;
-          for (Field field : NUMERIC) {
-            checkPrefixes(
-                model.members(),
-                ofKeyword ? 128 : 1_024,
-                field,
-                down -> postings.best(field, down));
-          }
           // A near miss: cut short, or made longer with zeros.
           byte[] near = Arrays.copyOf(text.bytes, random.nextInt(text.length + 3));
           assertThat(segment.postings(termOf.apply(new BytesRef(near))) != null)
               .isEqualTo(terms.containsKey(new BytesRef(near)));
         });
-  }
-
-  private void checkPrefixes(
-      BitSet members, int leastWithPrefix, Field field, Function<Boolean, SortedPrefix> best) {
-    List<OptionalLong> values = numbers.get(field);
-    for (boolean descending : List.of(false, true)) {
-      SortedPrefix prefix = best.apply(descending);
-      if (members.cardinality() < leastWithPrefix
-          || (descending && field.equals(SCHEMA.rank()))
-          || values.stream().allMatch(OptionalLong::isEmpty)) {
-        assertThat(prefix).isNull();
-        continue;
-      }
-      Comparator<Integer> byValue = Comparator.comparingLong(at -> values.get(at).orElse(0));
-      Comparator<Integer> order =
-          Comparator.<Integer, Boolean>comparing(at -> values.get(at).isEmpty())
-              .thenComparing(descending ? byValue.reversed() : byValue);
-      int[] expected = members.stream().boxed().sorted(order).mapToInt(at -> at).toArray();
-      int[] found = new int[prefix.size()];
-      prefix.read(0, found, found.length);
-      assertThat(found)
-          .isEqualTo(Arrays.copyOf(expected, Math.max(16, members.cardinality() / 32)));
-    }
   }
 
   private void checkNumbers(NumericColumn column, List<OptionalLong> values, Random random) {

@@ -4,8 +4,6 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tessera.index.postings.Postings;
-import tessera.index.postings.SortedPrefix;
-import tessera.index.search.request.Order;
 import tessera.index.segment.LiveSegment;
 import tessera.index.segment.Segment;
 
@@ -29,8 +27,6 @@ public record Plan(
     List<UnionPostings> unions,
     @Nullable Postings rarest,
     double likelyShare) {
-
-  private static final int MAX_COVER = 64;
 
   /** A guess at how often a listing that has a word has it in a headline field. */
   private static final double HEADLINE_SHARE = 0.3;
@@ -123,44 +119,9 @@ public record Plan(
             : 0);
   }
 
-  /** The first, in this order, of a superset of the matches; null if a scan would be as cheap. */
-  public @Nullable SortedPrefix best(Order.ByValue order) {
-    SortedPrefix best =
-        rarest == null
-            ? segment().best(order.field(), order.descending())
-            : rarest.best(order.field(), order.descending());
-    return best != null && best.size() < lead.size() ? best : null;
-  }
-
-  /**
-   * A few lists that hold every match between them, if they are shorter than the rarest list. So a
-   * choice of aisles is sorted through the prefixes of each.
-   */
-  public @Nullable List<Postings> cover() {
-    if (lead instanceof AdaptiveLead impatient) {
-      for (Shortcut shortcut : impatient.shortcuts) {
-        if (shortcut instanceof Shortcut.Lists lists
-            && lists.valueCount() <= MAX_COVER
-            && lists.surveyCost() < lead.size()
-            && lists.size() < lead.size() / 2) {
-          return lists.lists();
-        }
-      }
-    }
-    return null;
-  }
-
   /** Keeps, of any docs, the matches that pass a filter. */
   public int keepMatches(int[] docs, int count, DocFilter also) {
     return sift(docs, also.keep(docs, lead.keep(docs, count)));
-  }
-
-  /** As {@link #keepMatches}, for docs of {@link #best}. */
-  public int keepPrefixMatches(int[] docs, int count, DocFilter also) {
-    // A lead that is one list is the rarest, which is where these docs came from.
-    return lead instanceof Clause.Listed
-        ? sift(docs, also.keep(docs, count))
-        : keepMatches(docs, count, also);
   }
 
   private int sift(int[] docs, int count) {

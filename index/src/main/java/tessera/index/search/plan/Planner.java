@@ -8,6 +8,7 @@ import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 import tessera.index.columns.NumericColumn;
 import tessera.index.columns.ValueOrder;
+import tessera.index.columns.WrittenNumbers;
 import tessera.index.postings.Postings;
 import tessera.index.schema.Field;
 import tessera.index.search.request.Condition;
@@ -234,7 +235,7 @@ public final class Planner {
     if (ranges.valueCount() > 1) {
       filters.add(DocFilter.where(inRanges(ranges, column)));
     }
-    ValueOrder order = column.order();
+    ValueOrder order = column instanceof WrittenNumbers written ? written.order() : null;
     if (order != null
         && !column.hasBitsFor(min, max)
         && (ranges.valueCount() > 1 || min > column.min() || max < column.max())) {

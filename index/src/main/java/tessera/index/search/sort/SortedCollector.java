@@ -1,13 +1,10 @@
 package tessera.index.search.sort;
 
 import java.util.HashSet;
-import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tessera.index.columns.NumericColumn;
-import tessera.index.columns.ValueOrder;
-import tessera.index.postings.Postings;
-import tessera.index.postings.SortedPrefix;
+import tessera.index.columns.ValueIndex;
 import tessera.index.search.collect.BestHits;
 import tessera.index.search.collect.Hit;
 import tessera.index.search.plan.DocBatch;
@@ -18,21 +15,27 @@ import tessera.index.search.request.SearchAfter;
 import tessera.index.segment.LiveSegment;
 
 /**
- * One segment's part in a {@link SortedPage}. It has three ways to offer its matches, each dearer
- * than the last: from the prefixes of its lists, from the order of all its values, and by a scan.
+ * Offers one segment's matches to a {@link SortedPage}, in either of two ways. A <i>scan</i> reads
+ * the value of every match. A <i>walk</i> tests the docs in order of value, until the page is
+ * closed.
  *
- * <p>The first two are in order of the values that the segment was written with. Once patches have
- * moved those, it scans.
+ * <p>Few matches favour a scan and many a walk, so for a page of k neither costs more than about
+ * the square root of k times the segment's size. But the matches may all be dear, where a walk
+ * finds none; or tie in thousands, where a scan stops early. So a walk is given a budget, and a
+ * slower scan goes on beside it.
  */
 final class SortedCollector {
-  private static final int FIRST_READ = 16;
-  private static final int MAX_PREFIX_READ = 256;
+  /** A walk's docs lie anywhere, so each costs about as much as this many of a scan. */
+  private static final int WALK_COST = 2;
 
-  /** A walk of the value order starts with a bisection, which costs about so many candidates. */
-  private static final int BISECTION_COST = 512;
+  /** Starting a walk costs about as much as scanning so many docs. */
+  private static final int START_COST = 1_024;
 
-  /** Its entries lie anywhere, so each costs about as much as this many of a scan. */
-  private static final int ENTRY_COST = 2;
+  /** The scan beside a walk gets one part in this many of the work. */
+  private static final int SCAN_SHARE = 8;
+
+  private static final int FIRST_WANT = 128;
+  private static final int MAX_WALK_WANT = DocBatch.CAPACITY - ValueIndex.Walk.SLACK;
 
   private final SortedPage page;
   private final DocBatch batch;
@@ -42,9 +45,10 @@ final class SortedCollector {
   private final Plan plan;
   private final LiveSegment live;
   private final NumericColumn column;
+  private final @Nullable SearchAfter after;
 
-  /** Every match up to this mark was on an earlier page. */
-  private final Hit start;
+  /** Every match up to this mark was on an earlier page. It takes a bisection, so it is put off. */
+  private @Nullable Hit start;
 
   /** No match that is still to be offered has a lesser key. */
   private long leastKey;
@@ -52,158 +56,102 @@ final class SortedCollector {
   /** Whether none of those has a value. */
   private boolean onlyLowerTier;
 
-  /** What the walks have put on the page, which they or the scan may meet again. */
-  private final Set<Integer> entered = new HashSet<>();
+  /** What a walk has put on the page, which it or the scan may meet again. */
+  private @Nullable Set<Integer> walked;
 
+  /** Every match before this doc has been offered. */
   private int scanned;
-  private int scanWant;
+
+  /** About how many docs the rest of the scan would test. */
+  private long scanCost;
 
   SortedCollector(SortedPage page, Matches matches, long leastKey, @Nullable SearchAfter after) {
     this.page = page;
     this.matches = matches;
+    this.after = after;
     batch = page.batch;
     best = page.best;
     flip = page.flip;
     plan = matches.plan;
     live = plan.live();
     column = live.numbers(page.order.field());
-    start = after == null ? new Hit(Long.MIN_VALUE, false, live, -1) : Hit.markOf(after, live);
-    this.leastKey = Math.max(Math.max(leastKey, start.key()), firstKey());
+    long firstKey = flip == 0 ? column.min() : ~column.max();
+    this.leastKey =
+        Math.max(Math.max(leastKey, firstKey), after == null ? Long.MIN_VALUE : after.key());
+    onlyLowerTier = column.isEmpty() || (after != null && after.lowerTier());
     scanned = plan.start();
-    scanWant = matches.isComplete() ? DocBatch.CAPACITY : 8 * FIRST_READ;
-    onlyLowerTier = column.isEmpty() || start.lowerTier();
+    scanCost = plan.lead().size();
   }
 
-  /** Returns whether that settled this segment. */
-  boolean walkPrefixes() {
-    if (isClosedFrom(plan.start())) {
-      return true;
+  /** Offers the matches that the count has found already. */
+  void offerKnown() {
+    int known = Math.min(matches.frontier(), plan.end());
+    while (scanned < known) {
+      scanned = matches.read(scanned, known, DocBatch.CAPACITY, contending(), batch);
+      offerBatch(false);
     }
-    if (column.isPatched()) {
-      return false;
-    }
-    List<Postings> cover = plan.cover();
-    if (cover == null) {
-      SortedPrefix prefix = plan.best(page.order);
-      return prefix != null && walk(prefix, true);
-    }
-    boolean settled = true;
-    for (Postings list : cover) {
-      SortedPrefix prefix = list.best(page.order.field(), page.order.descending());
-      if (prefix == null && list.size() < DocBatch.CAPACITY) {
-        offerMatchesAmong(list.decode(0, plan.end(), batch.docs, DocBatch.CAPACITY));
-      } else {
-        settled &= prefix != null && walk(prefix, false);
-      }
-    }
-    return settled;
   }
 
-  /** Returns whether that settled this segment. It gives up where a scan would be cheaper. */
-  boolean walkValueOrder() {
-    ValueOrder order = column.order();
-    int budget = plan.lead().size() / ENTRY_COST - 2 * BISECTION_COST;
-    if (order == null || budget <= 0 || onlyLowerTier || isClosedFrom(plan.start())) {
-      return false;
+  /** Offers all the others that may belong on the page. */
+  void offerRest() {
+    ValueIndex index = isSettled() || onlyLowerTier || !favoursWalk() ? null : column.index();
+    if (index != null && index.catchUp(scanCost, page.checkpoint)) {
+      walk(index.walk(leastKey ^ flip, flip != 0));
     }
-    boolean ascends = flip == 0;
-    int at = indexOf(leastKey, order, ascends);
-    // Ties are in no useful order there, and a scan that has a page of the least key stops at once.
-    long farKey = best.worstKey() == Long.MAX_VALUE ? leastKey : best.worstKey();
-    if (Math.abs(indexOf(farKey, order, !ascends) - at) > budget) {
-      return false;
+    for (int want = FIRST_WANT; !isSettled(); want = DocBatch.nextWant(want)) {
+      scan(want);
     }
-    for (int want = 4 * FIRST_READ; budget > 0; want = DocBatch.nextWant(want)) {
-      int count = Math.min(want, ascends ? order.size() - at : at);
-      if (count == 0) {
-        onlyLowerTier = true;
-        leastKey = Long.MAX_VALUE;
-        return column.isComplete();
-      }
-      page.checkpoint.run();
-      order.read(ascends ? at : at - count, batch.docs, 0, count);
-      at += ascends ? count : -count;
-      budget -= count;
-      batch.count = plan.keepMatches(batch.docs, count, keepContending());
-      offerBatch(true);
-      long reached = ascends ? order.leastFrom(at - 1) : order.mostUpTo(at);
-      leastKey = Math.max(leastKey, reached ^ flip);
-      if (isClosedFrom(0)) {
-        return true;
-      }
-    }
-    return false;
   }
 
   /**
-   * Scans on through a leading share of the docs. With the doc reached, the least key can settle
-   * the segment early where many listings share it.
+   * Whether a walk would be the cheaper, if the matches' values were spread as all the docs' are.
    */
-  void scan(double share) {
-    int to = (int) Math.min(plan.end(), Math.ceil(share * live.segment().size()));
-    while (scanned < to && !isClosedFrom(scanned)) {
-      scanned = matches.read(scanned, to, scanWant, keepContending(), batch);
-      offerBatch(false);
-      scanWant = DocBatch.nextWant(scanWant);
-    }
+  private boolean favoursWalk() {
+    double likelyMatches = scanCost * plan.likelyShare() + 1;
+    double likelyWalk = page.likelyHitsIn(live) * live.segment().size() / likelyMatches;
+    return START_COST + WALK_COST * likelyWalk < scanCost;
   }
 
-  /** Whether many listings may share the least key, so that a page of them may turn up soon. */
-  boolean mayStopEarly() {
-    return column.isPatched();
-  }
-
-  /** Returns whether the prefix settled its list, which may be the only one. */
-  private boolean walk(SortedPrefix prefix, boolean isOnly) {
-    if (isOfNoUse(prefix)) {
-      return false;
-    }
-    int want = FIRST_READ;
-    for (int from = 0; from < prefix.size(); want = Math.min(MAX_PREFIX_READ, 2 * want)) {
+  private void walk(ValueIndex.Walk walk) {
+    long cost = 0;
+    for (int want = FIRST_WANT;
+        !isSettled() && cost < scanCost;
+        want = Math.min(MAX_WALK_WANT, 2 * want)) {
       page.checkpoint.run();
-      int count = Math.min(want, prefix.size() - from);
-      prefix.read(from, batch.docs, count);
-      from += count;
-      int last = batch.docs[count - 1];
-      if (leastKey == firstKey() || asWritten(last).key() >= leastKey) {
-        if (isOnly) {
-          batch.count = plan.keepPrefixMatches(batch.docs, count, keepContending());
-          offerBatch(true);
-        } else {
-          offerMatchesAmong(count);
-        }
+      int count = walk.read(best.worstKey(), want, batch.docs);
+      batch.count = plan.keepMatches(batch.docs, count, DocFilter.ALL);
+      offerBatch(true);
+      leastKey = Math.max(leastKey, walk.reachedKey());
+      if (walk.isDone()) {
+        onlyLowerTier = true;
+        scanned = column.isComplete() ? plan.end() : scanned;
+        return;
       }
-      Hit floor = asWritten(last);
-      if (best.isClosedFrom(floor)) {
-        return true;
-      }
-      if (isOnly && from == prefix.size()) {
-        leastKey = Math.max(leastKey, floor.key());
-        onlyLowerTier |= floor.lowerTier();
+      cost += (long) WALK_COST * want;
+      if (want == MAX_WALK_WANT && !isSettled()) {
+        scan(WALK_COST * want / SCAN_SHARE);
       }
     }
-    return false;
   }
 
-  /** Whether the prefix ends before the least key. */
-  private boolean isOfNoUse(SortedPrefix prefix) {
-    if (leastKey == firstKey()) {
-      return false;
-    }
-    prefix.read(prefix.size() - 1, batch.docs, 1);
-    Hit last = asWritten(batch.docs[0]);
-    return last.key() < leastKey;
+  private void scan(int want) {
+    int from = scanned;
+    scanned = matches.read(from, plan.end(), want, contending(), batch);
+    offerBatch(false);
+    // A lead may turn out to be shorter than it first said.
+    scanCost = Math.min(scanCost, (long) want * (plan.end() - scanned) / (scanned - from));
   }
 
-  private void offerMatchesAmong(int count) {
-    batch.count = plan.keepMatches(batch.docs, count, keepContending());
-    offerBatch(true);
+  /** Whether nothing that is still to be offered can get onto the page. */
+  private boolean isSettled() {
+    return scanned >= plan.end()
+        || best.isClosedFrom(new Hit(leastKey, onlyLowerTier, live, scanned));
   }
 
-  /** Drops by value first: once the page is full, that is the test which fewest pass. */
-  private DocFilter keepContending() {
+  /** Drops by value. Once the page is full, that is the test which fewest pass. */
+  private DocFilter contending() {
     long worstKey = best.worstKey();
-    if (worstKey == Long.MAX_VALUE || worstKey < leastKey) {
+    if (worstKey == Long.MAX_VALUE) {
       return DocFilter.ALL;
     }
     long low = flip == 0 ? leastKey : ~worstKey;
@@ -211,48 +159,41 @@ final class SortedCollector {
     return (docs, count) -> column.keepInRange(docs, count, low, high);
   }
 
-  private void offerBatch(boolean mayMeetAgain) {
-    long[] values = page.values;
-    column.gather(batch.docs, batch.count, values, Long.MAX_VALUE ^ flip);
-    long worstKey = best.worstKey();
+  private void offerBatch(boolean ofWalk) {
+    long[] keys = page.keys;
+    column.gather(batch.docs, batch.count, keys, Long.MAX_VALUE ^ flip);
     for (int i = 0; i < batch.count; i++) {
-      long key = values[i] ^ flip;
-      if (key <= worstKey && key >= start.key()) {
-        Hit hit = hit(batch.docs[i], key);
-        if (hit.compareTo(start) > 0 && !best.isClosedFrom(hit) && isNew(hit, mayMeetAgain)) {
-          best.offer(hit);
-          worstKey = best.worstKey();
-        }
+      keys[i] ^= flip;
+    }
+    long bar = best.worstKey();
+    for (int i = 0; i < batch.count; i++) {
+      if (keys[i] <= bar && !(ofWalk && batch.docs[i] < scanned)) {
+        offer(batch.docs[i], keys[i], ofWalk);
+        bar = best.worstKey();
       }
     }
   }
 
-  private boolean isNew(Hit hit, boolean mayMeetAgain) {
-    return mayMeetAgain
-        ? entered.add(hit.doc())
-        : entered.isEmpty() || !entered.contains(hit.doc());
+  private void offer(int doc, long key, boolean ofWalk) {
+    Hit hit = new Hit(key, key == Long.MAX_VALUE && !column.has(doc), live, doc);
+    if (!followsStart(hit) || best.isClosedFrom(hit)) {
+      return;
+    }
+    if (ofWalk && walked == null) {
+      walked = new HashSet<>();
+    }
+    if (walked == null || (ofWalk ? walked.add(doc) : !walked.contains(doc))) {
+      best.offer(hit);
+    }
   }
 
-  /** Whether nothing still to be offered from this doc on can get onto the page. */
-  private boolean isClosedFrom(int doc) {
-    return best.isClosedFrom(new Hit(leastKey, onlyLowerTier, live, doc));
-  }
-
-  /** The index in the value order before, or else after, all that may now have this key. */
-  private int indexOf(long key, ValueOrder order, boolean before) {
-    long value = key ^ flip;
-    return before ? order.start(value) : order.end(value);
-  }
-
-  private long firstKey() {
-    return flip == 0 ? column.min() : ~column.max();
-  }
-
-  private Hit asWritten(int doc) {
-    return hit(doc, column.has(doc) ? column.get(doc) ^ flip : Long.MAX_VALUE);
-  }
-
-  private Hit hit(int doc, long key) {
-    return new Hit(key, key == Long.MAX_VALUE && !column.has(doc), live, doc);
+  private boolean followsStart(Hit hit) {
+    if (after == null || hit.key() != after.key()) {
+      return after == null || hit.key() > after.key();
+    }
+    if (start == null) {
+      start = Hit.markOf(after, live);
+    }
+    return hit.compareTo(start) > 0;
   }
 }

@@ -11,25 +11,25 @@ import tessera.index.search.request.Condition;
 import tessera.index.search.request.Order;
 import tessera.index.search.request.Query;
 import tessera.index.search.request.SearchAfter;
+import tessera.index.segment.LiveSegment;
 
 /**
- * A page in order of a numeric field. All segments compete for one set of best hits, each as a
- * {@link SortedCollector}.
- *
- * <p>A segment first offers the matches in its value-ordered prefixes. That settles it if they
- * reach past the page's worst hit, as they nearly always do. The segments left unsettled go on
- * last, when the page is hardest to get into.
+ * A page in order of a numeric field. All segments compete for one set of best hits, each through a
+ * {@link SortedCollector}. The matches that are known already go first, since they cost next to
+ * nothing and make the page hard to get into.
  */
 public final class SortedPage {
-  private static final double FIRST_SHARE = 1.0 / 256;
 
   final Order.ByValue order;
   final DocBatch batch;
   final Runnable checkpoint;
   final BestHits best;
 
-  /** Room for a batch's values. */
-  final long[] values;
+  /** Room for a batch's keys. */
+  final long[] keys;
+
+  private final int limit;
+  private long docCount;
 
   /** XORed with a value, gives a key that ascends. */
   final long flip;
@@ -39,7 +39,8 @@ public final class SortedPage {
       Order.ByValue order, int limit, DocBatch batch, long[] values, Runnable checkpoint) {
     this.order = order;
     this.batch = batch;
-    this.values = values;
+    this.keys = values;
+    this.limit = limit;
     this.checkpoint = checkpoint;
     flip = order.descending() ? -1 : 0;
     best = new BestHits(limit);
@@ -47,26 +48,19 @@ public final class SortedPage {
 
   public List<Hit> collect(List<Matches> segments, Query query, @Nullable SearchAfter after) {
     long leastKey = leastKey(query);
-    List<SortedCollector> unsettled = new ArrayList<>();
+    List<SortedCollector> collectors = new ArrayList<>(segments.size());
     for (Matches matches : segments) {
-      SortedCollector contender = new SortedCollector(this, matches, leastKey, after);
-      if (matches.isComplete()) {
-        contender.scan(1);
-      } else if (!contender.walkPrefixes()) {
-        unsettled.add(contender);
-      }
+      docCount += matches.segment().size();
+      collectors.add(new SortedCollector(this, matches, leastKey, after));
+      collectors.getLast().offerKnown();
     }
-    unsettled.removeIf(SortedCollector::walkValueOrder);
-    // Ties go by rank, so where a scan may stop early, the segments go down it side by side.
-    if (unsettled.stream().anyMatch(SortedCollector::mayStopEarly)) {
-      for (double share = FIRST_SHARE; share < 1; share *= 2) {
-        for (SortedCollector contender : unsettled) {
-          contender.scan(share);
-        }
-      }
-    }
-    unsettled.forEach(contender -> contender.scan(1));
+    collectors.forEach(SortedCollector::offerRest);
     return best.drain();
+  }
+
+  /** About how many of a segment's matches it takes to settle the page, after all larger ones. */
+  double likelyHitsIn(LiveSegment live) {
+    return limit * Math.min(1, 2.0 * live.segment().size() / (double) docCount);
   }
 
   /** A filter on the sort field rules out one end of it. */
