@@ -178,7 +178,8 @@ def drive():
     with subprocess.Popen(
             [args.home / "bin/tessera-bench", "run", "--to=%s:%d" % places[1], f"--out={args.out}",
              f"--listings={LISTINGS}", f"--updates={UPDATES}", "--batch=20", "--searches=500", "--warm-up=0s",
-             f"--duration={seconds}s"], stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True) as driver:
+             "--workload=reference", f"--duration={seconds}s"],
+            stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True) as driver:
         running["driver"] = driver
         for line in driver.stdout:
             note("driver", line=line.rstrip())

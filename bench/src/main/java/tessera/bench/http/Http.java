@@ -17,6 +17,7 @@ import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpClientCodec;
+import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.ssl.SslContext;
@@ -26,7 +27,7 @@ import java.util.Deque;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.LinkedBlockingDeque;
 import org.jspecify.annotations.Nullable;
 import tessera.bench.cluster.Security;
 import tessera.client.Reply;
@@ -39,6 +40,10 @@ public final class Http implements AutoCloseable {
   private static final int MAX_ANSWER_BYTES = 64 << 20;
   private static final int CALL_TIMEOUT_SECONDS = 120;
 
+  /** The driver has better uses for its time than checking each character of each header. */
+  private static final HttpDecoderConfig UNVALIDATED =
+      new HttpDecoderConfig().setValidateHeaders(false);
+
   private final Security security;
   private final EventLoopGroup loops;
   private final Map<String, Deque<Connection>> idleByAddress = new ConcurrentHashMap<>();
@@ -49,7 +54,7 @@ public final class Http implements AutoCloseable {
 
   public Http(Security security) {
     this.security = security;
-    int threads = Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 2);
+    int threads = Runtime.getRuntime().availableProcessors();
     loops =
         new MultiThreadIoEventLoopGroup(
             threads, new DefaultThreadFactory("http", true), NioIoHandler.newFactory());
@@ -62,7 +67,7 @@ public final class Http implements AutoCloseable {
   /** Sends to HOST:PORT. The future never fails, and has no time limit. */
   public CompletableFuture<Reply> send(String address, Request request) {
     Deque<Connection> idle =
-        idleByAddress.computeIfAbsent(address, _ -> new ConcurrentLinkedDeque<>());
+        idleByAddress.computeIfAbsent(address, _ -> new LinkedBlockingDeque<>());
     FullHttpRequest encoded = request.encode(address);
     security
         .credentials()
@@ -116,7 +121,10 @@ public final class Http implements AutoCloseable {
                       var aggregator = new HttpObjectAggregator(MAX_ANSWER_BYTES);
                       channel
                           .pipeline()
-                          .addLast(new HttpClientCodec(), aggregator, Connection.this);
+                          .addLast(
+                              new HttpClientCodec(UNVALIDATED, false, false),
+                              aggregator,
+                              Connection.this);
                     }
                   })
               .connect(server.getHost(), server.getPort());

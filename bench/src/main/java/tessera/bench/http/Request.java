@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.DefaultFullHttpRequest;
+import io.netty.handler.codec.http.DefaultHttpHeadersFactory;
+import io.netty.handler.codec.http.EmptyHttpHeaders;
 import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
@@ -31,7 +33,9 @@ public record Request(String method, String target, String body, @Nullable Strin
             HttpVersion.HTTP_1_1,
             HttpMethod.valueOf(method),
             target,
-            Unpooled.wrappedBuffer(bytes));
+            Unpooled.wrappedBuffer(bytes),
+            DefaultHttpHeadersFactory.headersFactory().withValidation(false).newHeaders(),
+            EmptyHttpHeaders.INSTANCE);
     request
         .headers()
         .add(HttpHeaderNames.HOST, host)

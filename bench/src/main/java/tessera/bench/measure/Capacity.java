@@ -17,8 +17,8 @@ public final class Capacity {
   private static final double FLAT_OUT = Double.POSITIVE_INFINITY;
   private static final double P99_LIMIT_MILLIS = 20;
 
-  /** A rate of searches is not held if it starves the updates of more than this share. */
-  private static final double UPDATES_SHORTFALL = 0.05;
+  /** A rate of searches is not held if it makes the updates fall behind. */
+  private static final double ACK_P99_LIMIT_MILLIS = 1_000;
 
   /** Searches flat out would starve a cold JVM's compiler, so a few run while the index ages. */
   private static final double LIGHT_RATE_PER_CORE = 200;
@@ -126,7 +126,7 @@ public final class Capacity {
     for (int i = 0; i < plan.tries; i++) {
       Spell spell = measure("trying %,.0f/s".formatted(rate), rate);
       boolean updatesHeld =
-          !(spell.figure("updates/s") < (1 - UPDATES_SHORTFALL) * load.updatesPerSecond());
+          load.updatesPerSecond() == 0 || spell.figure("ack p99 ms") <= ACK_P99_LIMIT_MILLIS;
       if (spell.figure("search p99 ms") <= P99_LIMIT_MILLIS && updatesHeld) {
         low = rate;
         best = spell;

@@ -63,6 +63,7 @@ final class MarketSearches {
   private final Vocabulary vocabulary;
   private final MarketListings listings;
   private final List<String> sorts;
+  private final boolean plain;
 
   MarketSearches(
       Chance chance,
@@ -74,6 +75,7 @@ final class MarketSearches {
     this.traits = traits;
     this.vocabulary = vocabulary;
     this.listings = listings;
+    plain = variants.contains(Variant.PLAIN);
     String latest = variants.contains(Variant.INDEXED) ? "updated_at:desc" : "created:desc";
     sorts = List.of("price:asc", "price:asc", "price:asc", "price:desc", "created:desc", latest);
   }
@@ -127,8 +129,9 @@ final class MarketSearches {
       case RESULTS ->
           body.append("\"q\":\"").append(String.join(" ", words(shape, wanted, r))).append("\",");
       case TYPING -> {
-        body.append("\"q\":\"").append(typed(words(shape, wanted, r), r));
-        body.append("\",\"prefix\":true,\"typos\":true,\"limit\":10,");
+        List<String> words = words(shape, wanted, r);
+        body.append("\"q\":\"").append(plain ? String.join(" ", words) : typed(words, r));
+        body.append(plain ? "\"," : "\",\"prefix\":true,\"typos\":true,").append("\"limit\":10,");
       }
       case CATEGORY -> body.append("\"limit\":48,");
       case SHOP -> body.append("\"limit\":24,");

@@ -1,7 +1,6 @@
 package tessera.bench.workload;
 
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
+import java.util.List;
 
 /**
  * The few listings of a {@link Market} that an oracle need hold to know the whole answer to some of
@@ -14,8 +13,8 @@ public final class Watchlist {
   /** For the categories and the sellers each. */
   private static final int WANTED_LISTINGS = 30_000;
 
-  private static final Pattern OWNER =
-      Pattern.compile("\"filter\":\\{\"(?:category|seller)\":\"[cs](\\d+)\"");
+  private static final List<String> OWNERS =
+      List.of("\"filter\":{\"category\":\"c", "\"filter\":{\"seller\":\"s");
 
   private final long oneIn;
 
@@ -38,9 +37,12 @@ public final class Watchlist {
    * @param q its words, or an empty string
    */
   public boolean confines(String search, String q) {
-    Matcher owner = OWNER.matcher(search);
-    if (owner.find() && has(Long.parseLong(owner.group(1)))) {
-      return true;
+    for (String opening : OWNERS) {
+      int start = search.indexOf(opening) + opening.length();
+      if (start >= opening.length()
+          && has(Long.parseLong(search, start, search.indexOf('"', start), 10))) {
+        return true;
+      }
     }
     int length = 0;
     int watchedLetters = 0;
