@@ -10,7 +10,7 @@ set -euo pipefail
 bench=${BENCH:-$(dirname "$0")/../bin/tessera-bench}
 home=$1 out=$2 port=${FIRST_PORT:-13000} turn=${TURN_SECONDS:-40} settle=${SETTLE_SECONDS:-60}
 shared=(--listings "${LISTINGS:-2000000}" --steady)
-turns=(none replica none standby none standby,standby,replica none)
+read -ra turns <<<"${TURNS:-none replica none standby none standby,standby,replica none}"
 mkdir -p "$out"
 
 "$bench" run --home "$home" "${shared[@]}" --replicas 3 --replica-cores 2 --driver-cores 4 \
