@@ -46,14 +46,14 @@ groups:
           summary: "{{ $labels.instance }} is usually over a second behind."
 
       - alert: TesseraSlowSearches
-        expr: histogram_quantile(0.99, sum by (instance, le) (rate(tessera_request_seconds_bucket{route="search"}[5m]))) > 0.02
+        expr: histogram_quantile(0.99, sum by (instance, le) (rate(tessera_request_seconds_bucket{route=~"search|searches"}[5m]))) > 0.02
         for: 10m
         labels: {severity: ticket}
         annotations:
           summary: "Searches on {{ $labels.instance }} take over 20 ms at p99."
 
       - alert: TesseraSearchesShed
-        expr: sum by (instance) (rate(tessera_requests_total{route="search", code="overloaded"}[2m])) > 1
+        expr: sum by (instance) (rate(tessera_requests_total{route=~"search|searches", code="overloaded"}[2m])) > 1
         for: 5m
         labels: {severity: ticket}
         annotations:

@@ -98,6 +98,13 @@ test("a search pages, counts and facets", async () => {
   assert.equal(refused.error?.code, "invalid_request");
 });
 
+test("several searches share a snapshot", async () => {
+  const searches = [{ q: "kettle", limit: 1 }, { limit: 0, facets: ["brand"], count_up_to: 2000 }];
+  const { results } = await ok(api.POST("/v1/searches", { body: { searches, ...fresh } }));
+  assert.equal(results[0]?.hits.length, 1);
+  assert.deepEqual(results[1]?.facets?.brand?.[0], { value: "Bolt", count: 1000 });
+});
+
 test("an export goes on from its cursor", async () => {
   const lines = async (body: Schemas["ExportRequest"]): Promise<Schemas["ExportLine"][]> => {
     const text = await ok(api.POST("/v1/export", { body, parseAs: "text" }));

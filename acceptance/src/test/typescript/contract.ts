@@ -82,8 +82,10 @@ function inlined(node: any, root: Json): any {
 // The file lets answers gain members, for the sake of old clients. Here one that it lacks is a fault.
 function closed(node: any): any {
   if (node?.allOf) {
-    const properties = Object.assign({}, ...node.allOf.map((part: Json) => part.properties));
-    return closed({ type: "object", properties });
+    const parts: Json[] = node.allOf.map(closed);
+    const properties = Object.assign({}, ...parts.map((part) => part.properties));
+    const required = parts.flatMap((part) => part.required ?? []);
+    return { type: "object", additionalProperties: false, properties, required };
   }
   const copy = mapped(node, closed);
   return node?.type === "object" && node.properties ? { additionalProperties: false, ...copy } : copy;

@@ -51,9 +51,25 @@ class ClientIT {
     try (var cluster = LocalCluster.create(directory, 2, Testbed.limits(5, 300, 0));
         Tessera tessera = connect(cluster)) {
       readsAndWritesTypedListings(tessera);
+      sendsSeveralSearchesAtOnce(tessera.session());
       exportsExactlyThroughAPauseAndAKill(cluster, tessera);
       shopsThroughTheLossOfThePrimary(cluster, tessera);
     }
+  }
+
+  private static void sendsSeveralSearchesAtOnce(Session session) {
+    session.put(Map.of("id", "urn-1", "title", "Samovar"));
+    long seq = session.put(Map.of("id", "urn-2", "title", "Samovar")).seq();
+    Query first = Query.of("samovar").limit(1);
+    List<Page> pages = session.search(List.of(first, Query.of("samovar").limit(0)));
+    assertThat(pages).extracting(Page::snapshot).containsExactly(seq, seq);
+    assertThat(pages.getLast().total().value()).isEqualTo(2);
+
+    session.delete("urn-1");
+    session.delete("urn-2");
+    Page second =
+        session.search(List.of(first.after(pages.getFirst().next().orElseThrow()))).getFirst();
+    assertThat(second.hits()).extracting(Listing::id).containsExactly("urn-2");
   }
 
   private static Tessera connect(LocalCluster cluster) {

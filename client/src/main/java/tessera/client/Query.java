@@ -160,8 +160,14 @@ public final class Query {
 
   /** Whether it chooses its snapshot itself, which may be older than the session's token. */
   boolean hasOwnTerms() {
-    boolean pinnedByCursor = members.has("after") && !members.path("newest").asBoolean(false);
-    return pinnedByCursor || members.has("at") || members.has("token");
+    return isPinnedByCursor(members)
+        || members.path("searches").valueStream().anyMatch(Query::isPinnedByCursor)
+        || members.has("at")
+        || members.has("token");
+  }
+
+  private static boolean isPinnedByCursor(JsonNode search) {
+    return search.has("after") && !search.path("newest").asBoolean(false);
   }
 
   JsonNode members() {

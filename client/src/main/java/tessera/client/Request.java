@@ -40,6 +40,10 @@ record Request(String method, String target, Map<String, String> headers, byte[]
     return json("POST", "/v1/search", json);
   }
 
+  static Request searches(String json) {
+    return json("POST", "/v1/searches", json);
+  }
+
   static Request export(String json) {
     return json("POST", "/v1/export", json);
   }

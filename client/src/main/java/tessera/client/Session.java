@@ -43,6 +43,15 @@ public sealed class Session permits Tessera {
     return new Page(read(query, terms -> fetch(Request.search(terms.toString()))));
   }
 
+  /**
+   * Answers up to 32 queries in one request and from one snapshot, as a page of results needs. A
+   * {@code fresh}, an {@code at} or a cursor in any of them holds for all.
+   */
+  public List<Page> search(List<Query> queries) {
+    Query joined = Searches.joined(queries);
+    return Searches.pagesOf(read(joined, terms -> fetch(Request.searches(terms.toString()))));
+  }
+
   public Optional<Listing> get(String id) {
     return get(id, Query.all());
   }

@@ -51,14 +51,15 @@ final class Routes implements Application {
     var writes = new Writes(service);
     // The prefix stands for every path that goes on from it with an id.
     for (String path : List.of(ListingIds.PREFIX, ListingIds.PATH)) {
-      add(SEARCH, "GET", path, "get", exchange -> gets.get(exchange, ListingIds::take));
+      add(SEARCH, "GET", path, "get", queued(exchange -> gets.get(exchange, ListingIds::take)));
       for (String method : List.of("PUT", "PATCH", "DELETE")) {
         String verb = method.toLowerCase(Locale.ROOT);
         add(WRITE, method, path, verb, MAX_LISTING_BYTES, single -> writes.single(single, verb));
       }
     }
-    add(SEARCH, "GET", "/v1/search", "search", searches::search);
-    add(SEARCH, "POST", "/v1/search", "search", searches::search);
+    add(SEARCH, "GET", "/v1/search", "search", queued(searches::search));
+    add(SEARCH, "POST", "/v1/search", "search", queued(searches::search));
+    add(SEARCH, "POST", "/v1/searches", "searches", queued(searches::searches));
     add(EXPORT, "POST", "/v1/export", "export", exports::export);
     add(WRITE, "POST", "/v1/writes", "writes", MAX_BATCH_BYTES, writes::batch);
 
@@ -142,6 +143,11 @@ final class Routes implements Application {
     byPathAndMethod
         .computeIfAbsent(path, _ -> new TreeMap<>())
         .put(method, new Endpoint(route, gate.guard(needed), maxBodyBytes, handler));
+  }
+
+  /** Only shoppers' reads wait their turn and are shed. Writes and health checks pass them. */
+  private static Consumer<Exchange> queued(Consumer<Exchange> handler) {
+    return exchange -> exchange.enqueue(handler);
   }
 
   /** Takes any body that a right path would, so that a mistyped path is not called too large. */

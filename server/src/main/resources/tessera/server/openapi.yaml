@@ -50,6 +50,30 @@ paths:
         "200": {$ref: "#/components/responses/Page"}
         default: {$ref: "#/components/responses/Problem"}
 
+  /v1/searches:
+    post:
+      operationId: searches
+      tags: [reads]
+      summary: Answer several searches from one snapshot
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/SearchesRequest"}
+      responses:
+        "200":
+          description: A result for each search, in their order.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [snapshot, token, results]
+                properties:
+                  snapshot: {$ref: "#/components/schemas/Seq"}
+                  token: {$ref: "#/components/schemas/Token"}
+                  results: {type: array, items: {$ref: "#/components/schemas/Result"}}
+        default: {$ref: "#/components/responses/Problem"}
+
   /v1/export:
     post:
       operationId: exportListings
@@ -664,11 +688,26 @@ components:
         exclude: {$ref: "#/components/schemas/Conditions"}
         fields: {$ref: "#/components/schemas/FieldNames"}
         after: {type: string, description: A cursor from the same request. It holds its snapshot.}
+    Terms:
+      type: object
+      description: Which snapshot answers.
+      properties:
         token: {$ref: "#/components/schemas/Token"}
         at: {$ref: "#/components/schemas/At"}
         fresh: {$ref: "#/components/schemas/Fresh"}
         wait_ms: {$ref: "#/components/schemas/WaitMillis"}
     SearchRequest:
+      allOf:
+        - $ref: "#/components/schemas/Search"
+        - $ref: "#/components/schemas/Terms"
+    SearchesRequest:
+      allOf:
+        - $ref: "#/components/schemas/Terms"
+        - type: object
+          required: [searches]
+          properties:
+            searches: {type: array, maxItems: 32, items: {$ref: "#/components/schemas/Search"}}
+    Search:
       allOf:
         - $ref: "#/components/schemas/Selection"
         - type: object
@@ -700,11 +739,17 @@ components:
               type: boolean
               description: Count as if `filter` did not name this field.
     Page:
+      allOf:
+        - type: object
+          required: [snapshot, token]
+          properties:
+            snapshot: {$ref: "#/components/schemas/Seq"}
+            token: {$ref: "#/components/schemas/Token"}
+        - $ref: "#/components/schemas/Result"
+    Result:
       type: object
-      required: [snapshot, token, hits, total]
+      required: [hits, total]
       properties:
-        snapshot: {$ref: "#/components/schemas/Seq"}
-        token: {$ref: "#/components/schemas/Token"}
         hits: {type: array, items: {$ref: "#/components/schemas/Listing"}}
         total: {$ref: "#/components/schemas/Total"}
         fallback:
@@ -737,6 +782,7 @@ components:
         count: {type: integer, format: int64}
     ExportRequest:
       allOf:
+        - $ref: "#/components/schemas/Terms"
         - $ref: "#/components/schemas/Selection"
         - type: object
           properties:

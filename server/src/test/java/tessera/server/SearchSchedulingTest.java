@@ -1,15 +1,22 @@
 package tessera.server;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.PrintStream;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import tessera.client.Reply;
@@ -40,7 +47,7 @@ class SearchSchedulingTest extends ServerFixture {
     ok(client.get("k1"));
     assertThat(readers).containsExactly("http");
     ok(client.search(HEAVY));
-    assertThat(readers).containsExactlyInAnyOrder("http", "heavy");
+    assertThat(readers).containsExactlyInAnyOrder("http", "long");
   }
 
   @Test
@@ -61,17 +68,17 @@ class SearchSchedulingTest extends ServerFixture {
 
   @Test
   void aFullPoolShedsHeavySearchesAndNoShoppers() throws IOException {
-    limit(Duration.ZERO, AMPLE);
+    limit(AMPLE, AMPLE);
     holdHeavySearches();
     try (Wire running = connect();
         Wire queued = connect()) {
       running.send(Wire.request("POST /v1/search", HEAVY));
-      await("the first to run", () -> readers.contains("heavy"));
+      await("the first to run", () -> readers.contains("long"));
       queued.send(Wire.request("POST /v1/search", HEAVY));
       await("the second to be pinned", () -> service.pins.size() == 2);
       pause(Duration.ofMillis(200));
 
-      assertProblem(client.search(HEAVY), 429, "overloaded", "heavy searches");
+      assertProblem(client.search(HEAVY), 429, "overloaded", "long searches");
       ok(client.search(SHOPPER));
 
       heavyMayGoOn.complete(null);
@@ -83,11 +90,93 @@ class SearchSchedulingTest extends ServerFixture {
   }
 
   @Test
+  void aSearchThatOverranDoesNotWaitBehindFarLongerOnes() throws IOException {
+    restart(HttpLimits.DEFAULT, new ReadLimits(Duration.ZERO, AMPLE, 1, 10, 1));
+    JsonNode expected = ok(client.search(SHOPPER));
+    // Each of these looks light, and takes 32 times 60 ms once it has left the loop.
+    String slow = "{\"at\":1,\"searches\":[" + (SHOPPER + ",").repeat(31) + SHOPPER + "]}";
+    var slowly = new AtomicBoolean(true);
+    service.onIndexUse =
+        () -> pause(Duration.ofMillis(slowly.get() && kindOfThread().equals("long") ? 60 : 0));
+    try (Wire first = connect().send(Wire.request("POST /v1/searches", slow));
+        Wire second = connect().send(Wire.request("POST /v1/searches", slow))) {
+      pause(Duration.ofMillis(600));
+      assertThat(ok(client.search(SHOPPER))).isEqualTo(expected);
+      assertThat(service.pins).as("the slow ones are unanswered").hasSize(2);
+
+      slowly.set(false);
+      assertThat(ok(first.reply())).isEqualTo(ok(second.reply()));
+    }
+  }
+
+  @Test
+  void slowSearchesAreLoggedWithinBounds() throws IOException {
+    service.onIndexUse = () -> pause(Duration.ofMillis(kindOfThread().equals("long") ? 60 : 0));
+    var log = new ByteArrayOutputStream();
+    PrintStream usual = System.err;
+    System.setErr(new PrintStream(log, true, UTF_8));
+    long startNanos = System.nanoTime();
+    try {
+      for (int i = 0; i < 8; i++) {
+        ok(client.search("{\"limit\":1000,\"fields\":[\"a\\nb\",\"" + "x".repeat(9000) + "\"]}"));
+      }
+      server.close();
+    } finally {
+      System.setErr(usual);
+    }
+    long seconds = Duration.ofNanos(System.nanoTime() - startNanos).toSeconds();
+    assertThat(log.toString(UTF_8).lines().filter(line -> line.contains("Slow search, answered")))
+        .hasSizeBetween(1, (int) seconds + 1)
+        .allMatch(line -> line.contains("{\"limit\":1000") && line.endsWith("xx..."))
+        .allMatch(line -> line.length() < 2500);
+  }
+
+  @Test
+  void idleLoopsAnswerForOneThatIsBehind() throws IOException {
+    int loops = Runtime.getRuntime().availableProcessors();
+    assumeTrue(loops > 1);
+    limit(AMPLE, AMPLE);
+    Set<String> threads = ConcurrentHashMap.newKeySet();
+    service.onIndexUse =
+        () -> {
+          threads.add(Thread.currentThread().getName());
+          pause(Duration.ofMillis(2));
+        };
+    List<Wire> ofOneLoop = new ArrayList<>();
+    try {
+      // Connections are dealt to the loops in turn.
+      for (int i = 0; i < 40 * loops; i++) {
+        Wire wire = connect();
+        if (i % loops == 0) {
+          ofOneLoop.add(wire);
+        } else {
+          wire.close();
+        }
+      }
+      for (Wire wire : ofOneLoop) {
+        ok(wire.send(Wire.request("GET /v1/listings/k1", "")).reply());
+      }
+      assertThat(threads).hasSize(1);
+      for (Wire wire : ofOneLoop) {
+        wire.send(Wire.request("GET /v1/listings/k1", "").repeat(2));
+      }
+      for (Wire wire : ofOneLoop) {
+        assertThat(ok(wire.reply())).isEqualTo(ok(wire.reply()));
+      }
+      assertThat(threads).hasSizeGreaterThan(1);
+    } finally {
+      for (Wire wire : ofOneLoop) {
+        wire.close();
+      }
+    }
+  }
+
+  @Test
   void aSearchStopsWhenItsClientHasGone() throws IOException {
     holdHeavySearches();
     try (Wire wire = connect()) {
       wire.send(Wire.request("POST /v1/search", HEAVY));
-      await("it to run", () -> readers.contains("heavy"));
+      await("it to run", () -> readers.contains("long"));
     }
     pause(Duration.ofMillis(500));
     heavyMayGoOn.complete(null);
@@ -125,7 +214,7 @@ class SearchSchedulingTest extends ServerFixture {
     service.onIndexUse =
         () -> {
           readers.add(kindOfThread());
-          if (kindOfThread().equals("heavy")) {
+          if (kindOfThread().equals("long")) {
             heavyMayGoOn.join();
           }
         };

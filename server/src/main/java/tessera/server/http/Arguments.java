@@ -154,6 +154,15 @@ public final class Arguments {
     return value == null ? null : value.valueStream().map(JsonNode::stringValue).toList();
   }
 
+  /** The members of each object in a list, which must be present. */
+  public List<Arguments> takeObjects(String name) {
+    JsonNode value = take(name);
+    if (value == null || !value.isArray() || !value.valueStream().allMatch(JsonNode::isObject)) {
+      throw mustBe(name, "a list of objects");
+    }
+    return value.valueStream().map(object -> new Arguments((ObjectNode) object)).toList();
+  }
+
   /** False if absent. */
   public boolean takeFlag(String name) {
     JsonNode value = take(name);

@@ -70,11 +70,14 @@ final class Body {
   }
 
   /** Call it once the body is whole. */
-  byte[] bytes() {
+  void complete() {
     releaseSlowShare();
     if (bytes.length != length) {
       bytes = Arrays.copyOf(bytes, length);
     }
+  }
+
+  byte[] bytes() {
     return bytes;
   }
 

@@ -1,35 +1,23 @@
 package tessera.server.http;
 
-import static io.netty.handler.codec.http.HttpHeaderNames.CACHE_CONTROL;
-import static io.netty.handler.codec.http.HttpHeaderNames.CONNECTION;
-import static io.netty.handler.codec.http.HttpHeaderNames.CONTENT_LENGTH;
-import static io.netty.handler.codec.http.HttpHeaderNames.CONTENT_TYPE;
 import static io.netty.handler.codec.http.HttpHeaderNames.HOST;
-import static io.netty.handler.codec.http.HttpVersion.HTTP_1_1;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static tessera.index.Refusal.Code.INVALID_REQUEST;
 import static tessera.index.Refusal.Code.TOO_LARGE;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
-import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
-import io.netty.channel.EventLoop;
 import io.netty.handler.codec.TooLongFrameException;
-import io.netty.handler.codec.http.DefaultFullHttpResponse;
-import io.netty.handler.codec.http.DefaultHttpContent;
-import io.netty.handler.codec.http.DefaultHttpResponse;
-import io.netty.handler.codec.http.DefaultLastHttpContent;
 import io.netty.handler.codec.http.HttpContent;
-import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
-import io.netty.handler.codec.http.HttpResponse;
-import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.util.ReferenceCountUtil;
@@ -60,6 +48,11 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   private static final int PIECE_BYTES = 256 << 10;
 
+  /** Answers wait for the end of the loop's round, to be sent together, until they pass this. */
+  private static final int GATHERED_BYTES = 32 << 10;
+
+  private static final byte[] CONTINUE = "HTTP/1.1 100 Continue\r\n\r\n".getBytes(ISO_8859_1);
+
   private sealed interface State {}
 
   /** Between requests. */
@@ -82,7 +75,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private final Application application;
   private final HttpLimits limits;
   private final Budgets budgets;
-  private final Pressure pressure;
+  private final HttpLoop loop;
   private final BooleanSupplier crowded;
   private final Deadline deadline = new Deadline();
 
@@ -92,7 +85,12 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private State state = new Waiting();
   private @Nullable Future<?> watch;
   private volatile boolean closed;
-  private boolean lastRequest;
+  private volatile boolean lastRequest;
+  private boolean hurried;
+
+  /** Of the answers written since the socket was last seen to have taken all. */
+  private int gatheredBytes;
+
   private volatile boolean resetsOnClose;
 
   Connection(
@@ -100,30 +98,31 @@ final class Connection extends ChannelInboundHandlerAdapter {
       Application application,
       HttpLimits limits,
       Budgets budgets,
-      Pressure pressure,
       BooleanSupplier crowded) {
     this.crowded = crowded;
     this.channel = channel;
     this.application = application;
     this.limits = limits;
     this.budgets = budgets;
-    this.pressure = pressure;
+    this.loop = (HttpLoop) channel.eventLoop();
   }
 
-  EventLoop loop() {
-    return channel.eventLoop();
+  HttpLoop loop() {
+    return loop;
   }
 
-  Pressure pressure() {
-    return pressure;
-  }
-
-  /** Has its next answer end the connection, and if {@code hurried} ends it now if it is idle. */
+  /** Has its next answer end the connection, and if {@code hurried} ends it once it is idle. */
   void windDown(boolean hurried) {
     lastRequest = true;
-    if (hurried && state instanceof Waiting) {
+    this.hurried = hurried;
+    if (hurried && state instanceof Waiting && backlog.isEmpty()) {
       var _ = channel.close();
     }
+  }
+
+  /** Whether no request is to follow this one. Safe on any thread. */
+  boolean isEnding() {
+    return lastRequest;
   }
 
   boolean wantsMore() {
@@ -134,8 +133,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
     return closed;
   }
 
-  ByteBuf copy(byte[] bytes, int length) {
-    return channel.alloc().ioBuffer(length).writeBytes(bytes, 0, length);
+  ByteBufAllocator allocator() {
+    return channel.alloc();
   }
 
   @Override
@@ -260,8 +259,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
       return;
     }
     if (HttpUtil.is100ContinueExpected(head)) {
-      var _ =
-          channel.writeAndFlush(new DefaultFullHttpResponse(HTTP_1_1, HttpResponseStatus.CONTINUE));
+      var _ = channel.writeAndFlush(Unpooled.wrappedBuffer(CONTINUE));
     }
   }
 
@@ -276,11 +274,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     if (piece instanceof LastHttpContent) {
       state = new Answering();
       deadline.stop();
-      try {
-        exchange.handle();
-      } catch (RuntimeException failure) {
-        exchange.respond(Problem.of(failure).toResponse());
-      }
+      exchange.handle();
     }
   }
 
@@ -300,69 +294,69 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   private void refuseEarly(Exchange exchange, Response response) {
     state = new Discarding();
+    lastRequest = true;
     deadline.start(LINGER);
     exchange.respond(response);
   }
 
-  void respond(Exchange exchange, Response response, ByteBuf content) {
-    exchange.end(application, response.code());
-    var status = HttpResponseStatus.valueOf(response.status());
-    HttpResponse message =
-        content.readableBytes() > PIECE_BYTES
-            ? new DefaultHttpResponse(HTTP_1_1, status)
-            : new DefaultFullHttpResponse(HTTP_1_1, status, content);
-    message.headers().set(CONTENT_TYPE, response.contentType());
-    message.headers().setInt(CONTENT_LENGTH, response.length());
-    message.headers().set(CACHE_CONTROL, HttpHeaderValues.NO_STORE);
-    response.headers().forEach(message.headers()::set);
+  void respond(Exchange exchange, String code, ByteBuf answer, Head.Persistence persistence) {
+    exchange.end(application, code);
     if (state instanceof Discarding) {
-      var _ = send(withKeepAlive(message, exchange, false), content);
+      var _ = channel.writeAndFlush(answer);
       return;
     }
-    boolean keepAlive = !lastRequest && HttpUtil.isKeepAlive(exchange.head());
-    int sizeBytes = content.readableBytes();
-    deadline.start(limits.stall(), Math.min(sizeBytes, PIECE_BYTES));
-    ChannelFuture sent = send(withKeepAlive(message, exchange, keepAlive), content);
-    if (!exchange.holdUntil(sent, sizeBytes)) {
-      // Its client is not keeping up, and others like it have all the room.
-      var _ = channel.close();
+    boolean keepAlive = persistence != Head.Persistence.CLOSE;
+    int sizeBytes = answer.readableBytes();
+    ChannelFuture sent = write(answer);
+    gatheredBytes += sizeBytes;
+    if (gatheredBytes > GATHERED_BYTES) {
+      send(exchange, sent, keepAlive);
+    } else if (keepAlive && !backlog.isEmpty()) {
+      // The answers to what it has sent ahead may leave together with this one.
+      loop.flushLater(channel::flush);
+      goOn(true);
+    } else {
+      loop.flushLater(() -> send(exchange, sent, keepAlive));
     }
-    goOnAfter(sent, keepAlive);
   }
 
   /** A large answer goes in pieces, so that a client which has stopped reading shows soon. */
-  private ChannelFuture send(HttpResponse message, ByteBuf content) {
-    if (message instanceof LastHttpContent) {
-      return channel.writeAndFlush(message);
-    }
-    var _ = channel.write(message);
-    while (content.readableBytes() > PIECE_BYTES) {
-      var piece = new DefaultHttpContent(content.readRetainedSlice(PIECE_BYTES));
+  private ChannelFuture write(ByteBuf answer) {
+    while (answer.readableBytes() > PIECE_BYTES) {
+      ByteBuf piece = answer.readRetainedSlice(PIECE_BYTES);
       var _ = channel.write(piece).addListener(_ -> deadline.credit(PIECE_BYTES));
     }
-    return channel.writeAndFlush(new DefaultLastHttpContent(content));
+    return channel.write(answer);
+  }
+
+  private void send(Exchange exchange, ChannelFuture sent, boolean keepAlive) {
+    channel.flush();
+    if (!sent.isDone()) {
+      deadline.start(limits.stall(), Math.min(gatheredBytes, PIECE_BYTES));
+    }
+    if (!exchange.holdUntil(sent, gatheredBytes)) {
+      // Its client is not keeping up, and others like it have all the room.
+      var _ = channel.close();
+    }
+    gatheredBytes = 0;
+    goOnAfter(sent, keepAlive);
   }
 
   ResponseStream stream(Exchange exchange, String contentType, Runnable onChange) {
     exchange.releaseBody();
     state = new Streaming(onChange);
     channel.config().setOption(ChannelOption.SO_SNDBUF, STREAM_SOCKET_BYTES);
-    var message = new DefaultHttpResponse(HTTP_1_1, HttpResponseStatus.OK);
-    message.headers().set(CONTENT_TYPE, contentType);
-    message.headers().set(CACHE_CONTROL, HttpHeaderValues.NO_STORE);
-    HttpUtil.setTransferEncodingChunked(message, takesChunks(exchange));
-    resetOnClose(!takesChunks(exchange));
-    var _ = channel.write(withKeepAlive(message, exchange, outlivesStream(exchange)));
-    return new ResponseStream(this, channel, exchange);
+    resetOnClose(!exchange.takesChunks());
+    return new ResponseStream(this, channel, exchange, contentType);
   }
 
-  void finishStream(Exchange exchange) {
+  void finishStream(Exchange exchange, ByteBuf ending, Head.Persistence persistence) {
     exchange.end(application, Response.OK);
     state = new Answering();
     deadline.start(limits.streamStall());
-    ChannelFuture sent = channel.writeAndFlush(LastHttpContent.EMPTY_LAST_CONTENT);
+    ChannelFuture sent = channel.writeAndFlush(ending);
     var _ = sent.addListener(_ -> resetOnClose(false));
-    goOnAfter(sent, outlivesStream(exchange));
+    goOnAfter(sent, persistence != Head.Persistence.CLOSE && !isEnding());
   }
 
   void cutStream(Exchange exchange, Problem cause) {
@@ -397,38 +391,23 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   /** Waiting for the socket to take the answer bounds what a client that never reads can queue. */
   private void goOnAfter(ChannelFuture sent, boolean keepAlive) {
-    ChannelFutureListener goOn =
-        _ -> {
-          if (keepAlive && sent.isSuccess()) {
-            state = new Waiting();
-            deadline.start(limits.idle());
-            if (!backlog.isEmpty()) {
-              // Not directly: the handler that answered is still on the stack, with its buffers.
-              loop().execute(this::resume);
-            }
-          } else {
-            var _ = channel.close();
-          }
-        };
-    var _ = sent.addListener(goOn);
-  }
-
-  /** HTTP/1.0 has no chunks: there a stream ends with its connection. */
-  private static boolean takesChunks(Exchange exchange) {
-    return exchange.head().protocolVersion().equals(HTTP_1_1);
-  }
-
-  private boolean outlivesStream(Exchange exchange) {
-    return !lastRequest && takesChunks(exchange) && HttpUtil.isKeepAlive(exchange.head());
-  }
-
-  private static HttpResponse withKeepAlive(
-      HttpResponse message, Exchange exchange, boolean keepAlive) {
-    if (!keepAlive) {
-      message.headers().set(CONNECTION, HttpHeaderValues.CLOSE);
-    } else if (!exchange.head().protocolVersion().isKeepAliveDefault()) {
-      message.headers().set(CONNECTION, HttpHeaderValues.KEEP_ALIVE);
+    if (sent.isDone()) {
+      goOn(keepAlive && sent.isSuccess());
+    } else {
+      var _ = sent.addListener(_ -> goOn(keepAlive && sent.isSuccess()));
     }
-    return message;
+  }
+
+  private void goOn(boolean keepAlive) {
+    if (!keepAlive || (hurried && backlog.isEmpty())) {
+      var _ = channel.close();
+      return;
+    }
+    state = new Waiting();
+    deadline.start(limits.idle());
+    if (!backlog.isEmpty()) {
+      // Not directly: the handler that answered is still on the stack, with its buffers.
+      loop.defer(this::resume);
+    }
   }
 }

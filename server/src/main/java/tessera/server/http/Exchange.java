@@ -6,6 +6,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelFuture;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import java.time.Duration;
 import java.util.List;
@@ -13,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
@@ -57,7 +59,7 @@ public final class Exchange {
         || Stream.of("Via", "Forwarded", "X-Forwarded-For").anyMatch(head.headers()::contains);
   }
 
-  /** Valid on the event loop, until the exchange is answered. */
+  /** Valid until the exchange is answered. */
   public byte[] body() {
     return body.bytes();
   }
@@ -68,15 +70,18 @@ public final class Exchange {
   }
 
   /**
-   * Answers {@code overloaded}, and returns true, if the event loop has no time for this request.
+   * Has a read handled in its turn, on this or another event loop, unless the node is overloaded.
    * Call it on the loop, before any work.
    */
-  public boolean shed() {
-    if (connection.pressure().admit()) {
-      return false;
+  public void enqueue(Consumer<Exchange> handler) {
+    var read = new ReadQueue.Entry(System.nanoTime(), () -> handleWith(handler), this::shed);
+    if (!connection.loop().enqueue(read)) {
+      shed();
     }
+  }
+
+  private void shed() {
     respond(SHED);
-    return true;
   }
 
   /** Sets aside the memory for an answer that has grown large, or throws {@code overloaded}. */
@@ -86,19 +91,16 @@ public final class Exchange {
     }
   }
 
-  /** How many cores stand idle while this request's event loop is behind. Call it on the loop. */
-  public int spareCores() {
-    return connection.pressure().spareCores();
-  }
-
   /** Answers, from any thread. */
   public void respond(Response response) {
-    int length = head.method().equals(HttpMethod.HEAD) ? 0 : response.length();
-    ByteBuf content = connection.copy(response.bytes(), length);
+    Head.Persistence persistence = persistence();
+    String code = response.code();
+    boolean withBody = !head.method().equals(HttpMethod.HEAD);
+    ByteBuf encoded = response.encode(connection.allocator(), persistence, withBody);
     if (connection.loop().inEventLoop()) {
-      connection.respond(this, response, content);
-    } else if (!onLoop(() -> connection.respond(this, response, content))) {
-      content.release();
+      connection.respond(this, code, encoded, persistence);
+    } else if (!onLoop(() -> connection.respond(this, code, encoded, persistence))) {
+      encoded.release();
     }
   }
 
@@ -141,8 +143,18 @@ public final class Exchange {
     return connection.loop().scheduleWithFixedDelay(task, nanos, nanos, TimeUnit.NANOSECONDS);
   }
 
-  HttpRequest head() {
-    return head;
+  /** HTTP/1.0 has no chunks: there a stream ends with its connection. */
+  boolean takesChunks() {
+    return head.protocolVersion().equals(HttpVersion.HTTP_1_1);
+  }
+
+  Head.Persistence persistence() {
+    if (connection.isEnding() || !HttpUtil.isKeepAlive(head)) {
+      return Head.Persistence.CLOSE;
+    }
+    return head.protocolVersion().isKeepAliveDefault()
+        ? Head.Persistence.IMPLIED
+        : Head.Persistence.KEEP_ALIVE;
   }
 
   void expectBody(long bytes) {
@@ -177,7 +189,16 @@ public final class Exchange {
   }
 
   void handle() {
-    endpoint.handler().accept(this);
+    body.complete();
+    handleWith(endpoint.handler());
+  }
+
+  private void handleWith(Consumer<Exchange> handler) {
+    try {
+      handler.accept(this);
+    } catch (Throwable failure) {
+      respond(Problem.of(failure).toResponse());
+    }
   }
 
   void releaseBody() {

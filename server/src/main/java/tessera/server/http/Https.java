@@ -1,9 +1,7 @@
 package tessera.server.http;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static tessera.index.Refusal.Code.INVALID_REQUEST;
 
-import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandler;
@@ -15,7 +13,8 @@ import tessera.cluster.net.Encryption;
 
 /** TLS for clients, with a certificate that can be replaced while the node serves. Thread-safe. */
 public final class Https implements Encryption {
-  private static final byte[] USE_TLS = useTls();
+  private static final Response USE_TLS =
+      Problem.of(INVALID_REQUEST, "this node speaks only https://").toResponse();
 
   private volatile SslContext context;
 
@@ -41,14 +40,6 @@ public final class Https implements Encryption {
             });
   }
 
-  private static byte[] useTls() {
-    Response problem = Problem.of(INVALID_REQUEST, "this node speaks only https://").toResponse();
-    String head =
-        "HTTP/1.1 400 Bad Request\r\nContent-Type: %s\r\nContent-Length: %d\r\nConnection: close"
-            .formatted(problem.contentType(), problem.length());
-    return (head + "\r\n\r\n" + new String(problem.bytes(), UTF_8)).getBytes(UTF_8);
-  }
-
   /** Tells a client of plain HTTP its mistake, and lets none of its bytes through. */
   private static final class PlainRefusal extends SimpleChannelInboundHandler<Object> {
     private boolean told;
@@ -59,7 +50,7 @@ public final class Https implements Encryption {
         told = true;
         var _ =
             context
-                .writeAndFlush(Unpooled.wrappedBuffer(USE_TLS))
+                .writeAndFlush(USE_TLS.encode(context.alloc(), Head.Persistence.CLOSE, true))
                 .addListener(ChannelFutureListener.CLOSE);
       }
     }

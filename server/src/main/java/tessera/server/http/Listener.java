@@ -3,30 +3,26 @@ package tessera.server.http;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
-import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
-import io.netty.handler.codec.http.HttpResponseEncoder;
 import io.netty.util.AttributeKey;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.atomic.AtomicInteger;
 import tessera.cluster.net.Encryption;
 
 /** A listening socket, its connections, and one event loop for each core. */
@@ -43,10 +39,10 @@ public final class Listener implements AutoCloseable {
   private final EventLoopGroup loops;
 
   /** Apart from the loops, or a client that connects would wait behind their requests, unseen. */
-  private final EventLoopGroup acceptor = loopsOf("accept", 1);
+  private final EventLoopGroup acceptor =
+      new MultiThreadIoEventLoopGroup(
+          1, new DefaultThreadFactory("accept"), NioIoHandler.newFactory());
 
-  private final AtomicInteger idleLoops = new AtomicInteger(LOOPS);
-  private final Map<EventLoop, Pressure> pressures = new ConcurrentHashMap<>();
   private final ChannelGroup channels;
   private final Channel socket;
   private final InetSocketAddress address;
@@ -61,7 +57,7 @@ public final class Listener implements AutoCloseable {
     this.connectionSlots = new Semaphore(limits.connections());
     this.overflowSlots = new Semaphore(limits.overflowConnections());
     this.budgets = new Budgets(limits);
-    this.loops = loopsOf("http", LOOPS);
+    this.loops = new HttpLoops(LOOPS, NioIoHandler.newFactory());
     this.channels = new DefaultChannelGroup(loops.next(), /* stayClosed= */ true);
     ChannelFuture bound = bootstrap().bind(wanted).awaitUninterruptibly();
     if (!bound.isSuccess()) {
@@ -112,11 +108,6 @@ public final class Listener implements AutoCloseable {
     stopLoops();
   }
 
-  private static EventLoopGroup loopsOf(String name, int threads) {
-    return new MultiThreadIoEventLoopGroup(
-        threads, new DefaultThreadFactory(name), NioIoHandler.newFactory());
-  }
-
   private void windDown(boolean hurried) {
     for (Channel channel : channels) {
       Connection connection = channel.pipeline().get(Connection.class);
@@ -136,6 +127,9 @@ public final class Listener implements AutoCloseable {
         .group(acceptor, loops)
         .channel(NioServerSocketChannel.class)
         .option(ChannelOption.SO_REUSEADDR, true)
+        // With less room, a request of the usual size would often take a second system call.
+        .childOption(
+            ChannelOption.RECVBUF_ALLOCATOR, new AdaptiveRecvByteBufAllocator(2048, 2048, 64 << 10))
         .handler(
             new ChannelInboundHandlerAdapter() {
               @Override
@@ -170,17 +164,12 @@ public final class Listener implements AutoCloseable {
     Semaphore slots = channel.attr(SLOTS).get();
     var _ = channel.closeFuture().addListener(_ -> slots.release());
     encryption.addTo(channel);
-    Pressure pressure =
-        pressures.computeIfAbsent(
-            channel.eventLoop(), loop -> new Pressure(loop, idleLoops, System::nanoTime));
     var overflow = new Overflow(application, limits);
     var connection =
         slots.equals(connectionSlots)
-            ? new Connection(channel, application, limits, budgets, pressure, this::isCrowded)
-            : new Connection(channel, overflow, overflow.limits(), budgets, pressure, () -> false);
-    channel
-        .pipeline()
-        .addLast(new RequestDecoder(connection::wantsMore), new HttpResponseEncoder(), connection);
+            ? new Connection(channel, application, limits, budgets, this::isCrowded)
+            : new Connection(channel, overflow, overflow.limits(), budgets, () -> false);
+    channel.pipeline().addLast(new RequestDecoder(connection::wantsMore), connection);
     channels.add(channel);
   }
 

@@ -1,6 +1,5 @@
 package tessera.server.http;
 
-import java.util.Map;
 import java.util.concurrent.CompletionException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -44,7 +43,7 @@ public record Problem(int status, String code, String detail, boolean retryable)
   /** The response, with more members after the usual ones. */
   public Response toResponse(ObjectNode more) {
     byte[] body = Json.MAPPER.writeValueAsBytes(toJson().setAll(more));
-    Map<String, String> headers = retryable ? Map.of("Retry-After", "1") : Map.of();
-    return new Response(status, code, "application/problem+json", headers, body, body.length);
+    Head head = Head.of(status, "application/problem+json");
+    return new Response(retryable ? head.with("Retry-After", "1") : head, code, body, body.length);
   }
 }

@@ -1,31 +1,37 @@
 package tessera.server.http;
 
-import java.util.HashMap;
-import java.util.Map;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
 import tessera.index.Json;
 import tools.jackson.databind.JsonNode;
 
 /**
- * A whole answer. Its body is the first {@code length} bytes, which {@link Exchange#respond}
- * copies, so they may be a buffer that the thread reuses.
- *
- * @param code {@code ok} or a problem's code
+ * A whole answer. Its body is the first {@code length} bytes of an array, which {@link
+ * Exchange#respond} copies, so it may be a buffer that the thread reuses.
  */
-public record Response(
-    int status,
-    String code,
-    String contentType,
-    Map<String, String> headers,
-    byte[] bytes,
-    int length) {
+public final class Response {
   static final String OK = "ok";
 
+  private static final Head JSON = Head.of(200, "application/json");
+
+  private final Head head;
+  private final String code;
+  private final byte[] bytes;
+  private final int length;
+
+  Response(Head head, String code, byte[] bytes, int length) {
+    this.head = head;
+    this.code = code;
+    this.bytes = bytes;
+    this.length = length;
+  }
+
   public static Response of(String contentType, byte[] bytes, int length) {
-    return new Response(200, OK, contentType, Map.of(), bytes, length);
+    return new Response(Head.of(200, contentType), OK, bytes, length);
   }
 
   public static Response json(byte[] bytes, int length) {
-    return of("application/json", bytes, length);
+    return new Response(JSON, OK, bytes, length);
   }
 
   public static Response json(JsonNode value) {
@@ -34,8 +40,18 @@ public record Response(
   }
 
   public Response withHeader(String name, String value) {
-    var more = new HashMap<>(headers);
-    more.put(name, value);
-    return new Response(status, code, contentType, more, bytes, length);
+    return new Response(head.with(name, value), code, bytes, length);
+  }
+
+  /** Either {@code ok} or a problem's code. */
+  String code() {
+    return code;
+  }
+
+  /** In one buffer, which one system call can send. */
+  ByteBuf encode(ByteBufAllocator allocator, Head.Persistence persistence, boolean withBody) {
+    int bodyBytes = withBody ? length : 0;
+    ByteBuf out = allocator.ioBuffer(head.maxBytes() + bodyBytes);
+    return head.writeWhole(length, persistence, out).writeBytes(bytes, 0, bodyBytes);
   }
 }

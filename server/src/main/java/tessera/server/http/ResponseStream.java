@@ -1,18 +1,29 @@
 package tessera.server.http;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
-import io.netty.handler.codec.http.DefaultHttpContent;
 
 /** An answer that is sent in pieces, from the event loop, and then either finished or cut. */
 public final class ResponseStream {
+  private static final int MAX_CHUNK_FRAMING_BYTES = 12;
+
   private final Connection connection;
   private final Channel channel;
   private final Exchange exchange;
+  private final Head.Persistence persistence;
 
-  ResponseStream(Connection connection, Channel channel, Exchange exchange) {
+  /** Writes the head. */
+  ResponseStream(Connection connection, Channel channel, Exchange exchange, String contentType) {
     this.connection = connection;
     this.channel = channel;
     this.exchange = exchange;
+    persistence = exchange.takesChunks() ? exchange.persistence() : Head.Persistence.CLOSE;
+    ByteBuf head = channel.alloc().ioBuffer();
+    var _ =
+        channel.write(
+            Head.of(200, contentType).writeStreamed(exchange.takesChunks(), persistence, head));
   }
 
   /** Whether the client is keeping up. Sending when it is not only fills memory. */
@@ -29,7 +40,7 @@ public final class ResponseStream {
   /** The first half of {@link #send}, after which the bytes may be reused. */
   public void queue(byte[] bytes, int length) {
     if (length > 0) {
-      var _ = channel.write(new DefaultHttpContent(connection.copy(bytes, length)));
+      var _ = channel.write(frame(bytes, length));
     }
   }
 
@@ -39,7 +50,7 @@ public final class ResponseStream {
 
   /** Ends the answer as a whole one. */
   public void finish() {
-    connection.finishStream(exchange);
+    connection.finishStream(exchange, frame(new byte[0], 0), persistence);
   }
 
   /**
@@ -47,5 +58,15 @@ public final class ResponseStream {
    */
   public void cut(Problem cause) {
     connection.cutStream(exchange, cause);
+  }
+
+  private ByteBuf frame(byte[] bytes, int length) {
+    ByteBuf out = channel.alloc().ioBuffer(length + MAX_CHUNK_FRAMING_BYTES);
+    if (!exchange.takesChunks()) {
+      return out.writeBytes(bytes, 0, length);
+    }
+    out.writeCharSequence(Integer.toHexString(length) + "\r\n", ISO_8859_1);
+    out.writeBytes(bytes, 0, length).writeCharSequence("\r\n", ISO_8859_1);
+    return out;
   }
 }

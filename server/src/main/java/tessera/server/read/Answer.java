@@ -1,5 +1,7 @@
 package tessera.server.read;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import java.util.function.IntConsumer;
 import org.apache.lucene.util.BytesRefBuilder;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +15,11 @@ final class Answer {
 
   private BytesRefBuilder json = new Buffer();
   private @Nullable IntConsumer beforeLarge;
+
+  /** Hundreds of answers in a row come from one snapshot. */
+  private @Nullable Token lastOpened;
+
+  private byte[] lastOpening = {};
 
   private final class Buffer extends BytesRefBuilder {
     @Override
@@ -50,9 +57,20 @@ final class Answer {
     return this;
   }
 
+  Answer append(byte[] ascii) {
+    json.append(ascii, 0, ascii.length);
+    return this;
+  }
+
   /** Opens an object with the members that name its snapshot. */
   Answer open(Token snapshot) {
-    return append("{\"snapshot\":" + snapshot.seq() + ",\"token\":\"" + snapshot.encode() + "\"");
+    if (!snapshot.equals(lastOpened)) {
+      lastOpened = snapshot;
+      String members =
+          "{\"snapshot\":" + snapshot.seq() + ",\"token\":\"" + snapshot.encode() + "\"";
+      lastOpening = members.getBytes(ISO_8859_1);
+    }
+    return append(lastOpening);
   }
 
   /** Valid until this is cleared. */

@@ -1,5 +1,6 @@
 package tessera.server.read;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static tessera.index.Refusal.Code.INVALID_REQUEST;
 
 import java.nio.ByteBuffer;
@@ -47,13 +48,17 @@ record Cursor(Token snapshot, byte[] place) {
   }
 
   String encode() {
+    return new String(encodeAsAscii(), ISO_8859_1);
+  }
+
+  byte[] encodeAsAscii() {
     ByteBuffer out = ByteBuffer.allocate(FIXED_BYTES + place.length).put(MAGIC).put(VERSION);
     snapshot.writeTo(out);
     out.put(place);
     var checksum = new CRC32C();
     checksum.update(out.array(), 0, out.position());
     out.putInt((int) checksum.getValue());
-    return Base64.getUrlEncoder().withoutPadding().encodeToString(out.array());
+    return Base64.getUrlEncoder().withoutPadding().encode(out.array());
   }
 
   private static Refusal damaged() {

@@ -26,9 +26,6 @@ public final class Gets {
   }
 
   public void get(Exchange exchange, BiFunction<Exchange, Arguments, String> takeId) {
-    if (exchange.shed()) {
-      return;
-    }
     Arguments arguments = Arguments.of(exchange);
     String id = takeId.apply(exchange, arguments);
     ReadTerms terms = Terms.take(arguments, null, /* newest= */ false);

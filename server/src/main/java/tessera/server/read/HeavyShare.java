@@ -2,8 +2,12 @@ package tessera.server.read;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import java.util.concurrent.Semaphore;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.concurrent.locks.Condition;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 
 /**
  * The cores that exports and heavy searches may use between them: a quarter of the node's while it
@@ -20,15 +24,20 @@ public final class HeavyShare {
 
   private static final long WINDOW_NANOS = MILLISECONDS.toNanos(100);
 
+  private record Waiter(long dueNanos, int permits, Condition called) {}
+
   private final int cores;
-  private final Semaphore permits;
+  private final Lock lock = new ReentrantLock();
+  private final Queue<Waiter> waiters =
+      new PriorityQueue<>((a, b) -> Long.signum(a.dueNanos() - b.dueNanos()));
   private final LongAdder shoppersNanos = new LongAdder();
+  private int freePermits;
   private long windowStartNanos;
   private int permitsEach = 1;
 
   public HeavyShare(int cores, long nowNanos) {
     this.cores = cores;
-    this.permits = new Semaphore(mostThreads(cores), /* fair= */ true);
+    this.freePermits = mostThreads(cores);
     this.windowStartNanos = nowNanos;
   }
 
@@ -40,18 +49,47 @@ public final class HeavyShare {
     shoppersNanos.add(nanos);
   }
 
-  /** Waits for a core, behind those that asked before. Returns what to {@link #release}. */
-  int acquire(long nowNanos) {
-    int wanted = permitsEach(nowNanos);
-    permits.acquireUninterruptibly(wanted);
-    return wanted;
+  /**
+   * Gives up the permits that it holds, and waits for a core behind those that asked before, as if
+   * it had asked later by its handicap. Returns what to {@link #release}.
+   */
+  int takeTurn(int held, long nowNanos, long handicapNanos) {
+    lock.lock();
+    try {
+      var waiter = new Waiter(nowNanos + handicapNanos, permitsEach(nowNanos), lock.newCondition());
+      waiters.add(waiter);
+      freePermits += held;
+      while (!waiter.equals(waiters.peek()) || freePermits < waiter.permits()) {
+        wakeFirstIfItFits();
+        waiter.called().awaitUninterruptibly();
+      }
+      waiters.remove();
+      freePermits -= waiter.permits();
+      wakeFirstIfItFits();
+      return waiter.permits();
+    } finally {
+      lock.unlock();
+    }
   }
 
-  void release(int acquired) {
-    permits.release(acquired);
+  void release(int held) {
+    lock.lock();
+    try {
+      freePermits += held;
+      wakeFirstIfItFits();
+    } finally {
+      lock.unlock();
+    }
   }
 
-  private synchronized int permitsEach(long nowNanos) {
+  private void wakeFirstIfItFits() {
+    Waiter first = waiters.peek();
+    if (first != null && freePermits >= first.permits()) {
+      first.called().signal();
+    }
+  }
+
+  private int permitsEach(long nowNanos) {
     long elapsedNanos = nowNanos - windowStartNanos;
     if (elapsedNanos >= WINDOW_NANOS) {
       boolean hasShoppers = shoppersNanos.sumThenReset() > SHOPPERS_PART * cores * elapsedNanos;

@@ -6,11 +6,9 @@ import static tessera.index.Refusal.Code.OVERLOADED;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.atomic.AtomicInteger;
 
 /** A few threads and a bounded queue, for one kind of work that must stay off the event loops. */
 final class Pool implements AutoCloseable {
-  private final AtomicInteger offered = new AtomicInteger();
   private final String name;
   private final ThreadPoolExecutor executor;
 
@@ -34,23 +32,6 @@ final class Pool implements AutoCloseable {
     } catch (RejectedExecutionException e) {
       throw OVERLOADED.because("this node has no room for more " + name);
     }
-  }
-
-  /** Queues the task only if fewer than so many such are unfinished. */
-  boolean offer(Runnable task, int most) {
-    if (offered.get() >= most) {
-      return false;
-    }
-    offered.incrementAndGet();
-    execute(
-        () -> {
-          try {
-            task.run();
-          } finally {
-            offered.decrementAndGet();
-          }
-        });
-    return true;
   }
 
   /** Lets what is queued run, since each task holds a pin that it must release. */

@@ -36,7 +36,7 @@ final class Read {
   /**
    * A request that is ready to be given a snapshot.
    *
-   * @param work run on the event loop; it answers the read, passes it on, or throws
+   * @param work run on an event loop; it answers the read, passes it on, or throws
    * @param refuse tells the client why there will be no answer
    */
   private record Plan(
@@ -48,11 +48,13 @@ final class Read {
 
   private final Plan plan;
   private final Snapshot snapshot;
+  private final Token token;
   private final int restarts;
 
   private Read(Plan plan, Snapshot snapshot, int restarts) {
     this.plan = plan;
     this.snapshot = snapshot;
+    this.token = snapshot.token();
     this.restarts = restarts;
   }
 
@@ -107,7 +109,7 @@ final class Read {
   }
 
   Token token() {
-    return snapshot.token();
+    return token;
   }
 
   IndexView index() {

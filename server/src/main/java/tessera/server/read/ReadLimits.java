@@ -6,11 +6,11 @@ import tessera.index.memory.HeapBudget;
 /**
  * How much of a node reads may take.
  *
- * @param loopSlice the least time that a search may hold its event loop before it starts again on a
- *     pool
+ * @param loopSlice the least time that a search may hold its event loop before it starts again off
+ *     the loop
  * @param deadline how long a search may take in all, queueing included
- * @param threads of each pool
- * @param queuedSearches that may wait for each pool
+ * @param threads for exports, and for each level of {@link LongSearches}
+ * @param queuedSearches that may wait at each level
  * @param exports that may run at once
  */
 public record ReadLimits(

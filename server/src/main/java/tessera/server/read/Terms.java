@@ -16,56 +16,73 @@ final class Terms {
   private static final long DEFAULT_WAIT_MILLIS = 250;
   private static final long MAX_WAIT_MILLIS = 60_000;
 
-  private Terms() {}
+  private final List<Token> tokens = new ArrayList<>(0);
+  private final OptionalLong askedAt;
+  private final boolean fresh;
+  private final long waitMillis;
+  private OptionalLong cursorsAt = OptionalLong.empty();
+  private boolean newest;
+
+  Terms(Arguments arguments) {
+    String token = arguments.takeText("token");
+    askedAt = arguments.takeNumber("at", Long.MAX_VALUE);
+    fresh = arguments.takeFlag("fresh");
+    waitMillis = arguments.takeNumber("wait_ms", MAX_WAIT_MILLIS).orElse(DEFAULT_WAIT_MILLIS);
+    if (token != null) {
+      tokens.add(Token.parse(token));
+    }
+  }
 
   static @Nullable Cursor takeCursor(Arguments arguments) {
     String after = arguments.takeText("after");
     return after == null ? null : Cursor.parse(after);
   }
 
-  /** The terms of a read that goes on from the cursor, in its snapshot or else in the newest. */
+  /** The terms of a read with at most one cursor. */
   static ReadTerms take(Arguments arguments, @Nullable Cursor cursor, boolean newest) {
-    String token = arguments.takeText("token");
-    OptionalLong at = arguments.takeNumber("at", Long.MAX_VALUE);
-    boolean fresh = arguments.takeFlag("fresh");
-    long waitMillis = arguments.takeNumber("wait_ms", MAX_WAIT_MILLIS).orElse(DEFAULT_WAIT_MILLIS);
+    var terms = new Terms(arguments);
+    terms.follow(cursor, newest);
+    return terms.agreed();
+  }
 
-    if (at.isPresent() && newest) {
+  /** Has the read go on from the cursor, in its snapshot or else in the newest. */
+  void follow(@Nullable Cursor cursor, boolean inNewest) {
+    newest |= inNewest;
+    if (cursor == null) {
+      return;
+    }
+    tokens.add(cursor.snapshot());
+    if (!inNewest) {
+      long seq = cursor.snapshot().seq();
+      if (askedAt.orElse(seq) != seq) {
+        throw INVALID_REQUEST.because("at: the cursor is in snapshot " + seq);
+      }
+      if (cursorsAt.orElse(seq) != seq) {
+        throw INVALID_REQUEST.because("after: an earlier search's cursor is in another snapshot");
+      }
+      cursorsAt = OptionalLong.of(seq);
+    }
+  }
+
+  ReadTerms agreed() {
+    if (newest && askedAt.isPresent()) {
       throw INVALID_REQUEST.because("at: cannot go with newest");
     }
-    if (at.isPresent() && fresh && cursor == null) {
+    if (newest && cursorsAt.isPresent()) {
+      throw INVALID_REQUEST.because("newest: cannot go with a cursor that keeps its snapshot");
+    }
+    // A request is repeated whole with its cursor. Its freshness chose the cursor's snapshot.
+    boolean mustBeFresh = fresh && cursorsAt.isEmpty();
+    if (mustBeFresh && askedAt.isPresent()) {
       throw INVALID_REQUEST.because("at: cannot go with fresh");
     }
-    List<Token> tokens = new ArrayList<>(2);
-    if (token != null) {
-      tokens.add(Token.parse(token));
-    }
-    if (cursor != null) {
-      tokens.add(cursor.snapshot());
-      if (!newest) {
-        at = agreed(at, cursor);
-        // A request is repeated whole with its cursor. Its freshness chose the cursor's snapshot.
-        fresh = false;
-      }
-    }
-    requireWithin(tokens, at);
-    return new ReadTerms(tokens, at, fresh, Duration.ofMillis(waitMillis));
-  }
-
-  private static OptionalLong agreed(OptionalLong at, Cursor cursor) {
-    long seq = cursor.snapshot().seq();
-    if (at.orElse(seq) != seq) {
-      throw INVALID_REQUEST.because("at: the cursor is in snapshot " + seq);
-    }
-    return OptionalLong.of(seq);
-  }
-
-  private static void requireWithin(List<Token> tokens, OptionalLong at) {
+    OptionalLong at = cursorsAt.isPresent() ? cursorsAt : askedAt;
     for (Token token : tokens) {
       if (at.isPresent() && token.seq() > at.getAsLong()) {
         throw INVALID_REQUEST.because(
             "token: names seq " + token.seq() + ", which is after snapshot " + at.getAsLong());
       }
     }
+    return new ReadTerms(tokens, at, mustBeFresh, Duration.ofMillis(waitMillis));
   }
 }

@@ -10,16 +10,41 @@ final class Turns implements AutoCloseable {
    */
   private static final long YIELD_NANOS = 100_000;
 
+  /**
+   * Work queues for a turn as if it had asked later, by as long as it has run. So the newest goes
+   * first, and past this bound all take turns evenly, and none starves.
+   */
+  private static final long MOST_HANDICAP_NANOS = 20_000_000;
+
   private final HeavyShare share;
+  private final long startNanos;
+  private final boolean isNew;
+  private long waitedNanos;
   private int held;
   private long turnEndNanos;
   private long yieldNanos;
 
-  /** The work runs freely until then, in case it turns out not to be heavy. */
-  Turns(HeavyShare share, long fromNanos) {
+  /** For work that is known to be long, though it comes in pieces. */
+  Turns(HeavyShare share, long nowNanos) {
+    this(share, nowNanos, 0, /* isNew= */ false);
+  }
+
+  private Turns(HeavyShare share, long nowNanos, long graceNanos, boolean isNew) {
     this.share = share;
-    turnEndNanos = fromNanos;
-    yieldNanos = fromNanos;
+    this.isNew = isNew;
+    startNanos = nowNanos;
+    turnEndNanos = nowNanos + graceNanos;
+    yieldNanos = nowNanos;
+  }
+
+  /** It needs no turn within its grace, in case it turns out not to be heavy. */
+  static Turns ofSearch(HeavyShare share, long nowNanos, long graceNanos, boolean isNew) {
+    return new Turns(share, nowNanos, graceNanos, isNew);
+  }
+
+  /** The time since it began, less its waits for turns. */
+  long workedNanos(long nowNanos) {
+    return nowNanos - startNanos - waitedNanos;
   }
 
   /** Call it often. It waits while others have their turns. */
@@ -31,11 +56,14 @@ final class Turns implements AutoCloseable {
     if (nowNanos - turnEndNanos < 0) {
       Thread.yield();
     } else {
-      close();
-      held = share.acquire(nowNanos);
+      long handicapNanos =
+          isNew ? Math.min(workedNanos(nowNanos), MOST_HANDICAP_NANOS) : MOST_HANDICAP_NANOS;
+      held = share.takeTurn(held, nowNanos, handicapNanos);
       turnEndNanos = System.nanoTime() + TURN_NANOS;
     }
-    yieldNanos = System.nanoTime() + YIELD_NANOS;
+    long resumedNanos = System.nanoTime();
+    waitedNanos += resumedNanos - nowNanos;
+    yieldNanos = resumedNanos + YIELD_NANOS;
   }
 
   @Override

@@ -28,7 +28,7 @@ class HeavyShareTest {
   @Test
   void workWithinItsGraceNeedsNoTurn() throws InterruptedException {
     var share = new HeavyShare(1, 0);
-    try (var turns = new Turns(share, SECOND)) {
+    try (var turns = Turns.ofSearch(share, 0, SECOND, /* isNew= */ true)) {
       turns.giveWay(SECOND - 1);
       assertRoomForJust(1, share, SECOND);
     }
@@ -47,11 +47,22 @@ class HeavyShareTest {
     assertRoomForJust(1, share, System.nanoTime());
   }
 
+  @Test
+  void theWorkThatHasRunLeastGoesFirstAndKeepsTheCore() throws InterruptedException {
+    var share = new HeavyShare(1, 0);
+    int held = share.takeTurn(0, 0, 0);
+    Thread older = waiterFor(share, SECOND);
+    held = share.takeTurn(held, SECOND - 2, 1);
+    assertThat(older.isAlive()).isTrue();
+    share.release(share.takeTurn(held, SECOND - 2, 3));
+    older.join();
+  }
+
   private static void assertRoomForJust(int threads, HeavyShare share, long nowNanos)
       throws InterruptedException {
     int held = 0;
     for (int i = 0; i < threads; i++) {
-      held += share.acquire(nowNanos);
+      held += share.takeTurn(0, nowNanos, 0);
     }
     Thread oneMore = waiterFor(share, nowNanos);
     share.release(held);
@@ -60,7 +71,7 @@ class HeavyShareTest {
 
   /** A thread that has asked for a core and is waiting for it. */
   private static Thread waiterFor(HeavyShare share, long nowNanos) {
-    Thread thread = Thread.ofPlatform().start(() -> share.release(share.acquire(nowNanos)));
+    Thread thread = Thread.ofPlatform().start(() -> share.release(share.takeTurn(0, nowNanos, 0)));
     while (thread.isAlive() && thread.getState() != Thread.State.WAITING) {
       Thread.onSpinWait();
     }

@@ -1,0 +1,24 @@
+package tessera.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class SearchesTest {
+  @Test
+  void theTermsOfAnyQueryHoldForAll() {
+    Query joined = Searches.joined(List.of(Query.of("a"), Query.of("b").fresh()));
+    assertThat(joined).hasToString("{\"fresh\":true,\"searches\":[{\"q\":\"a\"},{\"q\":\"b\"}]}");
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> Searches.joined(List.of(Query.all().at(1), Query.all().at(2))));
+  }
+
+  @Test
+  void aCursorAmongThemTakesThePlaceOfTheSessionsToken() {
+    Query next = Query.all().after("c");
+    assertThat(Searches.joined(List.of(Query.all(), next)).hasOwnTerms()).isTrue();
+    assertThat(Searches.joined(List.of(Query.all(), next.newest())).hasOwnTerms()).isFalse();
+  }
+}

@@ -1,0 +1,132 @@
+package tessera.server.http;
+
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+
+import io.netty.channel.IoHandlerFactory;
+import io.netty.channel.SingleThreadIoEventLoop;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An event loop that works in rounds: it reads every ready socket, answers queued reads for a
+ * while, and then sends all that it has answered.
+ *
+ * <p>Reading ahead shows how long each request waits, which a socket's buffer would hide. Keeping
+ * like work together spares the processor's caches, and the client is woken once for many answers.
+ * A loop with nothing to do answers the reads of one that is behind.
+ */
+final class HttpLoop extends SingleThreadIoEventLoop {
+  private static final long ROUND_NANOS = MICROSECONDS.toNanos(1000);
+
+  /** A loop with no more queued than this answers them sooner than another could be woken. */
+  private static final int OWN_READS = 8;
+
+  private final HttpLoops group;
+  private final ReadQueue reads = new ReadQueue();
+  private final Queue<Runnable> deferred = new ArrayDeque<>();
+  private final Queue<Runnable> flushes = new ArrayDeque<>();
+
+  /** Whether the last round ended with work left. */
+  private boolean unfinished;
+
+  private boolean behind;
+  private volatile boolean idle = true;
+
+  HttpLoop(HttpLoops group, Executor executor, IoHandlerFactory transport) {
+    super(group, executor, transport);
+    this.group = group;
+  }
+
+  /** Queues a read, or returns false if it is to be refused at once. */
+  boolean enqueue(ReadQueue.Entry read) {
+    return reads.offer(read);
+  }
+
+  /** Runs a task in this round, once the current handler has returned. Call it on the loop. */
+  void defer(Runnable task) {
+    deferred.add(task);
+  }
+
+  /** Runs a task at the end of this round. Call it on the loop. */
+  void flushLater(Runnable flush) {
+    flushes.add(flush);
+  }
+
+  /** Returns whether it was idle. */
+  boolean wakeIfIdle() {
+    if (!idle) {
+      return false;
+    }
+    idle = false;
+    execute(() -> {});
+    return true;
+  }
+
+  /** One of the reads that this loop would be slow to reach. */
+  @Nullable Runnable giveUpRead(long nowNanos) {
+    return reads.take(OWN_READS, nowNanos);
+  }
+
+  /** Netty asks this before it lets the thread sleep. */
+  @Override
+  protected boolean hasTasks() {
+    return unfinished || !deferred.isEmpty() || super.hasTasks();
+  }
+
+  /** Netty calls this each time that it has read the ready sockets. */
+  @Override
+  protected boolean runAllTasks(long timeoutNanos) {
+    idle = false;
+    boolean ranTasks = super.runAllTasks(timeoutNanos);
+    runAll(deferred);
+    runAll(flushes);
+    callForHelpIfBehind();
+    unfinished = answerReads();
+    runAll(flushes);
+    idle = !unfinished;
+    return ranTasks;
+  }
+
+  private void callForHelpIfBehind() {
+    int spare = reads.size() - OWN_READS;
+    setBehind(spare > 0);
+    if (spare > OWN_READS) {
+      group.wakeIdle(spare / OWN_READS);
+    }
+  }
+
+  /** Returns whether the round's time ran out. */
+  private boolean answerReads() {
+    long startNanos = System.nanoTime();
+    long nowNanos = startNanos;
+    while (nowNanos - startNanos < ROUND_NANOS) {
+      Runnable read = reads.take(0, nowNanos);
+      if (read == null) {
+        setBehind(false);
+        read = group.takeFromBehind(nowNanos);
+      }
+      if (read == null) {
+        return false;
+      }
+      safeExecute(read);
+      runAll(deferred);
+      nowNanos = System.nanoTime();
+    }
+    return true;
+  }
+
+  private void setBehind(boolean now) {
+    if (behind != now) {
+      behind = now;
+      group.setBehind(this, now);
+    }
+  }
+
+  private static void runAll(Queue<Runnable> tasks) {
+    for (Runnable task = tasks.poll(); task != null; task = tasks.poll()) {
+      safeExecute(task);
+    }
+  }
+}

@@ -1,0 +1,111 @@
+package tessera.server.read;
+
+import static tessera.index.Refusal.Code.TOO_LARGE;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import tessera.index.Refusal;
+import tessera.index.memory.HeapBudget;
+import tessera.index.search.request.SearchAfter;
+import tessera.index.search.request.SearchRequest;
+import tools.jackson.databind.JsonNode;
+
+/** The valid searches of one request, and the shape of their answer. */
+final class Pages {
+  private record Page(JsonNode members, SearchRequest request, @Nullable SearchAfter after) {
+    static Page of(Search search, Read read) {
+      SearchRequest request = SearchRequest.parse(search.members(), read.index().schema());
+      Cursor cursor = search.cursor();
+      return new Page(
+          search.members(), request, cursor == null ? null : request.place(cursor.place()));
+    }
+  }
+
+  private final List<Page> pages;
+  private final boolean asList;
+
+  private Pages(List<Page> pages, boolean asList) {
+    this.pages = pages;
+    this.asList = asList;
+  }
+
+  static Pages one(Search search, Read read) {
+    return new Pages(List.of(Page.of(search, read)), /* asList= */ false);
+  }
+
+  static Pages all(List<Search> searches, Read read) {
+    List<Page> pages = new ArrayList<>(searches.size());
+    for (Search search : searches) {
+      try {
+        pages.add(Page.of(search, read));
+      } catch (Refusal refusal) {
+        throw refusal.at(placeOf(pages.size()));
+      }
+    }
+    return new Pages(pages, /* asList= */ true);
+  }
+
+  static String placeOf(int index) {
+    return "searches[" + index + "]";
+  }
+
+  int count() {
+    return pages.size();
+  }
+
+  boolean isHeavy() {
+    for (Page page : pages) {
+      if (page.request().isHeavy()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Writes the whole answer into the workspace. The checkpoint cancels by throwing. */
+  Answer answer(Read read, Workspace workspace, Runnable checkpoint) {
+    Answer answer = workspace.answer().open(read.token());
+    answer.watch(
+        bytes -> {
+          checkpoint.run();
+          if (bytes > HeapBudget.LARGEST_ANSWER_BYTES && asList) {
+            throw TOO_LARGE.because("searches: their answers together are too large");
+          }
+          read.exchange().reserveAnswer(bytes);
+        });
+    if (asList) {
+      answer.append(",\"results\":[");
+      for (int i = 0; i < pages.size(); i++) {
+        answer.append(i == 0 ? "{" : ",{");
+        write(pages.get(i), read, workspace, checkpoint);
+        answer.append("}");
+      }
+      return answer.append("]}");
+    }
+    answer.append(",");
+    write(pages.getFirst(), read, workspace, checkpoint);
+    return answer.append("}");
+  }
+
+  private static void write(Page page, Read read, Workspace workspace, Runnable checkpoint) {
+    Answer answer = workspace.answer();
+    Optional<SearchAfter> next =
+        workspace
+            .searcher()
+            .search(read.index(), page.request(), page.after(), checkpoint, answer.json());
+    if (next.isPresent()) {
+      byte[] cursor = new Cursor(read.token(), next.get().encode()).encodeAsAscii();
+      answer.append(",\"next\":\"").append(cursor).append("\"");
+    }
+  }
+
+  /** The searches as JSON, without their cursors. */
+  @Override
+  public String toString() {
+    return asList
+        ? pages.stream().map(Page::members).toList().toString()
+        : pages.getFirst().members().toString();
+  }
+}

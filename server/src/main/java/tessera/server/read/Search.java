@@ -1,0 +1,12 @@
+package tessera.server.read;
+
+import org.jspecify.annotations.Nullable;
+import tessera.server.http.Arguments;
+import tools.jackson.databind.JsonNode;
+
+/** One search as it was sent. Its other members mean nothing until a snapshot gives the schema. */
+record Search(@Nullable Cursor cursor, boolean newest, JsonNode members) {
+  static Search take(Arguments arguments) {
+    return new Search(Terms.takeCursor(arguments), arguments.takeFlag("newest"), arguments.rest());
+  }
+}

@@ -1,0 +1,54 @@
+package tessera.server.read;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tessera.store.Token;
+
+/** Logs the searches that ran for long, but never so many that they flood the log. Thread-safe. */
+final class SlowLog {
+  private static final Logger LOG = LoggerFactory.getLogger(SlowLog.class);
+  private static final long SLOW_NANOS = MILLISECONDS.toNanos(50);
+  private static final long INTERVAL_NANOS = SECONDS.toNanos(1);
+  private static final int MAX_REQUEST_CHARS = 2000;
+
+  private long nextLineNanos = System.nanoTime();
+  private int unlogged;
+
+  /** A search that only waited is not the cause of its slowness, and is left out. */
+  void record(Pages pages, Token snapshot, long workedNanos, long totalNanos, boolean answered) {
+    if (workedNanos < SLOW_NANOS) {
+      return;
+    }
+    int passedOver = takeLine();
+    if (passedOver >= 0) {
+      String request = pages.toString();
+      LOG.warn(
+          "Slow search, {} after running for {} ms of {} ms in snapshot {} ({} others not logged): {}",
+          answered ? "answered" : "stopped",
+          NANOSECONDS.toMillis(workedNanos),
+          NANOSECONDS.toMillis(totalNanos),
+          snapshot.seq(),
+          passedOver,
+          request.length() <= MAX_REQUEST_CHARS
+              ? request
+              : request.substring(0, MAX_REQUEST_CHARS) + "...");
+    }
+  }
+
+  /** How many searches have had no line since the last, or -1 if this one is to have none. */
+  private synchronized int takeLine() {
+    long nowNanos = System.nanoTime();
+    if (nowNanos - nextLineNanos < 0) {
+      unlogged++;
+      return -1;
+    }
+    nextLineNanos = nowNanos + INTERVAL_NANOS;
+    int passedOver = unlogged;
+    unlogged = 0;
+    return passedOver;
+  }
+}
