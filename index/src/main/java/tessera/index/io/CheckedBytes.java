@@ -121,6 +121,15 @@ public final class CheckedBytes {
     return loaded && source != null ? source.take(sizeBytes, sizeBytes) : null;
   }
 
+  /** Reads what was {@linkplain #takeMemory derived} from these bytes, which needs no checks. */
+  public CheckedBytes over(MemorySegment derived) {
+    CheckedBytes reader = new CheckedBytes(blocks, mendings, null);
+    reader.memory = derived;
+    reader.readsCopy = true;
+    reader.loaded = true;
+    return reader;
+  }
+
   /** The memory that loading takes. */
   public long loadedBytes() {
     long size = file.byteSize();

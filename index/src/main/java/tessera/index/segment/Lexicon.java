@@ -11,64 +11,85 @@ import tessera.index.terms.TermDictionary;
 
 /** A walk through one segment's words, in order of their UTF-8. One thread uses it. */
 public final class Lexicon {
-  private static final int MAX_POOLED = 32;
+  public static final int NO_BLOCK = -1;
 
-  private final int[] postings = new int[MAX_POOLED];
+  /** Sorts after all text that could follow a start. */
+  private static final byte PAST_ALL_TEXT = (byte) 0xF8;
+
   private final TermDictionary dictionary;
   private final TermDictionary.Cursor cursor;
   private final BytesRefBuilder key = new BytesRefBuilder();
   private final BytesRefBuilder sought = new BytesRefBuilder();
   private boolean ended;
 
-  /** Starts before the first word. */
   public Lexicon(Segment segment) {
     dictionary = segment.dictionary();
     cursor = dictionary.cursor();
     sought.append((byte) Term.WORD);
   }
 
-  /**
-   * Moves to the first word that has this start, if there is one and the walk has not passed it.
-   * Returns whether it is then on a word with that start.
-   */
-  public boolean skipToStart(BytesRef start) {
+  /** Moves to the first word that has this start, and returns whether there is one. */
+  public boolean seekStart(BytesRef start) {
+    return seekStart(start, NO_BLOCK);
+  }
+
+  private boolean seekStart(BytesRef start, int blockBefore) {
     sought.setLength(Term.KIND_BYTES);
     sought.append(start);
-    if (isBeforeSought()) {
-      int block = lastBlockUpToSought();
-      if (block > cursor.block()) {
-        cursor.moveBefore(block);
-      }
-      do {
-        next();
-      } while (isBeforeSought());
-    }
+    int stride = blockBefore == NO_BLOCK ? dictionary.blockCount() : 1;
+    cursor.moveBefore(Math.max(0, lastBlockUpToSought(blockBefore, stride)));
+    stepToSought();
     return hasSoughtStart();
   }
 
   /**
-   * Takes the lists of all the words with a start, as {@link #skipToStart} finds them. Most are so
-   * short that just their members are added to a pool, each as its doc times two, plus one if the
-   * word is in a headline field there. This ends the walk.
+   * The letters that follow the start just found, each as the bit {@code 1L << letter}. In UTF-8
+   * those six bits end a letter's last byte.
    */
-  public void gather(BytesRef start, IntsRefBuilder pool, Consumer<Postings> longer) {
-    for (boolean more = skipToStart(start); more; more = cursor.nextWithStart(sought)) {
-      if (!cursor.appendIfInline(pool)) {
-        take(cursor.postings(), pool, longer);
-      }
+  public long nextLetters() {
+    int length = sought.length();
+    long letters = 0;
+    if (key.length() == length) {
+      next();
     }
-    ended = true;
+    while (hasSoughtStart()) {
+      int lead = key.byteAt(length);
+      int letterBytes = lead >= 0 ? 1 : Integer.numberOfLeadingZeros(~lead << 24);
+      letters |= 1L << key.byteAt(length + letterBytes - 1);
+      sought.append(key.bytes(), length, letterBytes);
+      sought.append(PAST_ALL_TEXT);
+      int block = lastBlockUpToSought(cursor.block(), 1);
+      if (block > cursor.block()) {
+        cursor.moveBefore(block);
+      }
+      stepToSought();
+      sought.setLength(length);
+    }
+    return letters;
   }
 
-  private void take(Postings list, IntsRefBuilder pool, Consumer<Postings> longer) {
-    if (list.size() > MAX_POOLED) {
-      longer.accept(list);
-    } else {
-      int count = list.decodePostings(0, postings);
-      for (int i = 0; i < count; i++) {
-        pool.append(postings[i]);
+  /**
+   * Takes the lists of all the words with a start, and returns how many they are. Most are so short
+   * that just their {@linkplain tessera.index.postings.PostingList postings} are added to a pool.
+   *
+   * @param blockBefore one that starts before those words do, or {@link #NO_BLOCK}
+   */
+  public int gather(
+      BytesRef start, int blockBefore, IntsRefBuilder pool, Consumer<Postings> longer) {
+    int count = 0;
+    for (boolean more = seekStart(start, blockBefore); more; more = cursor.nextWithStart(sought)) {
+      count++;
+      if (!cursor.appendIfInline(pool) && !cursor.isStart()) {
+        longer.accept(cursor.postings());
       }
     }
+    return count;
+  }
+
+  private void stepToSought() {
+    do {
+      next();
+    } while (!ended && key.get().compareTo(sought.get()) < 0);
   }
 
   private void next() {
@@ -77,27 +98,23 @@ public final class Lexicon {
       if (!ended) {
         cursor.updateKey(key);
       }
-    } while (!ended && Term.isStart(key.get()));
-  }
-
-  private boolean isBeforeSought() {
-    return !ended && key.get().compareTo(sought.get()) < 0;
+    } while (!ended && cursor.isStart());
   }
 
   private boolean hasSoughtStart() {
     return !ended && StringHelper.startsWith(key.get(), sought.get());
   }
 
-  /** Gallops ahead, since most skips but the first are short. */
-  private int lastBlockUpToSought() {
-    int low = cursor.block();
+  /** Gallops ahead from a block that starts before the sought key, and then bisects. */
+  private int lastBlockUpToSought(int from, int firstStride) {
+    int low = from;
     int high = dictionary.blockCount();
-    long stride = low < 0 ? high : 1;
+    long stride = firstStride;
     while (high - low > 1) {
       int probe = low + (int) Math.min(stride, (high - low) / 2);
       if (dictionary.startsAtOrBefore(probe, sought.bytes(), sought.length())) {
         low = probe;
-        stride = Math.min(4 * stride, high);
+        stride = Math.min(2 * stride, high);
       } else {
         high = probe;
       }

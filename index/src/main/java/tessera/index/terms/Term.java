@@ -50,7 +50,7 @@ public final class Term {
 
   /**
    * As {@link #start}, for a start that fewer words share. Its list has only the docs before {@code
-   * size / TOP_SHARE}, which settle most searches.
+   * size / TOP_SHARE}. Only format 4 has these, for nodes of the release that reads them.
    */
   public static Term startAtTop(BytesRef start) {
     return ended(start, AND_MORE_AT_TOP);
@@ -74,8 +74,22 @@ public final class Term {
     return Byte.toUnsignedInt(key.bytes[key.offset]);
   }
 
+  /** The text of a {@link #start}. */
+  public BytesRef startText() {
+    return new BytesRef(key, KIND_BYTES, key.length - KIND_BYTES - 1);
+  }
+
+  /** Whether this is a {@link #start} of a word. */
+  public boolean covers(Term word) {
+    return Arrays.mismatch(key, word.key) == key.length - 1;
+  }
+
   public static boolean isStart(BytesRef key) {
-    byte last = key.bytes[key.offset + key.length - 1];
+    return endsStart(key.bytes[key.offset + key.length - 1]);
+  }
+
+  /** Whether a key that ends with this byte is that of a start. */
+  static boolean endsStart(byte last) {
     return last == AND_MORE || last == AND_MORE_AT_TOP;
   }
 

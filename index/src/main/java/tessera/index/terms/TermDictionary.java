@@ -59,6 +59,10 @@ public final class TermDictionary {
     }
   }
 
+  public ListContext listContext() {
+    return context;
+  }
+
   public HashIndex index() {
     return index;
   }
@@ -84,6 +88,14 @@ public final class TermDictionary {
 
   public int blockCount() {
     return Math.ceilDiv(termCount, BLOCK_TERMS);
+  }
+
+  /** The {@linkplain BlockTree#headOf head} of a block's first key. */
+  long headOf(int block) {
+    Cursor cursor = new Cursor(block);
+    cursor.next();
+    long bytes = Long.reverseBytes(context.bytes().longAt(cursor.restOffset));
+    return bytes & (-1L << (Byte.SIZE * Math.max(0, Long.BYTES - cursor.restLength)));
   }
 
   /** Whether a block's first key sorts at or before the first bytes of an array. */
@@ -164,6 +176,11 @@ public final class TermDictionary {
           || (sharedLength == 0
               && restLength >= length
               && context.bytes().commonPrefix(restOffset, start.bytes(), 0, length) == length);
+    }
+
+    /** Whether the term is a {@link Term#start}, which always has a list outside its entry. */
+    public boolean isStart() {
+      return Term.endsStart((byte) context.bytes().byteAt(restOffset + restLength - 1));
     }
 
     /** Appends the term's postings and returns true, if they stand in its entry. */

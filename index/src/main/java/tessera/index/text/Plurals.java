@@ -70,6 +70,9 @@ public final class Plurals {
 
   private static final int MAX_CHANGED = CHANGED.stream().mapToInt(String::length).max().orElse(0);
 
+  private static final long FIRST_CHANGED =
+      CHANGED.stream().mapToLong(ending -> 1L << ending.charAt(0)).reduce(0, (a, b) -> a | b);
+
   private Plurals() {}
 
   /** Every word that folds to a form, itself first: "cooky", "cookies", "cookie", "cookys". */
@@ -93,6 +96,9 @@ public final class Plurals {
 
   /** The forms that do not start so, but have a spelling that does: "knife" for "kniv". */
   public static List<String> hiddenCompletions(String start) {
+    if (settledLength(start, 0) == start.length()) {
+      return List.of();
+    }
     return Stream.concat(Stream.of(""), LAST_LETTERS.stream())
         .map(rest -> fold(start + rest))
         .filter(form -> !form.startsWith(start))
@@ -111,6 +117,22 @@ public final class Plurals {
       length++;
     }
     return length;
+  }
+
+  /**
+   * The letters, each as the bit {@code 1L << letter}, that may come next in a word but not in its
+   * form, if it has at least so many letters still to come.
+   */
+  public static long firstChanged(int more) {
+    return more > MAX_CHANGED ? 0 : FIRST_CHANGED;
+  }
+
+  /** False if the word at the start of an array surely folds to itself. */
+  public static boolean mayFold(char[] word, int length) {
+    return length > 2
+        && Ascii.isLetter(word[length - 2])
+        && Ascii.isLetter(word[length - 1])
+        && mayFold(word[length - 2], word[length - 1]);
   }
 
   /** A quick test on a word's last two ASCII letters. If false, it folds to itself. */

@@ -66,6 +66,10 @@ final class PostingsWriter {
     }
   }
 
+  int version() {
+    return out.version();
+  }
+
   int segmentSize() {
     return segmentSize;
   }

@@ -7,6 +7,7 @@ import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
 import tessera.index.io.Ints;
 import tessera.index.io.Longs;
+import tessera.index.io.SegmentOutput;
 import tessera.index.postings.DensePostings;
 import tessera.index.postings.PostingList;
 import tessera.index.terms.Term;
@@ -26,7 +27,7 @@ public final class PrefixLists {
   /** A search for any other start reads fewer lists than this in a segment. */
   static final int MIN_WORDS = 2_048;
 
-  /** From this many words on, a start has a list for the top of the segment. */
+  /** In format 4, a start of this many words has a list for the top of the segment. */
   static final int MIN_WORDS_FOR_TOP = 256;
 
   /** A smaller segment has few enough words, and is merged away too soon to repay the work. */
@@ -35,6 +36,7 @@ public final class PrefixLists {
   private final TermDictionaryWriter dictionary;
   private final PostingsWriter lists;
   private final int segmentSize;
+  private final int minWords;
   private final Arena scratch;
   private final PostingList listed;
   private final BytesRefBuilder address = new BytesRefBuilder();
@@ -56,6 +58,7 @@ public final class PrefixLists {
     this.dictionary = dictionary;
     this.lists = lists;
     segmentSize = lists.segmentSize();
+    minWords = lists.version() == SegmentOutput.OLDEST_VERSION ? MIN_WORDS_FOR_TOP : MIN_WORDS;
     this.scratch = scratch;
     listed = new PostingList(segmentSize / DensePostings.MIN_SHARE, scratch);
     union = Longs.allocate(2L * Math.ceilDiv(segmentSize, Long.SIZE), scratch);
@@ -86,7 +89,7 @@ public final class PrefixLists {
   private void closeLongerThan(int kept) throws IOException {
     for (int length = previous.length(); length > kept; length--) {
       int words = wordCount - firstWord[length];
-      if (words >= MIN_WORDS_FOR_TOP && endsOnLetter(length)) {
+      if (words >= minWords && endsOnLetter(length)) {
         BytesRef start = new BytesRef(previous.bytes(), Term.KIND_BYTES, length - Term.KIND_BYTES);
         if (words >= MIN_WORDS) {
           addUnion(Term.start(start), firstPosting[length], segmentSize);

@@ -18,7 +18,9 @@ import tessera.index.postings.PostingList;
 import tessera.index.postings.Postings;
 import tessera.index.terms.Term;
 import tessera.index.updates.Deletes;
+import tessera.index.write.Document;
 import tessera.index.write.PrefixLists;
+import tessera.index.write.SegmentBuilder;
 import tessera.index.write.SegmentMerger;
 
 class PrefixListsTest {
@@ -38,6 +40,7 @@ class PrefixListsTest {
       new Lexicon(segment)
           .gather(
               new BytesRef(start),
+              Lexicon.NO_BLOCK,
               pool,
               list -> {
                 members.addAll(members(list, false));
@@ -57,8 +60,14 @@ class PrefixListsTest {
   }
 
   @Test
-  void aStartOfFewerWordsHasAListForTheTopAlone() {
-    Segment segment = RandomListings.open(build(0, SIZE), arena);
+  void aStartOfFewerWordsHasAListForTheTopInFormat4Alone() {
+    List<Document> documents =
+        IntStream.range(0, SIZE)
+            .mapToObj(n -> Document.of(listing(n), RandomListings.SCHEMA))
+            .toList();
+    Segment segment =
+        RandomListings.open(
+            SegmentBuilder.build(documents, RandomListings.SCHEMA, Segment.OLDEST_FORMAT), arena);
     BytesRef start = new BytesRef("qqa1");
     BytesRefBuilder id = new BytesRefBuilder();
     List<Integer> expected = new ArrayList<>();
@@ -71,6 +80,8 @@ class PrefixListsTest {
     }
 
     assertThat(segment.postings(Term.start(start))).isNull();
+    assertThat(RandomListings.open(build(0, SIZE), arena).postings(Term.startAtTop(start)))
+        .isNull();
     assertThat(members(segment.postings(Term.startAtTop(start)), false))
         .isEqualTo(expected)
         .isNotEmpty();

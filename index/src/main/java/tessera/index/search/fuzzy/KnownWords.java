@@ -1,198 +1,201 @@
 package tessera.index.search.fuzzy;
 
-import java.util.Arrays;
-import java.util.List;
-import java.util.Map;
-import java.util.WeakHashMap;
-import java.util.concurrent.locks.ReentrantLock;
-import java.util.stream.IntStream;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.apache.lucene.util.BitUtil;
 import org.apache.lucene.util.BytesRef;
-import org.apache.lucene.util.BytesRefBuilder;
-import tessera.index.io.HashIndex;
-import tessera.index.memory.HeapBudget;
-import tessera.index.segment.Segment;
+import tessera.index.io.Loads;
 import tessera.index.terms.Term;
-import tessera.index.terms.TermDictionary;
+import tessera.index.text.Plurals;
 
 /**
- * A Bloom filter of the words of many segments, and of their starts, so that a guess at a word is
- * ruled out once and not in every segment. Words with a digit are left out. Thread-safe.
+ * A set of words that only grows, up to a fixed capacity. Any thread may add to it or read it, with
+ * no lock.
  *
- * <p>It learns a segment a little at a time, from those who had to search it without its help. So
- * it costs nothing unless it is used, and no one waits for it. It changes no answer: it speaks only
- * for segments that it has learnt whole, and errs only by letting a guess through.
+ * <p>It keeps no text. A table has a 64-bit hash of each word's key. A Bloom filter has every
+ * spelling of each word, the letters that follow each start of those, and the letters that fill
+ * each blank that could be made in one.
  */
-public final class KnownWords {
-  private static final int FIRST_LONGS = 1 << 10;
-  private static final long MAX_LONGS = HeapBudget.OF_THIS_JVM.knownWordsBytes() / Long.BYTES;
-  private static final int GROWTH = 4;
-  private static final int BITS_PER_KEY = 4;
+final class KnownWords implements WordFilter {
+  private static final int SLOTS_PER_WORD = 2;
+  private static final int FILTER_LONGS_PER_WORD = 4;
+  static final int BYTES_PER_WORD = (SLOTS_PER_WORD + FILTER_LONGS_PER_WORD) * Long.BYTES;
 
-  /** With a quarter of the bits set, about one absent key in a hundred gets through. */
-  private static final int MAX_SET_PER_LONG = Long.SIZE / 4;
+  /** A longer word sets more bits, and counts as several. */
+  private static final int LETTERS_PER_WORD = 12;
 
-  private static final int MAX_WORDS_PER_LESSON = 4_096;
+  private static final int BITS_PER_SPELLING = 4;
 
-  private final ReentrantLock learning = new ReentrantLock();
-  private volatile Filter filter = new Filter(FIRST_LONGS);
+  /** A set of letters is kept in so many neighbouring longs, turned differently in each. */
+  private static final int LONGS_PER_SET = 3;
 
-  /** What is known at this moment. */
-  public View view() {
-    Filter current = filter;
-    return new View(current, current.learntCount);
+  private static final int BIT_INDEX_BITS = 6;
+  private static final long EMPTY = 0;
+  private static final VarHandle LONGS = MethodHandles.arrayElementVarHandle(long[].class);
+
+  /** Random, so that no seller can write a word that is taken for another, or crowd one slot. */
+  private static final long SEED = ThreadLocalRandom.current().nextLong();
+
+  private static final long MULTIPLIER = ThreadLocalRandom.current().nextLong() | 1;
+
+  private final int capacity;
+  private final long[] keys;
+  private final long[] filter;
+  private final AtomicInteger load = new AtomicInteger();
+
+  /** The capacity is a power of two. */
+  KnownWords(int capacity) {
+    this.capacity = capacity;
+    keys = new long[SLOTS_PER_WORD * capacity];
+    filter = new long[FILTER_LONGS_PER_WORD * capacity];
   }
 
-  /** Learns about so many more of a segment's words, unless another thread is learning. */
-  public void learn(Segment segment, int wordCount) {
-    // What is read in place may prove to be damaged, and a word that was missed would stay missed.
-    if (!segment.bytes().isLoaded() || !learning.tryLock()) {
-      return;
-    }
-    try {
-      Filter current = filter;
-      current.learn(segment, Math.min(wordCount, MAX_WORDS_PER_LESSON));
-      if (current.setCount > (long) MAX_SET_PER_LONG * current.bits.length) {
-        // Starting again also forgets the words of retired segments.
-        filter =
-            new Filter(Math.toIntExact(Math.min(MAX_LONGS, (long) GROWTH * current.bits.length)));
-      }
-    } finally {
-      learning.unlock();
-    }
+  int capacity() {
+    return capacity;
   }
 
-  /** Speaks for the segments that had been learnt when it was made, and for no later ones. */
-  public static final class View {
-    private final Filter filter;
-    private final long learntCount;
+  boolean isFull() {
+    return load.get() >= capacity;
+  }
 
-    private View(Filter filter, long learntCount) {
-      this.filter = filter;
-      this.learntCount = learntCount;
+  /** The hash of a key, in an array with eight bytes to spare. It is never 0. */
+  static long hashOfKey(byte[] key, int length) {
+    long hash = SEED;
+    for (int at = 0; at < length; at += Long.BYTES) {
+      long bytes = (long) BitUtil.VH_LE_LONG.get(key, at);
+      int surplus = Math.max(0, at + Long.BYTES - length);
+      hash = fold(hash ^ (bytes << (Byte.SIZE * surplus)), MULTIPLIER);
     }
+    return fold(hash + length, HASH_BASE) | 1;
+  }
 
-    public boolean covers(Segment segment) {
-      return filter.progressOf(segment).learntAs <= learntCount;
+  /** Brings in the slots of some keys, so that the cache misses overlap. */
+  void prefetchKeys(long[] keyHashes, int count) {
+    long sum = 0;
+    for (int i = 0; i < count; i++) {
+      sum += keys[slotOf(keyHashes[i])];
     }
+    Loads.keep(sum);
+  }
 
-    /** False only if no covered segment has a word that starts so. */
-    public boolean mayHaveStart(BytesRef start) {
-      long hash = extend(0, Term.WORD);
-      for (int i = 0; i < start.length; i++) {
-        hash = extend(hash, start.bytes[start.offset + i]);
+  boolean contains(long keyHash) {
+    for (int slot = slotOf(keyHash); ; slot = (slot + 1) & (keys.length - 1)) {
+      long there = (long) LONGS.getAcquire(keys, slot);
+      if (there == keyHash || there == EMPTY) {
+        return there == keyHash;
       }
-      return filter.lacking(hash) == 0;
-    }
-
-    /** Those that a covered segment may have. */
-    public List<Term> sift(List<Term> words) {
-      long[] lacking = new long[words.size()];
-      Arrays.setAll(lacking, i -> hashOfWord(words.get(i).hash()));
-      // A loop with nothing else in it lets the cache misses overlap.
-      for (int i = 0; i < lacking.length; i++) {
-        lacking[i] = filter.lacking(lacking[i]);
-      }
-      return IntStream.range(0, lacking.length)
-          .filter(i -> lacking[i] == 0)
-          .mapToObj(words::get)
-          .toList();
     }
   }
 
-  private static final class Progress {
-    int nextBlock;
-
-    /** Its place, from 1, among the segments learnt. Written after the last of its bits. */
-    volatile long learntAs = Long.MAX_VALUE;
-  }
-
-  /** One thread at a time writes it, and bits are only ever set. */
-  private static final class Filter {
-    final long[] bits;
-    long setCount;
-    volatile long learntCount;
-    private final Map<Segment, Progress> bySegment = new WeakHashMap<>();
-
-    Filter(int longs) {
-      bits = new long[longs];
+  /** Returns false if there is no room. */
+  boolean add(BytesRef key, long keyHash) {
+    String word =
+        new BytesRef(key.bytes, key.offset + Term.KIND_BYTES, key.length - Term.KIND_BYTES)
+            .utf8ToString();
+    if (isFull() || load.getAndAdd(Math.ceilDiv(word.length(), LETTERS_PER_WORD)) >= capacity) {
+      return false;
     }
-
-    synchronized Progress progressOf(Segment segment) {
-      return bySegment.computeIfAbsent(segment, _ -> new Progress());
-    }
-
-    void learn(Segment segment, int wordCount) {
-      Progress progress = progressOf(segment);
-      if (progress.learntAs <= learntCount) {
-        return;
+    Plurals.spellings(word).forEach(this::addSpelling);
+    // The key comes last, so whoever finds it there can count on the filter.
+    for (int slot = slotOf(keyHash); ; slot = (slot + 1) & (keys.length - 1)) {
+      long there = (long) LONGS.compareAndExchange(keys, slot, EMPTY, keyHash);
+      if (there == keyHash || there == EMPTY) {
+        return true;
       }
-      int blocks = Math.ceilDiv(wordCount, TermDictionary.BLOCK_TERMS);
-      TermDictionary.Cursor cursor = segment.terms();
-      cursor.moveBefore(progress.nextBlock);
-      BytesRefBuilder key = new BytesRefBuilder();
-      while (cursor.next()) {
-        if (cursor.block() == progress.nextBlock + blocks) {
-          progress.nextBlock = cursor.block();
-          return;
-        }
-        cursor.updateKey(key);
-        if (Term.kindOf(key.get()) != Term.WORD) {
-          break;
-        }
-        addUnlessNumbered(key);
-      }
-      long place = learntCount + 1;
-      progress.learntAs = place;
-      learntCount = place;
-    }
-
-    /** Those of a key's bits that are not set. */
-    long lacking(long hash) {
-      return ~bits[indexOf(hash)] & maskOf(hash);
-    }
-
-    private void addUnlessNumbered(BytesRefBuilder key) {
-      for (int i = Term.KIND_BYTES; i < key.length(); i++) {
-        if (key.byteAt(i) >= '0' && key.byteAt(i) <= '9') {
-          return;
-        }
-      }
-      long hash = 0;
-      for (int i = 0; i < key.length(); i++) {
-        hash = extend(hash, key.byteAt(i));
-        add(hash);
-      }
-      add(hashOfWord(HashIndex.hash(key.bytes(), 0, key.length())));
-    }
-
-    private void add(long hash) {
-      long unset = lacking(hash);
-      if (unset != 0) {
-        bits[indexOf(hash)] |= unset;
-        setCount += Long.bitCount(unset);
-      }
-    }
-
-    private int indexOf(long hash) {
-      return (int) (((hash >>> Integer.SIZE) * bits.length) >>> Integer.SIZE);
-    }
-
-    private static long maskOf(long hash) {
-      long mask = 0;
-      for (int i = 0; i < BITS_PER_KEY; i++) {
-        mask |= 1L << (hash >>> (6 * i));
-      }
-      return mask;
     }
   }
 
-  private static long hashOfWord(int termHash) {
-    return extend(0, termHash);
+  @Override
+  public void prefetch(long[] hashes, int count) {
+    long sum = 0;
+    for (int i = 0; i < count; i++) {
+      sum += filter[longOf(mix(hashes[i]))];
+    }
+    Loads.keep(sum);
   }
 
-  /** A start is hashed a byte at a time, which gives the hashes of shorter ones on the way. */
-  private static long extend(long hash, int next) {
-    long mixed = (hash + next + 1) * 0x9E37_79B9_7F4A_7C15L;
-    return mixed ^ (mixed >>> Integer.SIZE);
+  @Override
+  public long nextLetters(char[] start, int length, long hash, int more) {
+    return fillers(hash);
+  }
+
+  @Override
+  public long fillers(long hash) {
+    long mixed = mix(hash);
+    long letters = ANY_LETTER;
+    for (int i = 0; i < LONGS_PER_SET; i++) {
+      letters &= Long.rotateRight(filter[longOf(mixed) ^ i], bitOf(mixed, i));
+    }
+    return letters;
+  }
+
+  @Override
+  public boolean mayHaveSpelling(long hash) {
+    long mixed = mix(hash);
+    return (spellingBits(mixed) & ~filter[longOf(mixed)]) == 0;
+  }
+
+  @Override
+  public boolean mayHaveKey(byte[] key, int length) {
+    return contains(hashOfKey(key, length));
+  }
+
+  private void addSpelling(String spelling) {
+    long hash = EMPTY_HASH;
+    for (int at = 0; at < spelling.length(); at++) {
+      addLetter(WordFilter.extend(hash, AND_MORE), spelling.charAt(at));
+      hash = WordFilter.extend(hash, spelling.charAt(at));
+    }
+    set(longOf(mix(hash)), spellingBits(mix(hash)));
+    long factor = 1;
+    for (int at = spelling.length() - 1; at >= 0; at--) {
+      addLetter(hash + (BLANK - spelling.charAt(at)) * factor, spelling.charAt(at));
+      factor *= HASH_BASE;
+    }
+  }
+
+  private void addLetter(long hash, char letter) {
+    long mixed = mix(hash);
+    for (int i = 0; i < LONGS_PER_SET; i++) {
+      set(longOf(mixed) ^ i, Long.rotateLeft(1L << letter, bitOf(mixed, i)));
+    }
+  }
+
+  private void set(int index, long bits) {
+    if ((bits & ~(long) LONGS.getAcquire(filter, index)) != 0) {
+      var _ = (long) LONGS.getAndBitwiseOr(filter, index, bits);
+    }
+  }
+
+  private int slotOf(long keyHash) {
+    return (int) (keyHash >>> Integer.SIZE) & (keys.length - 1);
+  }
+
+  private int longOf(long mixed) {
+    return (int) (mixed >>> Integer.SIZE) & (filter.length - 1);
+  }
+
+  /** One of several places in a long. Shifts and rotations use only its low six bits. */
+  private static int bitOf(long mixed, int which) {
+    return (int) mixed >>> (BIT_INDEX_BITS * which);
+  }
+
+  private static long spellingBits(long mixed) {
+    long bits = 0;
+    for (int i = 0; i < BITS_PER_SPELLING; i++) {
+      bits |= 1L << bitOf(mixed, i);
+    }
+    return bits;
+  }
+
+  private static long mix(long hash) {
+    return fold(hash, HASH_BASE);
+  }
+
+  /** Mixes by laying the halves of a 128-bit product over each other. */
+  private static long fold(long a, long b) {
+    return (a * b) ^ Math.unsignedMultiplyHigh(a, b);
   }
 }

@@ -12,7 +12,6 @@ import tessera.index.search.request.Leniency;
 import tessera.index.search.request.Query;
 import tessera.index.segment.IndexView;
 import tessera.index.segment.LiveSegment;
-import tessera.index.segment.Prefetcher;
 import tessera.index.text.Synonyms;
 
 /**
@@ -58,12 +57,11 @@ public final class MatchTiers {
     if (literal) {
       return new MatchTiers(view, query, 0, List.of(), batch, checkpoint);
     }
-    List<QueryTerm> words = QueryTerm.allOf(query.text(), leniency, synonyms);
+    List<QueryTerm> words = QueryTerm.allOf(view, query.text(), leniency, synonyms, checkpoint);
     List<SegmentTerms> wordings = new ArrayList<>(view.segments().size());
     for (LiveSegment live : view.segments()) {
-      wordings.add(new SegmentTerms(live, words, batch));
+      wordings.add(new SegmentTerms(live, wordings.size(), words, batch, checkpoint));
     }
-    Prefetcher.eachTerm(view.segments(), Planner.firstTerms(query));
     return new MatchTiers(view, query, words.size(), wordings, batch, checkpoint);
   }
 

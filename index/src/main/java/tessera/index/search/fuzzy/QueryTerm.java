@@ -2,19 +2,18 @@ package tessera.index.search.fuzzy;
 
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 import tessera.index.postings.Postings;
 import tessera.index.search.plan.DocBatch;
 import tessera.index.search.plan.UnionPostings;
 import tessera.index.search.request.Leniency;
-import tessera.index.segment.LiveSegment;
-import tessera.index.segment.Prefetcher;
+import tessera.index.segment.IndexView;
 import tessera.index.segment.Segment;
+import tessera.index.segment.StartFinder;
+import tessera.index.segment.TermFinder;
 import tessera.index.terms.Term;
 import tessera.index.text.Plurals;
 import tessera.index.text.QueryWord;
@@ -25,24 +24,36 @@ final class QueryTerm {
   /** Shorter starts would surprise: "mic" is not on the way to "mouse" for most shoppers. */
   private static final int MIN_PLURAL_START = 4;
 
-  /** A listing has the word if it has all the terms of any of these. */
-  private final List<List<Term>> phrases = new ArrayList<>(1);
-
-  private final Set<List<String>> known = new LinkedHashSet<>();
-  private final @Nullable BytesRef start;
+  private final IndexView view;
+  private final TypoFinder typoFinder;
   private final QueryWord word;
-  private final boolean mayHaveTypos;
   private final int letters;
+  private final boolean mayHaveTypos;
 
-  /** Made on first use, which most searches never come to. */
-  private @Nullable Typos typos;
+  /** A listing has the word if it has all the words of any of these. */
+  private final List<List<String>> phrases = new ArrayList<>(1);
 
-  private QueryTerm(QueryWord word, boolean unfinished, boolean typosAsked) {
+  /** Null unless it is unfinished. */
+  private final @Nullable Term start;
+
+  // Each is looked up in all segments on first use, since those cache misses can overlap.
+
+  /** The words of the phrases, in order, and then the start. */
+  private @Nullable TermFinder exactTerms;
+
+  private @Nullable TermFinder typoTerms;
+  private int typoCount;
+  private int @Nullable [] startBlocks;
+
+  private QueryTerm(
+      IndexView view, TypoFinder typoFinder, QueryWord word, boolean unfinished, boolean typos) {
+    this.view = view;
+    this.typoFinder = typoFinder;
     this.word = word;
     String typed = word.typed();
     letters = word.word().codePointCount(0, word.word().length());
-    start = unfinished ? new BytesRef(typed) : null;
-    mayHaveTypos = typosAsked && word.maxTypos() > 0;
+    start = unfinished ? Term.start(new BytesRef(typed)) : null;
+    mayHaveTypos = typos;
     if (!unfinished || !word.word().startsWith(typed)) {
       add(List.of(word.word()));
     }
@@ -55,7 +66,9 @@ final class QueryTerm {
    * A synonym of a phrase stands in for each word of that phrase. So phrases may overlap, and a
    * listing with part of one still has those words.
    */
-  static List<QueryTerm> allOf(String text, Leniency leniency, Synonyms synonyms) {
+  static List<QueryTerm> allOf(
+      IndexView view, String text, Leniency leniency, Synonyms synonyms, Runnable checkpoint) {
+    TypoFinder typoFinder = new TypoFinder(view, checkpoint);
     List<QueryWord> typed = QueryWord.allOf(text);
     boolean endsUnfinished = leniency.unfinished(text, typed) != null;
     Map<String, QueryTerm> distinct = new LinkedHashMap<>();
@@ -65,7 +78,7 @@ final class QueryTerm {
       byPlace.add(
           distinct.computeIfAbsent(
               unfinished ? "" : word.word(),
-              _ -> new QueryTerm(word, unfinished, leniency.typos())));
+              _ -> new QueryTerm(view, typoFinder, word, unfinished, leniency.typos())));
     }
     List<String> words = typed.stream().map(QueryWord::word).toList();
     for (int from = 0; from < words.size(); from++) {
@@ -83,53 +96,104 @@ final class QueryTerm {
     return letters;
   }
 
-  /** The listings that have it without a typo. */
-  UnionPostings exactlyIn(Segment segment, DocBatch batch) {
-    UnionPostings.Builder holders = new UnionPostings.Builder(segment, batch);
-    for (List<Term> phrase : phrases) {
-      addPhrase(phrase, segment, holders);
+  /** The listings of the segment at an index that have it without a typo. */
+  UnionPostings exactlyIn(int index, DocBatch batch) {
+    Segment segment = view.segments().get(index).segment();
+    TermFinder finder = exactTerms();
+    UnionPostings holders = new UnionPostings(segment.size(), batch);
+    int term = 0;
+    for (List<String> phrase : phrases) {
+      addPhrase(finder, index, term, phrase.size(), holders);
+      term += phrase.size();
     }
     if (start != null) {
-      holders.addCompletions(start);
+      Postings written = finder.postings(index, term);
+      if (written == null) {
+        PrefixCache.addCompletions(
+            segment, start, () -> completionsIn(index, start), holders, batch.aside());
+      } else {
+        holders.addMerged(written);
+      }
     }
-    return holders.build();
+    return holders;
   }
 
   /** Adds those that have it with a typo. If there are none, returns {@code exact} itself. */
-  UnionPostings looselyIn(LiveSegment live, UnionPostings exact) {
+  UnionPostings looselyIn(int index, UnionPostings exact, DocBatch batch) {
     if (!mayHaveTypos) {
       return exact;
     }
-    if (typos == null) {
-      typos = new Typos(word);
-    }
-    UnionPostings.Builder holders = exact.toBuilder();
-    List<Term> likely = typos.likelyIn(live.segment());
-    Prefetcher.eachTerm(List.of(live), likely);
-    for (Term term : likely) {
-      Postings postings = live.segment().postings(term);
-      if (postings != null) {
-        holders.add(postings);
+    TermFinder finder = typoTerms();
+    UnionPostings holders = null;
+    for (int term = 0; term < typoCount; term++) {
+      Postings list = finder.postings(index, term);
+      if (list != null) {
+        holders = holders == null ? exact.copy(batch) : holders;
+        holders.add(list);
       }
     }
-    return holders.sourceCount() == exact.sourceCount() ? exact : holders.build();
+    return holders == null ? exact : holders;
   }
 
   private void add(List<String> phrase) {
-    if (known.add(phrase)) {
-      phrases.add(phrase.stream().map(BytesRef::new).map(Term::word).toList());
+    if (!phrases.contains(phrase)) {
+      phrases.add(phrase);
     }
   }
 
-  private static void addPhrase(List<Term> phrase, Segment segment, UnionPostings.Builder holders) {
-    List<Postings> lists = new ArrayList<>(phrase.size());
-    for (Term term : phrase) {
-      Postings postings = segment.postings(term);
-      if (postings == null) {
+  private Completions completionsIn(int index, Term of) {
+    if (startBlocks == null) {
+      startBlocks = StartFinder.blocksBefore(view.segments(), of);
+    }
+    return Completions.find(
+        view.segments().get(index).segment(), of.startText(), startBlocks[index]);
+  }
+
+  private TermFinder exactTerms() {
+    if (exactTerms == null) {
+      List<Term> terms = new ArrayList<>();
+      for (List<String> phrase : phrases) {
+        phrase.forEach(form -> terms.add(Term.word(new BytesRef(form))));
+      }
+      if (start != null) {
+        terms.add(start);
+      }
+      exactTerms = TermFinder.ofEach(view.segments(), terms);
+    }
+    return exactTerms;
+  }
+
+  private TermFinder typoTerms() {
+    if (typoTerms == null) {
+      List<Term> terms = new ArrayList<>();
+      if (word.maxTypos() > 0) {
+        Term itself = Term.word(new BytesRef(word.word()));
+        for (Term typo : typoFinder.typosOf(word)) {
+          if (!typo.equals(itself) && !(start != null && start.covers(typo))) {
+            terms.add(typo);
+          }
+        }
+      }
+      typoCount = terms.size();
+      typoTerms = TermFinder.ofEach(view.segments(), terms);
+    }
+    return typoTerms;
+  }
+
+  private static void addPhrase(
+      TermFinder finder, int index, int firstTerm, int length, UnionPostings holders) {
+    List<Postings> lists = new ArrayList<>(length);
+    for (int term = firstTerm; term < firstTerm + length; term++) {
+      Postings list = finder.postings(index, term);
+      if (list == null) {
         return;
       }
-      lists.add(postings);
+      lists.add(list);
     }
-    holders.addIntersection(lists);
+    if (length == 1) {
+      holders.add(lists.getFirst());
+    } else {
+      holders.addIntersection(lists);
+    }
   }
 }

@@ -5,7 +5,9 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.BiConsumer;
+import org.apache.lucene.util.IntsRef;
 import org.jspecify.annotations.Nullable;
+import tessera.index.postings.PostingList;
 import tessera.index.search.plan.Demand;
 import tessera.index.search.plan.DocBatch;
 import tessera.index.search.plan.DocFilter;
@@ -28,6 +30,10 @@ public final class SegmentTerms {
    */
   private record Present(List<Integer> numbers, List<UnionPostings> holders) {}
 
+  // Rough costs, in members read.
+  private static final int COST_PER_PLAN = 1_000;
+  private static final int COST_PER_PROBE = 3;
+
   // A grade's parts. Each is more than all that a query can add up to in the parts before it.
   private static final int OUTSIDE_HEADLINE = 1 << 13;
   private static final int TYPO = 1 << 20;
@@ -44,14 +50,26 @@ public final class SegmentTerms {
   private static final int MAX_TRIED_BLINDLY = 16_384;
 
   final LiveSegment live;
+
+  /** The segment's place in the view. */
+  private final int index;
+
   private final List<QueryTerm> words;
   private final DocBatch batch;
+  private final Runnable checkpoint;
   private final @Nullable UnionPostings[] exact;
   private final @Nullable UnionPostings[] loose;
   private final int allLetters;
   private @Nullable Present present;
+  private @Nullable WordCounts counts;
 
-  SegmentTerms(LiveSegment live, List<QueryTerm> words, DocBatch batch) {
+  /** About what the plans for listings that lack words have cost so far, in members read. */
+  private long spent;
+
+  SegmentTerms(
+      LiveSegment live, int index, List<QueryTerm> words, DocBatch batch, Runnable checkpoint) {
+    this.index = index;
+    this.checkpoint = checkpoint;
     this.live = live;
     this.words = words;
     this.batch = batch;
@@ -86,6 +104,11 @@ public final class SegmentTerms {
    * just so many words. With none lacking, those that {@link #allExactly} finds are left out.
    */
   void near(int missing, BiConsumer<Demand, Integer> demands) {
+    if (missing > 0) {
+      for (int word = 0; word < words.size(); word++) {
+        loose(word).gauge();
+      }
+    }
     if (!lacksAtMost(missing)) {
       return;
     }
@@ -125,8 +148,43 @@ public final class SegmentTerms {
     }
   }
 
-  /** One demand for each word that may be a listing's rarest, so that each is led by one word. */
+  /**
+   * Plans are quick while few words are given up, and cost more with each. Once they would have
+   * cost as much, every listing's words are counted.
+   */
   private void lacking(int missing, BiConsumer<Demand, Integer> demands) {
+    List<UnionPostings> all = present().holders;
+    int held = words.size() - missing;
+    if (held > all.size()) {
+      return;
+    }
+    spent += costOfPlans(all.size() - held + 1);
+    if (counts == null && spent > WordCounts.cost(all, live.segment().size())) {
+      counts = new WordCounts(live, all, batch.aside(), checkpoint);
+    }
+    int[] docs = counts == null ? null : counts.docsWith(held);
+    if (docs == null) {
+      byRarestWord(missing, demands);
+    } else if (docs.length > 0) {
+      Arrays.setAll(docs, i -> PostingList.posting(docs[i], 0));
+      UnionPostings counted = new UnionPostings(live.segment().size(), batch);
+      counted.addPool(new IntsRef(docs, 0, docs.length));
+      demands.accept(new Demand(List.of(counted), List.of()), missing * MISSING_WORD);
+    }
+  }
+
+  /** A candidate is dropped once it lacks too many words, which is sooner with each lead. */
+  private long costOfPlans(int leadCount) {
+    long cost = 0;
+    for (int lead = 0; lead < leadCount; lead++) {
+      long candidates = present().holders.get(lead).size();
+      cost += COST_PER_PLAN + candidates * (1 + COST_PER_PROBE * (leadCount - lead));
+    }
+    return cost;
+  }
+
+  /** One demand for each word that may be a listing's rarest, so that each is led by one word. */
+  private void byRarestWord(int missing, BiConsumer<Demand, Integer> demands) {
     List<UnionPostings> all = present().holders;
     int held = words.size() - missing;
     for (int lead = 0; lead + held <= all.size(); lead++) {
@@ -200,7 +258,7 @@ public final class SegmentTerms {
   private UnionPostings exact(int word) {
     UnionPostings holders = exact[word];
     if (holders == null) {
-      holders = words.get(word).exactlyIn(live.segment(), batch);
+      holders = words.get(word).exactlyIn(index, batch);
       exact[word] = holders;
     }
     return holders;
@@ -209,7 +267,7 @@ public final class SegmentTerms {
   private UnionPostings loose(int word) {
     UnionPostings holders = loose[word];
     if (holders == null) {
-      holders = words.get(word).looselyIn(live, exact(word));
+      holders = words.get(word).looselyIn(index, exact(word), batch);
       loose[word] = holders;
     }
     return holders;

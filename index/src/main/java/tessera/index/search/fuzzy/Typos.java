@@ -1,182 +1,255 @@
 package tessera.index.search.fuzzy;
 
-import java.util.ArrayList;
-import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
-import java.util.function.Consumer;
-import java.util.function.Predicate;
+import static tessera.index.search.fuzzy.WordFilter.AND_MORE;
+import static tessera.index.search.fuzzy.WordFilter.ANY_LETTER;
+import static tessera.index.search.fuzzy.WordFilter.BLANK;
+import static tessera.index.search.fuzzy.WordFilter.EMPTY_HASH;
+import static tessera.index.search.fuzzy.WordFilter.extend;
+
+import java.nio.CharBuffer;
+import java.util.Set;
 import org.apache.lucene.util.BytesRef;
-import org.jspecify.annotations.Nullable;
-import tessera.index.segment.Lexicon;
-import tessera.index.segment.Segment;
+import org.apache.lucene.util.UnicodeUtil;
 import tessera.index.terms.Term;
 import tessera.index.text.Alphabets;
 import tessera.index.text.Plurals;
 import tessera.index.text.QueryWord;
 
 /**
- * Finds the other words that a typed word may be a slip for. An edit adds, drops or changes a
- * letter, or swaps two neighbours. One search uses it.
+ * Finds the words that a typed word may be a slip for. An edit adds, drops or changes a letter, or
+ * swaps two neighbours, and no letter is edited twice.
  *
- * <p>It makes every possible last edit and looks the result up by its hash, where a miss costs a
- * hundredth of a seek in the sorted words. One edit gives a few hundred results. Two would give a
- * hundred thousand, so there it goes on only from starts that the segment has.
- *
- * <p>That is done once for all the segments that {@link KnownWords} covers, and once for each
- * other.
+ * <p>The last edit takes four questions to a {@link WordFilter} at each place, whatever the
+ * alphabet. Of two edits the first is tried letter by letter, but only as far as some word starts
+ * so. That makes about 30 questions for one edit and 2,000 for two.
  */
 final class Typos {
+  private static final int PLACES_PER_BATCH = 16;
 
-  /** What is true of a segment's words is true for every search, so the process has one. */
-  private static final KnownWords KNOWN = new KnownWords();
+  // The questions that are asked at a place.
+  private static final int ADDED = 0;
+  private static final int CHANGED = 1;
+  private static final int DROPPED = 2;
+  private static final int SWAPPED = 3;
+  private static final int QUESTIONS = 4;
 
   /**
-   * What is left of the typed word.
+   * Where the last edit may be made.
    *
-   * @param swapped whether its first letter has just been swapped, and so is not to be edited
+   * @param start what comes before it, in the first {@code length} letters
+   * @param rest the index of the typed word's letter that comes next
+   * @param next the letters that may follow the start
    */
-  private record Rest(String text, int edits, boolean swapped) {}
+  private record Place(char[] start, int length, int rest, long next) {}
 
-  private final String exact;
+  private final WordFilter words;
+  private final Set<Term> found;
+  private final char[] typed;
   private final String alphabet;
-  private final boolean twoEdits;
-  private final Start root = new Start("");
-  private final TermSieve filter = new TermSieve();
 
-  private final KnownWords.View known = KNOWN.view();
-  private @Nullable List<Term> knownGuesses;
+  // By index in the typed word: the hash of the rest, and what that rest multiplies a hash by.
+  private final long[] restHashes;
+  private final long[] restFactors;
 
-  Typos(QueryWord word) {
-    exact = word.word();
-    alphabet = Alphabets.of(word.typed());
-    twoEdits = word.maxTypos() == 2;
-    root.add(new Rest(word.typed(), twoEdits ? 2 : 1, false));
+  private final Place[] places = new Place[PLACES_PER_BATCH];
+  private final long[] questions = new long[QUESTIONS * PLACES_PER_BATCH];
+  private int placeCount;
+
+  private final char[] guess;
+  private final byte[] key;
+
+  /** Adds the terms of all such words that a filter covers, and perhaps of a few others. */
+  static void find(QueryWord word, WordFilter words, Set<Term> found) {
+    Typos typos = new Typos(word.typed(), words, found);
+    if (word.maxTypos() == 1) {
+      typos.editOnce();
+    } else {
+      typos.editTwice();
+    }
+    typos.makeLastEdits();
   }
 
-  /** The terms of all such words that the segment has, and of a few that it lacks. */
-  List<Term> likelyIn(Segment segment) {
-    if (known.covers(segment)) {
-      if (knownGuesses == null) {
-        knownGuesses = known.sift(guesses(known::mayHaveStart)).stream().distinct().toList();
-      }
-      return filter.sift(segment, knownGuesses);
+  private Typos(String word, WordFilter words, Set<Term> found) {
+    this.words = words;
+    this.found = found;
+    typed = word.toCharArray();
+    alphabet = Alphabets.of(word);
+    guess = new char[typed.length + 2];
+    key = new byte[Term.KIND_BYTES + UnicodeUtil.maxUTF8Length(guess.length) + Long.BYTES];
+    key[0] = Term.WORD;
+    restHashes = new long[typed.length + 1];
+    restFactors = new long[typed.length + 1];
+    restFactors[typed.length] = 1;
+    for (int at = typed.length - 1; at >= 0; at--) {
+      restHashes[at] = typed[at] * restFactors[at + 1] + restHashes[at + 1];
+      restFactors[at] = restFactors[at + 1] * WordFilter.HASH_BASE;
     }
-    List<Term> guesses = guesses(twoEdits ? new Lexicon(segment)::skipToStart : _ -> true);
-    // Learning a word costs about as much as sifting a guess.
-    KNOWN.learn(segment, guesses.size());
-    return filter.sift(segment, guesses).stream().distinct().toList();
   }
 
-  /** The test is asked in order of the starts' UTF-8, and may pass starts that no word has. */
-  private List<Term> guesses(Predicate<BytesRef> isStart) {
-    List<Term> guesses = new ArrayList<>();
-    root.visit(isStart, 0, guesses);
-    return guesses;
+  private void editOnce() {
+    long hash = EMPTY_HASH;
+    for (int at = 0; at <= typed.length; at++) {
+      add(new Place(typed, at, at, ANY_LETTER), hash);
+      hash = extend(hash, typedAt(at));
+    }
   }
 
-  /** A node in the trie of what the intended word may start with. It grows as it is visited. */
-  private final class Start {
-    private final String text;
-    private final BytesRef utf8;
-    private final List<Rest> rests = new ArrayList<>(2);
-
-    /** How much of this start a word must have. Near its end, a word may differ from its plural. */
-    private int settledLength;
-
-    private @Nullable List<Start> longer;
-    private List<Term> lastEdits = List.of();
-
-    Start(String text) {
-      this.text = text;
-      utf8 = new BytesRef(text);
-      settledLength = text.length();
-    }
-
-    void add(Rest rest) {
-      rests.add(rest);
-      int leastToCome = Math.max(0, rest.text().length() - rest.edits());
-      settledLength = Math.min(settledLength, Plurals.settledLength(text, leastToCome));
-      if (rest.edits() == 2 && !rest.text().isEmpty()) {
-        rests.add(new Rest(rest.text().substring(1), 1, false));
-      }
-    }
-
-    /** Some word has {@code found} letters of the start before this one. */
-    void visit(Predicate<BytesRef> isStart, int found, List<Term> guesses) {
-      boolean exists = found >= text.length() - 1 && isStart.test(utf8);
-      if (!exists && found < settledLength) {
+  private void editTwice() {
+    editOnce();
+    long[] soon = new long[3 * alphabet.length()];
+    long hash = EMPTY_HASH;
+    for (int at = 0; at <= typed.length; at++) {
+      long next = nextLetters(typed, at, hash, typed.length - at - 2);
+      prefetchStarts(at, hash, next, soon);
+      editFirstAt(at, hash, next);
+      if (!has(next, typedAt(at))) {
         return;
       }
-      if (longer == null) {
-        longer = grow();
-        lastEdits = guess();
-      }
-      guesses.addAll(lastEdits);
-      for (Start start : longer) {
-        start.visit(isStart, exists ? text.length() : found, guesses);
-      }
-    }
-
-    private List<Start> grow() {
-      Map<Character, Start> byLetter = new TreeMap<>();
-      for (Rest rest : rests) {
-        Consumer<Rest> step =
-            next ->
-                byLetter
-                    .computeIfAbsent(next.text().charAt(0), letter -> new Start(text + letter))
-                    .add(new Rest(next.text().substring(1), next.edits(), next.swapped()));
-        String left = rest.text();
-        if (!left.isEmpty()) {
-          step.accept(new Rest(left, rest.edits(), false));
-        }
-        if (rest.edits() == 2) {
-          addOrChangeFirst(left, edited -> step.accept(new Rest(edited, 1, false)));
-          if (left.length() > 1) {
-            step.accept(new Rest(swapFirst(left), 1, true));
-          }
-        }
-      }
-      return List.copyOf(byLetter.values());
-    }
-
-    private List<Term> guess() {
-      List<Term> made = new ArrayList<>();
-      Consumer<String> finish =
-          ending -> {
-            String word = Plurals.fold(text.concat(ending));
-            if (!word.equals(exact)) {
-              made.add(Term.word(new BytesRef(word)));
-            }
-          };
-      for (Rest rest : rests) {
-        if (rest.edits() == 1 && !rest.swapped()) {
-          String left = rest.text();
-          finish.accept(left);
-          addOrChangeFirst(left, finish);
-          if (!left.isEmpty()) {
-            finish.accept(left.substring(1));
-          }
-          if (left.length() > 1) {
-            finish.accept(swapFirst(left));
-          }
-        }
-      }
-      return made;
+      hash = extend(hash, typedAt(at));
     }
   }
 
-  private void addOrChangeFirst(String text, Consumer<String> edited) {
-    String tail = text.isEmpty() ? null : text.substring(1);
+  /** Most starts that a first edit makes lead nowhere within a letter or two. */
+  private void prefetchStarts(int at, long hash, long next, long[] soon) {
+    int count = 0;
     for (int i = 0; i < alphabet.length(); i++) {
-      edited.accept(alphabet.charAt(i) + text);
-      if (tail != null && alphabet.charAt(i) != text.charAt(0)) {
-        edited.accept(alphabet.charAt(i) + tail);
+      long longer = extend(hash, alphabet.charAt(i));
+      soon[count] = extend(longer, AND_MORE);
+      soon[count + 1] = extend(extend(longer, typedAt(at)), AND_MORE);
+      soon[count + 2] = extend(extend(longer, typedAt(at + 1)), AND_MORE);
+      count += has(next, alphabet.charAt(i)) ? 3 : 0;
+    }
+    words.prefetch(soon, count);
+  }
+
+  private void editFirstAt(int at, long hash, long next) {
+    for (int i = 0; i < alphabet.length(); i++) {
+      char letter = alphabet.charAt(i);
+      if (has(next, letter)) {
+        follow(edited(at, at, letter), at + 1, at, extend(hash, letter));
+        if (at < typed.length && letter != typed[at]) {
+          follow(edited(at, at + 1, letter), at + 1, at + 1, extend(hash, letter));
+        }
+      }
+    }
+    if (at < typed.length) {
+      follow(edited(at, at + 1), at, at + 1, hash);
+    }
+    if (at + 1 < typed.length && has(next, typed[at + 1])) {
+      long swapped = extend(extend(hash, typed[at + 1]), typed[at]);
+      follow(edited(at, at + 2, typed[at + 1], typed[at]), at + 2, at + 2, swapped);
+    }
+  }
+
+  /** The typed word, with other letters in place of a range. */
+  private char[] edited(int from, int to, char... letters) {
+    char[] text = new char[from + letters.length + typed.length - to];
+    System.arraycopy(typed, 0, text, 0, from);
+    System.arraycopy(letters, 0, text, from, letters.length);
+    System.arraycopy(typed, to, text, from + letters.length, typed.length - to);
+    return text;
+  }
+
+  /** Goes on through a once-edited word from just after its edit, while some word starts so. */
+  private void follow(char[] text, int firstLength, int firstRest, long firstHash) {
+    long hash = firstHash;
+    for (int length = firstLength, rest = firstRest; rest <= typed.length; length++, rest++) {
+      long next = nextLetters(text, length, hash, typed.length - rest - 1);
+      add(new Place(text, length, rest, next), hash);
+      if (!has(next, typedAt(rest))) {
+        return;
+      }
+      hash = extend(hash, typedAt(rest));
+    }
+  }
+
+  private long nextLetters(char[] start, int length, long hash, int more) {
+    return words.nextLetters(start, length, extend(hash, AND_MORE), Math.max(1, more));
+  }
+
+  /** Queues a place, whose start has this hash. */
+  private void add(Place place, long hash) {
+    int first = QUESTIONS * placeCount;
+    int rest = place.rest;
+    long swapped = extend(extend(hash, typedAt(rest + 1)), typedAt(rest));
+    questions[first + ADDED] = withRest(extend(hash, BLANK), rest);
+    questions[first + CHANGED] = withRest(extend(hash, BLANK), rest + 1);
+    // Where the next letter rules an edit out, asking twice about another saves a cache miss.
+    questions[first + DROPPED] =
+        mayDrop(place) ? withRest(hash, rest + 1) : questions[first + ADDED];
+    questions[first + SWAPPED] =
+        maySwap(place) ? withRest(swapped, rest + 2) : questions[first + ADDED];
+    places[placeCount++] = place;
+    if (placeCount == places.length) {
+      makeLastEdits();
+    }
+  }
+
+  private boolean mayDrop(Place place) {
+    return place.rest + 1 == typed.length || maySwap(place);
+  }
+
+  private boolean maySwap(Place place) {
+    return place.rest + 1 < typed.length && has(place.next, typed[place.rest + 1]);
+  }
+
+  private void makeLastEdits() {
+    words.prefetch(questions, QUESTIONS * placeCount);
+    for (int i = 0; i < placeCount; i++) {
+      Place place = places[i];
+      int first = QUESTIONS * i;
+      int rest = place.rest;
+      fill(place, words.fillers(questions[first + ADDED]), rest);
+      if (rest < typed.length) {
+        fill(place, words.fillers(questions[first + CHANGED]), rest + 1);
+      }
+      if (mayDrop(place) && words.mayHaveSpelling(questions[first + DROPPED])) {
+        offer(place, 0, rest + 1);
+      }
+      if (maySwap(place) && words.mayHaveSpelling(questions[first + SWAPPED])) {
+        guess[place.length] = typed[rest + 1];
+        guess[place.length + 1] = typed[rest];
+        offer(place, 2, rest + 2);
+      }
+    }
+    placeCount = 0;
+  }
+
+  private void fill(Place place, long fillers, int rest) {
+    long letters = fillers & place.next;
+    for (int i = 0; letters != 0 && i < alphabet.length(); i++) {
+      char letter = alphabet.charAt(i);
+      if (has(letters, letter) && (rest == place.rest || letter != typed[place.rest])) {
+        guess[place.length] = letter;
+        offer(place, 1, rest);
       }
     }
   }
 
-  private static String swapFirst(String text) {
-    return "" + text.charAt(1) + text.charAt(0) + text.substring(2);
+  /** Tries a place's start, then so many letters that are in the guess already, then a rest. */
+  private void offer(Place place, int between, int rest) {
+    System.arraycopy(place.start, 0, guess, 0, place.length);
+    System.arraycopy(typed, rest, guess, place.length + between, typed.length - rest);
+    int letters = place.length + between + typed.length - rest;
+    CharSequence form =
+        Plurals.mayFold(guess, letters)
+            ? Plurals.fold(new String(guess, 0, letters))
+            : CharBuffer.wrap(guess, 0, letters);
+    int length = UnicodeUtil.UTF16toUTF8(form, 0, form.length(), key, Term.KIND_BYTES);
+    if (words.mayHaveKey(key, length)) {
+      found.add(Term.word(new BytesRef(key, Term.KIND_BYTES, length - Term.KIND_BYTES)));
+    }
+  }
+
+  private long withRest(long hash, int rest) {
+    return rest > typed.length ? hash : hash * restFactors[rest] + restHashes[rest];
+  }
+
+  private char typedAt(int index) {
+    return index < typed.length ? typed[index] : BLANK;
+  }
+
+  private static boolean has(long letters, char letter) {
+    return ((letters >>> letter) & 1) != 0;
   }
 }

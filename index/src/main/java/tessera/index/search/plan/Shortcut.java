@@ -74,9 +74,9 @@ sealed interface Shortcut {
 
     @Override
     public Clause take() {
-      UnionPostings.Builder union = new UnionPostings.Builder(live.segment(), batch);
+      UnionPostings union = new UnionPostings(live.segment().size(), batch);
       lists().forEach(union::add);
-      return lists().isEmpty() ? new Clause.Chosen(new int[0]) : union.build();
+      return lists().isEmpty() ? new Clause.Chosen(new int[0]) : union;
     }
 
     private List<Postings> lookUp(List<Term> terms) {

@@ -4,24 +4,22 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
-import org.apache.lucene.util.BytesRef;
-import org.apache.lucene.util.IntsRefBuilder;
+import java.util.function.Consumer;
+import org.apache.lucene.util.IntsRef;
 import org.jspecify.annotations.Nullable;
+import tessera.index.io.Loads;
+import tessera.index.postings.PostingList;
 import tessera.index.postings.Postings;
-import tessera.index.segment.Lexicon;
-import tessera.index.segment.Prefetcher;
-import tessera.index.segment.Segment;
-import tessera.index.terms.Term;
 
 /**
- * The docs of one segment that have a {@link tessera.index.search.fuzzy.QueryTerm} word: a union of
- * any number of lists. Most completions have tiny ones, which are read once into a pool. The others
- * are read only where asked. Completions are not even looked for until a doc needs them, or until
- * {@link #gauge}.
+ * The docs of one segment that are in any of some lists, such as those of a word, its synonyms, its
+ * completions and its typos. One search uses it, and adds all the lists before it reads any.
  */
 public final class UnionPostings implements Clause {
-  /** Reading a member costs about this much less than probing for one. */
-  private static final long READS_PER_PROBE = 2;
+  /** Reading a member past the {@link Candidates} costs about this much less than a probe. */
+  private static final long READS_PER_PROBE = 5;
+
+  private static final IntsRef NO_POOL = new IntsRef();
 
   /** The docs that are in a list and in all of some others. */
   private record Source(Postings list, List<Postings> others) {
@@ -40,132 +38,85 @@ public final class UnionPostings implements Clause {
     }
   }
 
-  public static final class Builder {
-    private final Segment segment;
-    private final DocBatch batch;
-    private final List<Source> sources = new ArrayList<>(1);
-
-    /** As {@link Lexicon#gather} fills it. */
-    private final IntsRefBuilder pool = new IntsRefBuilder();
-
-    /** A start whose words are yet to be added. */
-    private @Nullable BytesRef ungathered;
-
-    /** That start's list for the top of the segment, if it has one. It is among the sources. */
-    private @Nullable Postings top;
-
-    private long listed;
-    private boolean hasHeadline;
-    private boolean hasStartList;
-
-    public Builder(Segment segment, DocBatch batch) {
-      this.segment = segment;
-      this.batch = batch;
-    }
-
-    public void add(Postings list) {
-      add(new Source(list, List.of()));
-    }
-
-    /** Adds every word that has a start. */
-    public void addCompletions(BytesRef start) {
-      Postings all = segment.postings(Term.start(start));
-      if (all == null) {
-        ungathered = start;
-        top = segment.postings(Term.startAtTop(start));
-      }
-      Postings list = all == null ? top : all;
-      if (list != null) {
-        add(list);
-        hasStartList = true;
-      }
-    }
-
-    /** Sorts the lists. */
-    public void addIntersection(List<Postings> lists) {
-      lists.sort(Comparator.comparingInt(Postings::size));
-      add(new Source(lists.getFirst(), lists.subList(1, lists.size())));
-    }
-
-    public int sourceCount() {
-      return sources.size();
-    }
-
-    /** Ends the use of the builder. */
-    public UnionPostings build() {
-      return new UnionPostings(this);
-    }
-
-    private void gather() {
-      if (ungathered != null) {
-        new Lexicon(segment).gather(ungathered, pool, this::add);
-        hasHeadline |= pool.length() > 0;
-        ungathered = null;
-      }
-    }
-
-    private void add(Source source) {
-      sources.add(source);
-      listed += source.list().size();
-      hasHeadline |= source.list().hasHeadline();
-    }
-  }
-
-  private final Builder parts;
-  private final List<Source> sources;
   private final int segmentSize;
+  private final UnionScratch scratch;
+  private final List<Source> sources = new ArrayList<>(2);
+
+  /** The {@linkplain PostingList postings} of many short lists, in no order. */
+  private IntsRef pool = NO_POOL;
+
+  private @Nullable Consumer<UnionPostings> pending;
+  private long listed;
+  private boolean hasHeadline;
+  private boolean hasMergedList;
   private boolean warm;
 
-  private UnionPostings(Builder parts) {
-    this.parts = parts;
-    sources = parts.sources;
-    segmentSize = parts.segment.size();
+  public UnionPostings(int segmentSize, DocBatch batch) {
+    this.segmentSize = segmentSize;
+    scratch = batch.aside();
   }
 
-  /** Makes {@link #size} a fair guide for a plan, if need be by finding the completions. */
-  public void gauge() {
-    gatherFor(0);
+  public void add(Postings list) {
+    add(new Source(list, List.of()));
   }
 
-  /** Whether the first docs of each can be read without looking for completions. */
-  public static boolean areGathered(List<UnionPostings> words) {
-    return words.isEmpty() || words.stream().allMatch(word -> word.knownEnd() > 0);
+  /** Adds a list that is no term's own, and so has no {@link Postings#best}. */
+  public void addMerged(Postings list) {
+    add(list);
+    hasMergedList = true;
   }
 
-  private boolean isGathered() {
-    return parts.ungathered == null;
+  /** Adds the docs that are in all of some lists, which it sorts. */
+  public void addIntersection(List<Postings> lists) {
+    lists.sort(Comparator.comparingInt(Postings::size));
+    add(new Source(lists.getFirst(), lists.subList(1, lists.size())));
   }
 
-  /** The sources and the pool have every member before this doc. */
-  private int knownEnd() {
-    return isGathered() ? segmentSize : parts.top == null ? 0 : segmentSize / Term.TOP_SHARE;
+  /** Adds postings in any order. A union takes just one such pool. */
+  public void addPool(IntsRef postings) {
+    pool = postings;
+    listed += postings.length;
+    hasHeadline |= postings.length > 0;
   }
 
-  private void gatherFor(int doc) {
-    if (doc >= knownEnd()) {
-      parts.gather();
-      warm = false;
+  /** Puts off adding some lists until a doc needs them, or until {@link #gauge}. */
+  public void addLater(Consumer<UnionPostings> adds) {
+    pending = adds;
+  }
+
+  /** A union that starts with this one's members. */
+  public UnionPostings copy(DocBatch batch) {
+    UnionPostings copy = new UnionPostings(segmentSize, batch);
+    if (pending == null) {
+      addTo(copy);
+    } else {
+      copy.addLater(this::addTo);
     }
-  }
-
-  public Builder toBuilder() {
-    Builder copy = new Builder(parts.segment, parts.batch);
-    sources.forEach(copy::add);
-    copy.pool.copyInts(parts.pool.get());
-    copy.hasHeadline = parts.hasHeadline;
-    copy.hasStartList = parts.hasStartList;
-    copy.ungathered = parts.ungathered;
-    copy.top = parts.top;
     return copy;
   }
 
-  public int sourceCount() {
-    return sources.size();
+  /** Adds any lists that were put off, which makes {@link #size} a fair guide for a plan. */
+  public void gauge() {
+    Consumer<UnionPostings> adds = pending;
+    if (adds != null) {
+      pending = null;
+      adds.accept(this);
+    }
   }
 
-  /** The list of one word, if that is all there is to this. */
+  /** Whether none has put off adding lists. */
+  public static boolean areGauged(List<UnionPostings> unions) {
+    for (int i = 0; i < unions.size(); i++) {
+      if (unions.get(i).pending != null) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** The list of one term, if that is all there is to this. */
   @Nullable Postings asWord() {
-    return isOneList() && isGathered() && !parts.hasStartList ? sources.getFirst().list() : null;
+    return isOneList() && pending == null && !hasMergedList ? sources.getFirst().list() : null;
   }
 
   public boolean isEmpty() {
@@ -174,17 +125,12 @@ public final class UnionPostings implements Clause {
 
   /** False if no member has the word in a headline field. */
   public boolean mayHaveHeadline() {
-    return parts.hasHeadline || !isGathered();
+    return hasHeadline || pending != null;
   }
 
-  /** A guess, until the completions have been gathered. */
   @Override
   public int size() {
-    long size = parts.listed + parts.pool.length();
-    if (!isGathered()) {
-      size += parts.top == null ? segmentSize : (long) parts.top.size() * (Term.TOP_SHARE - 1);
-    }
-    return (int) Math.min(segmentSize, size);
+    return pending != null ? segmentSize : (int) Math.min(segmentSize, listed);
   }
 
   @Override
@@ -199,9 +145,8 @@ public final class UnionPostings implements Clause {
 
   /** Reads every list up to one horizon, which is drawn in whenever more turn up than fit. */
   @Override
-  public int read(int from, int end, int want, DocBatch batch) {
-    gatherFor(from);
-    int to = Math.min(end, knownEnd());
+  public int read(int from, int to, int want, DocBatch batch) {
+    gauge();
     if (isEmpty()) {
       batch.count = 0;
       return to;
@@ -209,38 +154,76 @@ public final class UnionPostings implements Clause {
     if (isOneList()) {
       return new Listed(sources.getFirst().list()).read(from, to, want, batch);
     }
-    // Visiting a list has a cost of its own, so ask for a member or two of each.
-    long expected = Math.min(Math.max(want, 2L * sources.size()), DocBatch.CAPACITY * 3 / 4);
-    int horizon = (int) Math.min(to, from + expected * segmentSize / size());
+    // Visiting a list has a cost of its own, so ask for a few members of each.
+    long expected = Math.min(Math.max(want, 4L * sources.size()), DocBatch.CAPACITY * 7 / 8);
+    long span = Math.min(DocWindow.SPAN, expected * segmentSize / size());
+    int end = (int) Math.min(to, from + span);
     warm();
-    IntsRefBuilder found = batch.aside().gathered;
-    found.clear();
-    for (int i = 0; i < parts.pool.length(); i++) {
-      int doc = parts.pool.intAt(i) >>> 1;
-      if (Integer.compareUnsigned(doc - from, horizon - from) < 0) {
-        found.append(doc);
+    DocWindow window = scratch.takeWindow();
+    for (int i = 0; i < pool.length; i++) {
+      int offset = PostingList.docOf(pool.ints[i]) - from;
+      if (Integer.compareUnsigned(offset, end - from) < 0) {
+        window.add(offset);
       }
     }
+    int horizon = end;
     for (Source source : sources) {
       int count = source.list().decode(from, horizon, batch.docs, DocBatch.CAPACITY);
       horizon = count == DocBatch.CAPACITY ? batch.docs[count - 1] + 1 : horizon;
-      append(batch.docs, source.keepOthers(batch.docs, count, false), found);
-      if (found.length() > 4 * DocBatch.CAPACITY) {
-        horizon = settle(found, horizon);
-      }
+      window.add(batch.docs, source.keepOthers(batch.docs, count, false), from);
     }
-    horizon = settle(found, horizon);
-    batch.count = found.length();
-    System.arraycopy(found.ints(), 0, batch.docs, 0, batch.count);
-    return horizon;
+    int next = window.drain(from, end, horizon, batch);
+    scratch.giveBack(window);
+    return next;
   }
 
-  /** The first visit to each list is a cache miss, and these can overlap. */
-  private void warm() {
-    if (!warm) {
-      warm = true;
-      Prefetcher.heads(sources.stream().map(Source::list).toList());
+  /**
+   * Writes the members as a bitmap, in which bit b of {@code bits[i]} stands for doc {@code 64 *
+   * (firstLong + i) + b}.
+   *
+   * @param longCount at most {@link UnionScratch#BITMAP_LONGS}, and all must start in the segment
+   */
+  public void readBits(int firstLong, long[] bits, int longCount) {
+    gauge();
+    int first = firstLong << 6;
+    int end = Math.min(segmentSize, (firstLong + longCount) << 6);
+    Arrays.fill(bits, 0, longCount, 0);
+    for (int i = 0; i < pool.length; i++) {
+      int offset = PostingList.docOf(pool.ints[i]) - first;
+      if (Integer.compareUnsigned(offset, end - first) < 0) {
+        bits[offset >>> 6] |= 1L << offset;
+      }
     }
+    for (Source source : sources) {
+      if (source.list().isDense() && source.others().isEmpty()) {
+        addDense(source.list(), firstLong, bits, longCount);
+      } else {
+        addSparse(source, first, end, bits);
+      }
+    }
+  }
+
+  /** About what {@link #readBits} of the whole segment takes, in members read. */
+  public long bitsCost() {
+    gauge();
+    long cost = pool.length;
+    for (Source source : sources) {
+      cost += source.list().isDense() ? segmentSize / (2 * Long.SIZE) : source.list().size();
+    }
+    return cost;
+  }
+
+  private void add(Source source) {
+    sources.add(source);
+    listed += source.list().size();
+    hasHeadline |= source.list().hasHeadline();
+  }
+
+  private void addTo(UnionPostings other) {
+    gauge();
+    sources.forEach(other::add);
+    other.addPool(pool);
+    other.hasMergedList |= hasMergedList;
   }
 
   private boolean isOneList() {
@@ -248,74 +231,105 @@ public final class UnionPostings implements Clause {
   }
 
   private boolean isOneSource() {
-    return sources.size() == 1 && parts.pool.length() == 0;
+    return sources.size() == 1 && pool.length == 0;
   }
 
+  /** The first visit to each list is a cache miss, and these can overlap. */
+  private void warm() {
+    int sum = 0;
+    for (int i = 0; !warm && i < sources.size(); i++) {
+      sum += sources.get(i).list().loadHead();
+    }
+    Loads.keep(sum);
+    warm = true;
+  }
+
+  /** Collects each list's members among the docs, by probing it or by reading it through. */
   private int keep(int[] docs, int count, boolean inHeadline) {
     if (count == 0) {
       return 0;
     }
-    for (int i = 0; i < count && !isGathered(); i++) {
-      gatherFor(docs[i]);
+    gauge();
+    if (isOneSource()) {
+      return sources.getFirst().keep(docs, count, inHeadline);
     }
     if (isEmpty()) {
       return 0;
     }
-    if (isOneSource()) {
-      return sources.getFirst().keep(docs, count, inHeadline);
-    }
     warm();
-    Candidates candidates = parts.batch.aside().candidates;
-    candidates.reset(docs, count);
-    for (int i = 0; i < parts.pool.length(); i++) {
-      int pooled = parts.pool.intAt(i);
-      if (candidates.spans(pooled >>> 1) && (!inHeadline || (pooled & 1) != 0)) {
-        candidates.tick(pooled >>> 1);
+    int first = docs[0];
+    int last = docs[0];
+    for (int i = 1; i < count; i++) {
+      first = Math.min(first, docs[i]);
+      last = Math.max(last, docs[i]);
+    }
+    long longestRead = READS_PER_PROBE * count * segmentSize / (last + 1 - first);
+    scratch.candidates.reset(docs, count);
+    scratch.found.clear();
+    findInPool(inHeadline);
+    for (Source source : sources) {
+      if (inHeadline && !source.list().hasHeadline()) {
+        continue;
+      }
+      if (source.list().size() > longestRead || source.list().isDense()) {
+        System.arraycopy(docs, 0, scratch.docs, 0, count);
+        scratch.found.add(scratch.docs, source.keep(scratch.docs, count, inHeadline));
+      } else {
+        findByReading(source, first, last + 1, inHeadline);
       }
     }
-    for (int i = 0; i < sources.size() && candidates.untickedCount() > 0; i++) {
-      Source source = sources.get(i);
-      if (!inHeadline || source.list().hasHeadline()) {
-        tick(source, candidates, inHeadline);
+    return scratch.found.keep(docs, count);
+  }
+
+  private void findInPool(boolean inHeadline) {
+    int[] likely = scratch.docs;
+    for (int from = 0; from < pool.length; from += likely.length) {
+      int count = 0;
+      for (int i = from; i < Math.min(pool.length, from + likely.length); i++) {
+        int doc = PostingList.docOf(pool.ints[i]);
+        if (scratch.candidates.mayHave(doc)
+            && (!inHeadline || PostingList.headlineBitOf(pool.ints[i]) != 0)) {
+          likely[count++] = doc;
+        }
+      }
+      scratch.found.add(likely, count);
+    }
+  }
+
+  private void findByReading(Source source, int first, int end, boolean inHeadline) {
+    int[] members = scratch.docs;
+    for (int from = first; from < end; ) {
+      int count = source.list().decode(from, end, members, members.length);
+      from = count < members.length ? end : members[count - 1] + 1;
+      count = scratch.candidates.keepLikely(members, count);
+      if (count > 0) {
+        scratch.found.add(
+            members,
+            inHeadline
+                ? source.keep(members, count, true)
+                : source.keepOthers(members, count, false));
       }
     }
-    return candidates.list(true, docs);
   }
 
-  private void tick(Source source, Candidates candidates, boolean inHeadline) {
-    int[] found = parts.batch.aside().docs;
-    int end = candidates.last() + 1;
-    long inRange = (long) source.list().size() * (end - candidates.first()) / segmentSize;
-    if (inRange > READS_PER_PROBE * candidates.untickedCount()) {
-      candidates.tick(found, source.keep(found, candidates.list(false, found), inHeadline));
-      return;
+  private void addDense(Postings list, int firstLong, long[] bits, int longCount) {
+    long[] own = scratch.denseBits;
+    Arrays.fill(own, 0, longCount, -1L);
+    list.andWords(firstLong, own, longCount);
+    for (int i = 0; i < longCount; i++) {
+      bits[i] |= own[i];
     }
-    for (int from = candidates.first(); from < end; ) {
-      int count = source.list().decode(from, end, found, found.length);
-      from = count < found.length ? end : found[count - 1] + 1;
-      if (inHeadline || !source.others().isEmpty()) {
-        count = source.keep(found, candidates.keepUnticked(found, count), inHeadline);
+  }
+
+  private void addSparse(Source source, int first, int end, long[] bits) {
+    int[] members = scratch.docs;
+    for (int from = first; from < end; ) {
+      int count = source.list().decode(from, end, members, members.length);
+      from = count < members.length ? end : members[count - 1] + 1;
+      count = source.keepOthers(members, count, false);
+      for (int i = 0; i < count; i++) {
+        bits[(members[i] - first) >>> 6] |= 1L << members[i];
       }
-      candidates.tick(found, count);
     }
-  }
-
-  /** Leaves, sorted, a batch at most of the docs before a horizon. Returns the new horizon. */
-  private static int settle(IntsRefBuilder found, int horizon) {
-    int[] docs = found.ints();
-    Arrays.sort(docs, 0, found.length());
-    int count = 0;
-    for (int i = 0; i < found.length() && docs[i] < horizon && count < DocBatch.CAPACITY; i++) {
-      docs[count] = docs[i];
-      count += count > 0 && docs[i] == docs[count - 1] ? 0 : 1;
-    }
-    found.setLength(count);
-    return count == DocBatch.CAPACITY ? docs[count - 1] + 1 : horizon;
-  }
-
-  private static void append(int[] docs, int count, IntsRefBuilder to) {
-    to.grow(to.length() + count);
-    System.arraycopy(docs, 0, to.ints(), to.length(), count);
-    to.setLength(to.length() + count);
   }
 }

@@ -1,18 +1,26 @@
 package tessera.index.search.plan;
 
-import org.apache.lucene.util.IntsRefBuilder;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** Room for the work of lenient searches, beside the {@link DocBatch} that they are working on. */
 public final class UnionScratch {
+  /** The longs in each of {@link #bitmaps}. */
+  public static final int BITMAP_LONGS = 1 << 10;
+
   // For one step of a UnionPostings.
   final int[] docs = new int[DocBatch.CAPACITY];
-  final IntsRefBuilder gathered = new IntsRefBuilder();
   final Candidates candidates = new Candidates();
+  final DocSet found = new DocSet();
+  final long[] denseBits = new long[BITMAP_LONGS];
+  private @Nullable DocWindow window;
 
   /** A number for each doc of a batch. */
   public final int[] scores = new int[DocBatch.CAPACITY];
 
   private final int[] passed = new int[DocBatch.CAPACITY + 1];
+  private long[][] bitmaps = {};
+  private int draws;
 
   /** Adds to the score of each doc that passes. */
   public void score(DocFilter filter, int[] batch, int count, int points) {
@@ -23,5 +31,30 @@ public final class UnionScratch {
       scores[i] += passes * points;
       next += passes;
     }
+  }
+
+  /** At least so many bitmaps, with whatever their last user left in them. */
+  public long[][] bitmaps(int count) {
+    if (bitmaps.length < count) {
+      bitmaps = new long[count][];
+      Arrays.setAll(bitmaps, _ -> new long[BITMAP_LONGS]);
+    }
+    return bitmaps;
+  }
+
+  /** The next of a sequence that is spread evenly from 0 to 1, and repeats in a simulation. */
+  public double draw() {
+    return Integer.toUnsignedLong(++draws * 0x9E3779B9) * 0x1p-32;
+  }
+
+  /** Takes the window, so that a read that fails halfway leaves no docs in it for the next. */
+  DocWindow takeWindow() {
+    DocWindow taken = window == null ? new DocWindow() : window;
+    window = null;
+    return taken;
+  }
+
+  void giveBack(DocWindow empty) {
+    window = empty;
   }
 }

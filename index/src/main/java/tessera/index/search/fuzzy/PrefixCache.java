@@ -1,0 +1,195 @@
+package tessera.index.search.fuzzy;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import tessera.index.postings.DensePostings;
+import tessera.index.postings.MergedPostings;
+import tessera.index.postings.PostingList;
+import tessera.index.postings.Postings;
+import tessera.index.search.plan.DocBatch;
+import tessera.index.search.plan.UnionPostings;
+import tessera.index.search.plan.UnionScratch;
+import tessera.index.segment.Derived;
+import tessera.index.segment.Segment;
+import tessera.index.terms.Term;
+
+/**
+ * One segment's merged lists for the starts that are typed most. Any thread may use it.
+ *
+ * <p>A search that had to visit a start's words one by one merges their lists with a chance that is
+ * its own loss over the cost of merging. So a start is merged once doing without has cost about as
+ * much, and nothing needs counting. Nothing is evicted: the cache fills its allowance, and goes
+ * with its segment.
+ */
+final class PrefixCache {
+  private static final Derived.Key<PrefixCache> KEY = new Derived.Key<>();
+
+  private static final int BYTES_PER_LISTING = 48;
+  private static final int BYTES_PER_SEGMENT = 16 << 10;
+  private static final int BYTES_PER_ENTRY = 512;
+
+  /** This bounds the heap that the entries take. */
+  private static final int MAX_ENTRIES = 1 << 14;
+
+  /** A start of fewer words is as quick without. */
+  private static final int MIN_WORDS = 6;
+
+  // Rough costs in nanoseconds: what a search loses, and what merging takes.
+  private static final int LOSS_PER_WORD = 30;
+  private static final int LOSS_PER_LIST = 400;
+  private static final int COST_PER_MERGE = 6_000;
+  private static final int COST_PER_POSTING = 4;
+  private static final int DOCS_PER_COST = 16;
+
+  /** One search merges no more than about half a millisecond's worth. */
+  private static final int POSTINGS_PER_STEP = 1 << 17;
+
+  /** In a large segment, a list with this share of a start's postings is not worth copying. */
+  private static final int LONG_LIST_SHARE = 8;
+
+  private static final int LARGE_SEGMENT_SIZE = 1 << 16;
+
+  /** A start's docs: a few long lists, and all the others as one. */
+  private record Entry(List<Postings> longLists, Postings rest) {
+    void addTo(UnionPostings union) {
+      longLists.forEach(union::add);
+      union.addMerged(rest);
+    }
+  }
+
+  private final Segment segment;
+  private final Map<Term, Entry> entries = new ConcurrentHashMap<>();
+
+  /** Held to change what follows. Nobody waits for it. */
+  private final ReentrantLock merging = new ReentrantLock();
+
+  private volatile long freeBytes;
+  private volatile @Nullable Merge unfinished;
+
+  private PrefixCache(Segment segment) {
+    this.segment = segment;
+    freeBytes = BYTES_PER_SEGMENT + (long) BYTES_PER_LISTING * segment.size();
+  }
+
+  /** Adds every word with a start. Unless they are cached, they are not found until needed. */
+  static void addCompletions(
+      Segment segment,
+      Term start,
+      Supplier<Completions> finder,
+      UnionPostings union,
+      UnionScratch scratch) {
+    PrefixCache cache =
+        segment.bytes().isLoaded()
+            ? segment.derived().get(KEY, () -> new PrefixCache(segment))
+            : null;
+    Entry entry = cache == null ? null : cache.entries.get(start);
+    if (entry != null) {
+      entry.addTo(union);
+      return;
+    }
+    union.addLater(
+        later -> {
+          Completions found = finder.get();
+          found.addTo(later);
+          if (cache != null) {
+            cache.missed(start, found, scratch.draw());
+          }
+        });
+  }
+
+  /**
+   * Hears that a search had to do without an entry.
+   *
+   * @param draw spread evenly from 0 to 1
+   */
+  private void missed(Term start, Completions found, double draw) {
+    boolean due = freeBytes > 0 && found.wordCount() >= MIN_WORDS && draw < chanceFor(found);
+    if ((due || unfinished != null) && merging.tryLock()) {
+      try {
+        Merge merge = unfinished;
+        unfinished = null;
+        if (merge == null && due && !entries.containsKey(start)) {
+          merge = new Merge(start, found);
+        }
+        if (merge != null && !merge.step()) {
+          unfinished = merge;
+        }
+      } finally {
+        merging.unlock();
+      }
+    }
+  }
+
+  private double chanceFor(Completions found) {
+    double loss = LOSS_PER_WORD * (double) found.wordCount() + LOSS_PER_LIST * found.lists().size();
+    long cost =
+        COST_PER_MERGE + COST_PER_POSTING * found.postingCount() + segment.size() / DOCS_PER_COST;
+    return loss / (loss + (double) cost);
+  }
+
+  /** An entry in the making. */
+  private final class Merge {
+    private final Term start;
+    private final List<Postings> longLists = new ArrayList<>();
+    private final Deque<Postings> unmerged = new ArrayDeque<>();
+    private final MergedPostings rest = new MergedPostings(segment.dictionary().listContext());
+    private final int[] batch = new int[Math.min(DocBatch.CAPACITY, segment.size() + 1)];
+    private long restSize;
+
+    /** In the first of the unmerged lists. */
+    private int nextDoc;
+
+    Merge(Term start, Completions found) {
+      this.start = start;
+      long total = found.postingCount();
+      restSize = total;
+      for (Postings list : found.lists()) {
+        boolean isLong =
+            segment.size() >= LARGE_SEGMENT_SIZE && (long) list.size() * LONG_LIST_SHARE > total;
+        (isLong ? longLists : unmerged).add(list);
+        restSize -= isLong ? list.size() : 0;
+      }
+      // A bitmap takes the long lists in for nothing.
+      if (restSize == 0 || restSize * DensePostings.MIN_SHARE >= segment.size()) {
+        unmerged.addAll(longLists);
+        longLists.clear();
+        restSize = total;
+      }
+      rest.add(found.pool().ints, found.pool().length);
+    }
+
+    /** Returns whether it is done. */
+    boolean step() {
+      int merged = 0;
+      while (merged < POSTINGS_PER_STEP && !unmerged.isEmpty()) {
+        int count = unmerged.getFirst().decodePostings(nextDoc, batch);
+        rest.add(batch, count);
+        merged += count + LOSS_PER_LIST / COST_PER_POSTING;
+        nextDoc = count < batch.length ? 0 : PostingList.docOf(batch[count - 1]) + 1;
+        if (nextDoc == 0) {
+          unmerged.removeFirst();
+        }
+      }
+      if (merged >= POSTINGS_PER_STEP / 2) {
+        return false;
+      }
+      publish(rest.finish());
+      return true;
+    }
+
+    private void publish(@Nullable Postings merged) {
+      if (merged != null) {
+        entries.put(start, new Entry(List.copyOf(longLists), merged));
+      }
+      long bytes = BYTES_PER_ENTRY + MergedPostings.bytesFor(restSize, segment.size());
+      freeBytes = merged == null || entries.size() == MAX_ENTRIES ? 0 : freeBytes - bytes;
+    }
+  }
+}

@@ -1,0 +1,207 @@
+package tessera.index.search.fuzzy;
+
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
+import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.BytesRefBuilder;
+import org.jspecify.annotations.Nullable;
+import tessera.index.memory.HeapBudget;
+import tessera.index.segment.Derived;
+import tessera.index.segment.IndexView;
+import tessera.index.segment.LiveSegment;
+import tessera.index.segment.Segment;
+import tessera.index.terms.Term;
+import tessera.index.terms.TermDictionary;
+
+/**
+ * Learns the words of an index's segments, so that a word's typos are found once and not in each
+ * segment. Any superset of a segment's words gives the same answers, so all snapshots share it.
+ *
+ * <p>Each search that needs typos learns a little, so it costs nothing unless it is used. No thread
+ * waits for another: two that learn the same words at once just do the same work.
+ */
+final class Vocabulary {
+  private static final Derived.Key<Vocabulary> OF_INDEX = new Derived.Key<>();
+  private static final Derived.Key<AtomicReference<Progress>> OF_SEGMENT = new Derived.Key<>();
+
+  private static final int FIRST_CAPACITY = 1 << 10;
+  private static final int GROWTH = 4;
+  private static final int MAX_CAPACITY = 1 << 28;
+
+  /** A search reads about this many words, which is all of a usual flush, in 0.4 ms. */
+  private static final int WORK_PER_SEARCH = 16_384;
+
+  /** Adding a new word costs as much as reading this many. */
+  private static final int WORK_PER_NEW_WORD = 32;
+
+  private static final int BLOCKS_PER_STEP = 32;
+  private static final int WORDS_PER_STEP = BLOCKS_PER_STEP * TermDictionary.BLOCK_TERMS;
+
+  /** Stands for the hash of a word that is no typo's target. */
+  private static final long IGNORED = 0;
+
+  /**
+   * How far a segment has been learnt.
+   *
+   * @param covering has all its words
+   * @param learning has those before the next block
+   */
+  private record Progress(
+      @Nullable KnownWords covering, @Nullable KnownWords learning, int nextBlock) {
+    static final Progress NONE = new Progress(null, null, 0);
+
+    int nextBlockFor(KnownWords words) {
+      return learning == words ? nextBlock : 0;
+    }
+  }
+
+  private final int maxCapacity;
+  private final AtomicBoolean replacing = new AtomicBoolean();
+  private final AtomicInteger searchesWhileFull = new AtomicInteger();
+  private volatile KnownWords current = new KnownWords(FIRST_CAPACITY);
+
+  Vocabulary(long maxBytes) {
+    // A set that was outgrown serves its segments until they have been learnt again.
+    long words = maxBytes / (2 * KnownWords.BYTES_PER_WORD);
+    maxCapacity = Integer.highestOneBit(Math.clamp(words, FIRST_CAPACITY, MAX_CAPACITY));
+  }
+
+  static Vocabulary of(IndexView view) {
+    return view.derived()
+        .get(OF_INDEX, () -> new Vocabulary(HeapBudget.OF_THIS_JVM.knownWordsBytes()));
+  }
+
+  /** A set that has all the segment's words, if there is one yet. */
+  static @Nullable KnownWords covering(Segment segment) {
+    return progressOf(segment).get().covering;
+  }
+
+  /**
+   * Does one search's share of the learning.
+   *
+   * @param segments largest first
+   */
+  void learn(List<LiveSegment> segments) {
+    KnownWords words = withRoom();
+    int work = WORK_PER_SEARCH;
+    for (int i = segments.size() - 1; i >= 0 && work > 0 && !words.isFull(); i--) {
+      Segment segment = segments.get(i).segment();
+      // What is read in place may prove to be damaged, and a word that was missed would stay
+      // missed.
+      if (segment.bytes().isLoaded() && covering(segment) != words) {
+        work = new Lesson(segment, words, work).learn();
+      }
+    }
+  }
+
+  /** A full set gives way to an empty one, which also forgets the words of retired segments. */
+  private KnownWords withRoom() {
+    KnownWords words = current;
+    // At the limit the live words may not fit at all, so starting again must be rare.
+    if (words.isFull()
+        && (words.capacity() < maxCapacity || searchesWhileFull.incrementAndGet() > maxCapacity)) {
+      replace(words);
+    }
+    return current;
+  }
+
+  private void replace(KnownWords full) {
+    if (replacing.compareAndSet(false, true)) {
+      try {
+        if (current == full) {
+          current = new KnownWords(Math.min(maxCapacity, GROWTH * full.capacity()));
+          searchesWhileFull.set(0);
+        }
+      } finally {
+        replacing.set(false);
+      }
+    }
+  }
+
+  private static AtomicReference<Progress> progressOf(Segment segment) {
+    return segment.derived().get(OF_SEGMENT, () -> new AtomicReference<>(Progress.NONE));
+  }
+
+  /** One search's turn at one segment. */
+  private static final class Lesson {
+    private final TermDictionary dictionary;
+    private final AtomicReference<Progress> progress;
+    private final KnownWords words;
+    private final BytesRefBuilder key = new BytesRefBuilder();
+    private final long[] hashes = new long[WORDS_PER_STEP];
+    private int work;
+
+    Lesson(Segment segment, KnownWords words, int work) {
+      dictionary = segment.dictionary();
+      progress = progressOf(segment);
+      this.words = words;
+      this.work = work;
+    }
+
+    /** Returns the work that is left to do elsewhere. */
+    int learn() {
+      for (Progress at = progress.get(); work > 0 && at.covering != words; at = progress.get()) {
+        int block = at.nextBlockFor(words);
+        int count = read(block);
+        if (!addNew(block, count)) {
+          return 0;
+        }
+        progress.compareAndSet(
+            at,
+            count < WORDS_PER_STEP
+                ? new Progress(words, null, 0)
+                : new Progress(at.covering, words, block + BLOCKS_PER_STEP));
+      }
+      return work;
+    }
+
+    /** Hashes a step's words, and returns how many there are. */
+    private int read(int block) {
+      TermDictionary.Cursor cursor = dictionary.cursor();
+      cursor.moveBefore(block);
+      int count = 0;
+      while (count < WORDS_PER_STEP && cursor.next()) {
+        cursor.updateKey(key);
+        if (key.byteAt(0) != Term.WORD) {
+          break;
+        }
+        hashes[count++] =
+            mayBeMeant(key.get()) ? KnownWords.hashOfKey(key.bytes(), key.length()) : IGNORED;
+      }
+      work -= count;
+      return count;
+    }
+
+    /** Returns false if the set is full. */
+    private boolean addNew(int block, int count) {
+      words.prefetchKeys(hashes, count);
+      for (int i = 0; i < count; i++) {
+        if (hashes[i] != IGNORED && !words.contains(hashes[i])) {
+          dictionary.key((block << TermDictionary.BLOCK_SHIFT) + i, key);
+          work -= WORK_PER_NEW_WORD;
+          if (!words.add(key.get(), hashes[i])) {
+            return false;
+          }
+        }
+      }
+      return true;
+    }
+
+    /**
+     * False for the keys that are most of a large dictionary and that no typo finds: those with a
+     * digit, the pairs of characters of unspaced scripts, and the starts.
+     */
+    private static boolean mayBeMeant(BytesRef key) {
+      int letters = 0;
+      for (int i = Term.KIND_BYTES; i < key.length; i++) {
+        if (key.bytes[i] >= '0' && key.bytes[i] <= '9') {
+          return false;
+        }
+        letters += (key.bytes[i] & 0xC0) == 0x80 ? 0 : 1;
+      }
+      return (letters > 2 || key.bytes[Term.KIND_BYTES] > 0) && !Term.isStart(key);
+    }
+  }
+}

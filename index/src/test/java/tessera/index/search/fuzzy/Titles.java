@@ -1,0 +1,47 @@
+package tessera.index.search.fuzzy;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.util.List;
+import java.util.stream.IntStream;
+import tessera.index.listing.Operation;
+import tessera.index.listing.Operations;
+import tessera.index.schema.Schema;
+import tessera.index.segment.LiveSegment;
+import tessera.index.segment.Segment;
+import tessera.index.updates.Deletes;
+import tessera.index.write.Document;
+import tessera.index.write.SegmentBuilder;
+
+/** Segments whose docs have given texts: a title, and after a bar perhaps a description. */
+final class Titles {
+  static final Schema SCHEMA = Schema.listings();
+
+  private Titles() {}
+
+  static LiveSegment loaded(List<String> texts) {
+    LiveSegment live = inPlace(texts);
+    live.segment().load(Arena.ofAuto());
+    return live;
+  }
+
+  static LiveSegment inPlace(List<String> texts) {
+    List<Document> documents =
+        IntStream.range(0, texts.size()).mapToObj(doc -> document(doc, texts.get(doc))).toList();
+    byte[] bytes = SegmentBuilder.build(documents, SCHEMA, Segment.FORMAT);
+    Arena arena = Arena.ofAuto();
+    MemorySegment memory = arena.allocate(bytes.length).copyFrom(MemorySegment.ofArray(bytes));
+    return new LiveSegment(
+        Segment.open("test", memory, SCHEMA), Deletes.allocate(texts.size(), arena), 0);
+  }
+
+  private static Document document(int doc, String text) {
+    String line =
+        "{\"put\":{\"id\":\"%07d\",\"title\":\"%s\"}}"
+            .formatted(doc, text.replace("|", "\",\"description\":\""));
+    Operation put = Operations.parse(line.getBytes(UTF_8), SCHEMA).getFirst();
+    return Document.of(((Operation.Put) put).listing(), SCHEMA);
+  }
+}

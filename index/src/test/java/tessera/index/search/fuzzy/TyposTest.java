@@ -1,0 +1,185 @@
+package tessera.index.search.fuzzy;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.lucene.util.BytesRef;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tessera.index.segment.LiveSegment;
+import tessera.index.terms.Term;
+import tessera.index.text.Plurals;
+import tessera.index.text.QueryWord;
+
+class TyposTest {
+  private static final long AMPLE_BYTES = 64 << 20;
+
+  private final SplittableRandom random = new SplittableRandom(1);
+
+  @ParameterizedTest
+  @ValueSource(strings = {"esiyxv", "chesfiv", "abcdefghijklmnopqrstuvwxyz", "жзиѡ", "ტეს"})
+  void bothFiltersFindJustTheWordsWithinReach(String letters) {
+    List<String> words = new ArrayList<>(words(letters, 3_000));
+    words.addAll(List.of("bookshelves", "grandchildren", "penknives", "women", "mouse", "geese"));
+    Set<String> forms = words.stream().map(Plurals::fold).collect(Collectors.toSet());
+    List<String> spellings = forms.stream().flatMap(f -> Plurals.spellings(f).stream()).toList();
+    LiveSegment live = Titles.loaded(words);
+    KnownWords known = learnt(new Vocabulary(AMPLE_BYTES), live);
+
+    int foundCount = 0;
+    for (int i = 0; i < 400; i++) {
+      String meant = i < 60 ? words.get(words.size() - 1 - i % 6) : pick(spellings);
+      QueryWord typed = QueryWord.allOf(slip(slip(meant))).getFirst();
+      if (typed.maxTypos() > 0) {
+        Set<Term> expected =
+            spellings.stream()
+                .filter(other -> distance(typed.typed(), other) <= typed.maxTypos())
+                .map(other -> Term.word(new BytesRef(Plurals.fold(other))))
+                .collect(Collectors.toSet());
+        assertThat(typos(typed, known)).as(typed.typed()).isEqualTo(expected);
+        assertThat(typos(typed, new DictionaryFilter(live.segment())))
+            .as(typed.typed())
+            .isEqualTo(expected);
+        foundCount += expected.size();
+      }
+    }
+    assertThat(foundCount).isGreaterThan(100);
+  }
+
+  @Test
+  void aSegmentStaysCoveredWhileTheVocabularyIsOutgrown() {
+    Vocabulary vocabulary = new Vocabulary(AMPLE_BYTES);
+    LiveSegment small = Titles.loaded(List.of("kettle"));
+    LiveSegment large = Titles.loaded(words("abcdefgh", 20_000));
+    KnownWords first = learnt(vocabulary, small);
+
+    for (int i = 0; i < 1_000 && Vocabulary.covering(large.segment()) == null; i++) {
+      vocabulary.learn(List.of(large, small));
+      assertThat(typos(QueryWord.allOf("ketle").getFirst(), covering(small))).hasSize(1);
+    }
+
+    assertThat(covering(small)).isSameAs(covering(large)).isNotSameAs(first);
+  }
+
+  @Test
+  void aSegmentWhoseWordsDoNotFitIsNeverTakenAsCovered() {
+    Vocabulary vocabulary = new Vocabulary(0);
+    LiveSegment large = Titles.loaded(words("abcdefgh", 5_000));
+
+    for (int i = 0; i < 3_000; i++) {
+      vocabulary.learn(List.of(large));
+    }
+
+    assertThat(Vocabulary.covering(large.segment())).isNull();
+  }
+
+  @Test
+  void threadsThatLearnAtOnceMissNoWord() {
+    Vocabulary vocabulary = new Vocabulary(AMPLE_BYTES);
+    List<String> words = words("abdghkpt", 30_000);
+    LiveSegment live = Titles.loaded(words);
+
+    IntStream.range(0, 8).parallel().forEach(_ -> learnt(vocabulary, live));
+
+    for (String word : words.stream().filter(w -> w.length() >= 5 && w.length() < 8).toList()) {
+      assertThat(typos(QueryWord.allOf("z" + word).getFirst(), covering(live)))
+          .contains(Term.word(new BytesRef(word)));
+    }
+  }
+
+  @Test
+  void learnsNothingFromBytesThatAreNotVerified() {
+    LiveSegment live = Titles.inPlace(List.of("kettle"));
+
+    new Vocabulary(AMPLE_BYTES).learn(List.of(live));
+
+    assertThat(Vocabulary.covering(live.segment())).isNull();
+  }
+
+  private static KnownWords learnt(Vocabulary vocabulary, LiveSegment live) {
+    for (int i = 0; i < 1_000_000 && Vocabulary.covering(live.segment()) == null; i++) {
+      vocabulary.learn(List.of(live));
+    }
+    return covering(live);
+  }
+
+  private static KnownWords covering(LiveSegment live) {
+    return Objects.requireNonNull(Vocabulary.covering(live.segment()), "it was not learnt");
+  }
+
+  private static Set<Term> typos(QueryWord word, WordFilter filter) {
+    Set<Term> found = new HashSet<>();
+    Typos.find(word, filter, found);
+    // The word itself may be among them or not.
+    Term itself = Term.word(new BytesRef(word.word()));
+    if (filter.mayHaveKey(
+        Arrays.copyOf(itself.key(), itself.key().length + 8), itself.key().length)) {
+      found.add(itself);
+    }
+    return found;
+  }
+
+  private List<String> words(String letters, int count) {
+    return Stream.generate(
+            () ->
+                random
+                    .ints(3 + random.nextInt(9), 0, letters.length())
+                    .mapToObj(at -> letters.substring(at, at + 1))
+                    .collect(Collectors.joining()))
+        .limit(count)
+        .toList();
+  }
+
+  /** Makes one edit or none, with the word's own letters. */
+  private String slip(String word) {
+    StringBuilder text = new StringBuilder(word);
+    int at = random.nextInt(word.length());
+    char letter = word.charAt(random.nextInt(word.length()));
+    switch (random.nextInt(5)) {
+      case 0 -> text.insert(random.nextInt(word.length() + 1), letter);
+      case 1 -> text.deleteCharAt(at);
+      case 2 -> text.setCharAt(at, letter);
+      case 3 -> text.deleteCharAt(at).insert(Math.max(0, at - 1), word.charAt(at));
+      default -> {}
+    }
+    return text.toString();
+  }
+
+  private String pick(List<String> pool) {
+    return pool.get(random.nextInt(pool.size()));
+  }
+
+  private static int distance(String a, String b) {
+    if (Math.abs(a.length() - b.length()) > 2) {
+      return Integer.MAX_VALUE;
+    }
+    int[][] d = new int[a.length() + 1][b.length() + 1];
+    for (int i = 0; i <= a.length(); i++) {
+      for (int j = 0; j <= b.length(); j++) {
+        if (i == 0 || j == 0) {
+          d[i][j] = i + j;
+          continue;
+        }
+        int changed = d[i - 1][j - 1] + (a.charAt(i - 1) == b.charAt(j - 1) ? 0 : 1);
+        d[i][j] = Math.min(changed, Math.min(d[i - 1][j], d[i][j - 1]) + 1);
+        if (i > 1
+            && j > 1
+            && a.charAt(i - 1) == b.charAt(j - 2)
+            && a.charAt(i - 2) == b.charAt(j - 1)) {
+          d[i][j] = Math.min(d[i][j], d[i - 2][j - 2] + 1);
+        }
+      }
+    }
+    return d[a.length()][b.length()];
+  }
+}
