@@ -132,6 +132,7 @@ class ChangingCataloguesTest {
     try (Catalogue _ = load(schema, schema, rankLevels, listings, memoryBytes)) {
       changeAndRead(ROUNDS * 2 / 3);
       catalogue.restart();
+      changes.allowExtremeNumbers();
       changeAndRead(ROUNDS / 3);
       exportEverything();
     }

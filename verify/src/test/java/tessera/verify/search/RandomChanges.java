@@ -40,6 +40,7 @@ final class RandomChanges {
   private final RandomGenerator random;
   private final Oracle oracle;
   private long version;
+  private boolean extremes;
 
   RandomChanges(FieldValues values, Oracle oracle) {
     this.values = values;
@@ -54,6 +55,11 @@ final class RandomChanges {
   /** The id of the listing that an operation changes. */
   static String idOf(JsonNode operation) {
     return operation.values().iterator().next().path("id").stringValue();
+  }
+
+  /** One such value makes a column as wide as can be, which hides faults of the narrower ones. */
+  void allowExtremeNumbers() {
+    extremes = true;
   }
 
   /** A batch of changes to listings whose numbers are below a bound. */
@@ -140,7 +146,7 @@ final class RandomChanges {
           case 2, 3 -> values.scaled(field, old, random.nextDouble(0.87, 1.13));
           case 4 -> values.scaled(field, old, values.pick(List.of(0.0, 0.5, 2.0, 100.0, -1.0)));
           case 5 -> values.numberAt(field, values.pick(List.of(0.0, 1.0, 1.01)));
-          default -> values.oneIn(200) ? values.extreme(field) : values.value(field);
+          default -> extremes && values.oneIn(200) ? values.extreme(field) : values.value(field);
         });
   }
 
