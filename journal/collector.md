@@ -36,3 +36,24 @@ benchmark uses it, as OpenSearch's distribution does, and so should a replica th
 
 Three quarters of a search's allocation is in the engine, most of it one plan for each segment. Collection is 0.2% of the replica's CPU, so
 pooling those objects would buy only fewer pauses, and cost the plans their simplicity.
+
+## Memory outside the heap
+
+With a 2 GiB machine's defaults (a heap of 512 MiB and 768 MiB for the index), a primary grew past 2 GiB. Asking glibc for its freed memory
+by hand gave back 679 MiB, so nothing had leaked: short-lived segments are freed between blocks that live on, and glibc shrinks an arena only
+from its top. `-XX:TrimNativeHeapInterval=5000` now asks every five seconds.
+
+The greatest anonymous memory of two nodes, over a load of 2,000,000 listings and a minute of 15,000 updates a second, one run each:
+
+| | primary | standby |
+| --- | --- | --- |
+| Without | 2,167 MiB | 1,737 MiB |
+| Trimmed every 5 s | 1,518 MiB | 1,392 MiB |
+
+The trimmed load took 80 s against 47, which looked like its price, but the machine was busy. Two more pairs, by turns and with 600,000
+listings, showed no cost to the primary (108 and 102 processor-seconds without, 104 and 98 with) and perhaps some to the standby (49 and
+50, against 54 and 51). Page faults rose by over half. A trim took 14 to 29 ms on average and 127 at worst, on saturated cores. It runs on a
+thread of its own, but holds each arena's lock in turn, so a thread that calls `malloc` may wait. We did not measure that in any latency.
+
+Keeping fewer arenas, or a fixed threshold for `mmap`, was not tried. Both are variables of the environment, which a node that is started
+without `bin/tessera` would lack.
