@@ -16,7 +16,6 @@ class Timing:
         self.history, self.expect = history, verdict.expect
         limits = next(read for read in history.reads if read.route == "config" and read.exchange.ok).exchange.json()["limits"]
         self.max_lag, self.pin_lease, self.max_pin_age = (limits[name + "_ms"] / 1000 for name in ("max_lag", "pin_lease", "max_pin_age"))
-        self.disk_is_limited = limits["max_pinned_bytes"] > 0
         self.times = [when for when, _ in history.acknowledged]
         self.newest = [0, *accumulate((seq for _, seq in history.acknowledged), max)]
         # The earliest that each snapshot can have existed.
@@ -107,8 +106,7 @@ class Timing:
 
     def _expired(self, snapshot: int, exchange: Exchange) -> None:
         age = exchange.ended - self.earliest[snapshot + 1]
-        if not self.disk_is_limited:
-            self.expect("a snapshot outlasts its lease", age >= self.pin_lease, exchange, f"replaced {age:.1f} s before, at most")
+        self.expect("a snapshot outlasts its lease", age >= self.pin_lease, exchange, f"replaced {age:.1f} s before, at most")
 
 
 def gaps(times: list[float]) -> list[float]:
