@@ -1,8 +1,10 @@
 package tessera.cluster;
 
-import java.util.LinkedHashSet;
+import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
-import java.util.Set;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import tessera.cluster.env.Self;
 import tessera.cluster.fresh.Freshness;
@@ -17,10 +19,27 @@ import tessera.store.read.Snapshots;
 final class Reads {
   private static final int MOST_WAITING = 50_000;
 
+  /** The longest that a timer is set for, so that few which have been overtaken are pending. */
+  private static final long LONGEST_TIMER_NANOS = Duration.ofMillis(100).toNanos();
+
+  private static final long NO_TIMER = Long.MAX_VALUE;
+
   private final Self self;
   private final Freshness freshness;
   private final LatestQueries latest;
-  private final Set<Waiter> waiters = new LinkedHashSet<>();
+  private final long startNanos;
+
+  /**
+   * They share one timer. The loop cannot cancel one, so a waiter's own would keep it, and the
+   * snapshot that it was given, on the heap for all of its patience.
+   */
+  private final NavigableSet<Waiter> waiters =
+      new TreeSet<>(
+          Comparator.<Waiter>comparingLong(waiter -> waiter.dueNanos)
+              .thenComparingLong(waiter -> waiter.number));
+
+  private long entered;
+  private long timerNanos = NO_TIMER;
 
   /** The newest snapshot before the store last started over. Reads never go back behind it. */
   private volatile long floorSeq;
@@ -29,6 +48,7 @@ final class Reads {
     this.self = self;
     this.freshness = freshness;
     this.latest = latest;
+    this.startNanos = self.loop().nanos();
   }
 
   /** Any thread. */
@@ -59,6 +79,30 @@ final class Reads {
   void rememberFloor() {
     if (self.store().config().isPresent()) {
       floorSeq = Math.max(floorSeq, self.store().snapshots().newestSeq());
+    }
+  }
+
+  private long nowNanos() {
+    return self.loop().nanos() - startNanos;
+  }
+
+  private void setTimer() {
+    if (waiters.isEmpty() || timerNanos <= waiters.first().dueNanos) {
+      return;
+    }
+    long now = nowNanos();
+    long due = Math.clamp(waiters.first().dueNanos, now, now + LONGEST_TIMER_NANOS);
+    timerNanos = due;
+    self.loop().schedule(Duration.ofNanos(due - now), () -> onTimer(due));
+  }
+
+  private void onTimer(long due) {
+    if (due == timerNanos) {
+      timerNanos = NO_TIMER;
+      while (!waiters.isEmpty() && waiters.first().dueNanos <= nowNanos()) {
+        waiters.first().timeOut();
+      }
+      setTimer();
     }
   }
 
@@ -102,6 +146,8 @@ final class Reads {
   private final class Waiter {
     private final CompletableFuture<Snapshot> result = new CompletableFuture<>();
     private ReadTerms terms;
+    private long dueNanos;
+    private long number;
 
     Waiter(ReadTerms terms) {
       this.terms = terms;
@@ -118,8 +164,10 @@ final class Reads {
         refuse(Code.OVERLOADED.because("too many reads are waiting for writes"));
         return;
       }
+      dueNanos = nowNanos() + terms.patience().toNanos();
+      number = ++entered;
       waiters.add(this);
-      self.loop().schedule(terms.patience(), this::timeOut);
+      setTimer();
       if (terms.fresh()) {
         latest.find(
             token -> {
@@ -147,15 +195,13 @@ final class Reads {
     }
 
     private void timeOut() {
-      if (waiters.contains(this)) {
-        refuse(
-            Code.TOO_STALE.because(
-                "node "
-                    + self.name()
-                    + " did not reach the writes asked for within "
-                    + terms.patience().toMillis()
-                    + " ms"));
-      }
+      refuse(
+          Code.TOO_STALE.because(
+              "node "
+                  + self.name()
+                  + " did not reach the writes asked for within "
+                  + terms.patience().toMillis()
+                  + " ms"));
     }
 
     private void refuse(Refusal refusal) {

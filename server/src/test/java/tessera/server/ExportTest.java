@@ -92,6 +92,44 @@ class ExportTest extends ServerFixture {
   }
 
   @Test
+  void aPauseOfTheNodeIsNotHeldAgainstAClient() throws IOException {
+    stock(5000, 2000);
+    Duration patience = Duration.ofSeconds(2);
+    restart(new HttpLimits(10, 1 << 20, AMPLE, BRIEF, patience), ReadLimits.DEFAULT);
+    try (Wire blocked = blockedExport()) {
+      pause(BRIEF);
+      var woken = new CompletableFuture<Boolean>();
+      // A blocked export makes this check on its connection's thread, which then stands still.
+      service.onRevocationCheck =
+          () -> {
+            service.onRevocationCheck = () -> {};
+            pause(patience.plusSeconds(1));
+            woken.complete(true);
+          };
+      woken.join();
+      pause(BRIEF);
+      service.reclaimBefore(2);
+      awaitNoPins();
+
+      assertThat(blocked.rest()).contains("\"code\":\"snapshot_expired\"");
+    }
+  }
+
+  @Test
+  void aSlowClientHasAsLongForTheErrorLineAsForAnyOther() throws IOException {
+    stock(5000, 2000);
+    restart(new HttpLimits(10, 1 << 20, AMPLE, BRIEF, AMPLE), ReadLimits.DEFAULT);
+    try (Wire blocked = blockedExport()) {
+      pause(BRIEF);
+      service.reclaimBefore(2);
+      awaitNoPins();
+      pause(BRIEF.multipliedBy(3));
+
+      assertThat(blocked.rest()).contains("\"code\":\"snapshot_expired\"");
+    }
+  }
+
+  @Test
   void withoutChunksTheErrorLineIsFollowedByAReset() throws IOException {
     stock(5000, 2000);
     try (Wire wire = connect().send("POST /v1/export HTTP/1.0\r\n\r\n")) {

@@ -74,6 +74,8 @@ final class FakeService implements Service {
       (ndjson, _) -> completedFuture(commit(ndjson));
 
   /** Runs whenever a reader takes a snapshot's index, so that a test can act in mid-read. */
+  volatile Runnable onRevocationCheck = () -> {};
+
   volatile Runnable onIndexUse = () -> {};
 
   private final Map<String, Listing> listings = new HashMap<>();
@@ -311,6 +313,7 @@ final class FakeService implements Service {
 
     @Override
     public boolean isRevoked() {
+      onRevocationCheck.run();
       return revoked || token.seq() < oldestSeq;
     }
 

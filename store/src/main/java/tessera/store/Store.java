@@ -39,6 +39,7 @@ import tessera.store.upkeep.Recovery;
 import tessera.store.upkeep.Repairs;
 import tessera.store.upkeep.Upkeep;
 import tessera.store.write.EpochWriter;
+import tessera.store.write.ReclaimPolicy;
 import tessera.store.write.Writer;
 
 /**
@@ -83,7 +84,7 @@ public final class Store implements AutoCloseable {
             tuning,
             damage -> report(damage, onDamage));
     blobs = new BlobStore(host);
-    kept = new KeptStates(identity::clusterId, loop::nanos);
+    kept = new KeptStates(identity::clusterId, loop::nanos, tuning.snapshotHeapBytes());
     recovery = new Recovery(host, identity, blobs, kept, random);
     if (identity.diskId() == 0) {
       recovery.switchToEmpty();
@@ -263,6 +264,14 @@ public final class Store implements AutoCloseable {
 
   public Snapshots snapshots() {
     return kept;
+  }
+
+  /** On a replica: gives up the snapshots that are past the limits on age and bytes. */
+  public void enforcePinLimits() {
+    if (ledger().committed().isReadable()) {
+      ReclaimPolicy.enforce(
+          kept, ledger().committed(), host.room().freeBytes(), host.jobs().nanos());
+    }
   }
 
   public Blobs blobs() {

@@ -1,6 +1,7 @@
 package tessera.store;
 
 import java.time.Duration;
+import tessera.index.memory.HeapBudget;
 
 /**
  * Sizes and intervals that change no answer. Tests shrink them, so that a few writes cause merges,
@@ -8,13 +9,36 @@ import java.time.Duration;
  *
  * @param inlineMergeBytes the largest merge output that rides inside its record
  * @param mergeWidth how many segments of one size are merged at once
+ * @param snapshotHeapBytes the heap that old snapshots may take, past which the node gives some up
  */
 public record Tuning(
     Duration flushInterval,
     long logFileBytes,
     long inlineMergeBytes,
     int mergeWidth,
-    long checkpointBytes) {
+    long checkpointBytes,
+    long snapshotHeapBytes) {
   public static final Tuning DEFAULT =
       new Tuning(Duration.ofMillis(20), 32 << 20, 1 << 20, 8, 64 << 20);
+
+  /** Old snapshots get their usual share of this JVM's heap. */
+  public Tuning(
+      Duration flushInterval,
+      long logFileBytes,
+      long inlineMergeBytes,
+      int mergeWidth,
+      long checkpointBytes) {
+    this(
+        flushInterval,
+        logFileBytes,
+        inlineMergeBytes,
+        mergeWidth,
+        checkpointBytes,
+        HeapBudget.OF_THIS_JVM.snapshotBytes());
+  }
+
+  public Tuning withSnapshotHeapBytes(long bytes) {
+    return new Tuning(
+        flushInterval, logFileBytes, inlineMergeBytes, mergeWidth, checkpointBytes, bytes);
+  }
 }

@@ -249,6 +249,35 @@ class RecoveryTest {
     return at;
   }
 
+  @Test
+  void aDamagedSegmentTakesItsMemoryOnceAndKeepsNoOtherFromLoading() throws IOException {
+    load();
+    rig.rest();
+    List<Inventory.Segment> segments = rig.store.inventory().segments();
+    Inventory.Segment smallest =
+        segments.reversed().stream()
+            .filter(segment -> !rig.files(segment.name()).isEmpty())
+            .findFirst()
+            .orElseThrow();
+    rig.restart();
+    rig.loop.settle();
+    long soundBytes = rig.store.inventory().indexMemoryBytes();
+    rig.store.close();
+    flip(smallest.name(), smallest.bytes() / 2);
+    rig.open();
+    rig.loop.pass(Duration.ofSeconds(5));
+
+    assertThat(rig.damage).isNotEmpty();
+    assertThat(rig.store.inventory().indexMemoryBytes()).isEqualTo(soundBytes);
+    assertThat(rig.store.inventory().segments())
+        .allMatch(segment -> segment.loaded() != segment.name().equals(smallest.name()));
+
+    flip(smallest.name(), smallest.bytes() / 2);
+    rig.loop.pass(Duration.ofSeconds(6));
+    assertThat(rig.store.inventory().segments()).allMatch(Inventory.Segment::loaded);
+    assertThat(rig.store.inventory().indexMemoryBytes()).isEqualTo(soundBytes);
+  }
+
   private void flip(String name, long offset) throws IOException {
     try (RandomAccessFile file = new RandomAccessFile(rig.path.resolve(name).toFile(), "rw")) {
       file.seek(offset);

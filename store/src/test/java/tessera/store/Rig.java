@@ -48,6 +48,12 @@ final class Rig implements AutoCloseable {
   /** Whether a standby answers, so that records commit as soon as they are synced. */
   boolean commits = true;
 
+  /** What the store is next opened with. */
+  Tuning tuning = SMALL;
+
+  /** What an empty log is configured with. */
+  Schema schema = SCHEMA;
+
   Rig(Path path) {
     this.path = path;
     disk = FileDisk.open(path);
@@ -114,7 +120,7 @@ final class Rig implements AutoCloseable {
   }
 
   void open() {
-    store = Store.open(quota, loop, random, SMALL, damage::add);
+    store = Store.open(quota, loop, random, tuning, damage::add);
   }
 
   void restart() {
@@ -131,7 +137,7 @@ final class Rig implements AutoCloseable {
     if (!store.promised().isAfter(store.last().epoch())) {
       store.promise(store.last().epoch().next());
     }
-    writer = store.lead(new Config(SCHEMA.toJson(), limits), forced, this::commit);
+    writer = store.lead(new Config(schema.toJson(), limits), forced, this::commit);
     commit();
     loop.settle();
     writer.start();
@@ -150,7 +156,7 @@ final class Rig implements AutoCloseable {
   CompletableFuture<WriteOutcome> submit(String ndjson, String key) {
     CompletableFuture<WriteOutcome> outcome = new CompletableFuture<>();
     writer.submit(
-        Batch.parse(ndjson.getBytes(UTF_8), key, SCHEMA),
+        Batch.parse(ndjson.getBytes(UTF_8), key, schema),
         done -> assertThat(outcome.complete(done)).isTrue());
     assertThat(outcome).isNotDone();
     return outcome;

@@ -172,6 +172,10 @@ public final class Replica implements Post {
     if (uplink == null) {
       return;
     }
+    // Not while there is no primary: a takeover may yet need the log that this would free.
+    if (parts.freshness().isServing()) {
+      self.store().enforcePinLimits();
+    }
     Optional<Position> pin =
         Stream.concat(uplink.takePin().stream(), parts.children().takeOldestReported().stream())
             .min(Comparator.naturalOrder());

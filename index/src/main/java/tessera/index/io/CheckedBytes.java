@@ -53,6 +53,9 @@ public final class CheckedBytes {
   /** The blocks that a reader has used. Null unless this is one. */
   private final @Nullable SparseFixedBitSet used;
 
+  /** The memory for the copy, from the first try at loading on. */
+  private volatile @Nullable MemorySegment reserved;
+
   private volatile BlockCache.@Nullable Copy cached;
 
   /** Null unless this is a reader of cached blocks that has not ended. */
@@ -87,10 +90,16 @@ public final class CheckedBytes {
     this.memory = file;
   }
 
-  /** Copies and verifies all but the stored listings, unless that is done or memory is short. */
+  /**
+   * Copies and verifies all but the stored listings, unless that is done or memory is short. If it
+   * meets damage it keeps the memory for the next try, since an arena cannot take any back.
+   */
   public synchronized void load(Memory from) {
-    MemorySegment copy = loaded ? null : from.take(file.byteSize(), loadedBytes());
-    if (copy != null) {
+    if (reserved == null) {
+      reserved = from.take(file.byteSize(), loadedBytes());
+    }
+    MemorySegment copy = reserved;
+    if (!loaded && copy != null) {
       for (int block = Blocks.at(blocks.indexOffset()); block < blocks.count(); block++) {
         blocks.copy(block, copy);
       }
@@ -99,6 +108,11 @@ public final class CheckedBytes {
       readsCopy = true;
       loaded = true;
     }
+  }
+
+  /** Whether it has taken the memory for its copy, and so needs no more to load. */
+  public boolean hasMemory() {
+    return reserved != null;
   }
 
   /** Lets brief readers use a cache for as long as this is not loaded. */

@@ -60,6 +60,11 @@ public record HeapBudget(long heapBytes) {
     return Math.min(64 << 20, heapBytes / 32);
   }
 
+  /** What only old snapshots hold. Past the cap, choosing which to give up would stall the loop. */
+  public long snapshotBytes() {
+    return Math.min(512 << 20, heapBytes / 8);
+  }
+
   /** The filter of the words that the index knows. */
   public long knownWordsBytes() {
     return heapBytes / 32;

@@ -77,7 +77,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private final Budgets budgets;
   private final HttpLoop loop;
   private final BooleanSupplier crowded;
-  private final Deadline deadline = new Deadline();
+  private final Deadline deadline;
 
   /** What a client sent ahead. Reading and decoding stop while it holds anything. */
   private final Queue<HttpObject> backlog = new ArrayDeque<>();
@@ -103,6 +103,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     this.channel = channel;
     this.application = application;
     this.limits = limits;
+    this.deadline = new Deadline(Math.min(LINGER.toNanos(), limits.stall().toNanos() / 4));
     this.budgets = budgets;
     this.loop = (HttpLoop) channel.eventLoop();
   }
@@ -140,7 +141,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   @Override
   public void channelActive(ChannelHandlerContext context) {
     deadline.start(limits.idle());
-    long period = Math.min(LINGER.toNanos(), limits.stall().toNanos() / 4);
+    long period = deadline.periodNanos();
     watch = loop().scheduleWithFixedDelay(this::watch, period, period, NANOSECONDS);
   }
 
@@ -362,7 +363,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   void cutStream(Exchange exchange, Problem cause) {
     exchange.end(application, cause.code());
     state = new Answering();
-    deadline.start(limits.stall());
+    deadline.start(limits.streamStall());
     ChannelFuture sent = channel.writeAndFlush(Unpooled.EMPTY_BUFFER);
     if (resetsOnClose) {
       // A reset drops whatever the kernel has not sent, and the client should hear the cause.

@@ -6,8 +6,11 @@ import tessera.store.Tuning;
 
 /** Tunings so small that a few dozen writes cause merges, checkpoints and new log files. */
 public final class Tunings {
+  /** Not the usual share of the JVM's heap, since a run must be the same in any JVM. */
+  private static final long AMPLE_HEAP_BYTES = 512 << 20;
+
   public static final Tuning SMALL =
-      new Tuning(Duration.ofMillis(10), 32 << 10, 8 << 10, 4, 32 << 10);
+      new Tuning(Duration.ofMillis(10), 32 << 10, 8 << 10, 4, 32 << 10, AMPLE_HEAP_BYTES);
 
   private Tunings() {}
 
@@ -17,6 +20,7 @@ public final class Tunings {
         dice.spread(8 << 10, 128 << 10),
         dice.spread(1 << 10, 32 << 10),
         dice.pick(mergeWidths),
-        dice.spread(8 << 10, 128 << 10));
+        dice.spread(8 << 10, 128 << 10),
+        AMPLE_HEAP_BYTES);
   }
 }

@@ -9,8 +9,11 @@ import static tessera.sim.cluster.Cluster.carrying;
 import static tessera.sim.cluster.Cluster.sentBy;
 import static tessera.sim.cluster.Cluster.sentTo;
 
+import java.lang.ref.WeakReference;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
@@ -41,6 +44,43 @@ class FreshnessTest extends Scenario {
     awaitSent(r + " is still vouched for", sentTo(r).and(carrying(Pulse.class)));
 
     assertRefusesUntilItHasCaughtUp(r);
+  }
+
+  @Test
+  void anAnsweredReadLeavesTheHeapLongBeforeItsPatienceEnds() {
+    start(3);
+    var patient = new ReadTerms(List.of(), OptionalLong.empty(), true, ofSeconds(30));
+    WeakReference<Snapshot> answer = new WeakReference<>(answerTo(patient));
+    cluster.runFor(ofSeconds(1));
+    System.gc();
+
+    assertThat(answer.get()).isNull();
+  }
+
+  @Test
+  void eachWaitingReadIsRefusedWhenItsOwnPatienceEnds() {
+    start(3);
+    OptionalLong never = OptionalLong.of(1 << 20);
+    long startNanos = world.nanos();
+    Map<Long, Long> waitedMillis = new HashMap<>();
+    for (long millis : new long[] {900, 30, 900, 0, 450}) {
+      var terms = new ReadTerms(List.of(), never, false, Duration.ofMillis(millis));
+      var _ =
+          s1.call(service -> service.read(terms))
+              .whenComplete(
+                  (_, _) -> waitedMillis.put(millis, (world.nanos() - startNanos) / 1_000_000));
+    }
+    cluster.runFor(ofSeconds(1));
+
+    assertThat(waitedMillis)
+        .hasSize(4)
+        .allSatisfy((millis, waited) -> assertThat(waited).isBetween(millis, millis + 20));
+  }
+
+  private Snapshot answerTo(ReadTerms terms) {
+    try (Snapshot snapshot = cluster.read(s1, terms)) {
+      return snapshot;
+    }
   }
 
   @Test

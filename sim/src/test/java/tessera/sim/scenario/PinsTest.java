@@ -240,6 +240,97 @@ class PinsTest extends Scenario {
   }
 
   @Test
+  void aPinEndsAtTheAgeLimitUnderALatelyCopiedPrimary() {
+    Duration maxAge = ofSeconds(20);
+    startWithoutTheReplica(maxAge, 0);
+    try (Snapshot scan = cluster.read(s1, after(saveBatch()))) {
+      saveBatch();
+      long endNanos = world.nanos() + maxAge.toNanos();
+      writeFor(ofSeconds(8));
+      copyTheReplicaAndLetItLead();
+      writeFor(Duration.ofNanos(endNanos - world.nanos()).minusSeconds(1));
+      assertKept(scan.token(), s2);
+      writeFor(ofSeconds(2));
+
+      assertThat(scan.isRevoked()).as("a pin past the age limit is revoked").isTrue();
+      assertThat(refusalOf(s1, at(scan.token()))).contains(Code.SNAPSHOT_EXPIRED);
+    }
+  }
+
+  @Test
+  void aPinEndsAtTheLimitOnBytesUnderALatelyCopiedPrimary() {
+    long limitBytes = 2 << 20;
+    startWithoutTheReplica(FOR_EVER, limitBytes);
+    try (Snapshot scan = cluster.read(s1, after(saveBatch()))) {
+      while (s1.store().stats().pinnedBytes() < limitBytes * 2 / 3) {
+        writeFor(ofSeconds(1));
+      }
+      copyTheReplicaAndLetItLead();
+      while (!scan.isRevoked()) {
+        writeFor(ofSeconds(1));
+        assertThat(s1.store().stats().pinnedBytes())
+            .as("pinned bytes")
+            .isLessThan(limitBytes * 5 / 4);
+      }
+      assertThat(refusalOf(s1, at(scan.token()))).contains(Code.SNAPSHOT_EXPIRED);
+    }
+  }
+
+  @Test
+  void aPinEndsWithItsLeaseUnderALatelyCopiedPrimary() {
+    startWithoutTheReplica(FOR_EVER, 0);
+    Snapshot first = cluster.read(s1, after(saveBatch()));
+    writeFor(ofSeconds(1));
+    try (Snapshot second = cluster.read(s1, after(saveBatch()))) {
+      writeFor(ofSeconds(1));
+      copyTheReplicaAndLetItLead();
+      first.close();
+      writeFor(TWO_LEASES);
+
+      assertThat(refusalOf(s2, at(first.token())))
+          .as("an unused snapshot")
+          .contains(Code.SNAPSHOT_EXPIRED);
+      assertKept(second.token(), s2);
+    }
+  }
+
+  @Test
+  void aNodeThatIsShortOfHeapKeepsTheSnapshotsInUseAndGivesUpOthers() {
+    Layout layout = Layout.of(3).with(new Limits(ofSeconds(5), LEASE, FOR_EVER, 0, 1));
+    start(layout.with(layout.tuning().withSnapshotHeapBytes(2 << 20)));
+    Snapshot first = cluster.read(s1, after(saveBatch()));
+    Token unused = cluster.save("unused").token();
+    Token cursor = cluster.save("paged").token();
+    try (Snapshot second = cluster.read(s1, after(cluster.save("scanned").token()))) {
+      List<?> listings = listingsOf(second);
+      for (int n = 0; n < 2000; n++) {
+        cluster.save("single" + n);
+        cluster.runFor(ofMillis(20));
+        if (n % 50 == 0) {
+          assertKept(cursor, s1);
+        }
+      }
+
+      assertThat(List.of(first, second))
+          .as("snapshots that are being read")
+          .noneMatch(Snapshot::isRevoked);
+      assertThat(listingsOf(second)).isEqualTo(listings);
+      assertThat(refusalOf(s1, at(unused))).as("an evicted snapshot").contains(Code.TOO_STALE);
+      s2.restart();
+      cluster.awaitHealthy();
+      assertKept(first.token(), s2);
+      first.close();
+    }
+    cluster.runFor(TWO_LEASES.multipliedBy(2));
+    assertThat(cluster.machines())
+        .allSatisfy(
+            each -> {
+              assertThat(refusalOf(each, at(unused))).contains(Code.SNAPSHOT_EXPIRED);
+              assertThat(each.store().stats().pinnedBytes()).isZero();
+            });
+  }
+
+  @Test
   void aSlowCopyPinsItsImageAndSoEndsUnderWrites() {
     start(4, FOR_EVER, 0);
     r.wipe();
@@ -285,6 +376,16 @@ class PinsTest extends Scenario {
   @Test
   void aReplicaWithAFullDiskDropsItsOwnOldSnapshotsAndGoesOn() {
     start(4, FOR_EVER, 0);
+    assertAFullReplicaGoesOn();
+  }
+
+  @Test
+  void aReplicaWithAFullDiskGoesOnFarBelowTheLimitOnBytes() {
+    start(4, FOR_EVER, 1L << 40);
+    assertAFullReplicaGoesOn();
+  }
+
+  private void assertAFullReplicaGoesOn() {
     Token first = saveBatch();
     try (Snapshot _ = cluster.read(p, at(first))) {
       writeFor(TWO_LEASES);
@@ -301,6 +402,21 @@ class PinsTest extends Scenario {
 
   private void start(int nodes, Duration maxPinAge, long maxPinnedBytes) {
     start(Layout.of(nodes).with(new Limits(ofSeconds(5), LEASE, maxPinAge, maxPinnedBytes, 1)));
+  }
+
+  /** By the time that it returns, the others no longer have the log from its start. */
+  private void startWithoutTheReplica(Duration maxPinAge, long maxPinnedBytes) {
+    start(4, maxPinAge, maxPinnedBytes);
+    r.wipe();
+    writeFor(TWO_LEASES);
+  }
+
+  private void copyTheReplicaAndLetItLead() {
+    recover();
+    takeOver(r);
+    assertThat(r.store().stats().oldestSnapshot())
+        .as("the new primary's oldest snapshot")
+        .isGreaterThan(s1.store().stats().oldestSnapshot());
   }
 
   private void assertKeptWhileScanned(Machine reader) {

@@ -80,7 +80,7 @@ public sealed interface Edit {
     }
   }
 
-  /** Names the oldest state that stays readable. */
+  /** Names the oldest state that stays readable. A primary that lacks it gives an earlier seq. */
   record Reclaim(Position position, long seq) implements Edit {}
 
   record Configure(Config config) implements Edit {}

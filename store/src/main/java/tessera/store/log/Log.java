@@ -5,6 +5,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import tessera.store.Blob;
 import tessera.store.env.Loop.Lane;
@@ -177,6 +178,17 @@ public final class Log {
             file ->
                 file.records().stream().skip(Math.max(0, position.next().value() - file.first())))
         .toList();
+  }
+
+  /** The record that a piece's name stands for, if its files still hold it. */
+  public Optional<Piece> record(String name) {
+    return LogFile.positionOfRecord(name)
+        .flatMap(
+            position ->
+                files.stream()
+                    .filter(file -> file.first() <= position && position < file.end())
+                    .findFirst()
+                    .map(file -> Piece.of(name, file.extentOf(position))));
   }
 
   /** Syncs off the loop. Calls that arrive during one sync share the next. */

@@ -33,6 +33,7 @@ import tessera.store.part.Piece;
  * frame's check depends on its place, so that a record's content cannot pass for a frame.
  */
 final class LogFile {
+  private static final Pattern RECORD_NAME = Pattern.compile("record-(\\d{1,18})");
   private static final Stamp HEADER = new Stamp(0x474c5354, 1, 1); // "TSLG"
   private static final int FRAME_BYTES = 2 * Integer.BYTES;
   private static final long UNSIZED = -1;
@@ -121,6 +122,11 @@ final class LogFile {
   /** What a record is called when it is damaged, or asked for. */
   static String recordName(long position) {
     return "record-" + position;
+  }
+
+  static Optional<Long> positionOfRecord(String recordName) {
+    Matcher match = RECORD_NAME.matcher(recordName);
+    return match.matches() ? Optional.of(Long.parseLong(match.group(1))) : Optional.empty();
   }
 
   Extent extentOf(long position) {

@@ -32,14 +32,20 @@ import tessera.store.file.DataFile;
 import tessera.store.log.Epoch;
 import tessera.store.log.Position;
 import tessera.store.manifest.Manifest;
+import tessera.store.part.PartId;
+import tessera.store.part.Stored;
 import tessera.store.part.StoredSegment;
 
 /**
- * Every committed state from the reclaim point on. The methods of {@link Snapshots} are for any
- * thread and take no lock; the others belong to the loop.
+ * The committed states from the reclaim point on: all of them, as long as they fit in their share
+ * of the heap. The methods of {@link Snapshots} are for any thread and take no lock; the others
+ * belong to the loop.
  */
 public final class KeptStates implements Snapshots {
   private static final Logger LOG = LoggerFactory.getLogger(KeptStates.class);
+
+  /** A record's place in its log file, and the handles of what was allocated for its parts. */
+  private static final long HEAP_BYTES_PER_RECORD = 200;
 
   private final LongSupplier clusterId;
   private final LongSupplier nanos;
@@ -48,9 +54,21 @@ public final class KeptStates implements Snapshots {
   private final ConcurrentNavigableMap<Long, State> newestBySeq = new ConcurrentSkipListMap<>();
   private final List<State> revokedButRead = new ArrayList<>();
   private final AtomicLong oldestUsed = new AtomicLong(Long.MAX_VALUE);
+  private final KeptParts parts = new KeptParts();
+  private final long maxHeapBytes;
   private volatile @Nullable State newest;
 
-  public KeptStates(LongSupplier clusterId, LongSupplier nanos) {
+  /** A seq up to this one that has no state may have had one that was evicted. */
+  private volatile long evictedSeq = -1;
+
+  /**
+   * Snapshots before this one have expired. It can be past the seq of the reclaim point, since a
+   * primary cannot judge, or name, states from before it was copied.
+   */
+  private volatile long expiredBeforeSeq;
+
+  public KeptStates(LongSupplier clusterId, LongSupplier nanos, long maxHeapBytes) {
+    this.maxHeapBytes = maxHeapBytes;
     this.clusterId = clusterId;
     this.nanos = nanos;
   }
@@ -63,9 +81,33 @@ public final class KeptStates implements Snapshots {
     State state = new State(manifest, nanos.getAsLong(), derived);
     byPosition.put(manifest.position(), state);
     newestBySeq.put(manifest.seq(), state);
+    parts.add(manifest);
+    State replaced = newest;
+    if (replaced != null) {
+      replaced.markUsed(state.publishedNanos());
+    }
     newest = state;
     noteUse(state);
+    expiredBeforeSeq = Math.max(expiredBeforeSeq, manifest.reclaimed().seq());
+    Map.Entry<Position, State> point = byPosition.floorEntry(manifest.reclaimed().position());
+    if (point != null) {
+      expiredBeforeSeq = Math.max(expiredBeforeSeq, point.getValue().manifest().seq());
+    }
     revokeBefore(manifest.reclaimed().position());
+    if (logHeapBytes() > maxHeapBytes / 2) {
+      LOG.warn("Giving up the oldest snapshots: the records since then take too much of the heap");
+      long span = byPosition.lastKey().value() - byPosition.firstKey().value();
+      revokeBefore(new Position(byPosition.firstKey().value() + span / 8 + 1));
+    }
+    if (heapBytes() > maxHeapBytes) {
+      makeRoom();
+    }
+  }
+
+  /** As {@link #revokeBefore}, for states that are past a limit which every node applies. */
+  public void expireBefore(Manifest kept) {
+    expiredBeforeSeq = Math.max(expiredBeforeSeq, kept.seq());
+    revokeBefore(kept.position());
   }
 
   /** Revokes the states before one that is kept. */
@@ -73,13 +115,7 @@ public final class KeptStates implements Snapshots {
     Map<Position, State> older = byPosition.headMap(position);
     for (State state : older.values()) {
       newestBySeq.remove(state.manifest().seq(), state);
-      if (state.revoke()) {
-        LOG.info(
-            "Revoking snapshot {} under {} readers: its pin has expired, or this node is dropping it",
-            state.manifest().seq(),
-            state.readers());
-        revokedButRead.add(state);
-      }
+      revoke(state);
     }
     older.clear();
   }
@@ -87,6 +123,67 @@ public final class KeptStates implements Snapshots {
   public void revokeAll() {
     newest = null;
     revokeBefore(new Position(Long.MAX_VALUE));
+    evictedSeq = -1;
+    expiredBeforeSeq = 0;
+  }
+
+  private long heapBytes() {
+    return parts.olderHeapBytes() + logHeapBytes();
+  }
+
+  /** Evicting frees none of this, since the log is kept from the oldest state on. */
+  private long logHeapBytes() {
+    return HEAP_BYTES_PER_RECORD * (byPosition.lastKey().value() - byPosition.firstKey().value());
+  }
+
+  /** Frees an eighth more than it must, since choosing takes a walk over all the states. */
+  private void makeRoom() {
+    if (evictedSeq < byPosition.firstEntry().getValue().manifest().seq()) {
+      LOG.warn(
+          "Old snapshots take over {} MiB of the heap; giving up those that were used least lately",
+          maxHeapBytes >> 20);
+    }
+    for (State state : Eviction.order(byPosition, nanos.getAsLong())) {
+      if (heapBytes() <= maxHeapBytes - maxHeapBytes / 8) {
+        return;
+      }
+      evict(state);
+    }
+  }
+
+  private void evict(State state) {
+    Position position = state.manifest().position();
+    long seq = state.manifest().seq();
+    evictedSeq = Math.max(evictedSeq, seq);
+    State before = byPosition.lowerEntry(position).getValue();
+    if (before.manifest().seq() == seq) {
+      newestBySeq.replace(seq, state, before);
+    } else {
+      newestBySeq.remove(seq, state);
+    }
+    byPosition.higherEntry(position).getValue().succeed(state);
+    byPosition.remove(position);
+    revoke(state);
+  }
+
+  private void revoke(State state) {
+    parts.remove(state.manifest());
+    if (state.revoke()) {
+      LOG.info(
+          "Revoking snapshot {} under {} readers: its pin has expired, or this node is dropping it",
+          state.manifest().seq(),
+          state.readers());
+      revokedButRead.add(state);
+    }
+  }
+
+  /** The parts of the kept states, each once. */
+  public List<Stored> parts() {
+    return parts.all();
+  }
+
+  public Optional<Stored> part(PartId id) {
+    return parts.find(id);
   }
 
   /** The kept states, oldest first. */
@@ -171,7 +268,7 @@ public final class KeptStates implements Snapshots {
   public void requireUnreclaimed(long seq) {
     State latest = newest;
     if (latest != null
-        && seq < latest.manifest().reclaimed().seq()
+        && seq < expiredBeforeSeq
         && latest.manifest().history().epochOf(seq).isPresent()) {
       throw SNAPSHOT_EXPIRED.because("snapshot " + seq + " has been reclaimed");
     }
@@ -230,7 +327,7 @@ public final class KeptStates implements Snapshots {
       return WRITE_LOST.because("snapshot " + seq + " was given up by a forced recovery");
     }
     requireUnreclaimed(seq);
-    if (latest == null || oldest == null || seq < oldest.getKey()) {
+    if (latest == null || oldest == null || seq < oldest.getKey() || seq <= evictedSeq) {
       return TOO_STALE.because("this node does not have snapshot " + seq + "; another may");
     }
     return INVALID_REQUEST.because("at: " + seq + " names no snapshot; use one that a read gave");
@@ -288,6 +385,9 @@ public final class KeptStates implements Snapshots {
     public void close() {
       if (closed.compareAndSet(false, true)) {
         noteUse(state);
+        if (!state.equals(newest)) {
+          state.markUsed(nanos.getAsLong());
+        }
         state.unpin();
       }
     }

@@ -13,13 +13,15 @@ import tessera.store.part.StoredSegment;
 public final class State {
   private final Manifest manifest;
   private final IndexView index;
-  private final long publishedNanos;
   private final AtomicInteger readers = new AtomicInteger();
+  private long publishedNanos;
+  private volatile long usedNanos;
   private volatile boolean revoked;
 
   State(Manifest manifest, long publishedNanos, Derived derived) {
     this.manifest = manifest;
     this.publishedNanos = publishedNanos;
+    this.usedNanos = publishedNanos;
     this.index =
         new IndexView(
             manifest.schema(),
@@ -32,9 +34,23 @@ public final class State {
     return manifest;
   }
 
-  /** When the state before it stopped being the newest. */
+  /** When the kept state before it stopped being the newest. On the loop. */
   public long publishedNanos() {
     return publishedNanos;
+  }
+
+  /** Takes the place of the state before it, which is being evicted. */
+  void succeed(State evicted) {
+    publishedNanos = evicted.publishedNanos;
+  }
+
+  /** When it was last the newest, or was read. */
+  long usedNanos() {
+    return usedNanos;
+  }
+
+  void markUsed(long nowNanos) {
+    usedNanos = nowNanos;
   }
 
   IndexView index() {

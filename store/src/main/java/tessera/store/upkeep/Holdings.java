@@ -2,6 +2,8 @@ package tessera.store.upkeep;
 
 import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
+import tessera.store.Blob;
 import tessera.store.file.DataFile;
 import tessera.store.part.Piece;
 
@@ -10,9 +12,9 @@ public interface Holdings {
   /** All that must be sound. */
   List<Piece> pieces();
 
-  /** What it can give a peer: that, and any records that it no longer needs itself. */
-  default List<Piece> offered() {
-    return pieces();
+  /** What it can give a peer: one of those, or a record that it no longer needs itself. */
+  default Optional<Piece> offered(Blob blob) {
+    return pieces().stream().filter(piece -> piece.blob().equals(blob)).findFirst();
   }
 
   /** Puts right the bytes of these files that it knows without a peer. */

@@ -1,10 +1,16 @@
 package tessera.store.upkeep;
 
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import tessera.index.io.CheckedBytes;
+import tessera.index.io.CorruptDataException;
 import tessera.store.env.Loop.Lane;
 import tessera.store.file.Host;
 import tessera.store.manifest.Manifest;
+import tessera.store.part.PartId;
 import tessera.store.part.StoredSegment;
 
 /**
@@ -13,7 +19,13 @@ import tessera.store.part.StoredSegment;
  * cache.
  */
 final class Loader {
+  /** A try reads the segment as far as its damage, which may be gigabytes. */
+  private static final Duration RETRY = Duration.ofSeconds(5);
+
+  private record Failure(PartId segment, CorruptDataException damage) {}
+
   private final Host host;
+  private final Map<PartId, Long> failedAtNanos = new HashMap<>();
   private boolean loading;
   private boolean stopped;
   private volatile boolean caughtUp;
@@ -24,6 +36,7 @@ final class Loader {
 
   /** Starts on those of a manifest that there is room for, unless it is still at work. */
   void consider(Manifest manifest) {
+    failedAtNanos.values().removeIf(nanos -> host.jobs().nanos() - nanos >= RETRY.toNanos());
     List<StoredSegment> all = manifest.allSegments();
     host.directory()
         .copyBudget()
@@ -41,10 +54,13 @@ final class Loader {
             Lane.UPKEEP,
             wanted.stream().map(segment -> segment.extent().file()).toList(),
             // Every search visits every segment, so the smallest give most for their memory.
-            () -> wanted.reversed().stream().map(StoredSegment::load).toList(),
-            _ -> {
+            () -> loadAll(wanted.reversed()),
+            failures -> {
               loading = false;
               caughtUp = true;
+              if (!stopped) {
+                failures.forEach(this::setAside);
+              }
             },
             failure -> {
               loading = false;
@@ -63,9 +79,29 @@ final class Loader {
     stopped = true;
   }
 
+  /** Goes on past a damaged segment. */
+  private static List<Failure> loadAll(List<StoredSegment> segments) {
+    List<Failure> failures = new ArrayList<>();
+    for (StoredSegment segment : segments) {
+      try {
+        segment.load();
+      } catch (CorruptDataException damage) {
+        failures.add(new Failure(segment.id(), damage));
+      }
+    }
+    return failures;
+  }
+
+  private void setAside(Failure failure) {
+    failedAtNanos.put(failure.segment(), host.jobs().nanos());
+    host.absorb(failure.damage());
+  }
+
   private boolean isWanted(StoredSegment segment) {
     CheckedBytes bytes = bytesOf(segment);
-    return !bytes.isLoaded() && host.directory().copyBudget().allows(bytes.loadedBytes());
+    return !bytes.isLoaded()
+        && !failedAtNanos.containsKey(segment.id())
+        && (bytes.hasMemory() || host.directory().copyBudget().allows(bytes.loadedBytes()));
   }
 
   private static CheckedBytes bytesOf(StoredSegment segment) {

@@ -124,11 +124,7 @@ public final class Repairs implements Blobs {
       blobs.read(blob, offset, length, done);
       return;
     }
-    Optional<Extent> found =
-        holdings.get().offered().stream()
-            .filter(piece -> piece.blob().equals(blob))
-            .map(Piece::extent)
-            .findFirst();
+    Optional<Extent> found = holdings.get().offered(blob).map(Piece::extent);
     blobs.read(found.orElse(null), offset, length, done);
   }
 

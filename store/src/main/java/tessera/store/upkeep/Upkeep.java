@@ -20,6 +20,7 @@ import tessera.store.file.Host;
 import tessera.store.log.Position;
 import tessera.store.manifest.Ledger;
 import tessera.store.manifest.Manifest;
+import tessera.store.part.PartId;
 import tessera.store.part.Piece;
 import tessera.store.part.Stored;
 import tessera.store.read.KeptStates;
@@ -100,15 +101,20 @@ public final class Upkeep implements Holdings {
    */
   @Override
   public List<Piece> pieces() {
-    Stream<Piece> ofStates =
-        kept.states().stream().flatMap(state -> state.manifest().parts().stream()).map(Piece::of);
+    Stream<Piece> ofStates = kept.parts().stream().map(Piece::of);
     return Stream.concat(durablePieces().stream(), ofStates).distinct().toList();
   }
 
+  /** A copy often asks for a file that is gone, so the cost must not follow how much is kept. */
   @Override
-  public List<Piece> offered() {
-    return Stream.concat(pieces().stream(), ledger.log().recordsAfter(Position.START).stream())
-        .toList();
+  public Optional<Piece> offered(Blob blob) {
+    return Stream.of(
+            PartId.parse(blob.name()).flatMap(kept::part).map(Piece::of).stream(),
+            ledger.log().record(blob.name()).stream(),
+            checkpointPieces().stream())
+        .flatMap(pieces -> pieces)
+        .filter(piece -> piece.blob().equals(blob))
+        .findFirst();
   }
 
   @Override
@@ -206,6 +212,14 @@ public final class Upkeep implements Holdings {
   /** All that recovery would rest on, with no byte twice. */
   private List<Piece> durablePieces() {
     List<Piece> pieces = new ArrayList<>(ledger.log().recordsAfter(ledger.log().retainedAfter()));
+    pieces.addAll(checkpointPieces());
+    pieces.addAll(blobs.pieces());
+    return pieces;
+  }
+
+  /** The checkpoint's own file, and those of its parts that lie in the log. */
+  private List<Piece> checkpointPieces() {
+    List<Piece> pieces = new ArrayList<>();
     Checkpoint checkpoint = checkpointer.durable();
     checkpoint.file().ifPresent(own -> pieces.add(Piece.of(own.file().name(), own)));
     for (Stored part : checkpoint.manifest().parts()) {
@@ -213,7 +227,6 @@ public final class Upkeep implements Holdings {
         pieces.add(Piece.of(part));
       }
     }
-    pieces.addAll(blobs.pieces());
     return pieces;
   }
 }

@@ -5,6 +5,7 @@ import static tessera.index.Refusal.Code.UNAVAILABLE;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -147,9 +148,15 @@ public final class EpochWriter implements Writer {
       return;
     }
     ReclaimPolicy policy = reclaimPolicy();
-    policy
-        .choose(kept.states(), tail.committed(), unused, host.jobs().nanos(), servedMillis)
-        .filter(point -> point.position().isAfter(tail.staged().reclaimed().position()))
+    Edit.Reclaim last = tail.staged().reclaimed();
+    Optional<Manifest> chosen =
+        policy.choose(kept.states(), tail.committed(), unused, host.jobs().nanos(), servedMillis);
+    if (chosen.isEmpty() && unused.isAfter(last.position())) {
+      // It lies before all of this node's states. The nodes that have it know its seq.
+      tryToLog(new Edit.Reclaim(unused, last.seq()));
+    }
+    chosen
+        .filter(point -> point.position().isAfter(last.position()))
         .ifPresent(
             point -> {
               explainIfForced(point, unused, policy);

@@ -5,10 +5,11 @@ import java.util.Optional;
 import tessera.store.Limits;
 import tessera.store.log.Position;
 import tessera.store.manifest.Manifest;
+import tessera.store.read.KeptStates;
 import tessera.store.read.State;
 
 /** Chooses the reclaim point: as late as readers allow, or later if a limit demands it. */
-record ReclaimPolicy(Duration maxAge, long maxPinnedBytes) {
+public record ReclaimPolicy(Duration maxAge, long maxPinnedBytes) {
   private static final Duration SERVED_TIME_ERROR = Duration.ofSeconds(1);
 
   /** The limits in force. Pinned bytes count as room, or the limit would shrink as they grew. */
@@ -18,6 +19,23 @@ record ReclaimPolicy(Duration maxAge, long maxPinnedBytes) {
             ? limits.maxPinnedBytes()
             : (freeBytes / Math.max(1, limits.nodesPerDisk()) / 2 + pinnedBytes / 2);
     return new ReclaimPolicy(limits.maxPinAge(), maxPinnedBytes);
+  }
+
+  /**
+   * Holds a replica's own states to the limits, which a primary cannot do for those from before it
+   * was copied. The automatic limit on bytes differs between nodes, so what it drops has not
+   * expired.
+   */
+  public static void enforce(KeptStates kept, Manifest newest, long freeBytes, long nowNanos) {
+    Limits limits = newest.config().limits();
+    of(limits, Long.MAX_VALUE, 0).due(kept, newest, nowNanos).ifPresent(kept::expireBefore);
+    of(limits, freeBytes, kept.pinnedBytes())
+        .due(kept, newest, nowNanos)
+        .ifPresent(point -> kept.revokeBefore(point.position()));
+  }
+
+  private Optional<Manifest> due(KeptStates kept, Manifest newest, long nowNanos) {
+    return choose(kept.states(), newest, Position.START, nowNanos, newest.servedMillis());
   }
 
   /**

@@ -1,0 +1,112 @@
+package tessera.store;
+
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+import static tessera.store.Rig.put;
+
+import com.sun.management.ThreadMXBean;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import tessera.index.schema.Schema;
+import tessera.store.read.Snapshot;
+
+/** What many small commits cost while nothing is reclaimed, as under a slow export. */
+class KeptHeapTest {
+  private static final long LIMIT_BYTES = 8 << 20;
+
+  private Rig rig;
+
+  @BeforeEach
+  void open(@TempDir Path directory) {
+    rig = new Rig(directory.resolve("node"));
+    rig.tuning = Tuning.DEFAULT.withSnapshotHeapBytes(LIMIT_BYTES);
+    rig.restart();
+  }
+
+  @AfterEach
+  void close() {
+    rig.close();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"10, 6000", "240, 1000"})
+  void oldSnapshotsStayWithinTheirShareOfTheHeap(int fields, int commits) {
+    rig.schema = schemaWith(fields);
+    rig.lead();
+    // This fills the cache of recent records, which has a limit of its own.
+    saveSingles(1100);
+    rig.rest();
+    long beforeBytes = liveHeapBytes();
+    try (Snapshot export = rig.store.snapshots().newest()) {
+      saveSingles(commits);
+
+      assertThat(export.isRevoked()).isFalse();
+      assertThat(liveHeapBytes() - beforeBytes).isBetween(LIMIT_BYTES / 2, LIMIT_BYTES * 5 / 4);
+    }
+    rig.restart();
+    assertThat(liveHeapBytes() - beforeBytes).as("after a restart").isLessThan(LIMIT_BYTES * 5 / 4);
+  }
+
+  @Test
+  void evenASnapshotThatIsBeingReadGoesOnceTheRecordsAfterItAreTooMany() {
+    rig.tuning = Tuning.DEFAULT.withSnapshotHeapBytes(200 << 10);
+    rig.restart();
+    rig.lead();
+    try (Snapshot export = rig.store.snapshots().newest()) {
+      saveSingles(300);
+      assertThat(export.isRevoked()).isFalse();
+      saveSingles(300);
+      assertThat(export.isRevoked()).isTrue();
+    }
+    rig.loop.pass(Duration.ofSeconds(5));
+    assertThat(rig.store.last().position().value() - rig.store.retainedAfter().value())
+        .isLessThanOrEqualTo(512);
+  }
+
+  @Test
+  void aRequestForARetiredFileCostsTheSameHoweverMuchIsKept() {
+    rig.lead();
+    saveSingles(1000);
+    var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    Blob retired = new Blob("segment-1-999999", 1000, 1);
+    List<Optional<byte[]>> answers = new ArrayList<>();
+    rig.store.repairs().read(retired, 0, 1000, answers::add);
+
+    long beforeBytes = threads.getCurrentThreadAllocatedBytes();
+    rig.store.repairs().read(retired, 0, 1000, answers::add);
+    assertThat(threads.getCurrentThreadAllocatedBytes() - beforeBytes).isLessThan(32 << 10);
+    rig.loop.settle();
+    assertThat(answers).containsExactly(Optional.empty(), Optional.empty());
+  }
+
+  private void saveSingles(int count) {
+    IntStream.range(0, count).forEach(n -> rig.save(put("k" + n % 100, n)));
+  }
+
+  private static Schema schemaWith(int fields) {
+    String more =
+        IntStream.range(0, fields)
+            .mapToObj(
+                n -> ",\"f%d\":{\"type\":\"%s\"}".formatted(n, n % 2 == 0 ? "integer" : "keyword"))
+            .collect(joining());
+    return Schema.parse(
+        "{\"fields\":{\"title\":{\"type\":\"text\"},\"stock\":{\"type\":\"integer\"}%s},\"rank\":\"f0\"}"
+            .formatted(more));
+  }
+
+  private static long liveHeapBytes() {
+    System.gc();
+    return ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed();
+  }
+}
