@@ -38,3 +38,8 @@ A primary chose the reclaim point among its own snapshots. One that was copied l
 their size, so they lasted up to twice the limits. An image could carry a table of them, or replicas could report what is due. Both change a format
 and fail in a cluster of mixed releases. Instead each serving replica runs the primary's own policy on its own snapshots. For the lease, which
 only the primary knows, it logs a position that it does not have, and the nodes that have it work out the seq.
+
+## A damaged segment
+
+Loading took its memory before it verified the blocks, and was tried again every 250 ms. With the same bit flipped on both of two nodes, so that
+neither could be mended, index memory grew by 19 MB a second, to 694 MB for 100,000 listings. A segment now keeps the memory of its first try, and the figure stayed at 2.7 MB.
