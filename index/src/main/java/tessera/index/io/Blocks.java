@@ -23,6 +23,14 @@ record Blocks(
 
   /** Checks the header and the trailer, and no block. */
   static Blocks of(String name, MemorySegment file) {
+    try {
+      return read(name, file);
+    } catch (InternalError fault) {
+      throw MappedReads.damage(name, fault);
+    }
+  }
+
+  private static Blocks read(String name, MemorySegment file) {
     long at = file.byteSize() - SegmentOutput.TRAILER_BYTES;
     check(name, at >= SegmentOutput.HEADER_BYTES, "it is too short to be a segment");
     check(name, file.get(U32, 0) == SegmentOutput.MAGIC, "it does not start as a segment does");
@@ -36,7 +44,7 @@ record Blocks(
             name,
             version,
             file,
-            new Paging(file),
+            new Paging(name, file),
             file.get(U64, at),
             file.get(U64, at + Long.BYTES),
             file.get(U64, at + 2 * Long.BYTES));
@@ -62,13 +70,21 @@ record Blocks(
   }
 
   void verify(int block) {
-    verifyIn(file, block);
+    try {
+      verifyIn(file, block);
+    } catch (InternalError fault) {
+      throw MappedReads.damage(name, fault);
+    }
   }
 
   /** Copies a block to the same offset of other memory, and verifies what arrived. */
   void copy(int block, MemorySegment to) {
-    MemorySegment.copy(file, offsetOf(block), to, offsetOf(block), lengthOf(block));
-    verifyIn(to, block);
+    try {
+      MemorySegment.copy(file, offsetOf(block), to, offsetOf(block), lengthOf(block));
+      verifyIn(to, block);
+    } catch (InternalError fault) {
+      throw MappedReads.damage(name, fault);
+    }
   }
 
   /** Readies a block for a read that is not part of a scan. */
@@ -110,7 +126,7 @@ record Blocks(
 
   private static int checksum(MemorySegment bytes) {
     CRC32C crc = new CRC32C();
-    crc.update(bytes.asByteBuffer());
+    MappedReads.update(crc, bytes);
     return (int) crc.getValue();
   }
 

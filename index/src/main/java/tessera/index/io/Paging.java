@@ -17,13 +17,15 @@ public final class Paging {
   /** A smaller file is in memory because it is new, or soon will be. */
   private static final long MIN_FILE_BYTES = 16 << 20;
 
+  private final String name;
   private final MemorySegment file;
   private final boolean worthwhile;
 
   /** Threads race for it, since it need not be exact. */
   private int checksLeft = SAMPLED_ONE_IN;
 
-  Paging(MemorySegment file) {
+  Paging(String name, MemorySegment file) {
+    this.name = name;
     this.file = file;
     worthwhile = file.isMapped() && file.byteSize() >= MIN_FILE_BYTES;
   }
@@ -43,10 +45,7 @@ public final class Paging {
       try {
         wanted.load();
       } catch (InternalError fault) {
-        // The read that follows meets the same page, and can name the file.
-        if (!MappedReads.isFault(fault)) {
-          throw fault;
-        }
+        throw MappedReads.damage(name, fault);
       }
     }
   }

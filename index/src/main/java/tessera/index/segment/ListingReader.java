@@ -5,7 +5,9 @@ import java.util.Objects;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
 import org.jspecify.annotations.Nullable;
+import tessera.index.io.CorruptDataException;
 import tessera.index.io.Loads;
+import tessera.index.io.MappedReads;
 import tessera.index.listing.Overlay;
 
 /**
@@ -44,7 +46,12 @@ public final class ListingReader {
       return false;
     }
     if (current % GROUP == 0) {
-      fetch(current, Math.min(count, current + GROUP));
+      int end = Math.min(count, current + GROUP);
+      try {
+        fetch(current, end);
+      } catch (InternalError fault) {
+        throw damageAmong(current, end, fault);
+      }
     }
     segment(current).segment().stored(docs[current], written);
     return true;
@@ -84,6 +91,19 @@ public final class ListingReader {
       segment(i).segment().listings().addLines(docs[i], 1, LINES_PER_LISTING, loads);
     }
     loads.fetch();
+  }
+
+  /** A fault does not say where it was, but reading each listing will. */
+  private CorruptDataException damageAmong(int from, int to, InternalError fault) {
+    CorruptDataException unplaced = MappedReads.damage(CorruptDataException.SOME_FILE, fault);
+    try {
+      for (int i = from; i < to; i++) {
+        segment(i).segment().stored(docs[i], written);
+      }
+      return unplaced;
+    } catch (CorruptDataException placed) {
+      return placed;
+    }
   }
 
   private LiveSegment segment(int index) {

@@ -54,6 +54,8 @@ public final class StoredListings {
     long start = starts.get(doc);
     int length = lengthOf(doc, start);
     into.growNoCopy(length + Integer.BYTES);
+    // A copy that faults writes nothing, and the last listing must not pass for this one.
+    BitUtil.VH_LE_INT.set(into.bytes(), length, 0);
     try {
       MemorySegment.copy(
           file, ValueLayout.JAVA_BYTE, start, into.bytes(), 0, length + Integer.BYTES);

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 import tessera.cluster.ReadTerms;
 import tessera.cluster.Service;
 import tessera.index.io.CorruptDataException;
+import tessera.index.io.MappedReads;
 import tessera.index.segment.IndexView;
 import tessera.index.segment.LiveSegment;
 import tessera.server.http.Exchange;
@@ -169,7 +170,11 @@ final class Read {
     if (revoked) {
       return Problem.of(LAGGING, "this node could not keep a snapshot for long enough to answer");
     }
-    if (failure instanceof CorruptDataException damage) {
+    Throwable cause =
+        MappedReads.isFault(failure)
+            ? MappedReads.damage(CorruptDataException.SOME_FILE, (InternalError) failure)
+            : failure;
+    if (cause instanceof CorruptDataException damage) {
       plan.service().reportDamage(damage);
       return Problem.of(LAGGING, "this node found damaged data, and is copying it again");
     }

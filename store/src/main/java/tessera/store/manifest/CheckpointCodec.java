@@ -22,7 +22,6 @@ import tessera.index.segment.LiveSegment;
 import tessera.index.updates.Deletes;
 import tessera.index.updates.PatchSet;
 import tessera.store.Formats;
-import tessera.store.file.Checksums;
 import tessera.store.file.DataFile;
 import tessera.store.file.Extent;
 import tessera.store.file.FileOutput;
@@ -118,9 +117,9 @@ public final class CheckpointCodec {
     }
     long bodyBytes = file.length() - FOOTER.sizeBytes();
     return FOOTER
-        .decodeFooter(file.bytes())
+        .decode(file.salvage(bodyBytes, FOOTER.sizeBytes()))
         .map(footer -> new Extent(file, 0, bodyBytes, (int) footer[0]))
-        .filter(body -> Checksums.of(body.bytes()) == body.checksum());
+        .filter(Extent::isSound);
   }
 
   /** Opens the manifest in what {@link #verify} gave, and every part that it names. */

@@ -62,7 +62,7 @@ public record StoredSegment(Part part, Extent extent, LiveSegment live, @Nullabl
   /** Starts a segment's journals from its trailer, in its file's arena. */
   private static Journals readJournals(String name, Extent extent) {
     Trailer trailer = Trailer.of(extent);
-    MemorySegment bytes = extent.bytes().asSlice(trailer.offset, trailer.lengthBytes);
+    MemorySegment bytes = extent.read(trailer.offset, Math.toIntExact(trailer.lengthBytes));
     if (Checksums.of(bytes) != trailer.checksum) {
       throw new CorruptDataException(extent.file().name(), "a segment's trailer has changed");
     }
@@ -169,7 +169,7 @@ public record StoredSegment(Part part, Extent extent, LiveSegment live, @Nullabl
     static Trailer of(Extent extent) {
       long[] footer =
           FOOTER
-              .decodeFooter(extent.bytes())
+              .decodeFooter(extent)
               .orElseThrow(
                   () -> new CorruptDataException(extent.file().name(), "bad segment footer"));
       long lengthBytes = footer[1] * Integer.BYTES + footer[2];
