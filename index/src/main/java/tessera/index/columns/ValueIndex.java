@@ -12,7 +12,7 @@ import tessera.index.updates.PatchIndex;
  */
 public final class ValueIndex {
   /** Filing a patch takes about as long as testing this many docs. */
-  private static final int FILING_COST = 32;
+  private static final int FILING_COST = 8;
 
   private final ValueOrder written;
   private final @Nullable PatchIndex patched;
@@ -39,19 +39,12 @@ public final class ValueIndex {
         + (patched == null ? 0 : patched.count(low, high));
   }
 
-  /** Starts at a value, and goes up or down from it. */
-  public Walk walk(long from, boolean descending) {
+  /** Starts at a value, and goes up or down from it through every doc that has one. */
+  public ValueWalk walk(long from, boolean descending) {
     return new Walk(from, descending);
   }
 
-  /**
-   * A pass through the candidates. It speaks of <i>keys</i>, which ascend either way: a key is a
-   * value, with its bits flipped if the walk descends.
-   */
-  public final class Walk {
-    /** A read may give this many docs more than were asked for. */
-    public static final int SLACK = PatchIndex.LEAF_SIZE + 1;
-
+  private final class Walk implements ValueWalk {
     private final long flip;
     private final long firstKey;
     private final PatchIndex.@Nullable Cursor leaves;
@@ -69,20 +62,18 @@ public final class ValueIndex {
       leaves = patched == null ? null : patched.new Cursor(from, descending);
     }
 
+    @Override
     public boolean isDone() {
       return writtenLeft() == 0 && (leaves == null || leaves.isDone());
     }
 
-    /** Every doc whose key is from the first up to just before this one has been given. */
+    @Override
     public long reachedKey() {
       return Math.max(
           firstKey, Math.min(writtenLeft() == 0 ? Long.MAX_VALUE : writtenKey, patchedKey()));
     }
 
-    /**
-     * Gives about so many more candidates, and returns how many. It may pass over those with a
-     * greater key than the last that is wanted.
-     */
+    @Override
     public int read(long lastKey, int want, int[] docs) {
       int count = 0;
       for (int read = 0; read < want && !isDone() && reachedKey() <= lastKey; ) {

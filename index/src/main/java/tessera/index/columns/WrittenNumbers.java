@@ -83,7 +83,7 @@ public final class WrittenNumbers extends NumericColumn {
     return segmentSize;
   }
 
-  public @Nullable ValueOrder order() {
+  @Nullable ValueOrder order() {
     return order;
   }
 

@@ -73,6 +73,11 @@ public abstract sealed class ListedPostings extends Postings permits DensePostin
   }
 
   @Override
+  public final long addressIn(CheckedBytes segment) {
+    return segment.equals(bytes) ? offset : NO_ADDRESS;
+  }
+
+  @Override
   public final boolean hasHeadline() {
     return headline == Headline.SOME || headline == Headline.ALL;
   }

@@ -10,7 +10,7 @@ import tessera.index.io.SegmentOutput;
 
 /**
  * Merges lists of a loaded segment into one, which is laid out as the segment's own are, in memory
- * that lasts as long as the segment. That list must not be asked for {@link Postings#best}.
+ * that lasts as long as the segment.
  */
 public final class MergedPostings {
   private static final long EVEN_BITS = 0x5555_5555_5555_5555L;

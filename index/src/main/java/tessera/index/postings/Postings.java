@@ -1,10 +1,19 @@
 package tessera.index.postings;
 
+import tessera.index.io.CheckedBytes;
+
 /** The docs in one segment that have a term, deleted or not. Never empty. Immutable. */
 public abstract sealed class Postings permits InlinePostings, ListedPostings {
+  public static final long NO_ADDRESS = -1;
+
   Postings() {}
 
   public abstract int size();
+
+  /** What tells it from the other lists in these bytes; {@link #NO_ADDRESS} if it is not one. */
+  public long addressIn(CheckedBytes segment) {
+    return NO_ADDRESS;
+  }
 
   /** Whether this is a bitmap, which {@link #andWords} reads 64 docs at a time. */
   public boolean isDense() {

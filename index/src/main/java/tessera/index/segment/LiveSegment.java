@@ -37,6 +37,11 @@ public record LiveSegment(
     return segment.size() - deleted;
   }
 
+  /** Orders a segment's snapshots, which follow one another in both of its journals. */
+  public int stamp() {
+    return deleted + patched;
+  }
+
   public boolean isLive(int doc) {
     return !deletes.contains(doc, deleted);
   }

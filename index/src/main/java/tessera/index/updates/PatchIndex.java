@@ -6,16 +6,15 @@ import static java.lang.foreign.ValueLayout.JAVA_LONG;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
-import java.util.OptionalLong;
 import org.apache.lucene.util.IntroSorter;
 
 /**
  * The docs whose value in one field has been patched, in order of the values that they were given.
  * Any thread.
  *
- * <p>The searches that want it fill it from the journal, so it costs writes nothing. Nothing is
- * ever taken out: a doc is listed under every value that it has had, and so one index serves every
- * snapshot. A reader checks each doc's value for itself.
+ * <p>The searches that want it fill it from the {@link ValueLog}, so it costs writes nothing.
+ * Nothing is ever taken out: a doc is listed under every value that it has had, and so one index
+ * serves every snapshot. A reader checks each doc's value for itself.
  *
  * <p>It is the bottom level of a B-tree. Each leaf holds the pairs of value and doc from its bound
  * up to the next leaf's, in no order, and splits in two when it is full. So it suits any spread of
@@ -30,8 +29,7 @@ public final class PatchIndex {
 
   private static final long DOCS_OFFSET = (long) LEAF_SIZE * Long.BYTES;
 
-  private final PatchJournal journal;
-  private final int ordinal;
+  private final ValueLog log;
   private final Arena arena;
 
   // The leaves in order, with the bound and the size of each. All are guarded by this object.
@@ -41,23 +39,23 @@ public final class PatchIndex {
   private int[] sizes = {0};
   private int leafCount = 1;
 
-  /** The last entry of the journal that has been filed. */
-  private volatile int filed = PatchJournal.NONE;
+  /** How many entries of the log have been filed. */
+  private volatile int filed;
 
-  PatchIndex(PatchJournal journal, int ordinal, Arena arena) {
-    this.journal = journal;
-    this.ordinal = ordinal;
+  PatchIndex(ValueLog log, Arena arena) {
+    this.log = log;
     this.arena = arena;
     leaves = new MemorySegment[] {newLeaf()};
   }
 
   /** Files about so many more entries at most, and says whether it then covers this snapshot. */
   public boolean catchUp(int seen, long maxEntries, Runnable checkpoint) {
-    for (long done = 0; filed < seen && done < maxEntries; done += ENTRIES_PER_TURN) {
+    int needed = log.sizeAt(seen);
+    for (long done = 0; filed < needed && done < maxEntries; done += ENTRIES_PER_TURN) {
       checkpoint.run();
-      fileSome(seen);
+      fileSome(needed);
     }
-    return filed >= seen;
+    return filed >= needed;
   }
 
   /** No fewer than the docs that are listed under the values from one to another. */
@@ -117,15 +115,10 @@ public final class PatchIndex {
     return next - at;
   }
 
-  private synchronized void fileSome(int seen) {
+  private synchronized void fileSome(int needed) {
     int entry = filed;
-    for (int done = 0; entry < seen && done < ENTRIES_PER_TURN; done++) {
-      entry = journal.next(entry);
-      int doc = journal.doc(entry);
-      journal
-          .overlay(entry)
-          .number(ordinal, OptionalLong.empty())
-          .ifPresent(value -> add(value, doc));
+    for (int end = Math.min(needed, entry + ENTRIES_PER_TURN); entry < end; entry++) {
+      add(log.value(entry), log.doc(entry));
     }
     filed = entry;
   }
@@ -152,7 +145,7 @@ public final class PatchIndex {
     return low;
   }
 
-  /** An entry repeats the values that its patch left alone, so dropping repeats may be enough. */
+  /** A doc may be given the same value again and again, so dropping repeats may be enough. */
   private void split(int leaf) {
     Pairs pairs = new Pairs(leaves[leaf]);
     int count = pairs.sortDistinct();

@@ -30,7 +30,8 @@ public final class PatchedColumn {
   private static final VarHandle CELL = ValueLayout.JAVA_INT.varHandle();
 
   private final int segmentSize;
-  private final PatchIndex index;
+  private final ValueLog log;
+  private volatile @Nullable PatchIndex index;
   private final Arena arena;
   private final Ints cells;
   private volatile @Nullable Longs wideValues;
@@ -40,8 +41,8 @@ public final class PatchedColumn {
   private volatile long max = Long.MIN_VALUE;
   private volatile boolean hasRemovals;
 
-  PatchedColumn(int segmentSize, PatchIndex index, Arena arena) {
-    this.index = index;
+  PatchedColumn(int segmentSize, Arena arena) {
+    log = new ValueLog(arena);
     this.segmentSize = segmentSize;
     this.arena = arena;
     cells = Ints.allocateHuge(segmentSize, arena);
@@ -62,8 +63,19 @@ public final class PatchedColumn {
     var _ = (boolean) CELL.compareAndSet(cells.memory(), (long) doc * Integer.BYTES, BLANK, cell);
   }
 
+  public ValueLog log() {
+    return log;
+  }
+
   public PatchIndex index() {
-    return index;
+    PatchIndex made = index;
+    return made != null ? made : makeIndex();
+  }
+
+  private synchronized PatchIndex makeIndex() {
+    PatchIndex made = Objects.requireNonNullElseGet(index, () -> new PatchIndex(log, arena));
+    index = made;
+    return made;
   }
 
   public static boolean fitsCell(long value) {
@@ -89,7 +101,8 @@ public final class PatchedColumn {
     return hasRemovals;
   }
 
-  void set(int doc, long value) {
+  void set(int doc, long value, int stamp) {
+    log.append(value, doc, stamp);
     if (value < min) {
       min = value;
     }

@@ -193,7 +193,7 @@ public final class Patches {
     overlay.forEachNumber(
         (ordinal, present, value) -> {
           if (present) {
-            columnToWrite(ordinal).set(doc, value);
+            columnToWrite(ordinal).set(doc, value, journal.last());
           } else {
             columnToWrite(ordinal).remove(doc);
           }
@@ -203,7 +203,7 @@ public final class Patches {
   private PatchedColumn columnToWrite(int ordinal) {
     PatchedColumn column = column(ordinal);
     if (column == null) {
-      column = new PatchedColumn(segmentSize, new PatchIndex(journal, ordinal, arena), arena);
+      column = new PatchedColumn(segmentSize, arena);
       @Nullable PatchedColumn[] more =
           Arrays.copyOf(columns, Math.max(columns.length, ordinal + 1));
       more[ordinal] = column;

@@ -1,4 +1,5 @@
 package tessera.index.search;
+import java.util.stream.Stream;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -11,7 +12,6 @@ import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.apache.lucene.util.BytesRefBuilder;
-import org.junit.jupiter.api.Disabled;
 import org.junit.jupiter.api.Test;
 import tessera.index.Json;
 import tessera.index.listing.Overlay;
@@ -34,7 +34,6 @@ class PatchedRangeTest {
   private record Snapshot(LiveSegment live, int[] stock) {}
 
   @Test
-  @Disabled("a patched column has no value index yet")
   void findEachSnapshotsMatchesWithoutAScan() {
     List<Snapshot> snapshots = new ArrayList<>(List.of(unpatched()));
     for (int round = 0; round < 30; round++) {
@@ -87,6 +86,55 @@ class PatchedRangeTest {
     return batches.get();
   }
 
+  @Test
+  void aListsFirstDocsFollowItsPatchesAndDeletesForEverySnapshot() {
+    List<Snapshot> snapshots = new ArrayList<>(List.of(unpatched()));
+    for (int round = 0; round < 60; round++) {
+      // The list's prefix is first built among deletes alone, and later snapshots have patches too.
+      Snapshot newest = snapshots.getLast();
+      snapshots.add(round < 5 || round % 3 == 0 ? lessItsDearest(newest) : patched(newest));
+      for (int again = 0; round > 2 && again < 4; again++) {
+        int batches = checkDearest(snapshots.getLast());
+        assertThat(again < 3 || batches < 6).as("%d batches", batches).isTrue();
+        checkDearest(snapshots.get(random.nextInt(snapshots.size())));
+      }
+    }
+  }
+
+  /** The cheap category has none of the segment's highest values, so only its prefix spares a scan. */
+  private int checkDearest(Snapshot snapshot) {
+    String body = "{\"filter\":{\"category\":\"cheap\"},\"sort\":\"stock:desc\",\"count_up_to\":0}";
+    var json = new BytesRefBuilder();
+    var batches = new AtomicInteger();
+    var view = new IndexView(SCHEMA, List.of(snapshot.live));
+    new Searcher().search(view, RequestsTest.search(body), null, batches::incrementAndGet, json);
+
+    JsonNode answer = Json.read(("{" + json.get().utf8ToString() + "}").getBytes(UTF_8));
+    assertThat(answer.path("hits").findValuesAsString("id")).isEqualTo(dearest(snapshot).limit(20).toList());
+    return batches.get();
+  }
+
+  private static Stream<String> dearest(Snapshot snapshot) {
+    return IntStream.range(0, LISTINGS)
+        .filter(id -> isCheap(id) && snapshot.live.find(Integer.toString(id).getBytes(UTF_8)) >= 0)
+        .boxed()
+        .sorted(Comparator.<Integer>comparingInt(id -> -snapshot.stock[id]).thenComparing(Object::toString))
+        .map(Object::toString);
+  }
+
+  private static Snapshot lessItsDearest(Snapshot before) {
+    dearest(before).limit(3).forEach(id -> before.live.deletes().add(before.live.find(id.getBytes(UTF_8))));
+    return new Snapshot(before.live.newest(), before.stock);
+  }
+
+  private static boolean isCheap(int id) {
+    return id >= 1_000 && id % 2 == 0;
+  }
+
+  private int anyStock(int id) {
+    return isCheap(id) ? random.nextInt(-1_100, 0) : random.nextInt(-1_100, 1_100);
+  }
+
   private void assertNarrowRangesMatch(Snapshot snapshot) {
     int low = random.nextInt(-1_100, 1_100);
     int other = low + 3 + random.nextInt(3);
@@ -112,11 +160,11 @@ class PatchedRangeTest {
   }
 
   private Snapshot unpatched() {
-    int[] stock = random.ints(LISTINGS, -1_000, 1_000).toArray();
+    int[] stock = IntStream.range(0, LISTINGS).map(this::anyStock).toArray();
     IndexView view =
         SearcherTest.view(
             IntStream.range(0, LISTINGS)
-                .mapToObj(id -> "{\"id\":%d,\"stock\":%d}".formatted(id, stock[id])));
+                .mapToObj(id -> "{\"id\":%d,\"stock\":%d,\"category\":\"%s\"}".formatted(id, stock[id], isCheap(id) ? "cheap" : "any")));
     LiveSegment live = view.segments().getFirst();
     live.segment().load(Arena.ofAuto());
     return new Snapshot(live, stock);
@@ -127,9 +175,11 @@ class PatchedRangeTest {
     int[] stock = before.stock.clone();
     var set = new PatchSet.Builder();
     for (int id = 0; id < LISTINGS; id += id < 1_000 ? 1 : random.nextInt(1, 100)) {
-      stock[id] = id < 1_000 ? stock[id] + random.nextInt(-1, 2) : random.nextInt(-1_100, 1_100);
-      int doc = before.live.find(Integer.toString(id).getBytes(UTF_8));
-      set.add(doc, Overlay.setting(STOCK, Integer.toString(stock[id]), SCHEMA));
+      stock[id] = id < 1_000 ? stock[id] + random.nextInt(-1, 2) : anyStock(id);
+int doc = before.live.find(Integer.toString(id).getBytes(UTF_8));
+      if (doc >= 0) {
+set.add(doc, Overlay.setting(STOCK, Integer.toString(stock[id]), SCHEMA));
+}
     }
     before.live.patches().apply(set.build());
     return new Snapshot(before.live.newest(), stock);

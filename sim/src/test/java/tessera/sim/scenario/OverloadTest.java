@@ -171,7 +171,7 @@ class OverloadTest extends Scenario {
   private static String put(int number) {
     char[] title = "kettle".toCharArray();
     for (int letter = 0; letter < title.length; letter++) {
-      if (((number / 300 >> letter) & 1) != 0) {
+      if ((((number / 300) >> letter) & 1) != 0) {
         title[letter] = Character.toUpperCase(title[letter]);
       }
     }

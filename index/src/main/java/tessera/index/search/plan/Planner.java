@@ -7,8 +7,7 @@ import java.util.stream.IntStream;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 import tessera.index.columns.NumericColumn;
-import tessera.index.columns.ValueOrder;
-import tessera.index.columns.WrittenNumbers;
+import tessera.index.columns.ValueIndex;
 import tessera.index.postings.Postings;
 import tessera.index.schema.Field;
 import tessera.index.search.request.Condition;
@@ -235,11 +234,11 @@ public final class Planner {
     if (ranges.valueCount() > 1) {
       filters.add(DocFilter.where(inRanges(ranges, column)));
     }
-    ValueOrder order = column instanceof WrittenNumbers written ? written.order() : null;
-    if (order != null
+    ValueIndex index = column.index();
+    if (index != null
         && !column.hasBitsFor(min, max)
         && (ranges.valueCount() > 1 || min > column.min() || max < column.max())) {
-      shortcuts.add(new Shortcut.Stretches(ranges, order));
+      shortcuts.add(new Shortcut.Values(ranges, index, batch));
     }
     if (ranges.field().ordinal() == rank.ordinal()) {
       // Docs are in order of this field, so its range is a range of docs.

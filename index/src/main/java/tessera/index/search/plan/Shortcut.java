@@ -1,10 +1,13 @@
 package tessera.index.search.plan;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.LSBRadixSorter;
 import org.jspecify.annotations.Nullable;
-import tessera.index.columns.ValueOrder;
+import tessera.index.columns.ValueIndex;
+import tessera.index.columns.ValueWalk;
 import tessera.index.postings.Postings;
 import tessera.index.search.request.Condition;
 import tessera.index.segment.LiveSegment;
@@ -97,25 +100,25 @@ sealed interface Shortcut {
     }
   }
 
-  /** The stretches of a field's value order in which the values of some ranges lie. */
-  final class Stretches implements Shortcut {
+  /** The docs that a field's {@link ValueIndex} lists under some ranges. */
+  final class Values implements Shortcut {
     private static final int BISECTION_COST = 512;
 
     /** The most docs that are held at once. */
     private static final int MAX_SIZE = 1 << 20;
 
+    /** Each search that asks files the patches of so many docs, if the index lacks any. */
+    private static final int CATCH_UP_COST = 32_768;
+
     private final Condition.Ranges ranges;
-    private final ValueOrder order;
+    private final ValueIndex index;
+    private final DocBatch batch;
+    private long size = -1;
 
-    /** The start and the end of each stretch. They ascend and do not overlap. */
-    private int[] bounds = {};
-
-    private long size;
-
-    Stretches(Condition.Ranges ranges, ValueOrder order) {
+    Values(Condition.Ranges ranges, ValueIndex index, DocBatch batch) {
       this.ranges = ranges;
-
-      this.order = order;
+      this.index = index;
+      this.batch = batch;
     }
 
     @Override
@@ -125,8 +128,8 @@ sealed interface Shortcut {
 
     @Override
     public long size() {
-      if (bounds.length == 0) {
-        survey();
+      if (size < 0) {
+        size = index.catchUp(CATCH_UP_COST, () -> {}) ? count() : Integer.MAX_VALUE;
       }
       return size;
     }
@@ -138,43 +141,41 @@ sealed interface Shortcut {
 
     @Override
     public Clause take() {
-      int[] docs = new int[(int) size()];
+      int[] docs = {};
       int count = 0;
-      for (int i = 0; i < bounds.length; i += 2) {
-        order.read(bounds[i], docs, count, bounds[i + 1] - bounds[i]);
-        count += bounds[i + 1] - bounds[i];
+      for (int i = 0; i < ranges.valueCount(); i++) {
+        long max = ranges.maxes()[i];
+        for (ValueWalk walk = index.walk(ranges.mins()[i], false);
+            !walk.isDone() && walk.reachedKey() <= max; ) {
+          int read = walk.read(max, DocBatch.CAPACITY - ValueWalk.SLACK, batch.docs);
+          docs = ArrayUtil.grow(docs, count + read);
+          System.arraycopy(batch.docs, 0, docs, count, read);
+          count += read;
+        }
       }
+      return new Clause.Chosen(sortedDistinct(docs, count));
+    }
+
+    private long count() {
+      long count = 0;
+      for (int i = 0; i < ranges.valueCount(); i++) {
+        count += index.count(ranges.mins()[i], ranges.maxes()[i]);
+      }
+      return count;
+    }
+
+    private static int[] sortedDistinct(int[] docs, int count) {
       int highest = 0;
-      for (int doc : docs) {
-        highest |= doc;
+      for (int i = 0; i < count; i++) {
+        highest |= docs[i];
       }
       new LSBRadixSorter().sort(Integer.SIZE - Integer.numberOfLeadingZeros(highest), docs, count);
-      return new Clause.Chosen(docs);
-    }
-
-    private void survey() {
-      bounds = stretches();
-      size = sizeOf(bounds);
-    }
-
-    private int[] stretches() {
-      int[] ends = new int[2 * ranges.valueCount()];
-      int reached = 0;
-      for (int i = 0; i < ranges.valueCount(); i++) {
-        int start = Math.max(reached, order.start(ranges.mins()[i]));
-        reached = Math.max(start, order.end(ranges.maxes()[i]));
-        ends[2 * i] = start;
-        ends[2 * i + 1] = reached;
+      int kept = 0;
+      for (int i = 0; i < count; i++) {
+        docs[kept] = docs[i];
+        kept += kept > 0 && docs[kept - 1] == docs[i] ? 0 : 1;
       }
-      return ends;
-    }
-
-    private static long sizeOf(int[] ends) {
-      long sum = 0;
-      for (int i = 0; i < ends.length; i += 2) {
-        sum += ends[i + 1] - ends[i];
-      }
-      return sum;
+      return Arrays.copyOf(docs, kept);
     }
   }
 }

@@ -5,6 +5,8 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tessera.index.columns.NumericColumn;
 import tessera.index.columns.ValueIndex;
+import tessera.index.columns.ValueWalk;
+import tessera.index.postings.Postings;
 import tessera.index.search.collect.BestHits;
 import tessera.index.search.collect.Hit;
 import tessera.index.search.plan.DocBatch;
@@ -15,14 +17,14 @@ import tessera.index.search.request.SearchAfter;
 import tessera.index.segment.LiveSegment;
 
 /**
- * Offers one segment's matches to a {@link SortedPage}, in either of two ways. A <i>scan</i> reads
- * the value of every match. A <i>walk</i> tests the docs in order of value, until the page is
- * closed.
+ * Offers one segment's matches to a {@link SortedPage}. A <i>scan</i> reads the value of every
+ * match. A <i>walk</i> tests candidates in order of value until the page is closed: first those of
+ * the rarest list's {@link SortedPrefix}, if it has one, and then those of the whole segment.
  *
- * <p>Few matches favour a scan and many a walk, so for a page of k neither costs more than about
- * the square root of k times the segment's size. But the matches may all be dear, where a walk
- * finds none; or tie in thousands, where a scan stops early. So a walk is given a budget, and a
- * slower scan goes on beside it.
+ * <p>Few matches favour a scan and many a walk of the segment, so for a page of k neither costs
+ * more than about the square root of k times the segment's size. But the matches may all be dear,
+ * where that walk finds none; or tie in thousands, where a scan stops early. So the walk is given a
+ * budget, and a slower scan goes on beside it.
  */
 final class SortedCollector {
   /** A walk's docs lie anywhere, so each costs about as much as this many of a scan. */
@@ -34,8 +36,14 @@ final class SortedCollector {
   /** The scan beside a walk gets one part in this many of the work. */
   private static final int SCAN_SHARE = 8;
 
+  /** One search reads no more docs than this to build a prefix, which takes about 0.3 ms. */
+  private static final int MAX_BUILT = 16_384;
+
+  /** If fewer of a list's docs match than this, its prefix would not hold a page. */
+  private static final double MIN_PREFIX_SHARE = 0.04;
+
   private static final int FIRST_WANT = 128;
-  private static final int MAX_WALK_WANT = DocBatch.CAPACITY - ValueIndex.Walk.SLACK;
+  private static final int MAX_WALK_WANT = DocBatch.CAPACITY - ValueWalk.SLACK;
 
   private final SortedPage page;
   private final DocBatch batch;
@@ -83,11 +91,31 @@ final class SortedCollector {
     scanCost = plan.lead().size();
   }
 
+  /** Offers the matches in the rarest list's prefix, which nearly always settles the segment. */
+  void offerPrefix() {
+    Postings list = plan.rarest();
+    if (list == null
+        || matches.isComplete()
+        || onlyLowerTier
+        || plan.likelyShare() < MIN_PREFIX_SHARE) {
+      return;
+    }
+    SortedPrefix prefix = SortedPrefixes.of(live.segment(), list, page.order);
+    ValueWalk walk =
+        prefix == null ? null : prefix.walk(live, list, leastKey, MAX_BUILT, batch, page.keys);
+    int want = page.limit + page.limit / 2;
+    for (;
+        walk != null && !walk.isDone() && !isSettled();
+        want = Math.min(MAX_WALK_WANT, 2 * want)) {
+      step(walk, Math.min(want, MAX_WALK_WANT));
+    }
+  }
+
   /** Offers the matches that the count has found already. */
   void offerKnown() {
     int known = Math.min(matches.frontier(), plan.end());
-    while (scanned < known) {
-      scanned = matches.read(scanned, known, DocBatch.CAPACITY, contending(), batch);
+    while (scanned < known && !isSettled()) {
+      scanned = matches.read(scanned, known, DocBatch.CAPACITY, batch);
       offerBatch(false);
     }
   }
@@ -112,16 +140,12 @@ final class SortedCollector {
     return START_COST + WALK_COST * likelyWalk < scanCost;
   }
 
-  private void walk(ValueIndex.Walk walk) {
+  private void walk(ValueWalk walk) {
     long cost = 0;
     for (int want = FIRST_WANT;
         !isSettled() && cost < scanCost;
         want = Math.min(MAX_WALK_WANT, 2 * want)) {
-      page.checkpoint.run();
-      int count = walk.read(best.worstKey(), want, batch.docs);
-      batch.count = plan.keepMatches(batch.docs, count, DocFilter.ALL);
-      offerBatch(true);
-      leastKey = Math.max(leastKey, walk.reachedKey());
+      step(walk, want);
       if (walk.isDone()) {
         onlyLowerTier = true;
         scanned = column.isComplete() ? plan.end() : scanned;
@@ -134,9 +158,17 @@ final class SortedCollector {
     }
   }
 
+  private void step(ValueWalk walk, int want) {
+    page.checkpoint.run();
+    int count = walk.read(best.worstKey(), want, batch.docs);
+    batch.count = plan.keepMatches(batch.docs, count, DocFilter.ALL);
+    offerBatch(true);
+    leastKey = Math.max(leastKey, walk.reachedKey());
+  }
+
   private void scan(int want) {
     int from = scanned;
-    scanned = matches.read(from, plan.end(), want, contending(), batch);
+    scanned = matches.read(from, plan.end(), want, DocFilter.ALL, batch);
     offerBatch(false);
     // A lead may turn out to be shorter than it first said.
     scanCost = Math.min(scanCost, (long) want * (plan.end() - scanned) / (scanned - from));
@@ -148,17 +180,6 @@ final class SortedCollector {
         || best.isClosedFrom(new Hit(leastKey, onlyLowerTier, live, scanned));
   }
 
-  /** Drops by value. Once the page is full, that is the test which fewest pass. */
-  private DocFilter contending() {
-    long worstKey = best.worstKey();
-    if (worstKey == Long.MAX_VALUE) {
-      return DocFilter.ALL;
-    }
-    long low = flip == 0 ? leastKey : ~worstKey;
-    long high = flip == 0 ? worstKey : ~leastKey;
-    return (docs, count) -> column.keepInRange(docs, count, low, high);
-  }
-
   private void offerBatch(boolean ofWalk) {
     long[] keys = page.keys;
     column.gather(batch.docs, batch.count, keys, Long.MAX_VALUE ^ flip);
@@ -167,7 +188,7 @@ final class SortedCollector {
     }
     long bar = best.worstKey();
     for (int i = 0; i < batch.count; i++) {
-      if (keys[i] <= bar && !(ofWalk && batch.docs[i] < scanned)) {
+      if (keys[i] <= bar && keys[i] >= leastKey && !(ofWalk && batch.docs[i] < scanned)) {
         offer(batch.docs[i], keys[i], ofWalk);
         bar = best.worstKey();
       }

@@ -15,8 +15,8 @@ import tessera.index.segment.LiveSegment;
 
 /**
  * A page in order of a numeric field. All segments compete for one set of best hits, each through a
- * {@link SortedCollector}. The matches that are known already go first, since they cost next to
- * nothing and make the page hard to get into.
+ * {@link SortedCollector}. The cheap ways go first in every segment, since they make the page hard
+ * to get into.
  */
 public final class SortedPage {
 
@@ -28,7 +28,7 @@ public final class SortedPage {
   /** Room for a batch's keys. */
   final long[] keys;
 
-  private final int limit;
+  final int limit;
   private long docCount;
 
   /** XORed with a value, gives a key that ascends. */
@@ -52,8 +52,9 @@ public final class SortedPage {
     for (Matches matches : segments) {
       docCount += matches.segment().size();
       collectors.add(new SortedCollector(this, matches, leastKey, after));
-      collectors.getLast().offerKnown();
+      collectors.getLast().offerPrefix();
     }
+    collectors.forEach(SortedCollector::offerKnown);
     collectors.forEach(SortedCollector::offerRest);
     return best.drain();
   }

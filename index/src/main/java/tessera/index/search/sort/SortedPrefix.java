@@ -1,0 +1,254 @@
+package tessera.index.search.sort;
+
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
+import java.lang.foreign.MemorySegment;
+import java.util.concurrent.locks.ReentrantLock;
+import org.jspecify.annotations.Nullable;
+import tessera.index.columns.NumericColumn;
+import tessera.index.columns.ValueWalk;
+import tessera.index.postings.Postings;
+import tessera.index.schema.Field;
+import tessera.index.search.plan.DocBatch;
+import tessera.index.segment.LiveSegment;
+import tessera.index.updates.PatchedColumn;
+import tessera.index.updates.ValueLog;
+
+/**
+ * The first docs of one list in one sort order, such as a category's cheapest. Any thread.
+ *
+ * <p>Searches build it a piece at a time, and then keep it up to date from the field's {@link
+ * ValueLog}. It holds every pair of key and doc that the list has had since, up to a limit which
+ * falls as better pairs push others out. So it serves every snapshot from the one that finished it
+ * on, and a reader checks each doc's value for itself.
+ */
+final class SortedPrefix {
+  private static final long ENTRY_BYTES = Long.BYTES + Integer.BYTES;
+
+  /** Reading a doc's value costs about as much as passing over so many entries of the log. */
+  private static final int ENTRIES_PER_DOC = 8;
+
+  private final Field field;
+  private final long flip;
+  private final int capacity;
+
+  /** The keys in order, and then the doc of each. */
+  private final MemorySegment memory;
+
+  /** It guards all that follows. A search that finds it taken goes on without this. */
+  private final ReentrantLock lock = new ReentrantLock();
+
+  private int size;
+  private int restarts;
+
+  /** Every pair with a lesser key is here. */
+  private long limitKey = Long.MAX_VALUE;
+
+  /** The docs of the list before this one have been taken in. */
+  private int builtEnd;
+
+  /** The newest snapshot from which any was. */
+  private int builtAt;
+
+  /** The entries of the log before this one have been taken in, or are older than the build. */
+  private int logged;
+
+  SortedPrefix(Field field, long flip, MemorySegment memory) {
+    this.field = field;
+    this.flip = flip;
+    this.memory = memory;
+    capacity = (int) (memory.byteSize() / ENTRY_BYTES);
+  }
+
+  static long sizeBytes(int capacity) {
+    return capacity * ENTRY_BYTES;
+  }
+
+  /**
+   * A walk from a key on, if this covers the snapshot or can be brought to by reading so many more
+   * docs of its list. The batch and the values are scratch.
+   */
+  @Nullable ValueWalk walk(
+      LiveSegment live,
+      Postings list,
+      long firstKey,
+      int docsToRead,
+      DocBatch batch,
+      long[] values) {
+    if (!lock.tryLock()) {
+      return null;
+    }
+    try {
+      PatchedColumn patched = live.patches().column(field.ordinal());
+      int seen = patched == null ? 0 : patched.log().sizeAt(live.patched());
+      if (builtEnd == 0 || seen - logged > (long) ENTRIES_PER_DOC * list.size()) {
+        restartAt(live, seen);
+      }
+      if (patched != null) {
+        readLog(patched.log(), seen, list, batch.docs, values);
+      }
+      build(live, list, docsToRead, batch.docs, values);
+      boolean covers = builtEnd == live.segment().size() && builtAt <= live.stamp();
+      return covers && firstKey < limitKey ? new Walk(firstKey) : null;
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  /** Building afresh is cheaper than reading a long stretch of the log. */
+  private void restartAt(LiveSegment live, int seen) {
+    size = 0;
+    limitKey = Long.MAX_VALUE;
+    builtEnd = 0;
+    builtAt = Math.max(builtAt, live.stamp());
+    logged = seen;
+    restarts++;
+  }
+
+  private void readLog(ValueLog log, int seen, Postings list, int[] docs, long[] values) {
+    while (logged < seen) {
+      int end = Math.min(seen, logged + values.length / 2);
+      long last = limitKey ^ flip;
+      int count =
+          log.select(
+              logged,
+              end,
+              flip == 0 ? Long.MIN_VALUE : last,
+              flip == 0 ? last : Long.MAX_VALUE,
+              docs,
+              values);
+      // The second half of the array remembers which doc each value was of.
+      int half = docs.length / 2;
+      System.arraycopy(docs, 0, docs, half, count);
+      int members = list.keep(docs, count);
+      for (int i = 0, member = 0; member < members; i++) {
+        if (docs[half + i] == docs[member]) {
+          insert(values[i] ^ flip, docs[member++]);
+        }
+      }
+      logged = end;
+    }
+  }
+
+  private void build(LiveSegment live, Postings list, int docsToRead, int[] docs, long[] values) {
+    int segmentSize = live.segment().size();
+    // What an older snapshot sees may have been patched by an entry that was never to be read.
+    if (builtEnd == segmentSize || live.stamp() < builtAt) {
+      return;
+    }
+    builtAt = live.stamp();
+    NumericColumn column = live.numbers(field);
+    for (int read = 0; read < docsToRead && builtEnd < segmentSize; read += docs.length) {
+      int count = list.decode(builtEnd, segmentSize, docs, docs.length);
+      int next = count < docs.length ? segmentSize : docs[count - 1] + 1;
+      count = live.keepLive(docs, count);
+      column.gather(docs, count, values, Long.MAX_VALUE ^ flip);
+      for (int i = 0; i < count; i++) {
+        insert(values[i] ^ flip, docs[i]);
+      }
+      builtEnd = next;
+    }
+  }
+
+  private void insert(long key, int doc) {
+    if (key >= limitKey) {
+      return;
+    }
+    int at = indexOf(key, doc);
+    if (at < size && key(at) == key && doc(at) == doc) {
+      return;
+    }
+    if (size == capacity) {
+      if (at == size) {
+        limitKey = key;
+        return;
+      }
+      limitKey = key(--size);
+    }
+    long moved = size++ - at;
+    MemorySegment.copy(memory, keyOffset(at), memory, keyOffset(at + 1), moved * Long.BYTES);
+    MemorySegment.copy(memory, docOffset(at), memory, docOffset(at + 1), moved * Integer.BYTES);
+    memory.set(JAVA_LONG, keyOffset(at), key);
+    memory.set(JAVA_INT, docOffset(at), doc);
+  }
+
+  /** The index of the first pair that is not before this one. */
+  private int indexOf(long key, int doc) {
+    int low = 0;
+    int high = size;
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (key(middle) < key || (key(middle) == key && doc(middle) < doc)) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
+  }
+
+  private long key(int index) {
+    return memory.get(JAVA_LONG, keyOffset(index));
+  }
+
+  private int doc(int index) {
+    return memory.get(JAVA_INT, docOffset(index));
+  }
+
+  private static long keyOffset(int index) {
+    return (long) index * Long.BYTES;
+  }
+
+  private long docOffset(int index) {
+    return keyOffset(capacity) + (long) index * Integer.BYTES;
+  }
+
+  /** It keeps its place as a pair, since other searches move the entries between its reads. */
+  private final class Walk implements ValueWalk {
+    private final int restartsAtStart = restarts;
+    private long nextKey;
+    private int nextDoc;
+    private boolean done;
+
+    Walk(long firstKey) {
+      nextKey = firstKey;
+    }
+
+    @Override
+    public boolean isDone() {
+      return done;
+    }
+
+    @Override
+    public long reachedKey() {
+      return nextKey;
+    }
+
+    @Override
+    public int read(long lastKey, int want, int[] docs) {
+      if (!lock.tryLock()) {
+        done = true;
+        return 0;
+      }
+      try {
+        done = restarts != restartsAtStart || nextKey >= limitKey;
+        return done ? 0 : copy(lastKey, want, docs);
+      } finally {
+        lock.unlock();
+      }
+    }
+
+    private int copy(long lastKey, int want, int[] docs) {
+      int at = indexOf(nextKey, nextDoc);
+      int count = 0;
+      for (; count < want && at < size && key(at) <= lastKey; at++) {
+        docs[count++] = doc(at);
+      }
+      done = at == size;
+      nextKey = done ? limitKey : key(at);
+      nextDoc = done ? 0 : doc(at);
+      return count;
+    }
+  }
+}
