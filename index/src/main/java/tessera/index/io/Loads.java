@@ -14,6 +14,7 @@ import java.util.Arrays;
 public final class Loads {
   public static final int LINE_BYTES = 64;
 
+  private static final int MIN_SCATTERED = 24;
   private static final int CAPACITY = 128;
 
   /** Written all but never, so that threads do not contend for it. */
@@ -30,6 +31,15 @@ public final class Loads {
     if (sum == Integer.MIN_VALUE) {
       sink++;
     }
+  }
+
+  /**
+   * Whether a batch of docs is worth a loop of loads before the loop that tests them. It is if most
+   * have a line to themselves, and they span more lines than are likely to be in the cache.
+   */
+  public static boolean areScattered(int[] docs, int count, int docsPerLine) {
+    return count > MIN_SCATTERED
+        && Math.abs(docs[count - 1] - docs[0]) / docsPerLine > Math.max(count / 4, MIN_SCATTERED);
   }
 
   public void add(MemorySegment memory, long offset) {

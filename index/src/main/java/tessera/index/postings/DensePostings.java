@@ -1,5 +1,6 @@
 package tessera.index.postings;
 
+import tessera.index.io.Loads;
 import java.io.IOException;
 import java.nio.ByteOrder;
 import java.util.Arrays;
@@ -53,8 +54,12 @@ public final class DensePostings extends ListedPostings {
   @Override
   public int load(int[] batch, int count, int link, boolean inHeadline) {
     long bitmap = inHeadline && headline == Headline.SOME ? headlineOffset : offset;
+    return link == 0 ? load(batch, count, bitmap) : 0;
+  }
+
+  private int load(int[] batch, int count, long bitmap) {
     int sum = 0;
-    for (int i = 0; link == 0 && i < count; i++) {
+    for (int i = 0; i < count; i++) {
       sum += bytes.byteAt(bitmap + (batch[i] >>> 3));
     }
     return sum;
@@ -138,6 +143,9 @@ public final class DensePostings extends ListedPostings {
   }
 
   private int filter(long bitmap, int[] batch, int count, int invert) {
+    if (Loads.areScattered(batch, count, Loads.LINE_BYTES * Byte.SIZE)) {
+      Loads.keep(load(batch, count, bitmap));
+    }
     int kept = 0;
     for (int i = 0; i < count; i++) {
       int doc = batch[i];

@@ -80,6 +80,11 @@ public abstract sealed class Postings permits InlinePostings, ListedPostings {
     return 0;
   }
 
+  /** As {@link #loadHead}, but loads it all, if so many probes would read most of it anyway. */
+  public int loadFor(int probes) {
+    return 0;
+  }
+
   /** As {@link #load}, for a {@link #decode} from a doc of the segment on. */
   public int loadFrom(int doc, int link) {
     return 0;

@@ -29,7 +29,10 @@ public final class SparsePostings extends ListedPostings {
   private static final int HEAD_LINES = 4;
 
   /** Probes that lie no more buckets apart than this, on average, read the list through. */
-  private static final int BUCKETS_READ_THROUGH = 2;
+  private static final int BUCKETS_READ_THROUGH = 6;
+
+  /** By then the processor is fetching ahead by itself. */
+  private static final int MAX_LINES_AHEAD = 256;
 
   private final boolean wide;
   private final int shift;
@@ -132,6 +135,11 @@ public final class SparsePostings extends ListedPostings {
   public int loadFrom(int doc, int link) {
     int start = bucketStart(doc >>> shift);
     return link == 0 ? start : loadMembers(start);
+  }
+
+  @Override
+  public int loadFor(int probes) {
+    return isReadThrough(segmentSize >>> shift, probes) ? loadLines(offset, headlineOffset) : 0;
   }
 
   @Override
@@ -247,19 +255,38 @@ public final class SparsePostings extends ListedPostings {
    * Loads}.
    */
   private void loadBuckets(int[] batch, int count) {
-    if (count < 2 || isReadThrough(batch[0], batch[count - 1], count)) {
+    if (count < 2) {
       return;
     }
-    int sum = 0;
-    for (int i = 0; i < count; i++) {
-      sum += loadMembers(bucketStart(batch[i] >>> shift));
-    }
-    Loads.keep(sum);
+    int first = batch[0] >>> shift;
+    int last = batch[count - 1] >>> shift;
+    Loads.keep(
+        first <= last && isReadThrough(last - first, count)
+            ? loadThrough(first, last + 1)
+            : load(batch, count, 1, false));
   }
 
-  /** Whether so many probes read most lines in order, which the processor fetches by itself. */
-  private boolean isReadThrough(int first, int last, int count) {
-    return first < last && ((last - first) >>> shift) < BUCKETS_READ_THROUGH * count;
+  /** Whether so many probes read most lines of so many buckets. */
+  private static boolean isReadThrough(int buckets, int count) {
+    return buckets < BUCKETS_READ_THROUGH * count;
+  }
+
+  /** The processor would fetch lines ahead by itself, but only after it had waited for several. */
+  private int loadThrough(int firstBucket, int endBucket) {
+    long directory = offset + (long) firstBucket * Integer.BYTES;
+    int memberShift = wide ? 2 : 1;
+    long start = membersOffset + ((long) bucketStart(firstBucket) << memberShift);
+    long end = membersOffset + ((long) bucketStart(endBucket) << memberShift);
+    return loadLines(directory, offset + (long) endBucket * Integer.BYTES) + loadLines(start, end);
+  }
+
+  private int loadLines(long start, long end) {
+    int sum = bytes.byteAt(end);
+    int lines = (int) Math.min(MAX_LINES_AHEAD, Math.ceilDiv(end - start, Loads.LINE_BYTES));
+    for (int line = 0; line < lines; line++) {
+      sum += bytes.byteAt(start + (long) line * Loads.LINE_BYTES);
+    }
+    return sum;
   }
 
   /** The index of a member, or -1. */

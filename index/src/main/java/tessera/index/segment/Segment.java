@@ -160,12 +160,14 @@ public final class Segment {
     ranks.gather(batch, count, into, 0);
   }
 
-  /**
-   * Loads what {@link #compareRankOrder} reads of a doc, and returns a sum to {@link
-   * tessera.index.io.Loads#keep}. Link 0 is its rank and the place of its id, and link 1 the id.
-   */
-  public int loadRankKey(int doc, int link) {
-    return link == 0 ? ranks.load(doc) + ids.loadStart(doc) : ids.loadString(doc);
+  /** Loads a doc's rank into the cache. Returns a sum to {@link tessera.index.io.Loads#keep}. */
+  public int loadRank(int doc) {
+    return ranks.load(doc);
+  }
+
+  /** The same for its id: link 0 is where that starts, and link 1 the id itself. */
+  public int loadId(int doc, int link) {
+    return link == 0 ? ids.loadStart(doc) : ids.loadString(doc);
   }
 
   /** Negative if the first listing comes before the second in rank order; 0 for equal keys. */

@@ -18,6 +18,7 @@ import tessera.index.io.Longs;
 public final class StampedBits {
   private static final int WORD_SHIFT = 5;
   private static final int SIGN_SHIFT = Integer.SIZE - 1;
+  private static final int DOCS_PER_LINE = Loads.LINE_BYTES / Long.BYTES * Integer.SIZE;
   private static final long BITS = 0xFFFF_FFFFL;
 
   /**
@@ -64,6 +65,9 @@ public final class StampedBits {
 
   /** Keeps the docs whose bit, for the snapshot with this stamp, equals the wanted one. */
   public int keep(int[] batch, int count, int wanted, int seen, Exact exactly) {
+    if (Loads.areScattered(batch, count, DOCS_PER_LINE)) {
+      Loads.keep(load(batch, count));
+    }
     int kept = keepUnlessRuledOut(batch, count, wanted ^ 1, seen);
     return kept >= 0 ? kept : exactly.keep(batch, ~kept);
   }

@@ -53,7 +53,7 @@ public final class RankOrder {
    */
   public void survey(List<Matches> parts, long count) {
     surveyed = (int) Math.min(count, Matches.MAX_SWEPT - 1);
-    surveyedRung = reach(parts, surveyed + 1, -1, true);
+    surveyedRung = reach(parts, surveyed + 1, -1, true, new int[parts.size()]);
   }
 
   /** For each part, the doc before which its share of the first so many matches lies. */
@@ -111,8 +111,9 @@ public final class RankOrder {
   }
 
   private Window window(List<Matches> parts, int wanted, boolean forPage) {
-    int rung = reach(parts, wanted, wanted == surveyed ? surveyedRung : -1, false);
-    return new Window(this, parts, wanted, rung, forPage);
+    int[] counts = new int[parts.size()];
+    int rung = reach(parts, wanted, wanted == surveyed ? surveyedRung : -1, false, counts);
+    return new Window(this, parts, wanted, rung, counts, forPage);
   }
 
   /**
@@ -121,38 +122,51 @@ public final class RankOrder {
    *
    * @param firstRung how deep to read at first, or -1 to guess
    * @param anyWillDo whether to stop once so many are known, wherever they lie
+   * @param counts is given each part's known matches before that rung
    */
-  private int reach(List<Matches> parts, int wanted, int firstRung, boolean anyWillDo) {
-    if (areComplete(parts)) {
-      return TOP;
+  private int reach(
+      List<Matches> parts, int wanted, int firstRung, boolean anyWillDo, int[] counts) {
+    int rung = TOP;
+    double start = 0;
+    if (!areComplete(parts)) {
+      start = startShare(parts);
+      rung = firstRung >= 0 ? firstRung : rungAt(start + firstShare(parts, wanted));
     }
-    int[] bounds = new int[parts.size()];
-    int[] ends = new int[parts.size()];
-    double start = startShare(parts);
-    int rung = firstRung >= 0 ? firstRung : rungAt(start + firstShare(parts, wanted));
     while (true) {
-      for (int i = 0; i < ends.length; i++) {
-        Matches part = parts.get(i);
-        bounds[i] = part.isKnownEmpty() ? 0 : bound(part.segment(), rung);
-        boolean isSmall = part.plan.lead().size() <= SMALL_PART;
-        ends[i] = isSmall ? part.plan.end() : Math.min(part.plan.end(), bounds[i]);
-      }
-      batch.sweep().advance(parts, ends, wanted, anyWillDo ? wanted : Integer.MAX_VALUE);
-      if (rung == TOP) {
-        return TOP;
-      }
-      long found = 0;
-      for (int i = 0; i < ends.length; i++) {
-        int known = parts.get(i).knownCount();
-        found += anyWillDo ? known : parts.get(i).knownBefore(bounds[i], 0, known);
-      }
-      if (found >= wanted) {
+      long found = readTo(rung, parts, wanted, anyWillDo, counts);
+      if (found >= wanted || rung == TOP) {
         return rung;
       }
       double covered = Math.max(0, ladder().share(rung) - start);
       rung = Math.max(rungAt(start + covered * growth(found, wanted)), rung + 1);
       rung = rung >= ladder().top() ? TOP : rung;
     }
+  }
+
+  /** One round. Returns the sum of the counts. */
+  private long readTo(int rung, List<Matches> parts, int wanted, boolean anyWillDo, int[] counts) {
+    int[] bounds = new int[counts.length];
+    int[] ends = new int[counts.length];
+    boolean isKnown = true;
+    for (int i = 0; i < ends.length; i++) {
+      Matches part = parts.get(i);
+      boolean isSmall = part.isComplete() || part.plan.lead().size() <= SMALL_PART;
+      boolean needsBound = !isSmall || !(anyWillDo || part.isKnownEmpty());
+      bounds[i] = needsBound ? bound(part.segment(), rung) : 0;
+      ends[i] = isSmall ? part.plan.end() : Math.min(part.plan.end(), bounds[i]);
+      isKnown &= part.frontier() >= ends[i];
+    }
+    if (!isKnown) {
+      // A few more than are wanted are no waste, since the next pass would come back for them.
+      batch.sweep().advance(parts, ends, wanted, anyWillDo ? 2 * wanted : Integer.MAX_VALUE);
+    }
+    long found = 0;
+    for (int i = 0; i < ends.length; i++) {
+      int known = Math.min(wanted, parts.get(i).knownCount());
+      counts[i] = anyWillDo ? known : parts.get(i).knownBefore(bounds[i], 0, known);
+      found += counts[i];
+    }
+    return found;
   }
 
   private int bound(Segment segment, int rung) {

@@ -5,7 +5,10 @@ import tessera.index.io.Loads;
 import tessera.index.search.plan.Matches;
 import tessera.index.segment.Segment;
 
-/** A run of the known matches of each of some parts, merged into rank order. */
+/**
+ * A run of the known matches of each of some parts, merged into rank order. They are merged by rank
+ * first, so that an id is read only if its listing ties with one of another part.
+ */
 final class RankedDocs {
   private final Segment[] segments;
 
@@ -15,7 +18,9 @@ final class RankedDocs {
   private final long[] ranks;
 
   /** Indexes into those. */
-  private int[] order;
+  private final int[] order;
+
+  private final int[] merged;
 
   /** Takes, from each part, the known matches from one index up to another. */
   RankedDocs(List<Matches> parts, int[] starts, int[] ends) {
@@ -28,8 +33,7 @@ final class RankedDocs {
     docs = new int[count];
     ranks = new long[count];
     order = new int[count];
-    int[] runs = new int[parts.size() + 1];
-    int runCount = 0;
+    merged = new int[count];
     for (int part = 0, next = 0; part < ends.length; part++) {
       segments[part] = parts.get(part).segment();
       for (int i = starts[part]; i < ends[part]; i++, next++) {
@@ -37,12 +41,11 @@ final class RankedDocs {
         docs[next] = parts.get(part).known(i);
         order[next] = next;
       }
-      runCount += starts[part] < ends[part] ? 1 : 0;
-      runs[runCount] = next;
     }
-    if (runCount > 1) {
-      readKeys();
-      mergeRuns(runs, runCount);
+    if (count > 1 && partOf[0] != partOf[count - 1]) {
+      readRanks();
+      sort(0, count, false);
+      breakTies();
     }
   }
 
@@ -55,12 +58,10 @@ final class RankedDocs {
     return docs[order[place]];
   }
 
-  private void readKeys() {
+  private void readRanks() {
     int sum = 0;
-    for (int link = 0; link < 2; link++) {
-      for (int i = 0; i < docs.length; i++) {
-        sum += segments[partOf[i]].loadRankKey(docs[i], link);
-      }
+    for (int i = 0; i < docs.length; i++) {
+      sum += segments[partOf[i]].loadRank(docs[i]);
     }
     Loads.keep(sum);
     for (int i = 0; i < docs.length; i++) {
@@ -68,38 +69,84 @@ final class RankedDocs {
     }
   }
 
-  /** Run i lies between {@code runs[i]} and {@code runs[i + 1]}. */
-  private void mergeRuns(int[] runs, int runCount) {
-    int[] merged = new int[order.length];
-    for (int width = 1; width < runCount; width *= 2) {
-      for (int run = 0; run < runCount; run += 2 * width) {
-        int middle = runs[Math.min(run + width, runCount)];
-        merge(runs[run], middle, runs[Math.min(run + 2 * width, runCount)], merged);
+  private void breakTies() {
+    int tiedCount = 0;
+    for (int start = 0, end; start < order.length; start = end) {
+      end = endOfTie(start);
+      for (int i = start; i < end && part(start) != part(end - 1); i++) {
+        merged[tiedCount++] = order[i];
       }
-      int[] spare = order;
-      order = merged;
-      merged = spare;
+    }
+    if (tiedCount > 0) {
+      loadIds(merged, tiedCount);
+      for (int start = 0, end; start < order.length; start = end) {
+        end = endOfTie(start);
+        sort(start, end, true);
+      }
     }
   }
 
-  private void merge(int start, int middle, int end, int[] into) {
+  private int endOfTie(int start) {
+    int end = start + 1;
+    while (end < order.length && ranks[order[end]] == ranks[order[start]]) {
+      end++;
+    }
+    return end;
+  }
+
+  private void loadIds(int[] indexes, int count) {
+    int sum = 0;
+    for (int link = 0; link < 2; link++) {
+      for (int i = 0; i < count; i++) {
+        sum += segments[partOf[indexes[i]]].loadId(docs[indexes[i]], link);
+      }
+    }
+    Loads.keep(sum);
+  }
+
+  /** A stable merge sort of some places, at which the parts ascend and each is in order already. */
+  private void sort(int start, int end, boolean byId) {
+    if (part(start) == part(end - 1)) {
+      return;
+    }
+    int middle = (start + end) >>> 1;
+    int split = middle;
+    while (split > start && part(split - 1) == part(middle)) {
+      split--;
+    }
+    if (split == start) {
+      while (part(split) == part(start)) {
+        split++;
+      }
+    }
+    sort(start, split, byId);
+    sort(split, end, byId);
+    merge(start, split, end, byId);
+  }
+
+  private void merge(int start, int middle, int end, boolean byId) {
     int left = start;
     int right = middle;
     int next = start;
     while (left < middle && right < end) {
       int a = order[left];
       int b = order[right];
-      int takesRight = ranks[a] == ranks[b] ? breakTie(a, b) : ranks[a] < ranks[b] ? 1 : 0;
-      into[next++] = a + ((b - a) & -takesRight);
+      int takesRight = byId ? -compareIds(a, b) >>> (Integer.SIZE - 1) : isLess(ranks[a], ranks[b]);
+      merged[next++] = a + ((b - a) & -takesRight);
       right += takesRight;
       left += 1 - takesRight;
     }
-    System.arraycopy(order, left, into, next, middle - left);
-    System.arraycopy(order, right, into, next + middle - left, end - right);
+    System.arraycopy(order, left, order, next, middle - left);
+    System.arraycopy(merged, start, order, start, next - start);
   }
 
-  private int breakTie(int a, int b) {
-    int byId = Segment.compareIds(segments[partOf[a]], docs[a], segments[partOf[b]], docs[b]);
-    return -byId >>> (Integer.SIZE - 1);
+  private int compareIds(int a, int b) {
+    return Segment.compareIds(segments[partOf[a]], docs[a], segments[partOf[b]], docs[b]);
+  }
+
+  /** 1 or 0, as the sign of a difference that allows for overflow, and so not by a branch. */
+  private static int isLess(long a, long b) {
+    long difference = a - b;
+    return (int) ((difference ^ ((a ^ b) & (difference ^ a))) >>> (Long.SIZE - 1));
   }
 }

@@ -30,17 +30,16 @@ final class Window {
   private int startSum;
   private int endSum;
 
-  /** The first so many are known, and lie before the rung. */
-  Window(RankOrder order, List<Matches> parts, int wanted, int rung, boolean forPage) {
+  /** The first so many are known, and lie before the rung, as do so many of each part's. */
+  Window(RankOrder order, List<Matches> parts, int wanted, int rung, int[] counts, boolean forPage) {
     this.parts = parts;
     this.wanted = wanted;
     this.forPage = forPage;
     starts = new int[parts.size()];
-    ends = new int[parts.size()];
+    ends = counts;
     probes = new int[parts.size()];
-    for (int i = 0; i < ends.length; i++) {
-      ends[i] = Math.min(wanted, parts.get(i).knownCount());
-      endSum += ends[i];
+    for (int count : counts) {
+      endSum += count;
     }
     if (width() > FEW) {
       narrowByRungs(order.ladder(), Math.min(rung, order.ladder().top()));

@@ -122,7 +122,7 @@ final class Shortlist {
     int sum = 0;
     for (int i = 0; i < count; i++) {
       if (isWorthIntersecting(i)) {
-        sum += shorter(i).loadHead() + longer(i).loadHead();
+        sum += shorter(i).loadFor(shorter(i).size()) + longer(i).loadFor(shorter(i).size());
       }
     }
     Loads.keep(sum);

@@ -13,6 +13,10 @@ import tessera.index.io.Loads;
  */
 public final class Sweep {
   private static final int MAX_REMNANT = 24;
+
+  /** So many misses take hardly longer than one, so it is worth loading what may not be needed. */
+  private static final int LOADS_AT_ONCE = 40;
+
   private static final int LINKS = 2;
   private static final int MIN_WANT = 128;
 
@@ -48,8 +52,11 @@ public final class Sweep {
       known += parts.get(i).knownCount();
     }
     while (remnantCount > 0) {
-      loadRemnants(parts);
-      filterRemnants(parts);
+      int steps = stepsToLoad();
+      loadRemnants(parts, steps);
+      for (int step = 0; step < steps && remnantCount > 0; step++) {
+        filterRemnants(parts);
+      }
     }
   }
 
@@ -96,13 +103,24 @@ public final class Sweep {
     remnant.next = next;
   }
 
-  private void loadRemnants(List<Matches> parts) {
+  private int stepsToLoad() {
+    int docs = 0;
+    for (int i = 0; i < remnantCount; i++) {
+      docs += remnants.get(i).count;
+    }
+    return Math.max(1, LOADS_AT_ONCE / docs);
+  }
+
+  private void loadRemnants(List<Matches> parts, int steps) {
     int sum = 0;
-    for (int link = 0; link < LINKS && remnantCount > 1; link++) {
+    for (int link = 0; link < LINKS; link++) {
       for (int i = 0; i < remnantCount; i++) {
         Remnant remnant = remnants.get(i);
-        DocFilter filter = parts.get(remnant.part).plan.filters().get(remnant.step);
-        sum += filter.load(remnant.docs, remnant.count, link);
+        List<DocFilter> filters = parts.get(remnant.part).plan.filters();
+        int end = Math.min(filters.size(), remnant.step + steps);
+        for (int step = remnant.step; step < end; step++) {
+          sum += filters.get(step).load(remnant.docs, remnant.count, link);
+        }
       }
     }
     Loads.keep(sum);
