@@ -50,6 +50,11 @@ public record HeapBudget(long heapBytes) {
     return Math.clamp(heapBytes >> 30, 2, Integer.MAX_VALUE);
   }
 
+  /** The table of where recent terms are. It lies off the heap, but is sized with it. */
+  public long termCacheBytes() {
+    return Math.min(32 << 20, heapBytes / 32);
+  }
+
   /** The distinct values that one facet may count. Several searches count at once. */
   public long facetValues() {
     return Math.min(2_000_000, heapBytes / 1024);

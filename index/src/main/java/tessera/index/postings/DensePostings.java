@@ -1,6 +1,5 @@
 package tessera.index.postings;
 
-import tessera.index.io.Loads;
 import java.io.IOException;
 import java.nio.ByteOrder;
 import java.util.Arrays;
@@ -8,6 +7,7 @@ import java.util.Objects;
 import jdk.incubator.vector.LongVector;
 import jdk.incubator.vector.VectorOperators;
 import jdk.incubator.vector.VectorSpecies;
+import tessera.index.io.Loads;
 import tessera.index.io.SegmentOutput;
 
 /**

@@ -3,7 +3,6 @@ package tessera.index.postings;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tessera.index.io.CheckedBytes;
-import tessera.index.io.Varints;
 import tessera.index.schema.Field;
 
 /**
@@ -58,13 +57,12 @@ public abstract sealed class ListedPostings extends Postings permits DensePostin
     bytes.require(offset, prefixesOffset - offset);
   }
 
-  public static Postings open(Varints.Reader reader, ListContext context) {
-    long sizeAndHeadline = reader.nextLong();
+  public static Postings open(long sizeAndHeadline, long offset, ListContext context) {
     Address address =
         new Address(
             (int) (sizeAndHeadline >>> SIZE_SHIFT),
             Headline.BY_CODE.get((int) sizeAndHeadline & ((1 << SIZE_SHIFT) - 1)),
-            reader.nextLong());
+            offset);
     return DensePostings.suits(address.size(), context.segmentSize())
         ? new DensePostings(context, address)
         : new SparsePostings(context, address);

@@ -5,6 +5,7 @@ import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +44,9 @@ public final class Segment {
   /** The codec of stored listings in which long values are compressed. */
   public static final int PACKED_VALUES = 1;
 
+  private static final AtomicLong OPENED = new AtomicLong();
+
+  private final long serial = OPENED.incrementAndGet();
   private final CheckedBytes bytes;
   private final Schema schema;
   private final int size;
@@ -106,6 +110,13 @@ public final class Segment {
   /** The number of listings, deleted or not. */
   public int size() {
     return size;
+  }
+
+  /**
+   * A positive number that no other in this process has. Caches keep it in place of the segment.
+   */
+  public long serial() {
+    return serial;
   }
 
   public long sizeBytes() {

@@ -2,160 +2,257 @@ package tessera.index.segment;
 
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
-import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tessera.index.io.HashIndex;
 import tessera.index.io.Loads;
 import tessera.index.postings.Postings;
+import tessera.index.terms.Location;
 import tessera.index.terms.Term;
 import tessera.index.terms.TermDictionary;
 
 /**
  * Looks up several terms in several segments. One thread uses it, briefly.
  *
- * <p>A look-up is a chain of cache misses, each of which gives the address of the next: bucket,
- * fingerprints, place, block start, block. It takes one link of every chain at a time, and fetches
- * those lines together as {@link Loads} would.
+ * <p>What the {@link TermCache} lacks is a chain of cache misses, each of which gives the address
+ * of the next: bucket, fingerprints, place, block start, block. It takes one link of every chain at
+ * a time, and fetches those lines together as {@link Loads} would.
  */
 public final class TermFinder {
+  private static final int[] NO_COLUMNS = {};
+
+  /** Most blocks end within this, and a term is halfway through its own on average. */
+  private static final int BLOCK_BYTES = 96;
+
   private final Term[] terms;
   private final TermDictionary[] dictionaries;
   private final MemorySegment[] memories;
 
-  /** By segment and term: the block that most likely has it, or {@link HashIndex#NONE}. */
-  private final int[] blocks;
+  /** By segment and term. */
+  private final long[] locations;
 
-  // For each chain that is still followed: its segment, its term, and where its next link is.
-  private final int[] segmentOf;
-  private final int[] termOf;
-  private final long[] offsets;
+  /** For each segment, 1 if it is known to lack one of the terms. */
+  private final int[] lacks;
+
+  private @Nullable TermCache cache;
+  private int[] columns = NO_COLUMNS;
+
+  // For each chain that is followed: its segment, its term, what its last link held, and where its
+  // next link is.
+  private int[] segmentOf = NO_COLUMNS;
+  private int[] termOf = NO_COLUMNS;
+  private long[] held = {};
+  private long[] offsets = {};
   private int chainCount;
 
-  /** For a caller that wants each term, whichever others a segment lacks. */
-  public static TermFinder ofEach(List<LiveSegment> segments, List<Term> terms) {
-    return new TermFinder(segments, terms).follow(false);
-  }
-
-  /** For a caller that wants all or none: a segment that surely lacks one is said to have none. */
-  public static TermFinder ofAll(List<LiveSegment> segments, List<Term> terms) {
-    return new TermFinder(segments, terms).follow(true);
-  }
-
   private TermFinder(List<LiveSegment> segments, List<Term> terms) {
-    this.terms = terms.toArray(new Term[0]);
+    this.terms = terms.toArray(new Term[terms.size()]);
     dictionaries = new TermDictionary[segments.size()];
     memories = new MemorySegment[segments.size()];
-    blocks = new int[segments.size() * terms.size()];
-    segmentOf = new int[blocks.length];
-    termOf = new int[blocks.length];
-    offsets = new long[blocks.length];
+    locations = new long[segments.size() * terms.size()];
+    lacks = new int[segments.size()];
     for (int segment = 0; segment < segments.size(); segment++) {
       dictionaries[segment] = segments.get(segment).segment().dictionary();
       memories[segment] = segments.get(segment).segment().bytes().memory();
-      for (int term = 0; term < this.terms.length; term++) {
-        segmentOf[chainCount] = segment;
-        termOf[chainCount] = term;
-        offsets[chainCount++] = dictionaries[segment].index().bucketOffset(this.terms[term].hash());
+    }
+  }
+
+  /** Starts with what the cache knows, for a caller that goes on to {@link #findAll}. */
+  public static TermFinder of(IndexView view, List<Term> terms) {
+    TermFinder finder = new TermFinder(view.segments(), terms);
+    if (!terms.isEmpty()) {
+      finder.readCache(view);
+    }
+    return finder;
+  }
+
+  /** Finds each term in each of the view's segments, whichever others a segment lacks. */
+  public static TermFinder ofEach(IndexView view, List<Term> terms) {
+    return of(view, terms).findEach();
+  }
+
+  /** The same for any segments, without the cache. */
+  public static TermFinder ofEach(List<LiveSegment> segments, List<Term> terms) {
+    return new TermFinder(segments, terms).findEach();
+  }
+
+  /** Finds the terms with some indexes, but only in segments that may have all the terms. */
+  public void findAll(int[] indexes, int from, int to) {
+    find(indexes, from, to, 1);
+  }
+
+  /** Whether a segment is known to lack one of the terms, or has been ruled out. */
+  public boolean lacksAny(int segment) {
+    return lacks[segment] != 0;
+  }
+
+  /** Leaves a segment out of any later {@link #findAll}. */
+  public void ruleOut(int segment) {
+    lacks[segment] = 1;
+  }
+
+  /** As {@link Segment#postings}, for a term that has been looked for in that segment. */
+  public @Nullable Postings postings(int segment, int term) {
+    long location = locations[segment * terms.length + term];
+    return Location.open(location, dictionaries[segment].listContext());
+  }
+
+  /** About what share of the listings have a term. It is 0 if that is not known: most are rare. */
+  public float likelyShare(int term) {
+    for (int segment = 0; segment < columns.length; segment++) {
+      long location = locations[segment * terms.length + term];
+      if (location != Location.UNKNOWN) {
+        return (float) Location.likelySize(location)
+            / dictionaries[segment].listContext().segmentSize();
+      }
+    }
+    return 0;
+  }
+
+  private void readCache(IndexView view) {
+    int[] found = new int[Math.min(TermCache.COLUMNS, dictionaries.length)];
+    TermCache rows = TermCache.of(view, found);
+    if (rows == null) {
+      return;
+    }
+    cache = rows;
+    columns = found;
+    int sum = 0;
+    for (Term term : terms) {
+      sum += rows.load(term);
+    }
+    Loads.keep(sum);
+    for (int term = 0; term < terms.length; term++) {
+      rows.read(terms[term], columns, locations, term, terms.length);
+      for (int segment = 0; segment < columns.length; segment++) {
+        lacks[segment] |= locations[segment * terms.length + term] == Location.ABSENT ? 1 : 0;
       }
     }
   }
 
-  /** As {@link Segment#postings}, for the segment and the term at these indexes. */
-  public @Nullable Postings postings(int segment, int term) {
-    int block = blocks[segment * terms.length + term];
-    return block == HashIndex.NONE ? null : dictionaries[segment].postings(terms[term], block);
-  }
-
-  /** False if {@link #postings} would surely give null. */
-  public boolean mayHave(int segment, int term) {
-    return blocks[segment * terms.length + term] != HashIndex.NONE;
-  }
-
-  private TermFinder follow(boolean needsAll) {
-    int[] slots = findSlots();
-    dropAbsent(slots, needsAll);
-    findBlocks(slots);
+  private TermFinder findEach() {
+    int[] all = new int[terms.length];
+    for (int term = 0; term < all.length; term++) {
+      all[term] = term;
+    }
+    find(all, 0, all.length, 0);
     return this;
   }
 
-  private int[] findSlots() {
-    long[] buckets = new long[chainCount];
-    fetch(Long.BYTES);
+  /** Passes over the segments that lack a term if {@code needsAll} is 1, and none if it is 0. */
+  private void find(int[] indexes, int from, int to, int needsAll) {
+    startChains(indexes, from, to, needsAll);
+    long news = termsWithNews();
+    findSlots(needsAll);
+    findBlocks();
     for (int i = 0; i < chainCount; i++) {
-      buckets[i] = indexOf(i).bucket(terms[termOf[i]].hash());
-      offsets[i] = indexOf(i).fingerprintsOffset(buckets[i]);
+      long location = dictionaries[segmentOf[i]].locate(terms[termOf[i]], (int) held[i]);
+      locations[segmentOf[i] * terms.length + termOf[i]] = location;
+      lacks[segmentOf[i]] |= location == Location.ABSENT ? 1 : 0;
     }
-    int[] slots = new int[chainCount];
-    fetch(2 * Long.BYTES);
-    for (int i = 0; i < chainCount; i++) {
-      slots[i] = indexOf(i).likelySlot(terms[termOf[i]].hash(), buckets[i]);
+    for (; cache != null && news != 0; news &= news - 1) {
+      int term = Long.numberOfTrailingZeros(news);
+      cache.write(terms[term], columns, locations, term, terms.length);
     }
-    return slots;
+  }
+
+  private void startChains(int[] indexes, int from, int to, int needsAll) {
+    int most = dictionaries.length * (to - from);
+    if (segmentOf.length < most) {
+      segmentOf = new int[most];
+      termOf = new int[most];
+      held = new long[most];
+      offsets = new long[most];
+    }
+    int count = 0;
+    int sum = 0;
+    for (int segment = 0; segment < dictionaries.length; segment++) {
+      for (int i = from; i < to && (lacks[segment] & needsAll) == 0; i++) {
+        long location = locations[segment * terms.length + indexes[i]];
+        segmentOf[count] = segment;
+        termOf[count] = indexes[i];
+        count += location == Location.UNKNOWN ? 1 : 0;
+        if (Location.entryOffset(location) != 0) {
+          sum += memories[segment].get(ValueLayout.JAVA_BYTE, Location.entryOffset(location));
+        }
+      }
+    }
+    Loads.keep(sum);
+    chainCount = count;
+  }
+
+  /** A bit for each of the first terms that is to be looked up in a segment with a column. */
+  private long termsWithNews() {
+    long news = 0;
+    for (int i = 0; i < chainCount && segmentOf[i] < columns.length; i++) {
+      if (columns[segmentOf[i]] != TermCache.NO_COLUMN && termOf[i] < Long.SIZE) {
+        news |= 1L << termOf[i];
+      }
+    }
+    return news;
   }
 
   /** Has no branch on what it finds, since a processor could not predict one. */
-  private void dropAbsent(int[] slots, boolean needsAll) {
-    int group = needsAll ? terms.length : 1;
+  private void findSlots(int needsAll) {
+    for (int i = 0; i < chainCount; i++) {
+      offsets[i] = indexOf(i).bucketOffset(terms[termOf[i]].hash());
+    }
+    fetch(Long.BYTES);
+    for (int i = 0; i < chainCount; i++) {
+      held[i] = indexOf(i).bucket(terms[termOf[i]].hash());
+      offsets[i] = indexOf(i).fingerprintsOffset(held[i]);
+    }
+    fetch(2 * Long.BYTES);
+    for (int i = 0; i < chainCount; i++) {
+      int slot = indexOf(i).likelySlot(terms[termOf[i]].hash(), held[i]);
+      int isAbsent = slot >>> (Integer.SIZE - 1);
+      held[i] = slot;
+      locations[segmentOf[i] * terms.length + termOf[i]] = isAbsent * Location.ABSENT;
+      lacks[segmentOf[i]] |= isAbsent;
+    }
     int kept = 0;
-    for (int first = 0; first < chainCount; first += group) {
-      int any = 0;
-      for (int i = 0; i < group; i++) {
-        any |= slots[first + i];
-        slots[kept + i] = slots[first + i];
-        segmentOf[kept + i] = segmentOf[first + i];
-        termOf[kept + i] = termOf[first + i];
-      }
-      kept += group & ~(any >> (Integer.SIZE - 1));
+    for (int i = 0; i < chainCount; i++) {
+      int ends = (int) (held[i] >>> (Long.SIZE - 1)) | (lacks[segmentOf[i]] & needsAll);
+      segmentOf[kept] = segmentOf[i];
+      termOf[kept] = termOf[i];
+      held[kept] = held[i];
+      kept += 1 - ends;
     }
     chainCount = kept;
   }
 
-  private void findBlocks(int[] slots) {
-    Arrays.fill(blocks, HashIndex.NONE);
+  private void findBlocks() {
     for (int i = 0; i < chainCount; i++) {
-      offsets[i] = indexOf(i).placeOffset(slots[i]);
+      offsets[i] = indexOf(i).placeOffset((int) held[i]);
     }
     fetch(Long.BYTES);
     for (int i = 0; i < chainCount; i++) {
-      blocks[blockIndexOf(i)] = indexOf(i).place(slots[i]);
-      offsets[i] = dictionaries[segmentOf[i]].blockStartOffset(blocks[blockIndexOf(i)]);
+      held[i] = indexOf(i).place((int) held[i]);
+      offsets[i] = dictionaries[segmentOf[i]].blockStartOffset((int) held[i]);
     }
     fetch(Long.BYTES);
     for (int i = 0; i < chainCount; i++) {
-      offsets[i] = dictionaries[segmentOf[i]].blockOffset(blocks[blockIndexOf(i)]);
+      offsets[i] = dictionaries[segmentOf[i]].blockOffset((int) held[i]);
     }
-    fetchBlocks();
+    fetch(BLOCK_BYTES);
   }
 
-  /** A term is in the first two lines' worth of its block, unless the terms are unusually long. */
-  private void fetchBlocks() {
-    int sum = 0;
-    for (int i = 0; i < chainCount; i++) {
-      MemorySegment memory = memories[segmentOf[i]];
-      sum += memory.get(ValueLayout.JAVA_BYTE, offsets[i]);
-      sum += memory.get(ValueLayout.JAVA_BYTE, offsets[i] + Loads.LINE_BYTES - 1);
-      sum += memory.get(ValueLayout.JAVA_BYTE, Math.min(offsets[i] + 100, memory.byteSize() - 1));
-    }
-    Loads.keep(sum);
-  }
-
-  /** Brings in so many bytes at each offset: a line's worth at most, which the padding allows. */
+  /** Brings in so many bytes at each offset: two lines' worth at most. */
   private void fetch(int length) {
     int sum = 0;
     for (int i = 0; i < chainCount; i++) {
       MemorySegment memory = memories[segmentOf[i]];
       sum += memory.get(ValueLayout.JAVA_BYTE, offsets[i]);
-      sum += memory.get(ValueLayout.JAVA_BYTE, offsets[i] + length - 1);
+      if (length > Loads.LINE_BYTES) {
+        sum += memory.get(ValueLayout.JAVA_BYTE, offsets[i] + length / 2);
+      }
+      sum +=
+          memory.get(ValueLayout.JAVA_BYTE, Math.min(memory.byteSize(), offsets[i] + length) - 1);
     }
     Loads.keep(sum);
   }
 
   private HashIndex indexOf(int chain) {
     return dictionaries[segmentOf[chain]].index();
-  }
-
-  private int blockIndexOf(int chain) {
-    return segmentOf[chain] * terms.length + termOf[chain];
   }
 }

@@ -1,6 +1,7 @@
 package tessera.index.terms;
 
 import java.util.Arrays;
+import org.apache.lucene.util.BitUtil;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 import tessera.index.io.HashIndex;
@@ -27,11 +28,19 @@ public final class Term {
   private final byte[] key;
   private final int hash;
 
+  /** The key's last eight bytes, or all if it has fewer, with the first of them lowest. */
+  private final long tail;
+
   private Term(int kind, BytesRef text) {
     key = new byte[KIND_BYTES + text.length];
     key[0] = (byte) kind;
     System.arraycopy(text.bytes, text.offset, key, KIND_BYTES, text.length);
     hash = HashIndex.hash(key, 0, key.length);
+    long last = 0;
+    for (int i = key.length - 1; i >= Math.max(0, key.length - Long.BYTES); i--) {
+      last = (last << Byte.SIZE) | Byte.toUnsignedLong(key[i]);
+    }
+    tail = last;
   }
 
   /** A word of any searched field, as {@link tessera.index.text.Analysis} gives it. */
@@ -105,6 +114,15 @@ public final class Term {
 
   public byte[] key() {
     return key;
+  }
+
+  /** Eight bytes of the key from an index on, with the first lowest and zeros after its end. */
+  public long wordAt(int index) {
+    int tailStart = Math.max(0, key.length - Long.BYTES);
+    if (index < tailStart) {
+      return (long) BitUtil.VH_LE_LONG.get(key, index);
+    }
+    return index - tailStart < Long.BYTES ? tail >>> (Byte.SIZE * (index - tailStart)) : 0;
   }
 
   public int hash() {

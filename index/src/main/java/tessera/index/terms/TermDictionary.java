@@ -1,6 +1,5 @@
 package tessera.index.terms;
 
-import java.util.Arrays;
 import java.util.Objects;
 import org.apache.lucene.util.BitUtil;
 import org.apache.lucene.util.BytesRefBuilder;
@@ -13,7 +12,6 @@ import tessera.index.io.Packed;
 import tessera.index.io.Varints;
 import tessera.index.postings.InlinePostings;
 import tessera.index.postings.ListContext;
-import tessera.index.postings.ListedPostings;
 import tessera.index.postings.Postings;
 
 /** The sorted terms of a segment, as {@code TermDictionaryWriter} lays them out. */
@@ -41,14 +39,13 @@ public final class TermDictionary {
   }
 
   public @Nullable Postings postings(Term term) {
-    Cursor cursor = find(term);
-    return cursor == null ? null : cursor.postings();
+    return Location.open(locate(term), context);
   }
 
-  /** The same, given the block that most likely holds the term. */
-  public @Nullable Postings postings(Term term, int likelyBlock) {
+  /** The term's {@link Location}, given the block that most likely holds it. */
+  public long locate(Term term, int likelyBlock) {
     Cursor cursor = new Cursor(likelyBlock);
-    return cursor.seekInBlock(term.key()) ? cursor.postings() : postings(term);
+    return cursor.seekInBlock(term) ? cursor.location() : locate(term);
   }
 
   /** Replaces the builder's content with the key of the term with this number. */
@@ -112,15 +109,15 @@ public final class TermDictionary {
             && bytes.byteAt(reader.offset() + same) < Byte.toUnsignedInt(key[same]));
   }
 
-  private @Nullable Cursor find(Term term) {
+  private long locate(Term term) {
     int slot = HashIndex.NONE;
     while ((slot = index.nextSlot(term.hash(), slot)) != HashIndex.NONE) {
       Cursor cursor = new Cursor(index.place(slot));
-      if (cursor.seekInBlock(term.key())) {
-        return cursor;
+      if (cursor.seekInBlock(term)) {
+        return cursor.location();
       }
     }
-    return null;
+    return Location.ABSENT;
   }
 
   /** Steps through the entries, decoding no more of each than it must to find the next. */
@@ -210,24 +207,22 @@ public final class TermDictionary {
     }
 
     public Postings postings() {
-      if ((tag & SINGLE) != 0) {
-        return InlinePostings.single((int) (tag >>> 1));
-      }
-      Varints.Reader payload = new Varints.Reader(context.bytes(), payloadOffset);
-      return (tag & EXTERNAL) != 0
-          ? ListedPostings.open(payload, context)
-          : InlinePostings.open(payload, reader.offset());
+      return Objects.requireNonNull(Location.open(location(), context));
+    }
+
+    private long location() {
+      return Location.of(tag, new Varints.Reader(context.bytes(), payloadOffset));
     }
 
     /**
      * Finds a key in the block ahead without rebuilding the keys before it, and with no branch that
      * depends on them.
      */
-    private boolean seekInBlock(byte[] key) {
-      byte[] padded = Arrays.copyOf(key, key.length + Long.BYTES);
+    private boolean seekInBlock(Term term) {
+      byte[] key = term.key();
       int matched = 0; // How many bytes the entry before has in common with the key.
       for (int i = 0; i < BLOCK_TERMS && next(); i++) {
-        int same = sharedLength + commonWithRest(padded, key.length);
+        int same = sharedLength + commonWithRest(term);
         // If the shared part is longer than the match, it holds the byte that differed.
         matched = sharedLength > matched ? matched : same;
         if (((matched ^ key.length) | (matched ^ (sharedLength + restLength))) == 0) {
@@ -237,15 +232,15 @@ public final class TermDictionary {
       return false;
     }
 
-    /** How many bytes of this entry's rest are also in those places of a padded key. */
-    private int commonWithRest(byte[] padded, int keyLength) {
+    /** How many bytes of this entry's rest are also in those places of a term's key. */
+    private int commonWithRest(Term term) {
+      int keyLength = term.key().length;
       int from = Math.min(sharedLength, keyLength);
       int limit = Math.min(restLength, keyLength - from);
       if (limit > Long.BYTES) {
-        return context.bytes().commonPrefix(restOffset, padded, from, limit);
+        return context.bytes().commonPrefix(restOffset, term.key(), from, limit);
       }
-      long differs =
-          context.bytes().longAt(restOffset) ^ (long) BitUtil.VH_LE_LONG.get(padded, from);
+      long differs = context.bytes().longAt(restOffset) ^ term.wordAt(from);
       return Math.min(limit, Long.numberOfTrailingZeros(differs) >>> 3);
     }
 

@@ -19,13 +19,10 @@ final class Ladder {
   private static final int STEP_BITS = 5;
   private static final int RUNGS_PER_DOUBLING = 1 << STEP_BITS;
 
-  /** Stands for a segment whose listings are rungs, and does not keep it alive. */
-  private static final Derived.Key<Object> NAME = new Derived.Key<>();
-
   private static final Derived.Key<Shelf> SHELF = new Derived.Key<>();
 
   /** Where one ladder's rungs fall in a segment, plus one; 0 if not yet known. Threads race. */
-  private record Bounds(Object ladder, int[] docs) {}
+  private record Bounds(long source, int[] docs) {}
 
   /** Old snapshots go on using the ladder before. */
   private static final class Shelf {
@@ -34,13 +31,11 @@ final class Ladder {
   }
 
   private final Segment source;
-  private final Object name;
   private final int top;
 
   /** There is at least one segment, and the largest comes first. */
   Ladder(List<LiveSegment> segments) {
     source = largestLoaded(segments);
-    name = source.derived().get(NAME, Object::new);
     top = rungAtDepth(source.size());
   }
 
@@ -59,18 +54,17 @@ final class Ladder {
   }
 
   /** What {@link #bound} takes for a segment. */
-  @SuppressWarnings("ReferenceEquality") // A name has nothing but its identity.
   int[] boundsOf(Segment segment) {
     Shelf shelf = segment.derived().get(SHELF, Shelf::new);
     Bounds newer = shelf.newer;
-    if (newer != null && newer.ladder == name) {
+    if (newer != null && newer.source == source.serial()) {
       return newer.docs;
     }
     Bounds older = shelf.older;
-    if (older != null && older.ladder == name) {
+    if (older != null && older.source == source.serial()) {
       return older.docs;
     }
-    Bounds made = new Bounds(name, new int[top]);
+    Bounds made = new Bounds(source.serial(), new int[top]);
     shelf.older = newer;
     shelf.newer = made;
     return made.docs;

@@ -31,7 +31,8 @@ final class Window {
   private int endSum;
 
   /** The first so many are known, and lie before the rung, as do so many of each part's. */
-  Window(RankOrder order, List<Matches> parts, int wanted, int rung, int[] counts, boolean forPage) {
+  Window(
+      RankOrder order, List<Matches> parts, int wanted, int rung, int[] counts, boolean forPage) {
     this.parts = parts;
     this.wanted = wanted;
     this.forPage = forPage;

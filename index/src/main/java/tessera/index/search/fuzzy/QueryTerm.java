@@ -158,7 +158,7 @@ final class QueryTerm {
       if (start != null) {
         terms.add(start);
       }
-      exactTerms = TermFinder.ofEach(view.segments(), terms);
+      exactTerms = TermFinder.ofEach(view, terms);
     }
     return exactTerms;
   }
@@ -175,7 +175,7 @@ final class QueryTerm {
         }
       }
       typoCount = terms.size();
-      typoTerms = TermFinder.ofEach(view.segments(), terms);
+      typoTerms = TermFinder.ofEach(view, terms);
     }
     return typoTerms;
   }

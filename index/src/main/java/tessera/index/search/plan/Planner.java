@@ -146,7 +146,7 @@ public final class Planner {
       addClause(new Bitmaps(lists, List.of(), masks, segment.size()));
     } else {
       if (pair != null) {
-        addClause(new Clause.Chosen(pair.docs()));
+        addClause(new Clause.Chosen(pair.docs));
       }
       for (int i = 0; i < lists.size(); i++) {
         if (pair == null || !pair.has(lists.get(i))) {

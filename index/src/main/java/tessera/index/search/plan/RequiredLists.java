@@ -17,10 +17,21 @@ record RequiredLists(
     LiveSegment live, List<Postings> words, List<Postings> lists, @Nullable Pair pair) {
 
   /** The docs that are in both of two lists. */
-  record Pair(Postings first, Postings second, int[] docs) {
+  static final class Pair {
+    private static final int[] NONE = {};
+
+    final Postings shorter;
+    final Postings longer;
+    int[] docs = NONE;
+
+    Pair(Postings shorter, Postings longer) {
+      this.shorter = shorter;
+      this.longer = longer;
+    }
+
     @SuppressWarnings("ReferenceEquality") // A search opens each list once.
     boolean has(Postings list) {
-      return list == first || list == second;
+      return list == shorter || list == longer;
     }
   }
 

@@ -3,6 +3,7 @@ package tessera.index.search.plan;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import tessera.index.io.Loads;
 import tessera.index.postings.Postings;
@@ -31,155 +32,128 @@ final class Shortlist {
   /** A longer one is if chance would leave no more docs than this. */
   private static final int FEW_IN_COMMON = 6;
 
-  private final List<Term> terms;
-  private final TermFrequencies frequencies;
+  private final List<LiveSegment> segments;
+  private final TermFinder finder;
   private final DocBatch batch;
-  private final Runnable checkpoint;
-  private final LiveSegment largest;
 
-  /** Indexes into the terms, rarest first. */
+  /** Indexes of the terms, rarest first. */
   private final int[] order;
 
-  // For each segment that is still in the running. Its lists are in the order of the terms.
-  private final LiveSegment[] segments;
-  private final Postings[][] lists;
-  private final @Nullable Pair[] pairs;
-  private int count;
+  /** For each segment that is still in the running, the lists of the first two of those. */
+  private final @Nullable Postings[] firstLists;
 
-  private Shortlist(IndexView view, List<Term> terms, DocBatch batch, Runnable checkpoint) {
-    this.terms = terms;
+  private final @Nullable Pair[] pairs;
+
+  private Shortlist(IndexView view, List<Term> terms, DocBatch batch) {
     this.batch = batch;
-    this.checkpoint = checkpoint;
-    frequencies = TermFrequencies.of(view);
-    order = rarestFirst();
-    count = view.segments().size();
-    segments = view.segments().toArray(new LiveSegment[count]);
-    largest = segments[0];
-    lists = new Postings[count][];
-    pairs = new Pair[count];
+    segments = view.segments();
+    finder = TermFinder.of(view, terms);
+    order = rarestFirst(terms.size());
+    firstLists = new Postings[FIRST_TERMS * segments.size()];
+    pairs = new Pair[segments.size()];
   }
 
   /** In the view's order. Of the terms, the first so many are words. */
   static List<RequiredLists> of(
       IndexView view, List<Term> terms, int wordCount, DocBatch batch, Runnable checkpoint) {
-    return view.segments().isEmpty()
-        ? List.of()
-        : new Shortlist(view, terms, batch, checkpoint).find(wordCount);
+    return new Shortlist(view, terms, batch).find(wordCount, checkpoint);
   }
 
-  private List<RequiredLists> find(int wordCount) {
-    lookUp(0, Math.min(FIRST_TERMS, order.length));
+  private List<RequiredLists> find(int wordCount, Runnable checkpoint) {
+    checkpoint.run();
+    finder.findAll(order, 0, Math.min(FIRST_TERMS, order.length));
     if (order.length >= FIRST_TERMS) {
+      openPairs();
       intersectPairs();
     }
-    for (int from = FIRST_TERMS; from < order.length && count > 0; from += LATER_TERMS) {
-      lookUp(from, Math.min(from + LATER_TERMS, order.length));
+    for (int from = FIRST_TERMS; from < order.length; from += LATER_TERMS) {
+      checkpoint.run();
+      finder.findAll(order, from, Math.min(from + LATER_TERMS, order.length));
     }
-    List<RequiredLists> found = new ArrayList<>(count);
-    for (int i = 0; i < count; i++) {
-      found.add(RequiredLists.of(segments[i], lists[i], wordCount, pairs[i]));
+    List<RequiredLists> found = new ArrayList<>();
+    for (int segment = 0; segment < pairs.length; segment++) {
+      if (!finder.lacksAny(segment)) {
+        found.add(
+            RequiredLists.of(segments.get(segment), lists(segment), wordCount, pairs[segment]));
+      }
     }
     return found;
   }
 
-  /** Takes a range of the order, and drops the segments that lack one of those terms. */
-  @SuppressWarnings("ReferenceEquality") // It is one of the same view's.
-  private void lookUp(int from, int to) {
-    checkpoint.run();
-    Term[] some = new Term[to - from];
-    for (int term = from; term < to; term++) {
-      some[term - from] = terms.get(order[term]);
+  /** In the order of the terms. */
+  private Postings[] lists(int segment) {
+    Postings[] lists = new Postings[order.length];
+    for (int i = 0; i < order.length; i++) {
+      Postings opened = i < FIRST_TERMS ? firstLists[FIRST_TERMS * segment + i] : null;
+      lists[order[i]] = opened != null ? opened : open(segment, i);
     }
-    TermFinder finder =
-        TermFinder.ofAll(Arrays.asList(segments).subList(0, count), Arrays.asList(some));
-    int kept = 0;
-    for (int i = 0; i < count; i++) {
-      if (open(i, from, to, finder)) {
-        keep(i, kept++);
+    return lists;
+  }
+
+  private void openPairs() {
+    for (int segment = 0; segment < pairs.length; segment++) {
+      if (!finder.lacksAny(segment)) {
+        Postings first = open(segment, 0);
+        Postings second = open(segment, 1);
+        firstLists[FIRST_TERMS * segment] = first;
+        firstLists[FIRST_TERMS * segment + 1] = second;
+        Pair pair =
+            first.size() <= second.size() ? new Pair(first, second) : new Pair(second, first);
+        pairs[segment] = isWorthIntersecting(pair, segmentSize(segment)) ? pair : null;
       }
-    }
-    count = kept;
-    for (int term = from; term < to && count > 0 && segments[0] == largest; term++) {
-      frequencies.note(some[term - from], lists[0][order[term]].size(), largest.segment().size());
     }
   }
 
-  private boolean open(int segment, int from, int to, TermFinder finder) {
-    if (from == 0 && (to == 0 || finder.mayHave(segment, 0))) {
-      lists[segment] = new Postings[order.length];
-    }
-    for (int term = from; term < to; term++) {
-      Postings list = finder.postings(segment, term - from);
-      if (list == null) {
-        return false;
-      }
-      lists[segment][order[term]] = list;
-    }
-    return true;
+  /** Other pairs are read only as far as the search needs. */
+  private static boolean isWorthIntersecting(Pair pair, int segmentSize) {
+    long size = pair.shorter.size();
+    return size <= SHORT_LIST
+        || (size <= DocBatch.CAPACITY
+            && size * pair.longer.size() <= (long) FEW_IN_COMMON * segmentSize);
   }
 
   private void intersectPairs() {
     int sum = 0;
-    for (int i = 0; i < count; i++) {
-      if (isWorthIntersecting(i)) {
-        sum += shorter(i).loadFor(shorter(i).size()) + longer(i).loadFor(shorter(i).size());
+    for (Pair pair : pairs) {
+      if (pair != null) {
+        sum += pair.shorter.loadFor(pair.shorter.size()) + pair.longer.loadFor(pair.shorter.size());
       }
     }
     Loads.keep(sum);
-    int kept = 0;
-    for (int i = 0; i < count; i++) {
-      if (!isWorthIntersecting(i) || intersect(i)) {
-        keep(i, kept++);
+    for (int segment = 0; segment < pairs.length; segment++) {
+      Pair pair = pairs[segment];
+      if (pair != null) {
+        int count = pair.shorter.decode(0, segmentSize(segment), batch.docs, DocBatch.CAPACITY);
+        count = pair.longer.keep(batch.docs, count);
+        if (count == 0) {
+          finder.ruleOut(segment);
+        } else {
+          pair.docs = Arrays.copyOf(batch.docs, count);
+        }
       }
     }
-    count = kept;
   }
 
-  /** Other pairs are read only as far as the search needs. */
-  private boolean isWorthIntersecting(int segment) {
-    long size = shorter(segment).size();
-    return size <= SHORT_LIST
-        || (size <= DocBatch.CAPACITY
-            && size * longer(segment).size()
-                <= (long) FEW_IN_COMMON * segments[segment].segment().size());
+  private Postings open(int segment, int place) {
+    return Objects.requireNonNull(finder.postings(segment, order[place]));
   }
 
-  private boolean intersect(int segment) {
-    Postings shorter = shorter(segment);
-    Postings longer = longer(segment);
-    int size = segments[segment].segment().size();
-    int found = longer.keep(batch.docs, shorter.decode(0, size, batch.docs, DocBatch.CAPACITY));
-    if (found > 0) {
-      pairs[segment] = new Pair(shorter, longer, Arrays.copyOf(batch.docs, found));
-    }
-    return found > 0;
+  private int segmentSize(int segment) {
+    return segments.get(segment).segment().size();
   }
 
-  private Postings shorter(int segment) {
-    Postings[] own = lists[segment];
-    return own[order[own[order[0]].size() <= own[order[1]].size() ? 0 : 1]];
-  }
-
-  private Postings longer(int segment) {
-    Postings[] own = lists[segment];
-    return own[order[own[order[0]].size() <= own[order[1]].size() ? 1 : 0]];
-  }
-
-  private void keep(int segment, int at) {
-    segments[at] = segments[segment];
-    lists[at] = lists[segment];
-    pairs[at] = pairs[segment];
-  }
-
-  private int[] rarestFirst() {
-    int[] keys = new int[terms.size()];
-    for (int i = 0; i < keys.length; i++) {
-      keys[i] = keys.length > FIRST_TERMS ? (frequencies.level(terms.get(i)) << Short.SIZE) | i : i;
+  private int[] rarestFirst(int termCount) {
+    long[] keys = new long[termCount];
+    for (int term = 0; term < termCount; term++) {
+      // Floats that are not negative sort as their bits do.
+      long share = termCount > FIRST_TERMS ? Float.floatToIntBits(finder.likelyShare(term)) : 0;
+      keys[term] = (share << Integer.SIZE) | term;
     }
     Arrays.sort(keys);
-    for (int i = 0; i < keys.length; i++) {
-      keys[i] = (char) keys[i];
+    int[] indexes = new int[termCount];
+    for (int i = 0; i < termCount; i++) {
+      indexes[i] = (int) keys[i];
     }
-    return keys;
+    return indexes;
   }
 }
