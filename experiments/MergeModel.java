@@ -4,15 +4,19 @@ import java.util.List;
 import java.util.SplittableRandom;
 
 /**
- * A model of merging under the reference mix, for more settings and longer runs than real ones
- * allow: 4M listings, 60,000 updates a second, twenty minutes. Sizes and merge times are those of
- * docs/formats/segment.md. Run it with {@code java MergeModel.java WIDTH:DEAD_SHARE:FLUSH_MS...}.
+ * A model of merging under the market workload, for more settings and longer runs than real ones
+ * allow: 60,000 updates a second for half an hour. Run it with {@code java MergeModel.java LISTINGS
+ * SETTING...}, where a setting is {@code POLICY:BOTTOM_WIDTH:TOP_WIDTH:SPAN:DEAD_SHARE} and the
+ * policy is {@code tiers} or {@code ratio}.
  */
 public final class MergeModel {
-  private static final int CATALOGUE = 4_000_000;
-  private static final int UPDATES_PER_MILLI = 60;
-  private static final int MILLIS = 1_200_000;
-  private static final long FLOOR_BYTES = 64 << 10;
+  private static final int FLUSH_MILLIS = 20;
+  private static final int UPDATES_PER_FLUSH = 1_200;
+  private static final int FLUSHES = 90_000;
+  private static final double LISTING_BYTES = 480;
+  private static final double FLOOR_BYTES = 16 << 10;
+  private static final double INLINE_BYTES = 1 << 20;
+  private static final double MAX_INPUT_BYTES = 6L << 30;
 
   /** A segment. Once merged, it points to the output, which takes over its deletes. */
   private static final class Part {
@@ -21,101 +25,93 @@ public final class MergeModel {
     Part output;
     boolean busy;
     long readyMillis;
-    int fromTier;
 
-    double bytes() {
-      return size * Math.max(476, 596 - 16 * Math.log(size / 500.0));
-    }
-
-    double liveBytes() {
-      return bytes() * live / Math.max(1, size);
+    /** What it adds to a search, as measured from 350 listings to ten million. */
+    double searchMicros() {
+      return Math.min(5, 0.5 * Math.cbrt(size / 350.0));
     }
   }
 
-  private final int width;
+  private final int catalogue;
+  private final boolean byTiers;
+  private final double bottomWidth;
+  private final double topWidth;
+  private final double span;
   private final double deadShare;
-  private final Part[] homes = new Part[CATALOGUE + MILLIS * UPDATES_PER_MILLI / 15];
+  private final Part[] homes;
   private final List<Part> parts = new ArrayList<>();
   private final List<Part> outputs = new ArrayList<>();
   private final SplittableRandom random = new SplittableRandom(1);
-  private int ids = CATALOGUE;
-  private double shippedBytes;
+  private double flushed;
+  private double rewritten;
+  private int merges;
 
-  private MergeModel(int width, double deadShare) {
-    this.width = width;
-    this.deadShare = deadShare;
+  private MergeModel(int catalogue, String[] setting) {
+    this.catalogue = catalogue;
+    homes = new Part[catalogue];
+    byTiers = setting[0].equals("tiers");
+    bottomWidth = Double.parseDouble(setting[1]);
+    topWidth = Double.parseDouble(setting[2]);
+    span = Double.parseDouble(setting[3]);
+    deadShare = Double.parseDouble(setting[4]);
   }
 
   public static void main(String[] args) {
-    for (String arg : args) {
-      String[] setting = arg.split(":");
-      var model = new MergeModel(Integer.parseInt(setting[0]), Double.parseDouble(setting[1]));
-      System.out.println(arg + "  " + model.run(Integer.parseInt(setting[2])));
-    }
+    int catalogue = Integer.parseInt(args[0]);
+    List.of(args).subList(1, args.length).parallelStream()
+        .map(arg -> "%-22s %s".formatted(arg, new MergeModel(catalogue, arg.split(":")).run()))
+        .forEachOrdered(System.out::println);
   }
 
-  private String run(int flushMillis) {
-    for (int id = 0; id < CATALOGUE; id++) {
-      if (id % 500_000 == 0) {
+  private String run() {
+    for (int id = 0; id < catalogue; id++) {
+      if (id % 6_000_000 == 0) {
         parts.add(new Part());
       }
       put(id, parts.getLast());
     }
     double segments = 0;
-    double listingBytes = 0;
-    for (long now = 0; now < MILLIS; now += flushMillis) {
-      flush(flushMillis * UPDATES_PER_MILLI);
-      install(now);
-      plan(now);
+    double micros = 0;
+    double dead = 0;
+    for (long flush = 0; flush < FLUSHES; flush++) {
+      flush();
+      install(flush * FLUSH_MILLIS);
+      plan(flush * FLUSH_MILLIS);
       segments += parts.size();
-      listingBytes +=
-          parts.stream().mapToDouble(Part::bytes).sum()
-              / parts.stream().mapToInt(part -> part.live).sum();
+      micros += parts.stream().mapToDouble(Part::searchMicros).sum();
+      dead += 1 - live(parts) / size(parts);
     }
-    int flushes = MILLIS / flushMillis;
-    return "%.0f bytes an update, %.1f segments, %.0f bytes a listing"
+    return "%.1f rewrites, %.1f segments, %.1f us a search, %.0f%% dead, %.1f merges a second"
         .formatted(
-            shippedBytes / MILLIS / UPDATES_PER_MILLI, segments / flushes, listingBytes / flushes);
+            rewritten / flushed,
+            segments / FLUSHES,
+            micros / FLUSHES,
+            100 * dead / FLUSHES,
+            1000.0 * merges / FLUSHES / FLUSH_MILLIS);
   }
 
-  /** 20% edits, 5% new listings, 5% deletes, and 4% patches that must be indexed again. */
-  private void flush(int updates) {
-    Part flushed = new Part();
-    for (int i = 0; i < updates; i++) {
-      int kind = random.nextInt(100);
-      if (kind < 5) {
-        put(ids++, flushed);
-      } else if (kind < 34) {
-        double hot = Math.pow(1 + random.nextDouble() * (Math.pow(CATALOGUE, 0.01) - 1), 100);
-        int id =
-            random.nextBoolean()
-                ? random.nextInt(CATALOGUE)
-                : (int) ((long) hot * 2_654_435_761L % CATALOGUE);
-        boolean existed = remove(id);
-        if (kind < 25 || (kind < 29 && existed)) {
-          put(id, flushed);
-        }
+  /** Three updates in ten index a listing, and a third of those a hot one. */
+  private void flush() {
+    Part part = new Part();
+    for (int i = 0; i < UPDATES_PER_FLUSH * 0.3; i++) {
+      double hot = Math.pow(1 + random.nextDouble() * (Math.pow(catalogue, 0.01) - 1), 100);
+      int id =
+          random.nextInt(3) > 0
+              ? random.nextInt(catalogue)
+              : (int) ((long) hot * 2_654_435_761L % catalogue);
+      for (Part home = homes[id]; home != null; home = home.output) {
+        home.live--;
       }
+      put(id, part);
     }
-    flushed.size = flushed.live;
-    shippedBytes += flushed.bytes() + 5.0 * updates;
-    parts.add(flushed);
+    flushed += part.size = part.live;
+    parts.add(part);
   }
 
   private void put(int id, Part part) {
     homes[id] = part;
     part.size++;
     part.live++;
-  }
-
-  private boolean remove(int id) {
-    Part part = homes[id];
-    homes[id] = null;
-    boolean existed = part != null;
-    for (; part != null; part = part.output) {
-      part.live--;
-    }
-    return existed;
   }
 
   private void install(long now) {
@@ -129,41 +125,86 @@ public final class MergeModel {
   }
 
   private void plan(long now) {
-    for (int tier = 0; tier < 12; tier++) {
-      int wanted = tier;
-      List<Part> free = parts.stream().filter(p -> !p.busy && tierOf(p) == wanted).toList();
-      if (free.size() >= width && outputs.stream().filter(p -> p.fromTier == wanted).count() < 2) {
-        merge(free, now);
+    if (byTiers) {
+      for (int tier = 0; tier < 24; tier++) {
+        int wanted = tier;
+        List<Part> peers = mergeable().stream().filter(part -> tierOf(part) == wanted).toList();
+        if (peers.size() >= bottomWidth) {
+          merge(peers, now);
+        }
+      }
+    } else {
+      for (Part largest : mergeable().reversed()) {
+        List<Part> inputs = withSmaller(largest);
+        if (!largest.busy && live(inputs) >= widthAt(largest) * largest.live) {
+          merge(inputs, now);
+        }
       }
     }
     List<Part> free = parts.stream().filter(part -> !part.busy).toList();
-    double deadBytes = free.stream().mapToDouble(part -> part.bytes() - part.liveBytes()).sum();
-    if (deadBytes > deadShare * parts.stream().mapToDouble(Part::bytes).sum()) {
+    if (size(free) - live(free) > deadShare * size(parts)) {
       free.stream()
           .filter(part -> part.live < (1 - deadShare) * part.size)
-          .max(Comparator.comparingDouble(part -> part.bytes() - part.liveBytes()))
-          .ifPresent(part -> merge(List.of(part), now));
+          .max(Comparator.comparingInt(part -> part.size - part.live))
+          .ifPresent(part -> merge(byTiers ? List.of(part) : withSmaller(part), now));
     }
   }
 
+  /** Smallest first. */
+  private List<Part> mergeable() {
+    return parts.stream()
+        .filter(part -> !part.busy && part.size * LISTING_BYTES <= MAX_INPUT_BYTES / 2)
+        .sorted(Comparator.comparingInt(part -> part.live))
+        .toList();
+  }
+
+  private List<Part> withSmaller(Part largest) {
+    List<Part> inputs = new ArrayList<>(List.of(largest));
+    for (Part part : mergeable().reversed()) {
+      if (part != largest
+          && part.live <= largest.live
+          && part.live * span >= largest.live
+          && (size(inputs) + part.size) * LISTING_BYTES <= MAX_INPUT_BYTES) {
+        inputs.add(part);
+      }
+    }
+    return inputs;
+  }
+
+  /** It falls with the fourth root of the size, from 256 KiB on. */
+  private double widthAt(Part part) {
+    double narrowing = Math.pow(part.live * LISTING_BYTES / (256 << 10), 0.25);
+    return Math.clamp(bottomWidth / narrowing, topWidth, bottomWidth);
+  }
+
+  /** A listing takes 6 µs to merge, and 1.5 more to copy if the output is a file. */
   private void merge(List<Part> inputs, long now) {
     Part output = new Part();
-    output.fromTier = tierOf(inputs.getLast());
     for (Part input : inputs) {
       input.busy = true;
       input.output = output;
       output.size = output.live += input.live;
     }
-    output.readyMillis = now + 10 + output.size * 7L / 1000;
-    shippedBytes += output.bytes();
+    boolean file = size(inputs) * LISTING_BYTES > INLINE_BYTES;
+    output.readyMillis = now + (long) (file ? 50 + output.size * 0.0075 : 10 + output.size * 0.006);
+    rewritten += output.size;
+    merges++;
     outputs.add(output);
   }
 
   private int tierOf(Part part) {
     int tier = 0;
-    for (long rest = (long) part.liveBytes() / FLOOR_BYTES; rest > 0; rest /= width) {
+    for (double rest = part.live * LISTING_BYTES / FLOOR_BYTES; rest >= 1; rest /= bottomWidth) {
       tier++;
     }
     return tier;
+  }
+
+  private static double live(List<Part> parts) {
+    return parts.stream().mapToDouble(part -> part.live).sum();
+  }
+
+  private static double size(List<Part> parts) {
+    return parts.stream().mapToDouble(part -> part.size).sum();
   }
 }
