@@ -136,7 +136,12 @@ public final class MergeModel {
     } else {
       for (Part largest : mergeable().reversed()) {
         List<Part> inputs = withSmaller(largest);
-        if (!largest.busy && live(inputs) >= widthAt(largest) * largest.live) {
+        double likeLargest =
+            inputs.stream()
+                .mapToDouble(part -> (double) part.live / largest.live)
+                .map(share -> share >= 0.5 ? 1 : share)
+                .sum();
+        if (!largest.busy && likeLargest >= widthAt(largest)) {
           merge(inputs, now);
         }
       }

@@ -3,40 +3,61 @@ package tessera.store.merge;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import tessera.index.segment.LiveSegment;
 import tessera.store.part.PartId;
 import tessera.store.part.Stored;
 import tessera.store.part.StoredSegment;
 
 /**
- * Chooses what to merge, as a pure function. Parts fall into tiers by their live bytes, each {@code
- * width} times the one before, and a tier is merged when it has {@code width} parts. So a listing
- * is rewritten about once for each tier, and a tier holds fewer than {@code width} parts at rest.
+ * Chooses what to merge, as a pure function. A part is merged with the smaller ones near its size
+ * once they add up to its <em>width</em> in parts like it. So a listing is rewritten once each time
+ * that its part grows by the width, and parts at rest are fewer than the width at each such step.
  *
- * @param dueAt how many parts make a tier due: {@code width}, or more {@linkplain #forBulkLoad in a
- *     bulk load}
- * @param floorBytes parts under this size are all in the lowest tier
+ * <p>A large segment costs a search several times what a small one does, while a step costs about
+ * the same to write at any size. So the width narrows as parts grow.
+ *
+ * @param width that of small parts
+ * @param leastWidth that of the largest parts
+ * @param mostAtOnce the most parts in one merge. Those that have fallen behind are merged together,
+ *     which saves their listings a later rewrite.
+ * @param floorBytes smaller parts count as this large
  * @param maxInputBytes the most that one merge of several parts may retire. A part of any size may
  *     be rewritten alone, or its deleted listings would stay on the disk for ever.
  * @param roomBytes the largest output for which the disk has room
  */
-record MergePolicy(int width, int dueAt, long floorBytes, long maxInputBytes, long roomBytes) {
+record MergePolicy(
+    int width,
+    int leastWidth,
+    int mostAtOnce,
+    long floorBytes,
+    long maxInputBytes,
+    long roomBytes) {
   /** The share of all bytes that may belong to deleted listings before a part is rewritten. */
   private static final double MAX_DEAD_SHARE = 0.15;
 
   /** The share of a part that makes its rewrite worth while when writes wait for room. */
   private static final double DEAD_SHARE_WHEN_SHORT = 0.02;
 
-  /** A tier that has fallen behind is merged whole, which saves its listings a later rewrite. */
   private static final int MAX_WIDTHS_AT_ONCE = 4;
+
+  private static final int LEAST_WIDTH_FOR_SEARCHES = 3;
+
+  /** From this size on the width halves each time that a part grows sixteenfold. */
+  private static final double NARROWING_BYTES = 256 << 10;
+
+  /**
+   * A part joins the merge of one that is up to this many times as large. A smaller one would only
+   * linger for as long as that takes.
+   */
+  private static final int SPAN = 12;
 
   private static final int MAX_TIDIED_AT_ONCE = 64;
 
-  /** Even the smallest part is allowed a journal of this many times the lowest tier's size. */
+  /** Even the smallest part is allowed a journal of this many times {@link #floorBytes}. */
   private static final int SPARE_PATCH_FLOORS = 16;
 
   /**
@@ -66,21 +87,28 @@ record MergePolicy(int width, int dueAt, long floorBytes, long maxInputBytes, lo
   }
 
   MergePolicy(int width, long floorBytes, long maxInputBytes) {
-    this(width, width, floorBytes, maxInputBytes, Long.MAX_VALUE);
+    this(width, width, MAX_WIDTHS_AT_ONCE * width, floorBytes, maxInputBytes, Long.MAX_VALUE);
   }
 
   MergePolicy withRoom(long sizeBytes) {
-    return new MergePolicy(width, dueAt, floorBytes, maxInputBytes, sizeBytes);
+    return new MergePolicy(width, leastWidth, mostAtOnce, floorBytes, maxInputBytes, sizeBytes);
+  }
+
+  /** Merges large parts sooner: a listing is written more times, and searches meet fewer parts. */
+  MergePolicy forSearches() {
+    int least = Math.min(width, LEAST_WIDTH_FOR_SEARCHES);
+    return new MergePolicy(width, least, mostAtOnce, floorBytes, maxInputBytes, roomBytes);
   }
 
   /**
    * Makes only the widest merges: a listing is written fewer times, and searches meet more parts.
    */
   MergePolicy forBulkLoad() {
-    return new MergePolicy(width, MAX_WIDTHS_AT_ONCE * width, floorBytes, maxInputBytes, roomBytes);
+    return new MergePolicy(
+        mostAtOnce, mostAtOnce, mostAtOnce, floorBytes, maxInputBytes, roomBytes);
   }
 
-  /** The merges that are due, smallest first. No part is in two. */
+  /** The merges that are due, each with its largest part first. No part is in two. */
   List<List<Candidate>> choose(List<Candidate> parts) {
     List<List<Candidate>> merges = new ArrayList<>();
     List<Candidate> free = new ArrayList<>(parts.stream().filter(part -> !part.busy).toList());
@@ -90,21 +118,14 @@ record MergePolicy(int width, int dueAt, long floorBytes, long maxInputBytes, lo
       }
     }
     free.removeIf(part -> part.liveBytes == 0);
-    for (List<Candidate> tier : tiers(free).values()) {
-      for (int from = 0; tier.size() - from >= dueAt; ) {
-        int to = Math.min(tier.size(), from + MAX_WIDTHS_AT_ONCE * width);
-        List<Candidate> inputs = fitting(tier.subList(from, to));
-        if (inputs.size() < 2) {
-          break;
-        }
-        merges.add(inputs);
-        free.removeAll(inputs);
-        from += inputs.size();
-      }
+    // Smallest first, so that a large merge cannot take the room of the others.
+    for (List<Candidate> inputs : due(free, this::fitting).reversed()) {
+      merges.add(inputs);
+      free.removeAll(inputs);
     }
     mostPatched(free)
         .or(() -> mostWasteful(parts, free))
-        .ifPresent(part -> merges.add(List.of(part)));
+        .ifPresent(part -> merges.add(rewriteOf(part, free)));
     return merges;
   }
 
@@ -116,7 +137,7 @@ record MergePolicy(int width, int dueAt, long floorBytes, long maxInputBytes, lo
             .sorted(Comparator.comparingLong(Candidate::sizeBytes))
             .limit(MAX_TIDIED_AT_ONCE)
             .toList();
-    return Optional.of(fitting(small)).filter(inputs -> inputs.size() > 1);
+    return Optional.of(affordable(small)).filter(inputs -> inputs.size() > 1);
   }
 
   /**
@@ -129,7 +150,7 @@ record MergePolicy(int width, int dueAt, long floorBytes, long maxInputBytes, lo
         parts.stream().filter(part -> !part.busy && part.liveBytes <= roomBytes).toList();
     List<Candidate> stranded = free.stream().filter(isStranded).limit(MAX_TIDIED_AT_ONCE).toList();
     if (!stranded.isEmpty()) {
-      return Optional.of(stranded.subList(0, Math.max(1, fitting(stranded).size())));
+      return Optional.of(stranded.subList(0, Math.max(1, affordable(stranded).size())));
     }
     return free.stream()
         .filter(part -> part.deadShare() > DEAD_SHARE_WHEN_SHORT)
@@ -139,9 +160,12 @@ record MergePolicy(int width, int dueAt, long floorBytes, long maxInputBytes, lo
 
   /** How many more parts there are than merges that had kept up would leave. */
   int debt(List<Candidate> parts) {
-    return tiers(parts).values().stream().mapToInt(tier -> Math.max(0, tier.size() - dueAt)).sum();
+    return due(parts, UnaryOperator.identity()).stream()
+        .mapToInt(inputs -> Math.max(0, inputs.size() - width))
+        .sum();
   }
 
+  /** Classes sizes, so that merges of each class can have their own allowance. */
   int tierOf(long liveBytes) {
     int tier = 0;
     for (long rest = liveBytes / floorBytes; rest > 0; rest /= width) {
@@ -150,20 +174,68 @@ record MergePolicy(int width, int dueAt, long floorBytes, long maxInputBytes, lo
     return tier;
   }
 
-  /** The parts that are small enough to merge with another, smallest first in each tier. */
-  private Map<Integer, List<Candidate>> tiers(List<Candidate> parts) {
-    Map<Integer, List<Candidate>> tiers = new TreeMap<>();
-    parts.stream()
+  /**
+   * The groups that are due, largest first.
+   *
+   * @param limit gives the start of a group that one merge may take
+   */
+  private List<List<Candidate>> due(List<Candidate> parts, UnaryOperator<List<Candidate>> limit) {
+    List<Candidate> sorted = mergeable(parts);
+    List<List<Candidate>> groups = new ArrayList<>();
+    for (int from = 0; from < sorted.size(); ) {
+      List<Candidate> near = nearFirst(sorted.subList(from, sorted.size()));
+      List<Candidate> group = isDue(near) ? limit.apply(near) : List.of();
+      if (group.size() > 1) {
+        groups.add(group);
+      }
+      from += Math.max(1, group.size());
+    }
+    return groups;
+  }
+
+  /** The parts that are small enough to merge with another, largest first. */
+  private List<Candidate> mergeable(List<Candidate> parts) {
+    return parts.stream()
         .filter(part -> part.sizeBytes <= maxInputBytes / 2)
-        .sorted(Comparator.comparingLong(Candidate::liveBytes))
-        .forEach(
-            part ->
-                tiers.computeIfAbsent(tierOf(part.liveBytes), _ -> new ArrayList<>()).add(part));
-    return tiers;
+        .sorted(Comparator.comparingLong(Candidate::liveBytes).reversed())
+        .toList();
+  }
+
+  private List<Candidate> nearFirst(List<Candidate> largestFirst) {
+    long leastBytes = weight(largestFirst.getFirst()) / SPAN;
+    return largestFirst.stream().takeWhile(part -> weight(part) >= leastBytes).toList();
+  }
+
+  /** A part that is half as large as the first counts whole, since no two are quite alike. */
+  private boolean isDue(List<Candidate> largestFirst) {
+    double largestBytes = (double) weight(largestFirst.getFirst());
+    double likeLargest = 0;
+    for (Candidate part : largestFirst) {
+      double share = (double) weight(part) / largestBytes;
+      likeLargest += share >= 0.5 ? 1 : share;
+    }
+    double narrowing = Math.sqrt(Math.sqrt(largestBytes / NARROWING_BYTES));
+    return likeLargest >= Math.clamp(width / narrowing, leastWidth, width);
+  }
+
+  private long weight(Candidate part) {
+    return Math.max(floorBytes, part.liveBytes);
+  }
+
+  /** A part that must be rewritten takes along the smaller ones near its size, if they fit. */
+  private List<Candidate> rewriteOf(Candidate part, List<Candidate> free) {
+    Stream<Candidate> smaller =
+        mergeable(free).stream().filter(other -> other.liveBytes < part.liveBytes);
+    List<Candidate> inputs = fitting(nearFirst(Stream.concat(Stream.of(part), smaller).toList()));
+    return inputs.isEmpty() ? List.of(part) : inputs;
+  }
+
+  private List<Candidate> fitting(List<Candidate> wanted) {
+    return affordable(wanted.subList(0, Math.min(wanted.size(), mostAtOnce)));
   }
 
   /** As many of these as one merge may take, which leaves half of the room to other writes. */
-  private List<Candidate> fitting(List<Candidate> wanted) {
+  private List<Candidate> affordable(List<Candidate> wanted) {
     int count = 0;
     for (long bytes = 0, liveBytes = 0; count < wanted.size(); count++) {
       bytes += wanted.get(count).sizeBytes;
@@ -184,7 +256,7 @@ record MergePolicy(int width, int dueAt, long floorBytes, long maxInputBytes, lo
         .max(Comparator.comparingLong(Candidate::excessPatchBytes));
   }
 
-  /** Judged over the whole index: a small part soon sheds its deletes in its tier's merge. */
+  /** Judged over the whole index: a small part soon sheds its deletes in an ordinary merge. */
   private Optional<Candidate> mostWasteful(List<Candidate> parts, List<Candidate> free) {
     long sizeBytes = parts.stream().mapToLong(Candidate::sizeBytes).sum();
     long deadBytes = free.stream().mapToLong(part -> part.sizeBytes - part.liveBytes).sum();

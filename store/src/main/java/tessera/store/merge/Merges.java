@@ -88,6 +88,7 @@ public final class Merges {
         policy(floorBytes, allowedBytes, MAX_SEGMENT_INPUT_BYTES, committed.allSegments());
     boolean bulk = growth.isBulk(tail.staged().listings(), host.jobs().nanos());
     MergePolicy inForce = bulk ? ofSegments.forBulkLoad() : ofSegments;
+    MergePolicy ofListings = bulk ? inForce : ofSegments.forSearches();
     MergePolicy ofKeys =
         policy(KEYS_FLOOR_BYTES, allowedBytes, MAX_KEYS_INPUT_BYTES, committed.keyRuns());
     long youngMillis = tail.staged().servedMillis() - MAX_MERGED_KEY_AGE.toMillis();
@@ -95,7 +96,7 @@ public final class Merges {
         committed.keyRuns().stream().filter(run -> run.oldestMillis() >= youngMillis).toList();
     arrears.judge(
         List.of(
-            new Arrears.Family(ofSegments, plan(inForce, committed.segments(), idle)),
+            new Arrears.Family(ofSegments, plan(ofListings, committed.segments(), idle)),
             new Arrears.Family(ofSegments, plan(inForce, committed.versions(), idle)),
             new Arrears.Family(ofKeys, plan(ofKeys, youngKeys, idle))),
         bulk);
@@ -239,7 +240,7 @@ public final class Merges {
   private void start(MergePolicy policy, List<Candidate> inputs) {
     PartId.Kind kind = inputs.getFirst().id().kind();
     long liveBytes = inputs.stream().mapToLong(Candidate::liveBytes).sum();
-    int tier = policy.tierOf(inputs.getLast().liveBytes());
+    int tier = policy.tierOf(inputs.stream().mapToLong(Candidate::liveBytes).max().orElseThrow());
     long running = merges.stream().filter(other -> other.isRunningIn(kind, tier)).count();
     if (running < MAX_RUNNING_PER_TIER) {
       host.room().reserve(liveBytes * roomFactor()).ifPresent(room -> start(inputs, tier, room));

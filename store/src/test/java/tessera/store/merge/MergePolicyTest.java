@@ -35,6 +35,51 @@ class MergePolicyTest {
   }
 
   @Test
+  void segmentsForSearchesAreMergedWideWhenSmallAndNarrowWhenLarge() {
+    MergePolicy narrowing = new MergePolicy(8, 16 << 10, 6L << 30).forSearches();
+
+    assertThat(narrowing.choose(parts(7, 200 << 10))).isEmpty();
+    assertThat(narrowing.choose(parts(8, 200 << 10))).hasSize(1);
+    assertThat(narrowing.choose(parts(3, 4 << 20))).isEmpty();
+    assertThat(narrowing.choose(parts(4, 4 << 20))).hasSize(1);
+    assertThat(narrowing.choose(parts(2, 1 << 30))).isEmpty();
+    assertThat(narrowing.choose(parts(3, 1 << 30))).hasSize(1);
+  }
+
+  @Test
+  void aMergeWhoseOutputWouldBeDueAtOnceJoinsTheLargerOneButFarSmallerPartsStayOut() {
+    List<Candidate> parts = new ArrayList<>(parts(3, 40_000));
+    parts.addAll(parts(4, 10_000));
+    List<Candidate> near = List.copyOf(parts);
+    parts.add(part(1_000));
+
+    assertThat(policy.choose(parts)).containsExactly(near);
+  }
+
+  @Test
+  void partsThatNoMergeIsDueForAreNoDebt() {
+    SplittableRandom random = new SplittableRandom(3);
+    List<Candidate> parts = new ArrayList<>();
+    for (int flush = 0; flush < 2000; flush++) {
+      parts.add(part((long) Math.pow(10, random.nextDouble(1, 5))));
+      for (List<List<Candidate>> due; !(due = policy.choose(parts)).isEmpty(); ) {
+        due.forEach(parts::removeAll);
+        due.forEach(inputs -> parts.add(part(bytes(inputs))));
+      }
+      assertThat(policy.debt(parts)).isZero();
+    }
+  }
+
+  @Test
+  void aPartThatShedsItsDeletesTakesAlongThoseNearItsSize() {
+    Candidate wasteful = part(100_000, 60_000, false);
+    Candidate near = part(20_000);
+
+    assertThat(policy.choose(List.of(part(1_000), near, wasteful)))
+        .containsExactly(List.of(wasteful, near));
+  }
+
+  @Test
   void noMergeRetiresTooMuchOrTakesABusyOrChosenPart() {
     SplittableRandom random = new SplittableRandom(2);
     for (int round = 0; round < 1000; round++) {
@@ -98,13 +143,17 @@ class MergePolicyTest {
   void aTierThatIsBehindIsMergedWider() {
     List<Candidate> parts = Stream.generate(() -> part(600)).limit(22).toList();
 
-    assertThat(policy.choose(parts)).extracting(List::size).containsExactly(16, 6);
+    assertThat(policy.choose(parts)).extracting(List::size).containsExactly(6, 16);
   }
 
   @Test
   void partsTooLargeToMergeAreNoDebt() {
     assertThat(policy.debt(Stream.generate(() -> part(600_000)).limit(50).toList())).isZero();
     assertThat(policy.debt(Stream.generate(() -> part(600)).limit(50).toList())).isEqualTo(46);
+  }
+
+  private List<Candidate> parts(int count, long sizeBytes) {
+    return Stream.generate(() -> part(sizeBytes)).limit(count).toList();
   }
 
   private Candidate part(long sizeBytes) {
