@@ -77,6 +77,9 @@ class SmallDiskTest extends Scenario {
     start(4);
     cluster.machines().forEach(machine -> machine.disk().fill(DISK_BYTES));
     growTo(DISK_BYTES * 6 / 10);
+    // A restarted node applies a record only if a later one says that it was committed.
+    cluster.save("last");
+    cluster.await(r + " has the catalogue", () -> cluster.holds(r, "last"));
     r.kill();
     for (int batch = 0; batch < 3 * listings / BATCH; batch++) {
       write(_ -> put(random.nextInt(listings)));
