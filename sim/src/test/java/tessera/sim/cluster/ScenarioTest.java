@@ -60,9 +60,12 @@ class ScenarioTest {
     long limitBytes = 256 << 10;
     Limits limits = new Limits(ofSeconds(5), ofSeconds(3), Duration.ofHours(1), limitBytes, 1);
     Cluster cluster = Cluster.running(world, Layout.of(4).with(limits));
-    byte[] update = "{\"put\":{\"id\":\"kettle\",\"title\":\"red\"}}".getBytes(UTF_8);
     try (Snapshot pin = cluster.read(cluster.replicas().getFirst(), ReadTerms.NEWEST)) {
       for (int i = 0; i < 3_000; i++) {
+        // A put that changes nothing would retire nothing.
+        String title = i % 2 == 0 ? "red" : "tan";
+        byte[] update =
+            "{\"put\":{\"id\":\"kettle\",\"title\":\"%s\"}}".formatted(title).getBytes(UTF_8);
         WriteOutcome outcome =
             cluster.await(cluster.primary().call(service -> service.write(update, null)));
         assertThat(outcome).isInstanceOf(Saved.class);
