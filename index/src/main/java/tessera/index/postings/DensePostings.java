@@ -7,6 +7,7 @@ import java.util.Objects;
 import jdk.incubator.vector.LongVector;
 import jdk.incubator.vector.VectorOperators;
 import jdk.incubator.vector.VectorSpecies;
+import tessera.index.io.Loads;
 import tessera.index.io.SegmentOutput;
 
 /**
@@ -53,8 +54,12 @@ public final class DensePostings extends ListedPostings {
   @Override
   public int load(int[] batch, int count, int link, boolean inHeadline) {
     long bitmap = inHeadline && headline == Headline.SOME ? headlineOffset : offset;
+    return link == 0 ? load(batch, count, bitmap) : 0;
+  }
+
+  private int load(int[] batch, int count, long bitmap) {
     int sum = 0;
-    for (int i = 0; link == 0 && i < count; i++) {
+    for (int i = 0; i < count; i++) {
       sum += bytes.byteAt(bitmap + (batch[i] >>> 3));
     }
     return sum;
@@ -138,6 +143,9 @@ public final class DensePostings extends ListedPostings {
   }
 
   private int filter(long bitmap, int[] batch, int count, int invert) {
+    if (Loads.areScattered(batch, count, Loads.LINE_BYTES * Byte.SIZE)) {
+      Loads.keep(load(batch, count, bitmap));
+    }
     int kept = 0;
     for (int i = 0; i < count; i++) {
       int doc = batch[i];

@@ -5,6 +5,7 @@ import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +43,9 @@ public final class Segment {
   /** The codec of stored listings in which long values are compressed. */
   public static final int PACKED_VALUES = 1;
 
+  private static final AtomicLong OPENED = new AtomicLong();
+
+  private final long serial = OPENED.incrementAndGet();
   private final CheckedBytes bytes;
   private final Schema schema;
   private final int size;
@@ -106,6 +110,13 @@ public final class Segment {
     return size;
   }
 
+  /**
+   * A positive number that no other in this process has. Caches keep it in place of the segment.
+   */
+  public long serial() {
+    return serial;
+  }
+
   public long sizeBytes() {
     return bytes.file().byteSize();
   }
@@ -158,12 +169,14 @@ public final class Segment {
     ranks.gather(batch, count, into, 0);
   }
 
-  /**
-   * Loads what {@link #compareRankOrder} reads of a doc, and returns a sum to {@link
-   * tessera.index.io.Loads#keep}. Link 0 is its rank and the place of its id, and link 1 the id.
-   */
-  public int loadRankKey(int doc, int link) {
-    return link == 0 ? ranks.load(doc) + ids.loadStart(doc) : ids.loadString(doc);
+  /** Loads a doc's rank into the cache. Returns a sum to {@link tessera.index.io.Loads#keep}. */
+  public int loadRank(int doc) {
+    return ranks.load(doc);
+  }
+
+  /** The same for its id: link 0 is where that starts, and link 1 the id itself. */
+  public int loadId(int doc, int link) {
+    return link == 0 ? ids.loadStart(doc) : ids.loadString(doc);
   }
 
   /** Negative if the first listing comes before the second in rank order; 0 for equal keys. */

@@ -1,5 +1,4 @@
 package tessera.index.search;
-import java.util.stream.Stream;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -11,6 +10,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.lucene.util.BytesRefBuilder;
 import org.junit.jupiter.api.Test;
 import tessera.index.Json;
@@ -101,7 +101,9 @@ class PatchedRangeTest {
     }
   }
 
-  /** The cheap category has none of the segment's highest values, so only its prefix spares a scan. */
+  /**
+   * The cheap category has none of the segment's highest values, so only its prefix spares a scan.
+   */
   private int checkDearest(Snapshot snapshot) {
     String body = "{\"filter\":{\"category\":\"cheap\"},\"sort\":\"stock:desc\",\"count_up_to\":0}";
     var json = new BytesRefBuilder();
@@ -110,7 +112,8 @@ class PatchedRangeTest {
     new Searcher().search(view, RequestsTest.search(body), null, batches::incrementAndGet, json);
 
     JsonNode answer = Json.read(("{" + json.get().utf8ToString() + "}").getBytes(UTF_8));
-    assertThat(answer.path("hits").findValuesAsString("id")).isEqualTo(dearest(snapshot).limit(20).toList());
+    assertThat(answer.path("hits").findValuesAsString("id"))
+        .isEqualTo(dearest(snapshot).limit(20).toList());
     return batches.get();
   }
 
@@ -118,12 +121,16 @@ class PatchedRangeTest {
     return IntStream.range(0, LISTINGS)
         .filter(id -> isCheap(id) && snapshot.live.find(Integer.toString(id).getBytes(UTF_8)) >= 0)
         .boxed()
-        .sorted(Comparator.<Integer>comparingInt(id -> -snapshot.stock[id]).thenComparing(Object::toString))
+        .sorted(
+            Comparator.<Integer>comparingInt(id -> -snapshot.stock[id])
+                .thenComparing(Object::toString))
         .map(Object::toString);
   }
 
   private static Snapshot lessItsDearest(Snapshot before) {
-    dearest(before).limit(3).forEach(id -> before.live.deletes().add(before.live.find(id.getBytes(UTF_8))));
+    dearest(before)
+        .limit(3)
+        .forEach(id -> before.live.deletes().add(before.live.find(id.getBytes(UTF_8))));
     return new Snapshot(before.live.newest(), before.stock);
   }
 
@@ -164,7 +171,10 @@ class PatchedRangeTest {
     IndexView view =
         SearcherTest.view(
             IntStream.range(0, LISTINGS)
-                .mapToObj(id -> "{\"id\":%d,\"stock\":%d,\"category\":\"%s\"}".formatted(id, stock[id], isCheap(id) ? "cheap" : "any")));
+                .mapToObj(
+                    id ->
+                        "{\"id\":%d,\"stock\":%d,\"category\":\"%s\"}"
+                            .formatted(id, stock[id], isCheap(id) ? "cheap" : "any")));
     LiveSegment live = view.segments().getFirst();
     live.segment().load(Arena.ofAuto());
     return new Snapshot(live, stock);
@@ -176,10 +186,10 @@ class PatchedRangeTest {
     var set = new PatchSet.Builder();
     for (int id = 0; id < LISTINGS; id += id < 1_000 ? 1 : random.nextInt(1, 100)) {
       stock[id] = id < 1_000 ? stock[id] + random.nextInt(-1, 2) : anyStock(id);
-int doc = before.live.find(Integer.toString(id).getBytes(UTF_8));
+      int doc = before.live.find(Integer.toString(id).getBytes(UTF_8));
       if (doc >= 0) {
-set.add(doc, Overlay.setting(STOCK, Integer.toString(stock[id]), SCHEMA));
-}
+        set.add(doc, Overlay.setting(STOCK, Integer.toString(stock[id]), SCHEMA));
+      }
     }
     before.live.patches().apply(set.build());
     return new Snapshot(before.live.newest(), stock);
