@@ -1,6 +1,6 @@
 package tessera.server.http;
 
-import static java.util.concurrent.TimeUnit.MICROSECONDS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.SingleThreadIoEventLoop;
@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
  * A loop with nothing to do answers the reads of one that is behind.
  */
 final class HttpLoop extends SingleThreadIoEventLoop {
-  private static final long ROUND_NANOS = MICROSECONDS.toNanos(1000);
+  private static final long ROUND_NANOS = MILLISECONDS.toNanos(1);
+  private static final long LONGEST_ROUND_NANOS = MILLISECONDS.toNanos(10);
 
   /** A loop with no more queued than this answers them sooner than another could be woken. */
   private static final int OWN_READS = 8;
@@ -31,6 +32,7 @@ final class HttpLoop extends SingleThreadIoEventLoop {
   /** Whether the last round ended with work left. */
   private boolean unfinished;
 
+  private long answeredUntilNanos;
   private boolean behind;
   private volatile boolean idle = true;
 
@@ -100,8 +102,11 @@ final class HttpLoop extends SingleThreadIoEventLoop {
   /** Returns whether the round's time ran out. */
   private boolean answerReads() {
     long startNanos = System.nanoTime();
+    // Clients that ask again as soon as they are refused must not get all of the loop's time.
+    long busyNanos = unfinished ? startNanos - answeredUntilNanos : 0;
+    long lengthNanos = Math.clamp(busyNanos / 2, ROUND_NANOS, LONGEST_ROUND_NANOS);
     long nowNanos = startNanos;
-    while (nowNanos - startNanos < ROUND_NANOS) {
+    while (nowNanos - startNanos < lengthNanos) {
       Runnable read = reads.take(0, nowNanos);
       if (read == null) {
         setBehind(false);
@@ -114,6 +119,7 @@ final class HttpLoop extends SingleThreadIoEventLoop {
       runAll(deferred);
       nowNanos = System.nanoTime();
     }
+    answeredUntilNanos = nowNanos;
     return true;
   }
 

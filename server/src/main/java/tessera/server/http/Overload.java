@@ -22,7 +22,7 @@ final class Overload {
   private static final long EXPECTED_WAIT_NANOS = MILLISECONDS.toNanos(15);
 
   /** While shedding, one that was let in is still refused if it has waited this long. */
-  private static final long LONGEST_WAIT_NANOS = MILLISECONDS.toNanos(40);
+  private static final long LONGEST_WAIT_NANOS = MILLISECONDS.toNanos(100);
 
   private static final long CALM_NANOS = MILLISECONDS.toNanos(250);
 
@@ -44,10 +44,6 @@ final class Overload {
 
   Overload(long nowNanos) {
     windowStartNanos = nowNanos;
-  }
-
-  boolean isShedding() {
-    return shedding;
   }
 
   /** Whether a read may join a queue that holds so many. */
@@ -81,7 +77,7 @@ final class Overload {
     if (elapsedNanos < WINDOW_NANOS) {
       return;
     }
-    room = Math.max(SHORT_QUEUE, answered * EXPECTED_WAIT_NANOS / elapsedNanos);
+    room = nextRoom(elapsedNanos);
     lateWindows = late && answered > 0 ? lateWindows + 1 : 0;
     shortestOfLate[lateWindows % shortestOfLate.length] = shortest;
     if (isStanding()) {
@@ -94,6 +90,14 @@ final class Overload {
     late = true;
     shortest = Integer.MAX_VALUE;
     answered = 0;
+  }
+
+  private long nextRoom(long elapsedNanos) {
+    long byPace = Math.max(SHORT_QUEUE, answered * EXPECTED_WAIT_NANOS / elapsedNanos);
+    // Reads that come in clumps can empty a queue that has refused some. Its pace was then set by
+    // its room, and to follow that pace would shrink both without end.
+    boolean tooSmall = shedding && shortest == 0 && lastRefusalNanos - windowStartNanos > 0;
+    return tooSmall ? Math.max(byPace, room + room / 4) : byPace;
   }
 
   private boolean isStanding() {

@@ -34,8 +34,4 @@ final class ReadQueue {
   synchronized int size() {
     return entries.size();
   }
-
-  synchronized boolean isShedding() {
-    return overload.isShedding();
-  }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -62,6 +63,23 @@ class OverloadTest {
     now += 100 * MILLI;
     run(0.7, 1000);
     assertThat(refusedAtOnce + refusedLater).as("a pause, a second after it has ended").isZero();
+  }
+
+  @Test
+  void anExcessThatComesInClumpsStillKeepsTheLoopBusy() {
+    run(3, 1000);
+    inTime = 0;
+    for (int clump = 0; clump < 200; clump++) {
+      long end = now + 30 * MILLI;
+      for (int i = 0; i < 1000; i++) {
+        arrive();
+      }
+      while (now < end && !queue.isEmpty()) {
+        answerOne();
+      }
+      now = Math.max(now, end);
+    }
+    assertThat(inTime).as("of the 60,000 that there was time for").isGreaterThan(40_000);
   }
 
   @ParameterizedTest
