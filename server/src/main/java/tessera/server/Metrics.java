@@ -1,6 +1,8 @@
 package tessera.server;
 
 import com.sun.management.OperatingSystemMXBean;
+import io.prometheus.metrics.core.datapoints.CounterDataPoint;
+import io.prometheus.metrics.core.datapoints.DistributionDataPoint;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.core.metrics.Histogram;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
@@ -15,6 +17,8 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import tessera.cluster.IoTotals;
 import tessera.cluster.NodeStatus;
@@ -44,6 +48,10 @@ final class Metrics {
           .withoutExemplars()
           .build();
 
+  /** Kept at hand, since the library checks, copies and hashes the labels at each look-up. */
+  private record Route(DistributionDataPoint latency, Map<String, CounterDataPoint> counts) {}
+
+  private final Map<String, Route> routes = new ConcurrentHashMap<>();
   private final Supplier<IoTotals> io;
 
   Metrics(Supplier<IoTotals> io) {
@@ -51,8 +59,18 @@ final class Metrics {
   }
 
   void record(String route, String code, long elapsedNanos) {
-    requests.labelValues(route, code).inc();
-    latency.labelValues(route).observe(elapsedNanos / 1e9);
+    Route meters = routes.computeIfAbsent(route, this::metersOf);
+    CounterDataPoint count = meters.counts().get(code);
+    if (count == null) {
+      count = requests.labelValues(route, code);
+      meters.counts().put(code, count);
+    }
+    count.inc();
+    meters.latency().observe(elapsedNanos / 1e9);
+  }
+
+  private Route metersOf(String route) {
+    return new Route(latency.labelValues(route), new ConcurrentHashMap<>());
   }
 
   Response scrape(NodeStatus node) {

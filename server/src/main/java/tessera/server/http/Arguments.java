@@ -61,12 +61,16 @@ public final class Arguments {
 
   /** A request keeps its tree for as long as it waits for a snapshot. */
   private static void reserveTree(Exchange exchange) {
+    String query = exchange.target().query();
+    // In valid JSON each value takes two bytes or more.
+    if (exchange.body().length + query.length() <= 2 * UNCOUNTED_VALUES) {
+      return;
+    }
     // Every value but the first follows one of these signs, or in a URL perhaps its escape.
     int values = 0;
     for (byte sign : exchange.body()) {
       values += sign == ',' || sign == '[' || sign == '{' ? 1 : 0;
     }
-    String query = exchange.target().query();
     for (int i = 0; i < query.length(); i++) {
       values += ",[{%".indexOf(query.charAt(i)) >= 0 ? 1 : 0;
     }

@@ -62,9 +62,10 @@ final class Head {
   }
 
   ByteBuf writeWhole(int length, Persistence persistence, ByteBuf out) {
-    out.writeBytes(encoded).writeBytes(CONTENT_LENGTH);
-    out.writeCharSequence(Integer.toString(length), ISO_8859_1);
-    return out.writeBytes(persistence.ending);
+    return out.writeBytes(encoded)
+        .writeBytes(CONTENT_LENGTH)
+        .writeBytes(bytesOf(Integer.toString(length)))
+        .writeBytes(persistence.ending);
   }
 
   ByteBuf writeStreamed(boolean chunked, Persistence persistence, ByteBuf out) {

@@ -34,10 +34,10 @@ final class Turns implements AutoCloseable {
     this.isNew = isNew;
     startNanos = nowNanos;
     turnEndNanos = nowNanos + graceNanos;
-    yieldNanos = nowNanos;
+    yieldNanos = turnEndNanos;
   }
 
-  /** It needs no turn within its grace, in case it turns out not to be heavy. */
+  /** It runs freely within its grace, in case it turns out not to be heavy. */
   static Turns ofSearch(HeavyShare share, long nowNanos, long graceNanos, boolean isNew) {
     return new Turns(share, nowNanos, graceNanos, isNew);
   }

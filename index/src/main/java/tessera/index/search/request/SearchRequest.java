@@ -30,7 +30,7 @@ public final class SearchRequest {
 
   // What a shopper's page stays within.
   private static final int LIGHT_LIMIT = 200;
-  private static final int LIGHT_COUNT = 10_000;
+  private static final int LIGHT_NEAR_WORDS = 16;
   private static final int LIGHT_VALUES = 200;
 
   public final Query query;
@@ -66,9 +66,14 @@ public final class SearchRequest {
     return new SearchRequest(new RequestBody(body, MEMBERS), schema);
   }
 
-  /** Whether this asks for far more than a shopper's page, and so should not queue among those. */
+  /**
+   * Whether this asks for far more than a shopper's page, and so should not queue among those. An
+   * exact count need not: what it costs depends on the matches, which only trying it shows.
+   */
   public boolean isHeavy() {
-    return limit > LIGHT_LIMIT || countUpTo > LIGHT_COUNT || query.valueCount() > LIGHT_VALUES;
+    return limit > LIGHT_LIMIT
+        || query.valueCount() > LIGHT_VALUES
+        || (query.leniency().admitsNear() && query.words().size() > LIGHT_NEAR_WORDS);
   }
 
   /**
