@@ -60,7 +60,7 @@ public final class UnionPostings implements Clause {
     add(new Source(list, List.of()));
   }
 
-  /** Adds a list that is no term's own, and so has no {@link Postings#best}. */
+  /** Adds a list that is no term's own. */
   public void addMerged(Postings list) {
     add(list);
     hasMergedList = true;
