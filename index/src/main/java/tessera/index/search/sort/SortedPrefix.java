@@ -166,7 +166,8 @@ final class SortedPrefix {
       }
       limitKey = key(--size);
     }
-    long moved = size++ - at;
+    long moved = (long) size - at;
+    size++;
     MemorySegment.copy(memory, keyOffset(at), memory, keyOffset(at + 1), moved * Long.BYTES);
     MemorySegment.copy(memory, docOffset(at), memory, docOffset(at + 1), moved * Integer.BYTES);
     memory.set(JAVA_LONG, keyOffset(at), key);
