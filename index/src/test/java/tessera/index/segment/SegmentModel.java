@@ -36,8 +36,6 @@ import tessera.index.updates.Deletes;
 /** What a segment of some listings must answer, worked out naively, and a check of all of it. */
 final class SegmentModel {
   private static final Schema SCHEMA = RandomListings.SCHEMA;
-  private static final List<Field> NUMERIC =
-      SCHEMA.fields().stream().filter(field -> field.type().isNumeric()).toList();
 
   private final List<Listing> listings;
   private final Map<Field, List<OptionalLong>> numbers = new HashMap<>();
@@ -98,11 +96,7 @@ final class SegmentModel {
     return listings.size();
   }
 
-  private BitSet all() {
-    BitSet all = new BitSet();
-    all.set(0, size());
-    return all;
-  }
+
 
   private static long rank(Listing listing) {
     return listing.number(SCHEMA.rank()).orElseThrow();
