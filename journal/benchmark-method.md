@@ -21,6 +21,9 @@ The last two left cores unused, as a closed loop does on a crowded machine; 60,0
 We had expected to generate the traffic beforehand, and at 3 µs an update there was no need. Requests are made up on their
 own threads, before they are due, so that a batch in the making never delays the timing of another's answer.
 
+The two once had a pacer, a latency recorder and a freshness probe each, and the race against Lucene had a third recorder.
+They now share one of each, in `bench.load`. Two HTTP clients remain, because one keeps every call and the other keeps none.
+
 ## Checking without holding the catalogue
 
 | option | outcome |
@@ -30,7 +33,8 @@ own threads, before they are due, so that a batch in the making never delays the
 | Keep a few categories, and add a category filter to the checked searches | Reasoned against: it would never check the unfiltered plans, which are the ones timed. |
 | Keep a few categories, and check the searches that are confined to them anyway | Chosen. The workload has words that only one category uses, and a test holds it to that. |
 
-The price is that searches made only of shared words go unchecked, and those have the longest lists.
+The price is that searches made only of shared words go unchecked, and those have the longest lists. The
+[`market` workload](market-workload.md#checking-when-every-category-shares-its-words) needed another way.
 
 OpenSearch and Lucene do not order concurrent batches. Routing each listing through one connection would fix the order,
 but it would change the batches, and put a flash sale on a few connections. Asking OpenSearch for each item's sequence

@@ -28,6 +28,11 @@ record Curves(Path file) {
           "sorted CPU µs",
           "faceted CPU µs",
           "browse CPU µs",
+          "typing CPU µs",
+          "category CPU µs",
+          "shop CPU µs",
+          "paged CPU µs",
+          "count CPU µs",
           "get CPU µs",
           "mix CPU µs",
           "primary cores",
@@ -64,7 +69,7 @@ record Curves(Path file) {
             row("listings", sizes, size -> Table.number((double) size.listings)),
             row("wrong of checked", sizes, size -> size.wrong + "/" + size.checked));
     Stream<String> figures =
-        SHOWN.stream().map(name -> row(name, sizes, size -> Table.number(size.figure(name))));
+        shown(sizes).map(name -> row(name, sizes, size -> Table.number(size.figure(name))));
     return Stream.concat(heading, figures).collect(joining());
   }
 
@@ -72,13 +77,22 @@ record Curves(Path file) {
     List<Size> sizes = read();
     List<String> labels = sizes.stream().map(Size::label).distinct().toList();
     List<Panel> panels =
-        SHOWN.stream()
+        shown(sizes)
             .map(
                 name ->
                     new Panel(
                         name, labels.stream().map(label -> line(label, name, sizes)).toList()))
             .toList();
     return new Chart(labels, Table::number).svg("Against listings, under the write stream", panels);
+  }
+
+  /** Each workload has only some of the classes of search. */
+  private static Stream<String> shown(List<Size> sizes) {
+    return SHOWN.stream()
+        .filter(
+            name ->
+                !name.endsWith("CPU µs")
+                    || sizes.stream().anyMatch(size -> size.figures.containsKey(name)));
   }
 
   private List<Size> read() throws IOException {
