@@ -1,9 +1,11 @@
 package tessera.index.columns;
 
 import java.util.Objects;
+import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
 import org.apache.lucene.util.IntsRefBuilder;
 import org.jspecify.annotations.Nullable;
+import tessera.index.io.HashIndex;
 import tessera.index.io.Packed;
 import tessera.index.io.Varints;
 import tessera.index.listing.Operations;
@@ -14,96 +16,173 @@ import tessera.index.terms.TermDictionary;
  * One keyword field's values, as ordinals: from 0, in order of the values' unsigned bytes. The
  * values themselves are a run of the term dictionary. {@link
  * tessera.index.write.KeywordColumnWriter} has the layout.
+ *
+ * <p>Docs are read in two steps, {@link #locate} and {@link #ordinals}, each of which may miss the
+ * cache once. A caller with few docs in each of many segments takes one step in all of them before
+ * the next, so that the misses overlap.
  */
 public final class KeywordColumn {
+  /** A doc with no more values than this is read without a branch on how many it has. */
+  private static final int UNROLLED = 4;
+
   private final TermDictionary dictionary;
-  private final Layout layout;
+  private final int firstTerm;
+  private final int valueCount;
+  private final @Nullable Packed starts;
+  private final Packed entries;
 
   /** What the contents say of the column. Only a multi-valued one has starts. */
-  public record Layout(
-      int firstTerm, int valueCount, @Nullable Packed starts, Packed entries, Packed codes) {
+  public record Layout(int firstTerm, int valueCount, @Nullable Packed starts, Packed entries) {
     public static Layout open(Varints.Reader contents) {
       int firstTerm = contents.nextInt();
       int valueCount = contents.nextInt();
       Packed starts = contents.nextInt() == 0 ? null : Packed.open(contents);
-      return new Layout(
-          firstTerm, valueCount, starts, Packed.open(contents), Packed.open(contents));
+      Packed entries = Packed.open(contents);
+      var _ = Packed.open(contents); // The codes of format 4.
+      return new Layout(firstTerm, valueCount, starts, entries);
     }
   }
 
   public KeywordColumn(Layout layout, TermDictionary dictionary) {
-    this.layout = layout;
     this.dictionary = dictionary;
+    firstTerm = layout.firstTerm();
+    valueCount = layout.valueCount();
+    starts = layout.starts();
+    entries = layout.entries();
   }
 
   /** How many distinct values the segment holds. */
   public int valueCount() {
-    return layout.valueCount();
+    return valueCount;
   }
 
-  /** How many distinct values a doc has. */
-  public int valueCount(int doc) {
-    Packed starts = layout.starts();
-    return starts == null
-        ? Long.signum(layout.entries().get(doc))
-        : (int) (starts.get(doc + 1) - starts.get(doc));
-  }
-
-  /**
-   * Replaces the builder's content with the ordinals of every doc of the batch, in the batch's
-   * order. A doc gives each of its distinct values once, and nothing if it has none.
-   */
-  public void gather(int[] batch, int count, IntsRefBuilder ordinals) {
-    ordinals.clear();
-    Packed starts = layout.starts();
-    if (starts == null) {
-      gatherSingle(batch, count, ordinals);
-      return;
+  /** Sets {@code places[i]} to where the values of {@code docs[i]} are, for a range of i. */
+  public void locate(int[] docs, int from, int to, long[] places) {
+    if (!entries.isLoaded()) {
+      require(docs, from, to);
     }
-    for (int i = 0; i < count; i++) {
-      int start = (int) starts.get(batch[i]);
-      int end = (int) starts.get(batch[i] + 1);
-      Objects.checkIndex((long) end - start, Operations.MAX_KEYWORD_VALUES + 1);
-      for (int entry = start; entry < end; entry++) {
-        ordinals.append((int) layout.entries().get(entry));
+    if (starts == null) {
+      for (int i = from; i < to; i++) {
+        places[i] = entries.getRequired(docs[i]);
+      }
+    } else {
+      for (int i = from; i < to; i++) {
+        places[i] = starts.getRequired(docs[i]) | (starts.getRequired(docs[i] + 1) << Integer.SIZE);
       }
     }
   }
 
-  /** Replaces the builder's content with an ordinal's value, as UTF-8. */
-  public void value(int ordinal, BytesRefBuilder into) {
-    dictionary.key(termNumber(ordinal), into);
-    into.setLength(into.length() - Term.KIND_BYTES);
-    System.arraycopy(into.bytes(), Term.KIND_BYTES, into.bytes(), 0, into.length());
+  /** How many distinct values the doc with this place has. */
+  public int valueCountAt(long place) {
+    return starts == null ? Long.signum(place) : lengthOf(place);
   }
 
-  /** Sets {@code codes[i]} to the {@link ValueCode} of {@code ordinals[i]}. */
-  public void codes(int[] ordinals, int count, long[] codes, BytesRefBuilder scratch) {
-    if (layout.codes().hasWidth()) {
-      layout.codes().gather(ordinals, count, codes);
+  /** Appends the ordinals at a range of places. Those of one doc are distinct and ascend. */
+  public void ordinals(long[] places, int from, int to, IntsRefBuilder into) {
+    if (starts == null) {
+      appendSingle(places, from, to, into);
       return;
     }
-    for (int i = 0; i < count; i++) {
-      value(ordinals[i], scratch);
-      codes[i] = ValueCode.of(scratch.get());
+    if (!entries.isLoaded()) {
+      for (int i = from; i < to; i++) {
+        entries.require((int) places[i]);
+      }
     }
+    for (int next = from; (next = appendShort(places, next, to, into)) < to; next++) {
+      appendLong(places[next], into);
+    }
+  }
+
+  /** Loads what {@link #locate} reads of some docs, and returns a sum to {@code Loads.keep}. */
+  public int load(int[] docs, int count) {
+    Packed first = starts == null ? entries : starts;
+    int sum = 0;
+    for (int i = 0; i < count; i++) {
+      sum += first.load(docs[i]);
+    }
+    return sum;
+  }
+
+  /** Replaces the builder's content with the {@linkplain Term#key key} of an ordinal's value. */
+  public void key(int ordinal, BytesRefBuilder into) {
+    dictionary.key(termNumber(ordinal), into);
   }
 
   public int termNumber(int ordinal) {
-    return layout.firstTerm() + Objects.checkIndex(ordinal, valueCount());
+    return firstTerm + Objects.checkIndex(ordinal, valueCount);
   }
 
-  private void gatherSingle(int[] batch, int count, IntsRefBuilder ordinals) {
-    Packed entries = layout.entries();
-    entries.fetch(batch, count);
-    ordinals.grow(count);
-    int[] into = ordinals.ints();
-    int found = 0;
-    for (int i = 0; i < count; i++) {
-      int entry = (int) entries.getRequired(batch[i]);
-      into[found] = entry - 1;
+  /** The ordinal of one of this field's terms, or -1 if the segment lacks it. */
+  public int ordinalOf(Term term, BytesRefBuilder scratch) {
+    BytesRef key = new BytesRef(term.key());
+    HashIndex index = dictionary.index();
+    TermDictionary.Cursor cursor = dictionary.cursor();
+    for (int slot = HashIndex.NONE;
+        (slot = index.nextSlot(term.hash(), slot)) != HashIndex.NONE; ) {
+      int block = index.place(slot);
+      cursor.moveBefore(block);
+      for (int i = 0; i < TermDictionary.BLOCK_TERMS && cursor.next(); i++) {
+        cursor.updateKey(scratch);
+        if (scratch.get().bytesEquals(key)) {
+          return (block << TermDictionary.BLOCK_SHIFT) + i - firstTerm;
+        }
+      }
+    }
+    return -1;
+  }
+
+  private void require(int[] docs, int from, int to) {
+    for (int i = from; i < to; i++) {
+      if (starts == null) {
+        entries.require(docs[i]);
+      } else {
+        starts.require(docs[i]);
+        starts.require(docs[i] + 1);
+      }
+    }
+  }
+
+  private static void appendSingle(long[] places, int from, int to, IntsRefBuilder into) {
+    int found = into.length();
+    into.grow(found + to - from);
+    int[] ordinals = into.ints();
+    for (int i = from; i < to; i++) {
+      int entry = (int) places[i];
+      ordinals[found] = entry - 1;
       found += -entry >>> (Integer.SIZE - 1);
     }
-    ordinals.setLength(found);
+    into.setLength(found);
+  }
+
+  /** Stops at the first doc whose ordinals take more than one load, and returns its index. */
+  private int appendShort(long[] places, int from, int to, IntsRefBuilder into) {
+    int found = into.length();
+    into.grow(found + UNROLLED * (to - from));
+    int[] ordinals = into.ints();
+    int longest = Math.min(UNROLLED, entries.windowLength());
+    int width = entries.width();
+    int mask = (1 << width) - 1;
+    int i = from;
+    for (; i < to && Integer.compareUnsigned(lengthOf(places[i]), longest) <= 0; i++) {
+      long window = entries.windowRequired((int) places[i]);
+      for (int j = 0; j < UNROLLED; j++) {
+        ordinals[found + j] = (int) window & mask;
+        window >>>= width;
+      }
+      found += lengthOf(places[i]);
+    }
+    into.setLength(found);
+    return i;
+  }
+
+  private void appendLong(long place, IntsRefBuilder into) {
+    int length = Objects.checkIndex(lengthOf(place), Operations.MAX_KEYWORD_VALUES + 1);
+    into.grow(into.length() + length);
+    entries.read((int) place, into.ints(), into.length(), length);
+    into.setLength(into.length() + length);
+  }
+
+  private static int lengthOf(long place) {
+    return (int) (place >>> Integer.SIZE) - (int) place;
   }
 }

@@ -88,6 +88,26 @@ public final class Packed {
     return (bytes.longAt(offset + (bit >>> 3)) >>> (bit & 7)) & mask;
   }
 
+  public int width() {
+    return width;
+  }
+
+  /** How many consecutive numbers one {@link #windowRequired} surely holds. */
+  public int windowLength() {
+    return MAX_UNALIGNED_WIDTH / Math.max(1, width);
+  }
+
+  /** The bits from a number on. Those of numbers that were not required mean nothing. */
+  public long windowRequired(int index) {
+    long bit = (long) index * width;
+    return bytes.longAt(offset + (bit >>> 3)) >>> (bit & 7);
+  }
+
+  /** Whether nothing need be required. */
+  public boolean isLoaded() {
+    return bytes.isLoaded();
+  }
+
   /** As {@link #getRequired}, for a width of 1. */
   public int bitRequired(int index) {
     return bytes.bitAt(offset, index);
@@ -124,7 +144,8 @@ public final class Packed {
     loads.add(bytes, offsetOf(index));
   }
 
-  private void require(int index) {
+  /** Verifies a number, and all of its {@linkplain #windowRequired window}. */
+  public void require(int index) {
     bytes.require(offsetOf(index), Long.BYTES);
   }
 }

@@ -6,17 +6,18 @@ import org.apache.lucene.util.BytesRefBuilder;
 import org.jspecify.annotations.Nullable;
 import tessera.index.Refusal;
 import tessera.index.listing.Projection;
+import tessera.index.memory.HeapBudget;
 import tessera.index.search.answer.HitWriter;
 import tessera.index.search.answer.JsonOutput;
 import tessera.index.search.collect.GradedPage;
 import tessera.index.search.collect.Hit;
 import tessera.index.search.collect.RankOrder;
 import tessera.index.search.collect.RankedPage;
-import tessera.index.search.facet.FacetWriter;
+import tessera.index.search.facet.FacetCounter;
+import tessera.index.search.facet.Sidebar;
 import tessera.index.search.fuzzy.MatchTiers;
 import tessera.index.search.plan.DocBatch;
 import tessera.index.search.plan.FrequentRanges;
-import tessera.index.search.plan.Matches;
 import tessera.index.search.request.Order;
 import tessera.index.search.request.SearchAfter;
 import tessera.index.search.request.SearchRequest;
@@ -29,7 +30,15 @@ public final class Searcher {
   private final DocBatch batch = new DocBatch();
   private final long[] values = new long[DocBatch.CAPACITY];
   private final HitWriter hitWriter = new HitWriter();
-  private final FacetWriter sidebar = new FacetWriter(batch, values);
+  private final FacetCounter facets;
+
+  public Searcher() {
+    this(HeapBudget.OF_THIS_JVM);
+  }
+
+  Searcher(HeapBudget budget) {
+    facets = new FacetCounter(batch, values, budget);
+  }
 
   /**
    * Appends {@code "hits":[...],"total":{...}} and whatever other members the request asks for. If
@@ -63,10 +72,8 @@ public final class Searcher {
     FrequentRanges.of(view).note(request.query);
     MatchTiers strata = MatchTiers.of(view, request.query, batch, checkpoint);
     RankOrder ranked = new RankOrder(view, batch);
-    if (request.facets.isPresent() || !Matches.countWithoutListing(strata.exact())) {
-      ranked.survey(strata.exact(), request.countUpTo);
-    }
-    long count = strata.count(request.countUpTo);
+    Sidebar sidebar = new Sidebar(view, request, ranked, facets, checkpoint);
+    long count = sidebar.count(request.facets.orElse(List.of()), strata);
     List<Hit> hits =
         request.limit == 0 ? List.of() : page(strata, ranked, request, after, checkpoint);
 
@@ -80,7 +87,7 @@ public final class Searcher {
       out.raw(",\"fallback\":" + strata.fellBack());
     }
     if (request.facets.isPresent()) {
-      sidebar.write(request.facets.get(), request, strata, ranked, count, out);
+      sidebar.write(out);
     }
     return hits.isEmpty() || hits.size() < request.limit
         ? Optional.empty()

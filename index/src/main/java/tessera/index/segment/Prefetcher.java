@@ -34,7 +34,7 @@ public final class Prefetcher {
     Loads.keep(sum);
   }
 
-  /** For {@link KeywordColumn#value} of each ordinal. */
+  /** For {@link KeywordColumn#key} of each ordinal. */
   public static void values(Segment segment, KeywordColumn column, int[] ordinals, int count) {
     Loads loads = new Loads();
     for (int i = 0; i < count; i++) {

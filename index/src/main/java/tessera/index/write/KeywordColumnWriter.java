@@ -3,7 +3,6 @@ package tessera.index.write;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import org.apache.lucene.util.BytesRef;
-import tessera.index.columns.ValueCode;
 import tessera.index.io.Ints;
 import tessera.index.io.Packed;
 import tessera.index.io.SegmentOutput;
@@ -19,7 +18,8 @@ import tessera.index.terms.Term;
  * section   if no doc has two values:  {@link Packed} ordinal + 1 of each doc, or 0
  *           otherwise:  {@link Packed} first entry of each doc, and the end of the last;
  *                       {@link Packed} ordinals, ascending within a doc
- *           then {@link Packed} {@link ValueCode} of each ordinal; of no width in a small segment
+ *           then {@link Packed} {@link ValueCode} of each ordinal; of no width in a small
+ *           segment, and from format 5 on
  * contents  number of the field's first term, value count, 1 if multi-valued, the arrays' own
  * </pre>
  */
@@ -27,7 +27,10 @@ final class KeywordColumnWriter {
   /** A smaller segment has a value for nearly every listing, and few of any search's matches. */
   private static final int MIN_SIZE_FOR_CODES = 2_048;
 
+  private static final int LAST_FORMAT_WITH_CODES = 4;
+
   private final int size;
+  private final boolean hasCodes;
   private final Arena scratch;
 
   /** A doc in the high half and an ordinal in the low half. */
@@ -40,6 +43,7 @@ final class KeywordColumnWriter {
 
   KeywordColumnWriter(int size, Arena scratch) {
     this.size = size;
+    this.hasCodes = size >= MIN_SIZE_FOR_CODES;
     this.scratch = scratch;
     this.pairs = new Spool(scratch);
     this.codes = new Spool(scratch);
@@ -48,7 +52,7 @@ final class KeywordColumnWriter {
 
   /** Takes the field's next value. */
   void add(BytesRef key, PostingList postings) {
-    if (size >= MIN_SIZE_FOR_CODES) {
+    if (hasCodes) {
       int kind = Term.KIND_BYTES;
       codes.addLong(ValueCode.of(new BytesRef(key.bytes, key.offset + kind, key.length - kind)));
     }
@@ -74,7 +78,11 @@ final class KeywordColumnWriter {
     } else {
       Packed.write(out, size, valueCount, byDoc::get);
     }
-    Packed.write(out, valueCount, size >= MIN_SIZE_FOR_CODES ? -1 : 0, codes::longAt);
+    Packed.write(
+        out,
+        valueCount,
+        hasCodes && out.version() <= LAST_FORMAT_WITH_CODES ? -1 : 0,
+        codes::longAt);
     codes.clear();
     byDoc.memory().fill((byte) 0);
     pairs.clear();

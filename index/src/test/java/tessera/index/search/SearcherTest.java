@@ -28,7 +28,6 @@ import tessera.index.Json;
 import tessera.index.listing.Operation;
 import tessera.index.listing.Operations;
 import tessera.index.schema.Schema;
-import tessera.index.search.facet.Tally;
 import tessera.index.search.plan.DocBatch;
 import tessera.index.search.request.SearchRequest;
 import tessera.index.search.request.Slice;
@@ -207,13 +206,6 @@ class SearcherTest {
         () -> searcher.search(view, search("{\"limit\":70}"), null, () -> {}, json),
         TOO_LARGE,
         "the answer would pass 64 MiB");
-  }
-
-  @Test
-  void refusesAFacetOfTooManyValues() {
-    Tally tally = new Tally(SCHEMA.field("tags").orElseThrow());
-    IntStream.range(0, 2_000_000).forEach(n -> tally.add(new BytesRef("t" + n), 1));
-    assertRefused(() -> tally.add(new BytesRef("more"), 1), TOO_LARGE, "facets: field \"tags\"");
   }
 
   private JsonNode answer() {

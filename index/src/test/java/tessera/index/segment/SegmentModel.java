@@ -222,8 +222,10 @@ final class SegmentModel {
     BytesRefBuilder found = new BytesRefBuilder();
     int ordinal = 0;
     for (BytesRef value : keywords.get(field).keySet()) {
-      column.value(ordinal++, found);
-      assertThat(found.get()).isEqualTo(value);
+      Term term = Term.keyword(field, value);
+      assertThat(column.ordinalOf(term, found)).isEqualTo(ordinal);
+      column.key(ordinal++, found);
+      assertThat(found.get()).isEqualTo(new BytesRef(term.key()));
     }
   }
 
@@ -231,7 +233,9 @@ final class SegmentModel {
     List<BytesRef> values = List.copyOf(keywords.get(field).keySet());
     int[] batch = random.ints(size(), 0, size()).toArray();
     IntsRefBuilder found = new IntsRefBuilder();
-    column.gather(batch, size(), found);
+    long[] places = new long[size()];
+    column.locate(batch, 0, size(), places);
+    column.ordinals(places, 0, size(), found);
     IntFunction<IntStream> ordinals =
         at ->
             listings.get(at).strings(field).stream()

@@ -1,5 +1,6 @@
 package tessera.index.search.answer;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static tessera.index.Refusal.Code.TOO_LARGE;
 
 import org.apache.lucene.util.BytesRefBuilder;
@@ -18,9 +19,13 @@ public final class JsonOutput {
   }
 
   public JsonOutput raw(String ascii) {
+    int at = json.length();
+    json.grow(at + ascii.length());
+    byte[] bytes = json.bytes();
     for (int i = 0; i < ascii.length(); i++) {
-      json.append((byte) ascii.charAt(i));
+      bytes[at + i] = (byte) ascii.charAt(i);
     }
+    json.setLength(at + ascii.length());
     return this;
   }
 
@@ -42,6 +47,19 @@ public final class JsonOutput {
     byte[] escaped = JsonStringEncoder.getInstance().quoteAsUTF8(text);
     json.append((byte) '"');
     json.append(escaped, 0, escaped.length);
+    json.append((byte) '"');
+    return this;
+  }
+
+  /** Takes UTF-8. Few strings need an escape, and the others are just copied. */
+  public JsonOutput string(byte[] utf8, int from, int to) {
+    for (int i = from; i < to; i++) {
+      if (Byte.toUnsignedInt(utf8[i]) < ' ' || utf8[i] == '"' || utf8[i] == '\\') {
+        return string(new String(utf8, from, to - from, UTF_8));
+      }
+    }
+    json.append((byte) '"');
+    json.append(utf8, from, to - from);
     json.append((byte) '"');
     return this;
   }

@@ -1,10 +1,8 @@
 package tessera.index.search.plan;
 
-import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.BytesRefBuilder;
 import org.apache.lucene.util.IntsRefBuilder;
 import org.jspecify.annotations.Nullable;
-import tessera.index.columns.KeywordColumn;
 
 /** The docs being worked on, and room for the work. One search or export uses it at a time. */
 public final class DocBatch {
@@ -22,9 +20,9 @@ public final class DocBatch {
   final long[] bits = new long[512];
 
   final IntsRefBuilder ordinals = new IntsRefBuilder();
-  public final BytesRefBuilder value = new BytesRefBuilder();
+  final long[] places = new long[CAPACITY];
+  final BytesRefBuilder key = new BytesRefBuilder();
   private final Sweep sweep = new Sweep(this);
-  private long[] codes = {};
 
   private @Nullable UnionScratch aside;
 
@@ -37,13 +35,6 @@ public final class DocBatch {
       aside = new UnionScratch();
     }
     return aside;
-  }
-
-  /** The code of each ordinal, in an array that the next call overwrites. */
-  public long[] codes(KeywordColumn column, int[] of, int ordinalCount) {
-    codes = ArrayUtil.growNoCopy(codes, ordinalCount);
-    column.codes(of, ordinalCount, codes, value);
-    return codes;
   }
 
   public static int nextWant(int want) {

@@ -5,7 +5,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import org.apache.lucene.util.BytesRef;
-import tessera.index.columns.ValueCode;
 import tessera.index.schema.Field;
 import tessera.index.terms.Term;
 
@@ -33,21 +32,13 @@ public sealed interface Condition {
     }
   }
 
-  /** The codes are those of the values, if there are several. Nothing is added to them. */
-  record Keywords(Field field, Set<BytesRef> values, List<Term> terms, CodeIndex codes)
-      implements Condition {
-    private static final CodeIndex NO_CODES = new CodeIndex();
-
+  record Keywords(Field field, Set<BytesRef> values, List<Term> terms) implements Condition {
     Keywords(Field field, Set<BytesRef> values) {
       List<Term> terms = new ArrayList<>(values.size());
-      CodeIndex codes = values.size() > 1 ? new CodeIndex() : NO_CODES;
       for (BytesRef value : values) {
         terms.add(Term.keyword(field, value));
-        if (values.size() > 1) {
-          codes.add(ValueCode.of(value));
-        }
       }
-      this(field, values, terms, codes);
+      this(field, values, terms);
     }
 
     @Override
