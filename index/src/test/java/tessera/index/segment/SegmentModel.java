@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.lang.foreign.Arena;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -95,8 +94,6 @@ final class SegmentModel {
   private int size() {
     return listings.size();
   }
-
-
 
   private static long rank(Listing listing) {
     return listing.number(SCHEMA.rank()).orElseThrow();
