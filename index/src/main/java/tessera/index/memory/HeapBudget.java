@@ -55,6 +55,11 @@ public record HeapBudget(long heapBytes) {
     return Math.min(32 << 20, heapBytes / 32);
   }
 
+  /** What common words have in common. */
+  public long matchCacheBytes() {
+    return Math.min(256 << 20, heapBytes / 32);
+  }
+
   /** The distinct values that one facet may count. Several searches count at once. */
   public long facetValues() {
     return Math.min(2_000_000, heapBytes / 1024);

@@ -1,5 +1,8 @@
 package tessera.index.search.plan;
 
+import jdk.incubator.vector.LongVector;
+import jdk.incubator.vector.VectorOperators;
+import jdk.incubator.vector.VectorSpecies;
 import java.util.Arrays;
 import java.util.List;
 import tessera.index.postings.Postings;
@@ -13,6 +16,7 @@ import tessera.index.postings.Postings;
  */
 record Bitmaps(List<Postings> lists, List<Postings> inHeadline, List<Mask> masks, int segmentSize)
     implements Clause {
+  private static final VectorSpecies<Long> WORDS = LongVector.SPECIES_PREFERRED;
   private static final int MAX_STEPS = 8;
 
   @Override
@@ -118,13 +122,30 @@ record Bitmaps(List<Postings> lists, List<Postings> inHeadline, List<Mask> masks
   /** Adds the docs of as many words as surely fit, and returns how many words those are. */
   private static int list(int firstWord, int wordCount, DocBatch batch) {
     int count = batch.count;
-    int i = 0;
-    for (; i < wordCount && count <= DocBatch.CAPACITY - Long.SIZE; i++) {
-      for (long word = batch.bits[i]; word != 0; word &= word - 1) {
-        batch.docs[count++] = ((firstWord + i) << 6) + Long.numberOfTrailingZeros(word);
+    for (int group = 0; group < wordCount; group += Long.SIZE) {
+      long occupied = occupied(batch.bits, group) & (-1L >>> Math.max(0, group + Long.SIZE - wordCount));
+      for (; occupied != 0; occupied &= occupied - 1) {
+        int i = group + Long.numberOfTrailingZeros(occupied);
+        if (count > DocBatch.CAPACITY - Long.SIZE) {
+          batch.count = count;
+          return i;
+        }
+        for (long word = batch.bits[i]; word != 0; word &= word - 1) {
+          batch.docs[count++] = ((firstWord + i) << 6) + Long.numberOfTrailingZeros(word);
+        }
       }
     }
     batch.count = count;
-    return i;
+    return wordCount;
+  }
+
+  /** A bit for each of 64 words that is not 0. Where common words have few matches, most are. */
+  private static long occupied(long[] bits, int first) {
+    long occupied = 0;
+    for (int i = 0; i < Long.SIZE; i += WORDS.length()) {
+      LongVector words = LongVector.fromArray(WORDS, bits, first + i);
+      occupied |= words.compare(VectorOperators.NE, 0).toLong() << i;
+    }
+    return occupied;
   }
 }

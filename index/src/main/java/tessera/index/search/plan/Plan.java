@@ -100,6 +100,7 @@ public record Plan(
           case Bitmaps all -> new Bitmaps(all.lists(), words, all.masks(), all.segmentSize());
           case Clause.Listed(Postings list) when words.contains(list) ->
               new Clause.InHeadline(list);
+          case Intersection some -> some.towardsHeadline(words);
           default -> lead;
         };
     return of(start, narrowed, filters, likelyShare);

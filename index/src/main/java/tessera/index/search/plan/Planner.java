@@ -26,13 +26,10 @@ public final class Planner {
   private static final double MASK_SHARE = 0.85;
   private static final double FILTER_SHARE = 0.5;
 
-  /** Words that are typed together occur together more often than chance would have it. */
-  private static final double AFFINITY = 1.5;
-
+  private final IndexView view;
   private final LiveSegment live;
   private final Segment segment;
   private final Field rank;
-  private final FrequentRanges frequent;
   private final DocBatch batch;
 
   private final List<Clause> clauses = new ArrayList<>();
@@ -51,10 +48,10 @@ public final class Planner {
   private int end;
 
   private Planner(IndexView view, LiveSegment live, DocBatch batch) {
+    this.view = view;
     this.live = live;
     this.segment = live.segment();
     this.rank = view.schema().rank();
-    this.frequent = FrequentRanges.of(view);
     this.batch = batch;
     end = segment.size();
   }
@@ -139,24 +136,14 @@ public final class Planner {
     if (!masksDeletes && live.deleted() > 0) {
       masks.addFirst(new Mask.Undeleted(live));
     }
-    // Density goes by size, so if the rarest list is a bitmap then they all are.
-    RequiredLists.Pair pair = opened.pair();
-    boolean isDense = pair == null && (lists.isEmpty() || lists.getFirst().isDense());
-    if (isDense) {
-      addClause(new Bitmaps(lists, List.of(), masks, segment.size()));
-    } else {
-      if (pair != null) {
-        addClause(new Clause.Chosen(pair.docs));
-      }
-      for (int i = 0; i < lists.size(); i++) {
-        if (pair == null || !pair.has(lists.get(i))) {
-          addClause(new Clause.Listed(lists.get(i)));
-        }
-      }
-    }
+    ListClauses required = ListClauses.of(view, opened, masks);
+    required.clauses().forEach(this::addClause);
     Clause lead = clauses.removeFirst();
+    if (lead.size() == 0) {
+      return null;
+    }
     List<DocFilter> all = new ArrayList<>(clauses);
-    if (!isDense) {
+    if (!required.hasMasks()) {
       all.addAll(masks);
     }
     all.addAll(filters);
@@ -169,15 +156,12 @@ public final class Planner {
       }
     }
     Postings rarest = lists.isEmpty() ? null : lists.getFirst();
-    return new Plan(live, start, end, lead, all, opened.words(), unions, rarest, share(lists));
+    return new Plan(live, start, end, lead, all, opened.words(), unions, rarest, required.likelyShare() * filtersShare());
   }
 
-  /** See {@link Plan#likelyShare}. */
-  private double share(List<Postings> lists) {
+  /** A guess at how many docs are live and pass the filters. */
+  private double filtersShare() {
     double share = (double) live.liveCount() / segment.size();
-    for (int i = 1; i < lists.size(); i++) {
-      share *= Math.min(1, AFFINITY * lists.get(i).size() / segment.size());
-    }
     for (Mask mask : masks) {
       share *= mask instanceof Mask.Undeleted ? 1 : MASK_SHARE;
     }
@@ -249,7 +233,7 @@ public final class Planner {
   }
 
   private void addRangeFilter(Condition.Ranges ranges, NumericColumn column) {
-    FrequentRanges.Range range = frequent.find(ranges);
+    FrequentRanges.Range range = FrequentRanges.of(view).find(ranges);
     Mask mask = range == null ? null : Mask.InRange.of(live, column, range);
     if (mask != null) {
       masks.add(mask);
