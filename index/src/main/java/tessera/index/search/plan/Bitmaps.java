@@ -1,10 +1,10 @@
 package tessera.index.search.plan;
 
+import java.util.Arrays;
+import java.util.List;
 import jdk.incubator.vector.LongVector;
 import jdk.incubator.vector.VectorOperators;
 import jdk.incubator.vector.VectorSpecies;
-import java.util.Arrays;
-import java.util.List;
 import tessera.index.postings.Postings;
 
 /**
@@ -123,7 +123,8 @@ record Bitmaps(List<Postings> lists, List<Postings> inHeadline, List<Mask> masks
   private static int list(int firstWord, int wordCount, DocBatch batch) {
     int count = batch.count;
     for (int group = 0; group < wordCount; group += Long.SIZE) {
-      long occupied = occupied(batch.bits, group) & (-1L >>> Math.max(0, group + Long.SIZE - wordCount));
+      long occupied =
+          occupied(batch.bits, group) & (-1L >>> Math.max(0, group + Long.SIZE - wordCount));
       for (; occupied != 0; occupied &= occupied - 1) {
         int i = group + Long.numberOfTrailingZeros(occupied);
         if (count > DocBatch.CAPACITY - Long.SIZE) {

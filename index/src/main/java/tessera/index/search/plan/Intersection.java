@@ -100,7 +100,8 @@ final class Intersection implements Clause {
     if (entry != null && from < entry.frontier) {
       return entry.count == 0 ? 0 : entry.docs[link * (entry.count - 1)];
     }
-    return lead.loadStart(from, link) + (probed.isEmpty() ? 0 : probed.getFirst().loadFrom(from, link));
+    return lead.loadStart(from, link)
+        + (probed.isEmpty() ? 0 : probed.getFirst().loadFrom(from, link));
   }
 
   private void extend(Entry known, DocBatch batch, int frontier) {

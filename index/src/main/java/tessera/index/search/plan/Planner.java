@@ -156,7 +156,16 @@ public final class Planner {
       }
     }
     Postings rarest = lists.isEmpty() ? null : lists.getFirst();
-    return new Plan(live, start, end, lead, all, opened.words(), unions, rarest, required.likelyShare() * filtersShare());
+    return new Plan(
+        live,
+        start,
+        end,
+        lead,
+        all,
+        opened.words(),
+        unions,
+        rarest,
+        required.likelyShare() * filtersShare());
   }
 
   /** A guess at how many docs are live and pass the filters. */
