@@ -72,6 +72,19 @@ class BudgetsTest extends ServerFixture {
   }
 
   @Test
+  void anAnswerThatProvedTooLargeGivesBackItsRoomWithRequestsBehindIt() throws IOException {
+    restart(new HttpLimits(10, 1 << 20, AMPLE, AMPLE, AMPLE), ReadLimits.DEFAULT);
+    stockLargeListings();
+    String twice = "{\"searches\": [" + LARGE_PAGE + ", " + LARGE_PAGE + "]}";
+    try (Wire wire = connect()) {
+      wire.send(Wire.request("POST /v1/searches", twice) + Wire.request("GET /health/live", ""));
+      assertProblem(wire.reply(), 413, "too_large", "");
+      ok(wire.reply());
+    }
+    ok(largePage());
+  }
+
+  @Test
   void aClientThatStopsReadingALargeAnswerEarnsNoTimeByItsSize() throws IOException {
     restart(new HttpLimits(10, 1 << 20, AMPLE, Duration.ofSeconds(2), AMPLE), ReadLimits.DEFAULT);
     stockLargeListings();

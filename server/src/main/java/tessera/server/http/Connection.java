@@ -315,6 +315,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     } else if (keepAlive && !backlog.isEmpty()) {
       // The answers to what it has sent ahead may leave together with this one.
       loop.flushLater(channel::flush);
+      exchange.reserveAnswer(0);
       goOn(true);
     } else {
       loop.flushLater(() -> send(exchange, sent, keepAlive));

@@ -7,6 +7,7 @@ import io.netty.channel.SingleThreadIoEventLoop;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -62,8 +63,12 @@ final class HttpLoop extends SingleThreadIoEventLoop {
       return false;
     }
     idle = false;
-    execute(() -> {});
-    return true;
+    try {
+      execute(() -> {});
+      return true;
+    } catch (RejectedExecutionException stopped) {
+      return false;
+    }
   }
 
   /** One of the reads that this loop would be slow to reach. */

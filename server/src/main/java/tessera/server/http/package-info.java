@@ -6,7 +6,8 @@
  * gone: that is what gives back the memory of its body. Whenever the server waits for a client, a
  * deadline is running.
  *
- * <p>A connection's state belongs to its event loop. An exchange may be answered from any thread.
+ * <p>A connection's state belongs to its event loop. An exchange may be answered from any thread,
+ * and a read that waits in one loop's queue may be handled by another loop.
  */
 @NullMarked
 package tessera.server.http;

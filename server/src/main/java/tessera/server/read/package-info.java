@@ -4,7 +4,7 @@
  * <p>Every pin is held by a {@link tessera.server.read.Read}, which releases it on every path, and
  * sends nothing that it has not checked, after computing it, to be from an unrevoked snapshot.
  *
- * <p>Gets and shoppers' searches run on the event loop, since they cost about as much as a hand-off
+ * <p>Gets and shoppers' searches run on an event loop, since they cost about as much as a hand-off
  * would. Anything longer runs on a bounded pool, and within the {@link
  * tessera.server.read.HeavyShare}. A read belongs to one thread at a time.
  */
