@@ -152,15 +152,9 @@ public final class HashIndex {
       starts = Ints.allocate(bucketCount + 2L, scratch);
       slots = Longs.allocate(keyCount, scratch);
       // Entry b + 1 counts bucket b, then is its start, and ends as the start of bucket b + 1.
-      for (int key = 0; key < keyCount; key++) {
-        starts.getAndAdd(bucketOf((int) hashes.longAt(key), bucketCount) + 1L, 1);
-      }
+      count(hashes);
       starts.accumulate(bucketCount + 1);
-      for (int key = 0; key < keyCount; key++) {
-        long hash = hashes.longAt(key);
-        int slot = starts.getAndAdd(bucketOf((int) hash, bucketCount) + 1L, 1);
-        slots.set(slot, (hash << Integer.SIZE) | key);
-      }
+      place(hashes);
     }
 
     /** Reports every pair of keys with equal hashes. */
@@ -182,11 +176,29 @@ public final class HashIndex {
       out.describe(bucketCount);
       Packed.write(out, bucketCount + 1, keyCount, starts::get);
       out.describe(out.offset());
+      writeFingerprints(out);
+      int lastPlace = Math.max(0, keyCount - 1) >>> placeShift;
+      Packed.write(out, keyCount, lastPlace, slot -> keyAt(slot) >>> placeShift);
+    }
+
+    private void count(Spool hashes) {
+      for (int key = 0; key < keyCount; key++) {
+        starts.getAndAdd(bucketOf((int) hashes.longAt(key), bucketCount) + 1L, 1);
+      }
+    }
+
+    private void place(Spool hashes) {
+      for (int key = 0; key < keyCount; key++) {
+        long hash = hashes.longAt(key);
+        int slot = starts.getAndAdd(bucketOf((int) hash, bucketCount) + 1L, 1);
+        slots.set(slot, (hash << Integer.SIZE) | key);
+      }
+    }
+
+    private void writeFingerprints(SegmentOutput out) throws IOException {
       for (int slot = 0; slot < keyCount; slot++) {
         out.writeLowBytes(hashAt(slot), 1);
       }
-      int lastPlace = Math.max(0, keyCount - 1) >>> placeShift;
-      Packed.write(out, keyCount, lastPlace, slot -> keyAt(slot) >>> placeShift);
     }
 
     private int hashAt(int slot) {

@@ -1,5 +1,6 @@
 package tessera.index.io;
 
+import org.apache.lucene.util.BitUtil;
 import org.apache.lucene.util.BytesRefBuilder;
 
 /** Unsigned integers at seven bits a byte, low bits first; the top bit says that more follow. */
@@ -7,11 +8,20 @@ public final class Varints {
   private Varints() {}
 
   public static void append(BytesRefBuilder to, long value) {
+    byte[] bytes = ShortBytes.reserve(to, 0);
+    int at = to.length();
     long rest = value;
-    for (; (rest & ~0x7FL) != 0; rest >>>= 7) {
-      to.append((byte) (rest | 0x80));
+    for (; rest >>> 28 != 0; rest >>>= 7) {
+      bytes[at++] = (byte) (rest | 0x80);
     }
-    to.append((byte) rest);
+    // Up to four bytes, with no branch on how many.
+    int low = (int) rest;
+    int pairs = (low & 0x3FFF) | ((low >>> 14) << 16);
+    int spread = (pairs & 0x007F_007F) | ((pairs & 0x3F80_3F80) << 1);
+    int lastByte = (Integer.SIZE - 1 - Integer.numberOfLeadingZeros(spread | 1)) >>> 3;
+    int more = 0x8080_8080 & ((1 << (Byte.SIZE * lastByte)) - 1);
+    BitUtil.VH_LE_INT.set(bytes, at, spread | more);
+    to.setLength(at + lastByte + 1);
   }
 
   /** Reads on through bytes that have been verified. */

@@ -30,12 +30,17 @@ final class LineReader {
   /** A listing with room for its wrapping. A longer line is refused unread. */
   private static final int MAX_LINE_BYTES = Operations.MAX_LISTING_BYTES + 1024;
 
+  private static final int USUAL_MEMBERS = 16;
+
   private final BytesRef text;
   private final JsonParser parser;
   private final Schema schema;
-  private final List<Member> members = new ArrayList<>();
+  private final List<Member> members = new ArrayList<>(USUAL_MEMBERS);
   private @Nullable String id;
   private long version = Operation.UNVERSIONED;
+
+  /** The end of the last string that the parser was not asked to read. */
+  private int skippedEnd;
 
   private LineReader(BytesRef text, JsonParser parser, Schema schema) {
     this.text = text;
@@ -174,12 +179,15 @@ final class LineReader {
     BytesRef value =
         first == JsonToken.VALUE_NULL
             ? Member.NONE
-            : new BytesRef(text.bytes, text.offset + start, tokenEnd() - start);
+            : new BytesRef(text.bytes, text.offset + start, valueEnd() - start);
     if (first.isStructStart()) {
       value = BytesRef.deepCopyOf(value);
       joinLines(value.bytes);
     }
-    members.add(Member.of(name, value, schema));
+    members.add(
+        known.isPresent()
+            ? new Member(known.get().ordinal(), Member.NONE, value)
+            : Member.named(name, value));
   }
 
   private void readId(Field field) {
@@ -220,11 +228,8 @@ final class LineReader {
     if (!parser.hasToken(JsonToken.VALUE_STRING)) {
       throw field.wrongType();
     }
-    String value = parser.getString();
-    requireWholeCharacters(value, field.name());
-    if (field.type() == FieldType.KEYWORD
-        && UnicodeUtil.calcUTF16toUTF8Length(value, 0, value.length())
-            > Operations.MAX_KEYWORD_BYTES) {
+    if (passString(field.name()) > Operations.MAX_KEYWORD_BYTES
+        && field.type() == FieldType.KEYWORD) {
       throw TOO_LARGE
           .because("a keyword may hold up to " + Operations.MAX_KEYWORD_BYTES + " bytes")
           .at(field(field.name()));
@@ -235,7 +240,9 @@ final class LineReader {
   private void checkUnindexed(String name) {
     int depth = 0;
     for (JsonToken token = parser.currentToken(); ; token = parser.nextToken()) {
-      if (token == JsonToken.VALUE_STRING || token == JsonToken.PROPERTY_NAME) {
+      if (token == JsonToken.VALUE_STRING) {
+        passString(name);
+      } else if (token == JsonToken.PROPERTY_NAME) {
         requireWholeCharacters(parser.getString(), name);
       }
       depth += token.isStructStart() ? 1 : token.isStructEnd() ? -1 : 0;
@@ -243,6 +250,23 @@ final class LineReader {
         return;
       }
     }
+  }
+
+  /**
+   * Checks the present string, and returns the length of its value as UTF-8. Without escapes that
+   * is the string's own bytes, which have been checked, so the parser is left to skip them.
+   */
+  private int passString(String name) {
+    int from = text.offset + tokenStart() + 1;
+    int limit = text.offset + text.length;
+    int end = ByteSearch.endOfPlainText(text.bytes, from, limit);
+    if (end < limit && text.bytes[end] == '"') {
+      skippedEnd = end + 1 - text.offset;
+      return end - from;
+    }
+    String value = parser.getString();
+    requireWholeCharacters(value, name);
+    return UnicodeUtil.calcUTF16toUTF8Length(value, 0, value.length());
   }
 
   /** Half a surrogate pair has no UTF-8 form, and strict clients would reject a page holding it. */
@@ -254,6 +278,10 @@ final class LineReader {
 
   private int tokenStart() {
     return (int) parser.currentTokenLocation().getByteOffset();
+  }
+
+  private int valueEnd() {
+    return Math.max(skippedEnd, tokenEnd());
   }
 
   private int tokenEnd() {

@@ -100,8 +100,8 @@ public final class Listing {
       if (field.type().isNumeric()) {
         visitor.number(field, sortable(field, json));
 
-      } else if (isPlainString(json)) {
-        visitor.string(field, new BytesRef(stored, json.offset + 1, json.length - 2));
+      } else if (!hasEscapes(json)) {
+        visitQuoted(field, json, visitor);
       } else {
         decode(json).forEach(value -> visitor.string(field, new BytesRef(value)));
       }
@@ -193,16 +193,24 @@ public final class Listing {
             : new String(json.bytes, json.offset, json.length, UTF_8));
   }
 
-  /** Whether it is a JSON string without escapes, whose bytes are then those of its value. */
-  private static boolean isPlainString(BytesRef json) {
+  /** Without escapes, the values of a string or a list of them are what lies between quotes. */
+  private static void visitQuoted(Field field, BytesRef json, Visitor visitor) {
     int end = json.offset + json.length;
-    return json.bytes[json.offset] == '"'
-        && ByteSearch.indexOf(json.bytes, json.offset, end, '\\') == end;
+    for (int open = ByteSearch.indexOf(json.bytes, json.offset, end, '"'); open < end; ) {
+      int close = ByteSearch.indexOf(json.bytes, open + 1, end, '"');
+      visitor.string(field, new BytesRef(json.bytes, open + 1, close - open - 1));
+      open = ByteSearch.indexOf(json.bytes, close + 1, end, '"');
+    }
+  }
+
+  private static boolean hasEscapes(BytesRef json) {
+    int end = json.offset + json.length;
+    return ByteSearch.indexOf(json.bytes, json.offset, end, '\\') < end;
   }
 
   /** Decodes a JSON string, or a list of them. */
   private static List<String> decode(BytesRef json) {
-    if (isPlainString(json)) {
+    if (json.bytes[json.offset] == '"' && !hasEscapes(json)) {
       return List.of(new String(json.bytes, json.offset + 1, json.length - 2, UTF_8));
     }
     List<String> strings = new ArrayList<>();

@@ -36,11 +36,9 @@ record Member(int tag, BytesRef name, BytesRef value) implements Comparable<Memb
   /** Comes before a value that is older than its field, and does not fit it. JSON ignores it. */
   private static final byte MISFIT = ' ';
 
-  static Member of(String name, BytesRef value, Schema schema) {
-    return schema
-        .field(name)
-        .map(field -> new Member(field.ordinal(), NONE, value))
-        .orElseGet(() -> new Member(NAMED, new BytesRef(escape(name)), value));
+  /** One that is outside the schema. */
+  static Member named(String name, BytesRef value) {
+    return new Member(NAMED, new BytesRef(escape(name).getBytes(UTF_8)), value);
   }
 
   /** This member under a schema that may have a field of its name. */
@@ -68,9 +66,14 @@ record Member(int tag, BytesRef name, BytesRef value) implements Comparable<Memb
   }
 
   static String escape(String text) {
-    StringBuilder escaped = new StringBuilder();
-    JsonStringEncoder.getInstance().quoteAsString(text, escaped);
-    return escaped.toString();
+    for (int i = 0; i < text.length(); i++) {
+      if (text.charAt(i) < ' ' || text.charAt(i) == '"' || text.charAt(i) == '\\') {
+        StringBuilder escaped = new StringBuilder();
+        JsonStringEncoder.getInstance().quoteAsString(text, escaped);
+        return escaped.toString();
+      }
+    }
+    return text;
   }
 
   static byte[] quote(String text) {

@@ -72,10 +72,17 @@ final class TextCode {
     int at = to.length();
     long pending = 0;
     int pendingBits = 0;
-    for (int i = from; i < from + length; i++) {
-      int code = CODES[text[i] & 0xFF];
-      pending |= (long) (code >>> Byte.SIZE) << pendingBits;
-      pendingBits += code & 0xFF;
+    for (int i = from, end = from + length; i < end; ) {
+      long codes = 0;
+      int bits = 0;
+      // A loop of a fixed length is unrolled, and its work overlaps that of the word before.
+      for (int step = 0; step < STEPS_PER_WORD; step++, i++) {
+        int code = i < end ? CODES[text[i] & 0xFF] : 0;
+        codes |= (long) (code >>> Byte.SIZE) << bits;
+        bits += code & 0xFF;
+      }
+      pending |= codes << pendingBits;
+      pendingBits += bits;
       BitUtil.VH_LE_LONG.set(out, at, pending);
       at += pendingBits >>> 3;
       pending >>>= pendingBits & ~7;

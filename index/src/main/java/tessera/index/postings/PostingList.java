@@ -43,6 +43,16 @@ public final class PostingList {
     size = 0;
   }
 
+  /** Adds so many places, which must then be {@linkplain #set set}, and returns the first. */
+  public int extend(int count) {
+    size += count;
+    return size - count;
+  }
+
+  public void set(int index, int posting) {
+    postings.set(index, posting);
+  }
+
   public void add(int posting) {
     postings.set(size++, posting);
   }

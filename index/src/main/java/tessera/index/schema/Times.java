@@ -3,27 +3,33 @@ package tessera.index.schema;
 import java.time.DateTimeException;
 import java.time.LocalDate;
 import java.util.OptionalLong;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 
 /**
  * Reads RFC 3339 times. The JDK's ISO formats are a different language: they take a time with no
  * seconds, and refuse a tenth fractional digit and most leap seconds.
  */
 final class Times {
-  private static final Pattern RFC_3339 =
-      Pattern.compile(
-          "\\d{4}-\\d\\d-\\d\\d[Tt ](?:[01]\\d|2[0-3]):[0-5]\\d:(?:[0-5]\\d|60)"
-              + "(?:\\.(\\d{1,6})\\d*+)?(?:[Zz]|([+-])(?:[01]\\d|2[0-3]):[0-5]\\d)");
-  private static final int FRACTION = 1;
-  private static final int OFFSET_SIGN = 2;
+  // Shapes, in which 0 stands for any digit. A regular expression took a tenth of all parsing.
+  private static final String DATE = "0000-00-00";
+  private static final String CLOCK = "00:00:00";
+  private static final String OFFSET = "00:00";
+
+  private static final int CLOCK_AT = DATE.length() + 1;
+  private static final int FRACTION_AT = CLOCK_AT + CLOCK.length();
 
   private Times() {}
 
   /** Microseconds since 1970, finer digits dropped; empty if this is no RFC 3339 time. */
   static OptionalLong epochMicros(String time) {
-    Matcher parts = RFC_3339.matcher(time);
-    if (!parts.matches()) {
+    if (time.length() <= FRACTION_AT
+        || !hasShape(time, 0, DATE)
+        || "Tt ".indexOf(time.charAt(DATE.length())) < 0
+        || !isClock(time, CLOCK_AT, CLOCK)
+        || pair(time, 17) > 60) {
+      return OptionalLong.empty();
+    }
+    int zone = time.charAt(FRACTION_AT) == '.' ? skipDigits(time, FRACTION_AT + 1) : FRACTION_AT;
+    if (zone == FRACTION_AT + 1 || !isZone(time, zone)) {
       return OptionalLong.empty();
     }
     long days;
@@ -33,16 +39,52 @@ final class Times {
     } catch (DateTimeException e) {
       return OptionalLong.empty();
     }
-    long minutes = days * 24 * 60 + minutes(time, 11);
-    int sign = parts.start(OFFSET_SIGN);
-    if (sign >= 0) {
-      minutes += (time.charAt(sign) == '-' ? 1 : -1) * minutes(time, sign + 1);
+    long minutes = days * 24 * 60 + minutes(time, CLOCK_AT);
+    if (zone + 1 < time.length()) {
+      minutes += (time.charAt(zone) == '-' ? 1 : -1) * minutes(time, zone + 1);
     }
-    String fraction = parts.group(FRACTION);
-    long micros = fraction == null ? 0 : Long.parseLong((fraction + "00000").substring(0, 6));
+    long micros = pair(time, 17);
+    for (int at = FRACTION_AT + 1; at <= FRACTION_AT + 6; at++) {
+      micros = 10 * micros + (at < zone ? time.charAt(at) - '0' : 0);
+    }
     // A leap second is the last instant of its minute, which keeps the order of times.
-    micros = Math.min(pair(time, 17) * 1_000_000L + micros, 59_999_999);
-    return OptionalLong.of(minutes * 60_000_000 + micros);
+    return OptionalLong.of(minutes * 60_000_000 + Math.min(micros, 59_999_999));
+  }
+
+  /** Whether the rest of a time is Z or an offset. */
+  private static boolean isZone(String time, int at) {
+    int length = time.length() - at;
+    return length == 1
+        ? time.charAt(at) == 'Z' || time.charAt(at) == 'z'
+        : length == 1 + OFFSET.length()
+            && (time.charAt(at) == '+' || time.charAt(at) == '-')
+            && isClock(time, at + 1, OFFSET);
+  }
+
+  private static boolean isClock(String time, int at, String shape) {
+    return hasShape(time, at, shape) && pair(time, at) < 24 && pair(time, at + 3) < 60;
+  }
+
+  private static boolean hasShape(String time, int at, String shape) {
+    for (int i = 0; i < shape.length(); i++) {
+      char found = time.charAt(at + i);
+      if (shape.charAt(i) == '0' ? !isDigit(found) : found != shape.charAt(i)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private static int skipDigits(String time, int from) {
+    int at = from;
+    while (at < time.length() && isDigit(time.charAt(at))) {
+      at++;
+    }
+    return at;
+  }
+
+  private static boolean isDigit(char c) {
+    return c >= '0' && c <= '9';
   }
 
   private static long minutes(String time, int at) {
@@ -50,6 +92,6 @@ final class Times {
   }
 
   private static int pair(String time, int at) {
-    return Integer.parseInt(time, at, at + 2, 10);
+    return 10 * (time.charAt(at) - '0') + time.charAt(at + 1) - '0';
   }
 }

@@ -30,7 +30,7 @@ public final class Analysis {
 
   private final BytesRef text;
 
-  /** The text with its ASCII letters lowered, and a word of zeros after it. */
+  /** The text with its ASCII letters lowered, and zeros after it, which let a sink copy words. */
   private final byte[] lowered;
 
   private final BiConsumer<String, Consumer<String>> rules;
@@ -43,7 +43,7 @@ public final class Analysis {
     this.text = text;
     this.rules = rules;
     this.sink = sink;
-    lowered = new byte[text.length + Long.BYTES];
+    lowered = new byte[text.length + 2 * Long.BYTES];
     System.arraycopy(text.bytes, text.offset, lowered, 0, text.length);
     for (int at = 0; at < text.length; at++) {
       lowered[at] = Ascii.lower(lowered[at]);
@@ -102,12 +102,14 @@ public final class Analysis {
   }
 
   /**
-   * Most words are plain: ASCII letters between spaces. No rule reaches across the space between
-   * two of those, so the text is cut there, and only stretches that hold more go through the rules.
+   * Most words are plain: ASCII letters between spaces, perhaps with a mark that ends a clause. No
+   * rule reaches across the space between two of those, so the text is cut there, and only
+   * stretches that hold more go through the rules.
    */
   private void run() {
     int stretchStart = 0;
     int stretchEnd = 0;
+    int wordEnd = 0;
     boolean stretchIsPlain = true;
     boolean lastWasPlain = true;
     for (int start = 0, end; start < text.length; start = end + 1) {
@@ -116,17 +118,26 @@ public final class Analysis {
       if (end == start) {
         continue;
       }
-      boolean plain = end == lettersEnd && end - start <= Splitter.MAX_WORD_CHARS;
+      boolean plain =
+          (end == lettersEnd || isClauseEnd(start, lettersEnd, end))
+              && end - start <= Splitter.MAX_WORD_CHARS;
       if (plain && lastWasPlain) {
-        emitStretch(stretchStart, stretchEnd, stretchIsPlain);
+        emitStretch(stretchStart, stretchIsPlain ? wordEnd : stretchEnd, stretchIsPlain);
         stretchStart = start;
         stretchIsPlain = true;
       }
       stretchEnd = end;
+      wordEnd = lettersEnd;
       stretchIsPlain &= plain;
       lastWasPlain = plain;
     }
-    emitStretch(stretchStart, stretchEnd, stretchIsPlain);
+    emitStretch(stretchStart, stretchIsPlain ? wordEnd : stretchEnd, stretchIsPlain);
+  }
+
+  private boolean isClauseEnd(int start, int lettersEnd, int end) {
+    return start < lettersEnd
+        && lettersEnd + 1 == end
+        && ",.;:!?".indexOf(text.bytes[text.offset + lettersEnd]) >= 0;
   }
 
   /** Eight bytes at a time, which spares most words a mispredicted branch. */
@@ -156,9 +167,9 @@ public final class Analysis {
       rules.accept(new String(text.bytes, text.offset + start, end - start, UTF_8), this::emit);
     } else if (start < end) {
       plainWord.offset = start;
-      plainWord.length = end - start;
-      if (end - start > 2 && Plurals.mayFold((char) lowered[end - 2], (char) lowered[end - 1])) {
-        emit(Plurals.fold(plainWord.utf8ToString()));
+      plainWord.length = Plurals.foldedLength(lowered, start, end);
+      if (plainWord.length < 0) {
+        emit(Plurals.fold(new String(lowered, start, end - start, UTF_8)));
       } else {
         sink.accept(plainWord);
       }

@@ -2,6 +2,7 @@ package tessera.index.text;
 
 import static java.util.stream.Collectors.groupingBy;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -48,6 +49,9 @@ public final class Plurals {
 
   /** The last two letters of every word that changes. */
   private static final BitSet TAILS = tails();
+
+  /** The last three letters of every word to which more may happen than the loss of an s. */
+  private static final BitSet ODD_TAILS = oddTails();
 
   /** The exceptions read backwards: by form, the other words that have it. */
   private static final Map<String, List<String>> IRREGULAR =
@@ -136,8 +140,22 @@ public final class Plurals {
   }
 
   /** A quick test on a word's last two ASCII letters. If false, it folds to itself. */
-  static boolean mayFold(char lastButOne, char last) {
+  private static boolean mayFold(char lastButOne, char last) {
     return last == 's' || TAILS.get(tail(lastButOne, last));
+  }
+
+  /**
+   * The length of the form of a word of small ASCII letters, if that is surely a start of the word.
+   * Otherwise -1.
+   */
+  static int foldedLength(byte[] text, int from, int to) {
+    if (to - from < 3) {
+      return to - from;
+    }
+    if (ODD_TAILS.get(tail(text[to - 3], text[to - 2], text[to - 1]))) {
+      return -1;
+    }
+    return to - from - (text[to - 1] == 's' && to - from > 3 ? 1 : 0);
   }
 
   /** Folds the ASCII letters that end a word: 10packs becomes 10pack, but 6s stays. */
@@ -244,6 +262,32 @@ public final class Plurals {
         });
     ENDINGS.forEach(ending -> addTail(tails, ending.plural()));
     return tails;
+  }
+
+  private static BitSet oddTails() {
+    List<String> odd = new ArrayList<>();
+    EXCEPTIONS.forEach(
+        (word, form) -> {
+          if (!word.equals(form)) {
+            odd.addAll(List.of(word, word + "s"));
+          } else if (word.endsWith("s")) {
+            odd.add(word);
+          }
+        });
+    ENDINGS.stream().map(Ending::plural).filter(ending -> !ending.equals("s")).forEach(odd::add);
+    BitSet tails = new BitSet();
+    for (String word : odd) {
+      for (char before = 'a'; before <= 'z'; before++) {
+        String text = before + word;
+        int end = text.length();
+        tails.set(tail(text.charAt(end - 3), text.charAt(end - 2), text.charAt(end - 1)));
+      }
+    }
+    return tails;
+  }
+
+  private static int tail(int lastButTwo, int lastButOne, int last) {
+    return ((lastButTwo & 31) << 10) | ((lastButOne & 31) << 5) | (last & 31);
   }
 
   private static void addTail(BitSet tails, String word) {

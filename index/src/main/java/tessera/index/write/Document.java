@@ -7,6 +7,8 @@ import java.util.OptionalLong;
 import org.apache.lucene.util.BitUtil;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
+import tessera.index.io.Loads;
+import tessera.index.io.ShortBytes;
 import tessera.index.listing.Listing;
 import tessera.index.schema.Field;
 import tessera.index.schema.FieldType;
@@ -21,11 +23,14 @@ public final class Document {
   /** How often a listing's bytes stand on the heap at once, on their way into a log record. */
   public static final int BUILD_COPIES = 5;
 
-  /** The four arrays of {@link Occurrences}, and the term's place in a dictionary. */
-  private static final int OCCURRENCE_BYTES = 48;
+  /** If every term is new: its share of {@link Occurrences}, and of what sorts the terms. */
+  private static final int OCCURRENCE_BYTES = 64;
 
   /** A u16: the length of the key that follows times two, plus its headline bit. */
   static final int TERM_HEADER_BYTES = Character.BYTES;
+
+  /** The processor fetches the rest of a longer array by itself. */
+  private static final int LINES_FETCHED = 8;
 
   static final Comparator<Document> RANK_ORDER =
       (a, b) ->
@@ -35,7 +40,10 @@ public final class Document {
   private final byte[] id;
   private final byte[] packed;
   private final long rank;
-  private final OptionalLong[] numbersByOrdinal;
+
+  /** By ordinal, two entries each: 1 if the field has a value, and that value. */
+  private final long[] numbers;
+
   private final BytesRefBuilder terms = new BytesRefBuilder();
   private int termCount;
 
@@ -43,10 +51,9 @@ public final class Document {
     this.listing = listing;
     id = listing.id();
     packed = listing.packed();
-    numbersByOrdinal = new OptionalLong[schema.fields().size()];
-    terms.grow(listing.stored().length * 5 / 4); // Enough for most text.
-    Arrays.fill(numbersByOrdinal, OptionalLong.empty());
-    numbersByOrdinal[schema.rank().ordinal()] = OptionalLong.of(0);
+    numbers = new long[2 * schema.fields().size()];
+    ShortBytes.reserve(terms, listing.stored().length * 5 / 4); // Enough for most text.
+    setNumber(schema.rank(), 0);
     listing.visit(
         new Listing.Visitor() {
           @Override
@@ -56,7 +63,7 @@ public final class Document {
 
           @Override
           public void number(Field field, long sortable) {
-            numbersByOrdinal[field.ordinal()] = OptionalLong.of(sortable);
+            setNumber(field, sortable);
           }
         });
     rank = number(schema.rank()).orElseThrow();
@@ -92,16 +99,29 @@ public final class Document {
   }
 
   OptionalLong number(Field field) {
-    return numbersByOrdinal[field.ordinal()];
+    int at = 2 * field.ordinal();
+    return numbers[at] == 0 ? OptionalLong.empty() : OptionalLong.of(numbers[at + 1]);
   }
 
-  /** Each term as a header and a {@link Term} key, repeats included. */
-  BytesRef terms() {
-    return terms.get();
+  /** Each term as a header and a {@link Term} key, repeats included; then some slack. */
+  byte[] terms() {
+    return terms.bytes();
   }
 
   int termCount() {
     return termCount;
+  }
+
+  /** Brings the first terms of some documents into the cache. Other threads made them. */
+  static void fetch(Document[] documents, int from, int to) {
+    int sum = 0;
+    for (int i = from; i < to; i++) {
+      byte[] terms = documents[i].terms();
+      for (int line = 0; line < LINES_FETCHED; line++) {
+        sum += terms[Math.min(line * Loads.LINE_BYTES, terms.length - 1)];
+      }
+    }
+    Loads.keep(sum);
   }
 
   static int keyLength(byte[] terms, int headerOffset) {
@@ -110,6 +130,11 @@ public final class Document {
 
   static int headlineBit(byte[] terms, int headerOffset) {
     return terms[headerOffset] & 1;
+  }
+
+  private void setNumber(Field field, long sortable) {
+    numbers[2 * field.ordinal()] = 1;
+    numbers[2 * field.ordinal() + 1] = sortable;
   }
 
   private void addTerms(Field field, BytesRef value) {
@@ -126,10 +151,14 @@ public final class Document {
     int header = (keyLength << 1) | (headline ? 1 : 0);
     int at = terms.length();
     int textAt = at + TERM_HEADER_BYTES + Term.KIND_BYTES;
-    terms.grow(textAt + text.length);
-    BitUtil.VH_LE_SHORT.set(terms.bytes(), at, (short) header);
-    terms.setByteAt(at + TERM_HEADER_BYTES, (byte) kind);
-    System.arraycopy(text.bytes, text.offset, terms.bytes(), textAt, text.length);
+    byte[] bytes = ShortBytes.reserve(terms, TERM_HEADER_BYTES + keyLength);
+    BitUtil.VH_LE_SHORT.set(bytes, at, (short) header);
+    bytes[at + TERM_HEADER_BYTES] = (byte) kind;
+    if (text.offset + text.length + ShortBytes.SLACK <= text.bytes.length) {
+      ShortBytes.copy(text.bytes, text.offset, bytes, textAt, text.length);
+    } else {
+      System.arraycopy(text.bytes, text.offset, bytes, textAt, text.length);
+    }
     terms.setLength(textAt + text.length);
     termCount++;
   }

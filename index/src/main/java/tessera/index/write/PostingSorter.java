@@ -1,52 +1,101 @@
 package tessera.index.write;
 
 import java.lang.foreign.Arena;
+import java.util.Arrays;
 import tessera.index.io.Longs;
-import tessera.index.io.Packed;
 import tessera.index.postings.PostingList;
 
 /**
- * Sorts distinct postings by setting their bits and reading those back. Above that bitmap is one
- * with a bit for each of its words, and so on up to a single word, so the cost follows the number
- * of postings. Unlike a merge of runs, it does not grow with the number of inputs.
+ * Sorts the postings of one term after another, which are distinct. Unlike a merge of runs, its
+ * cost does not grow with the number of inputs.
+ *
+ * <p>Many postings set their bits in a bitmap, which is then read back. A second bitmap says which
+ * of its words are in use. Few postings would not repay the scan even of that, and are sorted in an
+ * array.
  */
 final class PostingSorter {
   private static final int WORD_SHIFT = 6;
 
-  /** From the postings' own bits up. All are clear between sorts. */
-  private final Longs[] levels;
+  /** So many are placed by counting those below each, which has no branch to mispredict. */
+  private static final int MAX_COUNTED = 16;
+
+  private static final int MAX_FEW = 4096;
+
+  // Both are clear between sorts.
+  private final Longs bits;
+  private final Longs wordsInUse;
+
+  private final int summaryWords;
+  private final int[] few;
+  private int fewCount;
+  private boolean many;
 
   PostingSorter(int segmentSize, Arena scratch) {
-    int last = PostingList.posting(segmentSize - 1, 1);
-    levels = new Longs[Math.ceilDiv(Packed.widthFor(last), WORD_SHIFT)];
-    for (int level = 0; level < levels.length; level++) {
-      last >>>= WORD_SHIFT;
-      levels[level] = Longs.allocate(last + 1L, scratch);
+    int lastWord = PostingList.posting(segmentSize - 1, 1) >>> WORD_SHIFT;
+    summaryWords = (lastWord >>> WORD_SHIFT) + 1;
+    bits = Longs.allocate(lastWord + 1L, scratch);
+    wordsInUse = Longs.allocate(summaryWords, scratch);
+    few = new int[Math.clamp(summaryWords / 4, MAX_COUNTED, MAX_FEW)];
+  }
+
+  void add(int[] postings, int count) {
+    if (fewCount + count <= few.length) {
+      for (int i = 0; i < count; i++) {
+        few[fewCount++] = postings[i];
+      }
+    } else {
+      many = true;
+      mark(postings, count);
     }
   }
 
-  void sort(PostingList list) {
-    int size = list.size();
-    for (int level = 0; level < levels.length; level++) {
-      Longs bits = levels[level];
-      for (int i = 0; i < size; i++) {
-        bits.setBit(list.get(i) >>> (WORD_SHIFT * level));
+  /** Moves all that has been added to the end of a list, in order. */
+  void drainTo(PostingList list) {
+    if (many) {
+      mark(few, fewCount);
+      for (int word = 0; word < summaryWords; word++) {
+        drainWords(word, list);
+      }
+    } else if (fewCount <= MAX_COUNTED) {
+      placeByCounting(list);
+    } else {
+      Arrays.sort(few, 0, fewCount);
+      for (int i = 0; i < fewCount; i++) {
+        list.add(few[i]);
       }
     }
-    list.clear();
-    drain(levels.length - 1, 0, list);
+    many = false;
+    fewCount = 0;
   }
 
-  private void drain(int level, int word, PostingList to) {
-    long bits = levels[level].get(word);
-    levels[level].set(word, 0);
-    for (; bits != 0; bits &= bits - 1) {
-      int index = (word << WORD_SHIFT) | Long.numberOfTrailingZeros(bits);
-      if (level == 0) {
-        to.add(index);
-      } else {
-        drain(level - 1, index, to);
+  private void mark(int[] postings, int count) {
+    for (int i = 0; i < count; i++) {
+      bits.setBit(postings[i]);
+      wordsInUse.setBit(postings[i] >>> WORD_SHIFT);
+    }
+  }
+
+  private void drainWords(int summaryWord, PostingList list) {
+    for (long inUse = wordsInUse.get(summaryWord); inUse != 0; inUse &= inUse - 1) {
+      int word = (summaryWord << WORD_SHIFT) | Long.numberOfTrailingZeros(inUse);
+      long left = bits.get(word);
+      bits.set(word, 0);
+      do {
+        list.add((word << WORD_SHIFT) | Long.numberOfTrailingZeros(left));
+        left &= left - 1;
+      } while (left != 0);
+    }
+    wordsInUse.set(summaryWord, 0);
+  }
+
+  private void placeByCounting(PostingList list) {
+    int first = list.extend(fewCount);
+    for (int i = 0; i < fewCount; i++) {
+      int below = 0;
+      for (int other = 0; other < fewCount; other++) {
+        below += (few[other] - few[i]) >>> (Integer.SIZE - 1);
       }
+      list.set(first + below, few[i]);
     }
   }
 }

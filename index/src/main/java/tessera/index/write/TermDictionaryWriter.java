@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 import tessera.index.io.HashIndex;
 import tessera.index.io.Packed;
 import tessera.index.io.SegmentOutput;
+import tessera.index.io.ShortBytes;
 import tessera.index.io.Spool;
 import tessera.index.io.Varints;
 import tessera.index.postings.InlinePostings;
@@ -38,14 +39,17 @@ import tessera.index.terms.Term;
  * </pre>
  */
 final class TermDictionaryWriter {
+  /** Entries gather on the heap until they come to this, since a copy off it is a slow call. */
+  private static final int PENDING_BYTES = 4096;
 
   private final PostingsWriter lists;
   private final Arena scratch;
   private final Spool blocks;
   private final Spool blockStarts;
   private final Spool hashes;
-  private final BytesRefBuilder block = new BytesRefBuilder();
+  private final BytesRefBuilder pending = new BytesRefBuilder();
   private final BytesRefBuilder payload = new BytesRefBuilder();
+  private final BytesRefBuilder current = new BytesRefBuilder();
   private final BytesRefBuilder previous = new BytesRefBuilder();
   private int termCount;
 
@@ -58,6 +62,7 @@ final class TermDictionaryWriter {
     blocks = new Spool(scratch);
     blockStarts = new Spool(scratch);
     hashes = new Spool(scratch);
+    ShortBytes.reserve(previous, 0);
     if (lists.segmentSize() >= PrefixLists.MIN_SEGMENT_SIZE) {
       starts = new PrefixLists(this, lists, scratch);
     }
@@ -81,7 +86,8 @@ final class TermDictionaryWriter {
   /** Takes the next term, whose list has been written. */
   void addListed(BytesRef key, BytesRef address) {
     beginEntry(key);
-    appendPayload(address, EXTERNAL);
+    payload.copyBytes(address);
+    appendPayload(EXTERNAL);
   }
 
   private void finishWords() throws IOException {
@@ -92,20 +98,25 @@ final class TermDictionaryWriter {
   }
 
   private void beginEntry(BytesRef key) {
-    int shared = sharedWithPrevious(key);
+    current.clear();
+    System.arraycopy(key.bytes, key.offset, ShortBytes.reserve(current, key.length), 0, key.length);
+    current.setLength(key.length);
+    int shared = sharedWithPrevious();
     if (termCount % BLOCK_TERMS == 0) {
       startBlock();
       shared = 0;
     }
-    appendKey(key, shared);
+    appendKey(shared);
     hashes.addLong(HashIndex.hash(key.bytes, key.offset, key.length));
-    previous.copyBytes(key);
+    previous.clear();
+    ShortBytes.append(previous, current.bytes(), 0, key.length);
     termCount = Math.incrementExact(termCount);
   }
 
   void finish(SegmentOutput out) throws IOException {
     finishWords();
     startBlock();
+    blocks.addBytes(pending.get());
     out.describe(termCount);
     out.describe(out.offset());
     blocks.writeBytesTo(out);
@@ -113,16 +124,13 @@ final class TermDictionaryWriter {
     new HashIndex.Writer(hashes, scratch).write(out, BLOCK_SHIFT);
   }
 
-  private int sharedWithPrevious(BytesRef key) {
-    int limit = Math.min(previous.length(), key.length);
-    int shared = 0;
-    while (shared < limit && previous.byteAt(shared) == key.bytes[key.offset + shared]) {
-      shared++;
-    }
+  private int sharedWithPrevious() {
+    int limit = Math.min(previous.length(), current.length());
+    int shared = ShortBytes.commonPrefix(previous.bytes(), 0, current.bytes(), 0, limit);
     boolean ascends =
         shared == limit
-            ? key.length > shared
-            : Byte.compareUnsigned(previous.byteAt(shared), key.bytes[key.offset + shared]) < 0;
+            ? current.length() > shared
+            : Byte.compareUnsigned(previous.byteAt(shared), current.byteAt(shared)) < 0;
     if (!ascends) {
       throw new IllegalStateException("terms are out of order");
     }
@@ -130,26 +138,30 @@ final class TermDictionaryWriter {
   }
 
   private void startBlock() {
-    blocks.addBytes(block.get());
-    block.clear();
-    blockStarts.addLong(blocks.sizeBytes());
+    if (pending.length() >= PENDING_BYTES) {
+      blocks.addBytes(pending.get());
+      pending.clear();
+    }
+    blockStarts.addLong(blocks.sizeBytes() + pending.length());
   }
 
-  private void appendKey(BytesRef key, int shared) {
-    int rest = key.length - shared;
-    block.append((byte) ((Math.min(shared, HALF_MAX) << HALF_BITS) | Math.min(rest, HALF_MAX)));
+  private void appendKey(int shared) {
+    int rest = current.length() - shared;
+    int halves = (Math.min(shared, HALF_MAX) << HALF_BITS) | Math.min(rest, HALF_MAX);
+    ShortBytes.reserve(pending, 1)[pending.length()] = (byte) halves;
+    pending.setLength(pending.length() + 1);
     if (shared >= HALF_MAX) {
-      Varints.append(block, shared - HALF_MAX);
+      Varints.append(pending, shared - HALF_MAX);
     }
     if (rest >= HALF_MAX) {
-      Varints.append(block, rest - HALF_MAX);
+      Varints.append(pending, rest - HALF_MAX);
     }
-    block.append(key.bytes, key.offset + shared, rest);
+    ShortBytes.append(pending, current.bytes(), shared, rest);
   }
 
   private void appendPostings(PostingList postings, boolean ofKeyword) throws IOException {
     if (postings.size() == 1) {
-      Varints.append(block, ((long) postings.get(0) << 1) | SINGLE);
+      Varints.append(pending, ((long) postings.get(0) << 1) | SINGLE);
       return;
     }
     payload.clear();
@@ -159,11 +171,11 @@ final class TermDictionaryWriter {
     } else {
       lists.write(postings, ofKeyword, payload);
     }
-    appendPayload(payload.get(), inline ? 0 : EXTERNAL);
+    appendPayload(inline ? 0 : EXTERNAL);
   }
 
-  private void appendPayload(BytesRef bytes, int kind) {
-    Varints.append(block, ((long) bytes.length << LENGTH_SHIFT) | kind);
-    block.append(bytes);
+  private void appendPayload(int kind) {
+    Varints.append(pending, ((long) payload.length() << LENGTH_SHIFT) | kind);
+    ShortBytes.append(pending, ShortBytes.reserve(payload, 0), 0, payload.length());
   }
 }

@@ -9,7 +9,9 @@ import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.time.temporal.ChronoUnit;
+import java.util.List;
 import java.util.OptionalLong;
+import java.util.regex.Pattern;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
@@ -135,5 +137,25 @@ class FieldTest {
                 .plus(micros, ChronoUnit.MICROS)
                 .atOffset(ZoneOffset.ofTotalSeconds(offsetMinutes * 60)));
     assertThat(field("created").sortable(time)).isEqualTo(micros);
+  }
+
+  @Test
+  void timesFollowTheGrammarOfRfc3339() {
+    Pattern grammar =
+        Pattern.compile(
+            "\\d{4}-(0[1-9]|1[0-2])-(0[1-9]|[12]\\d|3[01])[Tt ]([01]\\d|2[0-3]):[0-5]\\d:([0-5]\\d|60)"
+                + "(\\.\\d+)?([Zz]|[+-]([01]\\d|2[0-3]):[0-5]\\d)");
+    for (String time : List.of("2024-01-21T20:50:50Z", "2024-01-21t13:09:01.5-20:50")) {
+      for (int at = 0; at < time.length(); at++) {
+        for (String put : "0,1,3,4,6,9,/,:,.,-,+,T, ,z,Z,\u0663,00,".split(",", -1)) {
+          for (String rest : List.of(time.substring(at + 1), "")) {
+            String changed = time.substring(0, at) + put + rest;
+            assertThat(Times.epochMicros(changed).isPresent())
+                .as(changed)
+                .isEqualTo(grammar.matcher(changed).matches());
+          }
+        }
+      }
+    }
   }
 }

@@ -11,6 +11,7 @@ import java.util.LinkedHashSet;
 import java.util.Set;
 import net.jqwik.api.Arbitraries;
 import net.jqwik.api.Arbitrary;
+import net.jqwik.api.Combinators;
 import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -118,6 +119,27 @@ class AnalysisPropertiesTest {
     Set<String> asked = new LinkedHashSet<>();
     Analysis.queryRules(text, asked::add);
     assertThat(queryWords(text)).containsExactlyElementsOf(asked);
+  }
+
+  /** Clauses of mostly plain words, which {@link #texts} seldom makes. */
+  @Provide
+  Arbitrary<String> prose() {
+    Arbitrary<String> words =
+        Arbitraries.oneOf(
+            Arbitraries.strings().withChars("aeisxhnmfS").ofMinLength(1).ofMaxLength(6),
+            Arbitraries.of(
+                "x", "12", "5.5", "usb-c", "\u0301", "k".repeat(63), "k".repeat(64), ""));
+    return Combinators.combine(
+            words, Arbitraries.of("", "", ",", ".", ";", ":", "!", "?", "..", "'"))
+        .as(String::concat)
+        .list()
+        .ofMaxSize(12)
+        .map(parts -> String.join(" ", parts));
+  }
+
+  @Property(seed = SEED, tries = 10_000)
+  void shortCutForClausesChangesNothing(@ForAll("prose") String text) {
+    shortCutForPlainWordsChangesNothing(text);
   }
 
   @Example

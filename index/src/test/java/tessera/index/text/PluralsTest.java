@@ -1,5 +1,6 @@
 package tessera.index.text;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -18,6 +19,28 @@ class PluralsTest {
                   .split("\\s+"))
           .flatMap(stem -> Stream.of("", "e", "s", "es", "ss", "ses").map(stem::concat))
           .toList();
+
+  @Test
+  void theQuickFoldAgreesWhereItAnswers() {
+    List<String> letters = List.of("abcdefghijklmnopqrstuvwxyz".split(""));
+    Stream<String> triples =
+        letters.stream()
+            .flatMap(first -> letters.stream().map(first::concat))
+            .flatMap(pair -> letters.stream().map(pair::concat));
+    Stream<String> irregular =
+        Stream.concat(
+                WORDS.stream(), Stream.of("news", "paris", "marie", "womens", "ads", "caches"))
+            .filter(word -> word.matches("[a-z]+"))
+            .flatMap(word -> Plurals.spellings(Plurals.fold(word)).stream());
+    Stream.concat(triples.flatMap(end -> Stream.of(end, end + "s", "stem" + end)), irregular)
+        .forEach(
+            word -> {
+              int length = Plurals.foldedLength(word.getBytes(UTF_8), 0, word.length());
+              if (length >= 0) {
+                assertThat(word.substring(0, length)).isEqualTo(Plurals.fold(word));
+              }
+            });
+  }
 
   @Test
   void everyWordIsASpellingOfItsForm() {

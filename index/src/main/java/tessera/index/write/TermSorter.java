@@ -1,0 +1,134 @@
+package tessera.index.write;
+
+/**
+ * Sorts the records of a {@link TermTable} by key.
+ *
+ * <p>It radix-sorts by a <i>digit</i>: the next few bytes of the key and a count of the bytes left.
+ * Only runs that share a digit are read again. No choice of words can make this worse than linear.
+ */
+final class TermSorter {
+  /** A key's kind and four letters leave runs that are short. Further passes would cost more. */
+  private static final int DIGIT_BYTES = 5;
+
+  private static final int MORE = DIGIT_BYTES + 1;
+  private static final int COUNT_BITS = 3;
+  private static final int MAX_INSERTION_SORT = 64;
+  private static final int PASS_BITS = 11;
+  private static final int RADIX = 1 << PASS_BITS;
+
+  private final TermTable table;
+  private final int[] records;
+  private final long[] digits;
+  private final int[] spareRecords;
+  private final long[] spareDigits;
+
+  private TermSorter(TermTable table) {
+    this.table = table;
+    records = table.records();
+    digits = new long[records.length];
+    spareRecords = new int[records.length];
+    spareDigits = new long[records.length];
+  }
+
+  static int[] sortedRecords(TermTable table) {
+    TermSorter sorter = new TermSorter(table);
+    sorter.sort(0, table.size(), 0);
+    return sorter.records;
+  }
+
+  /** Sorts a range whose keys agree in their first {@code depth} bytes. */
+  private void sort(int from, int to, int depth) {
+    long differing = readDigits(from, to, depth);
+    if (to - from <= MAX_INSERTION_SORT) {
+      insertionSort(from, to);
+    } else {
+      radixSort(from, to, differing);
+    }
+    for (int start = from, end; start < to; start = end) {
+      end = endOfRun(start, to);
+      if (end - start > 1) {
+        sort(start, end, depth + DIGIT_BYTES);
+      }
+    }
+  }
+
+  /** Returns the bits in which they differ. */
+  private long readDigits(int from, int to, int depth) {
+    long differing = 0;
+    for (int i = from; i < to; i++) {
+      digits[i] = digit(records[i], depth);
+      differing |= digits[i] ^ digits[from];
+    }
+    return differing;
+  }
+
+  /** Digits compare as the keys do: a key that ends is filled with zeros. */
+  private long digit(int record, int depth) {
+    int left = table.keyLength(record) - depth;
+    long mask = ~(-1L >>> (Byte.SIZE * Math.min(left, DIGIT_BYTES)));
+    long bytes = Long.reverseBytes(table.keyWord(record, depth)) & mask;
+    return (bytes >>> (Long.SIZE - Byte.SIZE * DIGIT_BYTES - COUNT_BITS)) | Math.min(left, MORE);
+  }
+
+  private int endOfRun(int start, int limit) {
+    int end = start + 1;
+    while (end < limit && digits[end] == digits[start]) {
+      end++;
+    }
+    return end;
+  }
+
+  private void insertionSort(int from, int to) {
+    for (int i = from + 1; i < to; i++) {
+      long digit = digits[i];
+      int record = records[i];
+      int hole = i;
+      for (; hole > from && digits[hole - 1] > digit; hole--) {
+        digits[hole] = digits[hole - 1];
+        records[hole] = records[hole - 1];
+      }
+      digits[hole] = digit;
+      records[hole] = record;
+    }
+  }
+
+  private void radixSort(int from, int to, long differing) {
+    boolean inSpare = false;
+    for (int shift = 0; differing >>> shift != 0; shift += PASS_BITS) {
+      if (((differing >>> shift) & (RADIX - 1)) != 0) {
+        distribute(from, to, shift, inSpare);
+        inSpare = !inSpare;
+      }
+    }
+    if (inSpare) {
+      System.arraycopy(spareDigits, from, digits, from, to - from);
+      System.arraycopy(spareRecords, from, records, from, to - from);
+    }
+  }
+
+  private void distribute(int from, int to, int shift, boolean fromSpare) {
+    long[] sourceDigits = fromSpare ? spareDigits : digits;
+    int[] sourceRecords = fromSpare ? spareRecords : records;
+    long[] targetDigits = fromSpare ? digits : spareDigits;
+    int[] targetRecords = fromSpare ? records : spareRecords;
+    int[] next = starts(sourceDigits, from, to, shift);
+    for (int i = from; i < to; i++) {
+      int target = next[(int) (sourceDigits[i] >>> shift) & (RADIX - 1)]++;
+      targetDigits[target] = sourceDigits[i];
+      targetRecords[target] = sourceRecords[i];
+    }
+  }
+
+  private static int[] starts(long[] digits, int from, int to, int shift) {
+    int[] starts = new int[RADIX];
+    for (int i = from; i < to; i++) {
+      starts[(int) (digits[i] >>> shift) & (RADIX - 1)]++;
+    }
+    for (int value = 0, start = from; value < RADIX; value++) {
+      int count = starts[value];
+      starts[value] = start;
+      start += count;
+    }
+    return starts;
+  }
+}
