@@ -13,6 +13,7 @@ import tessera.index.io.SegmentOutput;
  * that lasts as long as the segment.
  */
 public final class MergedPostings {
+  private static final int MIN_DENSE_SHARE = 10;
   private static final long EVEN_BITS = 0x5555_5555_5555_5555L;
 
   private final ListContext context;
@@ -25,9 +26,14 @@ public final class MergedPostings {
     postings = new long[2 * Math.ceilDiv(context.segmentSize(), Long.SIZE)];
   }
 
+  /** Whether a list of so many members is smaller as a bitmap, headline bits included. */
+  public static boolean isDense(long size, int segmentSize) {
+    return size * MIN_DENSE_SHARE >= segmentSize;
+  }
+
   /** About the most that a merged list of so many members takes. */
   public static long bytesFor(long size, int segmentSize) {
-    return size * DensePostings.MIN_SHARE >= segmentSize ? segmentSize / 4 : 5 * size / 2;
+    return isDense(size, segmentSize) ? segmentSize / 4 : 5 * size / 2;
   }
 
   public void add(int[] more, int count) {
@@ -42,7 +48,7 @@ public final class MergedPostings {
     for (long pairs : postings) {
       size += Long.bitCount((pairs | (pairs >>> 1)) & EVEN_BITS);
     }
-    boolean dense = DensePostings.suits(size, context.segmentSize());
+    boolean dense = isDense(size, context.segmentSize());
     byte[] encoded = encode(size, dense);
     MemorySegment memory = context.bytes().takeMemory(encoded.length);
     if (memory == null) {

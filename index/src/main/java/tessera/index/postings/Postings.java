@@ -85,6 +85,11 @@ public abstract sealed class Postings permits InlinePostings, ListedPostings {
     return 0;
   }
 
+  /** As {@link #loadHead}, for at most so many lines of a {@link #decode} of a non-empty range. */
+  public int loadRange(int from, int to, int maxLines) {
+    return loadFrom(from, 0);
+  }
+
   /** As {@link #load}, for a {@link #decode} from a doc of the segment on. */
   public int loadFrom(int doc, int link) {
     return 0;

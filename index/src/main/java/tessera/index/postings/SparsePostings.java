@@ -143,6 +143,18 @@ public final class SparsePostings extends ListedPostings {
   }
 
   @Override
+  public int loadRange(int from, int to, int maxLines) {
+    int memberShift = wide ? 2 : 1;
+    long directory = offset + (long) (from >>> shift) * Integer.BYTES;
+    long directoryEnd = offset + (long) ((to - 1) >>> shift) * Integer.BYTES;
+    long start = membersOffset + ((long) bucketStart(from >>> shift) << memberShift);
+    long end = membersOffset + ((long) bucketStart(((to - 1) >>> shift) + 1) << memberShift);
+    long most = (long) maxLines * Loads.LINE_BYTES;
+    return loadLines(directory, Math.min(directoryEnd, directory + most))
+        + loadLines(start, Math.min(end, start + most));
+  }
+
+  @Override
   public int loadHead() {
     int sum = 0;
     for (int line = 0; line < HEAD_LINES; line++) {

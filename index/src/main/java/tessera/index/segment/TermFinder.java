@@ -78,7 +78,15 @@ public final class TermFinder {
 
   /** Finds the terms with some indexes, but only in segments that may have all the terms. */
   public void findAll(int[] indexes, int from, int to) {
-    find(indexes, from, to, 1);
+    startChains(indexes, from, to, 1);
+    follow(1);
+  }
+
+  /** Finds each term in just one segment. */
+  public void findEachIn(int segment) {
+    makeRoom(terms.length);
+    Loads.keep(startChainsIn(segment, allTerms(), 0, terms.length));
+    follow(0);
   }
 
   /** Whether a segment is known to lack one of the terms, or has been ruled out. */
@@ -131,17 +139,21 @@ public final class TermFinder {
   }
 
   private TermFinder findEach() {
+    startChains(allTerms(), 0, terms.length, 0);
+    follow(0);
+    return this;
+  }
+
+  private int[] allTerms() {
     int[] all = new int[terms.length];
     for (int term = 0; term < all.length; term++) {
       all[term] = term;
     }
-    find(all, 0, all.length, 0);
-    return this;
+    return all;
   }
 
   /** Passes over the segments that lack a term if {@code needsAll} is 1, and none if it is 0. */
-  private void find(int[] indexes, int from, int to, int needsAll) {
-    startChains(indexes, from, to, needsAll);
+  private void follow(int needsAll) {
     long news = termsWithNews();
     findSlots(needsAll);
     findBlocks();
@@ -157,28 +169,42 @@ public final class TermFinder {
   }
 
   private void startChains(int[] indexes, int from, int to, int needsAll) {
-    int most = dictionaries.length * (to - from);
+    makeRoom(dictionaries.length * (to - from));
+    int sum = 0;
+    for (int segment = 0; segment < dictionaries.length; segment++) {
+      if ((lacks[segment] & needsAll) == 0) {
+        sum += startChainsIn(segment, indexes, from, to);
+      }
+    }
+    Loads.keep(sum);
+  }
+
+  /** Drops all chains, and makes room for so many. */
+  private void makeRoom(int most) {
     if (segmentOf.length < most) {
       segmentOf = new int[most];
       termOf = new int[most];
       held = new long[most];
       offsets = new long[most];
     }
-    int count = 0;
+    chainCount = 0;
+  }
+
+  /** Also loads the entries whose places are known, and returns a sum to keep. */
+  private int startChainsIn(int segment, int[] indexes, int from, int to) {
+    int count = chainCount;
     int sum = 0;
-    for (int segment = 0; segment < dictionaries.length; segment++) {
-      for (int i = from; i < to && (lacks[segment] & needsAll) == 0; i++) {
-        long location = locations[segment * terms.length + indexes[i]];
-        segmentOf[count] = segment;
-        termOf[count] = indexes[i];
-        count += location == Location.UNKNOWN ? 1 : 0;
-        if (Location.entryOffset(location) != 0) {
-          sum += memories[segment].get(ValueLayout.JAVA_BYTE, Location.entryOffset(location));
-        }
+    for (int i = from; i < to; i++) {
+      long location = locations[segment * terms.length + indexes[i]];
+      segmentOf[count] = segment;
+      termOf[count] = indexes[i];
+      count += location == Location.UNKNOWN ? 1 : 0;
+      if (Location.entryOffset(location) != 0) {
+        sum += memories[segment].get(ValueLayout.JAVA_BYTE, Location.entryOffset(location));
       }
     }
-    Loads.keep(sum);
     chainCount = count;
+    return sum;
   }
 
   /** A bit for each of the first terms that is to be looked up in a segment with a column. */

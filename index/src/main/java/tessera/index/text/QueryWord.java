@@ -13,7 +13,7 @@ import java.util.List;
  */
 public record QueryWord(String word, String typed, boolean spelt) {
   private static final int ONE_TYPO_FROM_LETTERS = 5;
-  private static final int TWO_TYPOS_FROM_LETTERS = 9;
+  public static final int TWO_TYPOS_FROM_LETTERS = 9;
   private static final int MAX_LETTERS_WITH_TYPOS = 40;
 
   /** How many edits may separate it from the word that was meant: 0, 1 or 2. */

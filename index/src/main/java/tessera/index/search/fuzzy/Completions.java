@@ -1,55 +1,41 @@
 package tessera.index.search.fuzzy;
 
-import java.util.ArrayList;
-import java.util.List;
-import org.apache.lucene.util.BytesRef;
-import org.apache.lucene.util.IntsRef;
-import org.apache.lucene.util.IntsRefBuilder;
-import tessera.index.postings.Postings;
-import tessera.index.search.plan.UnionPostings;
-import tessera.index.segment.Lexicon;
-import tessera.index.segment.Prefetcher;
+import org.jspecify.annotations.Nullable;
+import tessera.index.search.plan.UnionScratch;
+import tessera.index.segment.IndexView;
 import tessera.index.segment.Segment;
+import tessera.index.segment.StartFinder;
+import tessera.index.terms.Term;
 
-/**
- * The lists of all of a segment's words that have one start.
- *
- * @param pool the postings of the shortest lists, which are most of them
- */
-record Completions(int wordCount, List<Postings> lists, IntsRef pool) {
-  private static final int MAX_POOLED = 64;
+/** The words that have a start, from a segment's {@link PrefixCache} or else its dictionary. */
+final class Completions extends Expansion {
+  private final Term start;
+  private final UnionScratch scratch;
 
-  /** See {@link Lexicon#gather}. */
-  static Completions find(Segment segment, BytesRef start, int blockBefore) {
-    List<Postings> lists = new ArrayList<>();
-    IntsRefBuilder pool = new IntsRefBuilder();
-    int wordCount = new Lexicon(segment).gather(start, blockBefore, pool, lists::add);
-    if (lists.size() > 1) {
-      Prefetcher.heads(lists);
-      int[] postings = new int[MAX_POOLED];
-      lists.removeIf(list -> list.size() <= MAX_POOLED && append(list, postings, pool));
+  /** By segment. Null until one is needed. */
+  private int @Nullable [] blocks;
+
+  Completions(IndexView view, Term start, UnionScratch scratch) {
+    super(view);
+    this.start = start;
+    this.scratch = scratch;
+  }
+
+  @Override
+  WordLists find(int index) {
+    Segment segment = view.segments().get(index).segment();
+    PrefixCache cache = PrefixCache.of(segment);
+    WordLists cached = cache == null ? null : cache.get(start);
+    if (cached != null) {
+      return cached;
     }
-    return new Completions(wordCount, lists, pool.get());
-  }
-
-  private static boolean append(Postings list, int[] postings, IntsRefBuilder pool) {
-    int count = list.decodePostings(0, postings);
-    pool.grow(pool.length() + count);
-    System.arraycopy(postings, 0, pool.ints(), pool.length(), count);
-    pool.setLength(pool.length() + count);
-    return true;
-  }
-
-  void addTo(UnionPostings union) {
-    lists.forEach(union::add);
-    union.addPool(pool);
-  }
-
-  long postingCount() {
-    long count = pool.length;
-    for (Postings list : lists) {
-      count += list.size();
+    if (blocks == null) {
+      blocks = StartFinder.blocksBefore(view.segments(), start);
     }
-    return count;
+    WordLists found = WordLists.ofStart(segment, start.startText(), blocks[index]);
+    if (cache != null) {
+      cache.missed(start, found, scratch.draw());
+    }
+    return found;
   }
 }

@@ -1,22 +1,22 @@
 package tessera.index.search.fuzzy;
 
+import java.util.List;
+import java.util.Set;
 import org.apache.lucene.util.BytesRef;
-import tessera.index.io.HashIndex;
 import tessera.index.segment.Lexicon;
-import tessera.index.segment.Segment;
+import tessera.index.segment.LiveSegment;
+import tessera.index.segment.TermFinder;
 import tessera.index.terms.Term;
 import tessera.index.text.Plurals;
 
 /** Puts guesses to the dictionary of one segment, whose words have not been learnt. */
 final class DictionaryFilter implements WordFilter {
-  private final Segment segment;
-  private final HashIndex index;
+  private final LiveSegment live;
   private final Lexicon lexicon;
 
-  DictionaryFilter(Segment segment) {
-    this.segment = segment;
-    index = segment.dictionary().index();
-    lexicon = new Lexicon(segment);
+  DictionaryFilter(LiveSegment live) {
+    this.live = live;
+    lexicon = new Lexicon(live.segment());
   }
 
   /** The dictionary has only singulars, so near a word's end it cannot tell what may follow. */
@@ -47,9 +47,12 @@ final class DictionaryFilter implements WordFilter {
   }
 
   @Override
-  public boolean mayHaveKey(byte[] key, int length) {
-    return index.nextSlot(HashIndex.hash(key, 0, length), HashIndex.NONE) != HashIndex.NONE
-        && segment.postings(Term.word(new BytesRef(key, Term.KIND_BYTES, length - Term.KIND_BYTES)))
-            != null;
+  public void sift(List<Term> guesses, Set<Term> found) {
+    TermFinder finder = TermFinder.ofEach(List.of(live), guesses);
+    for (int i = 0; i < guesses.size(); i++) {
+      if (finder.postings(0, i) != null) {
+        found.add(guesses.get(i));
+      }
+    }
   }
 }

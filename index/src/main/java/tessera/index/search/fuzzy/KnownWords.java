@@ -2,6 +2,9 @@ package tessera.index.search.fuzzy;
 
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.lucene.util.BitUtil;
@@ -9,6 +12,7 @@ import org.apache.lucene.util.BytesRef;
 import tessera.index.io.Loads;
 import tessera.index.terms.Term;
 import tessera.index.text.Plurals;
+import tessera.index.text.QueryWord;
 
 /**
  * A set of words that only grows, up to a fixed capacity. Any thread may add to it or read it, with
@@ -32,6 +36,10 @@ final class KnownWords implements WordFilter {
   private static final int LONGS_PER_SET = 3;
 
   private static final int BIT_INDEX_BITS = 6;
+
+  /** Leaving so many unused puts each group of four in one cache line of a large array. */
+  private static final int HEADER_LONGS = 2;
+
   private static final long EMPTY = 0;
   private static final VarHandle LONGS = MethodHandles.arrayElementVarHandle(long[].class);
 
@@ -49,7 +57,7 @@ final class KnownWords implements WordFilter {
   KnownWords(int capacity) {
     this.capacity = capacity;
     keys = new long[SLOTS_PER_WORD * capacity];
-    filter = new long[FILTER_LONGS_PER_WORD * capacity];
+    filter = new long[FILTER_LONGS_PER_WORD * capacity + HEADER_LONGS];
   }
 
   int capacity() {
@@ -111,7 +119,7 @@ final class KnownWords implements WordFilter {
   public void prefetch(long[] hashes, int count) {
     long sum = 0;
     for (int i = 0; i < count; i++) {
-      sum += filter[longOf(mix(hashes[i]))];
+      sum += filter[longOf(mix(hashes[i]), 0)];
     }
     Loads.keep(sum);
   }
@@ -126,7 +134,7 @@ final class KnownWords implements WordFilter {
     long mixed = mix(hash);
     long letters = ANY_LETTER;
     for (int i = 0; i < LONGS_PER_SET; i++) {
-      letters &= Long.rotateRight(filter[longOf(mixed) ^ i], bitOf(mixed, i));
+      letters &= Long.rotateRight(filter[longOf(mixed, i)], bitOf(mixed, i));
     }
     return letters;
   }
@@ -134,21 +142,33 @@ final class KnownWords implements WordFilter {
   @Override
   public boolean mayHaveSpelling(long hash) {
     long mixed = mix(hash);
-    return (spellingBits(mixed) & ~filter[longOf(mixed)]) == 0;
+    return (spellingBits(mixed) & ~filter[longOf(mixed, 0)]) == 0;
   }
 
   @Override
-  public boolean mayHaveKey(byte[] key, int length) {
-    return contains(hashOfKey(key, length));
+  public void sift(List<Term> guesses, Set<Term> found) {
+    long[] hashes = new long[guesses.size()];
+    for (int i = 0; i < hashes.length; i++) {
+      byte[] key = guesses.get(i).key();
+      hashes[i] = hashOfKey(Arrays.copyOf(key, key.length + Long.BYTES), key.length);
+    }
+    prefetchKeys(hashes, hashes.length);
+    for (int i = 0; i < hashes.length; i++) {
+      if (contains(hashes[i])) {
+        found.add(guesses.get(i));
+      }
+    }
   }
 
   private void addSpelling(String spelling) {
     long hash = EMPTY_HASH;
     for (int at = 0; at < spelling.length(); at++) {
-      addLetter(WordFilter.extend(hash, AND_MORE), spelling.charAt(at));
+      if (spelling.length() >= QueryWord.TWO_TYPOS_FROM_LETTERS - 2) {
+        addLetter(WordFilter.extend(hash, AND_MORE), spelling.charAt(at));
+      }
       hash = WordFilter.extend(hash, spelling.charAt(at));
     }
-    set(longOf(mix(hash)), spellingBits(mix(hash)));
+    set(longOf(mix(hash), 0), spellingBits(mix(hash)));
     long factor = 1;
     for (int at = spelling.length() - 1; at >= 0; at--) {
       addLetter(hash + (BLANK - spelling.charAt(at)) * factor, spelling.charAt(at));
@@ -159,7 +179,7 @@ final class KnownWords implements WordFilter {
   private void addLetter(long hash, char letter) {
     long mixed = mix(hash);
     for (int i = 0; i < LONGS_PER_SET; i++) {
-      set(longOf(mixed) ^ i, Long.rotateLeft(1L << letter, bitOf(mixed, i)));
+      set(longOf(mixed, i), Long.rotateLeft(1L << letter, bitOf(mixed, i)));
     }
   }
 
@@ -173,8 +193,9 @@ final class KnownWords implements WordFilter {
     return (int) (keyHash >>> Integer.SIZE) & (keys.length - 1);
   }
 
-  private int longOf(long mixed) {
-    return (int) (mixed >>> Integer.SIZE) & (filter.length - 1);
+  private int longOf(long mixed, int neighbour) {
+    int mask = FILTER_LONGS_PER_WORD * capacity - 1;
+    return HEADER_LONGS + (((int) (mixed >>> Integer.SIZE) ^ neighbour) & mask);
   }
 
   /** One of several places in a long. Shifts and rotations use only its low six bits. */

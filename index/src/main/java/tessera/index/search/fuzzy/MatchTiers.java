@@ -1,6 +1,7 @@
 package tessera.index.search.fuzzy;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tessera.index.search.plan.Demand;
@@ -126,9 +127,12 @@ public final class MatchTiers {
   /** The number of matches, or any number past the budget if there are more than that. */
   public long count(long budget) {
     long count = count(exact, budget);
-    return count > budget || near().isEmpty()
-        ? count
-        : count + count(matchesOf(near()), budget - count);
+    if (count > budget || near().isEmpty()) {
+      return count;
+    }
+    List<Matches> parts = matchesOf(near());
+    sweep(parts, budget - count);
+    return count + count(parts, budget - count);
   }
 
   /** Whether some match lacks a word. */
@@ -201,6 +205,14 @@ public final class MatchTiers {
       count += parts.get(i).count(budget - count, batch);
     }
     return count;
+  }
+
+  /** Reads all the parts together, so that the small ones' cache misses overlap. */
+  private void sweep(List<Matches> parts, long budget) {
+    int[] ends = new int[parts.size()];
+    Arrays.setAll(ends, i -> parts.get(i).plan.end());
+    int enough = (int) Math.min(budget, Matches.MAX_SWEPT - 1) + 1;
+    batch.sweep().advance(parts, ends, enough, enough);
   }
 
   private static List<Matches> matchesOf(List<Near> parts) {

@@ -7,15 +7,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.ReentrantLock;
-import java.util.function.Supplier;
+import org.apache.lucene.util.IntsRef;
 import org.jspecify.annotations.Nullable;
-import tessera.index.postings.DensePostings;
 import tessera.index.postings.MergedPostings;
 import tessera.index.postings.PostingList;
 import tessera.index.postings.Postings;
 import tessera.index.search.plan.DocBatch;
-import tessera.index.search.plan.UnionPostings;
-import tessera.index.search.plan.UnionScratch;
 import tessera.index.segment.Derived;
 import tessera.index.segment.Segment;
 import tessera.index.terms.Term;
@@ -31,8 +28,14 @@ import tessera.index.terms.Term;
 final class PrefixCache {
   private static final Derived.Key<PrefixCache> KEY = new Derived.Key<>();
 
+  private static final IntsRef NO_POOL = new IntsRef();
+
   private static final int BYTES_PER_LISTING = 48;
-  private static final int BYTES_PER_SEGMENT = 16 << 10;
+
+  // A small segment has nearly as many words as a large one, and there are few such segments.
+  private static final int EXTRA_BYTES_PER_LISTING = 200;
+  private static final int MAX_EXTRA_BYTES = 16 << 20;
+
   private static final int BYTES_PER_ENTRY = 512;
 
   /** This bounds the heap that the entries take. */
@@ -44,9 +47,9 @@ final class PrefixCache {
   // Rough costs in nanoseconds: what a search loses, and what merging takes.
   private static final int LOSS_PER_WORD = 30;
   private static final int LOSS_PER_LIST = 400;
-  private static final int COST_PER_MERGE = 6_000;
-  private static final int COST_PER_POSTING = 4;
-  private static final int DOCS_PER_COST = 16;
+  private static final int COST_PER_MERGE = 15_000;
+  private static final int COST_PER_POSTING = 8;
+  private static final int DOCS_PER_COST = 8;
 
   /** One search merges no more than about half a millisecond's worth. */
   private static final int POSTINGS_PER_STEP = 1 << 17;
@@ -56,16 +59,8 @@ final class PrefixCache {
 
   private static final int LARGE_SEGMENT_SIZE = 1 << 16;
 
-  /** A start's docs: a few long lists, and all the others as one. */
-  private record Entry(List<Postings> longLists, Postings rest) {
-    void addTo(UnionPostings union) {
-      longLists.forEach(union::add);
-      union.addMerged(rest);
-    }
-  }
-
   private final Segment segment;
-  private final Map<Term, Entry> entries = new ConcurrentHashMap<>();
+  private final Map<Term, WordLists> entries = new ConcurrentHashMap<>();
 
   /** Held to change what follows. Nobody waits for it. */
   private final ReentrantLock merging = new ReentrantLock();
@@ -75,33 +70,20 @@ final class PrefixCache {
 
   private PrefixCache(Segment segment) {
     this.segment = segment;
-    freeBytes = BYTES_PER_SEGMENT + (long) BYTES_PER_LISTING * segment.size();
+    long size = segment.size();
+    freeBytes =
+        BYTES_PER_LISTING * size + Math.min(MAX_EXTRA_BYTES, EXTRA_BYTES_PER_LISTING * size);
   }
 
-  /** Adds every word with a start. Unless they are cached, they are not found until needed. */
-  static void addCompletions(
-      Segment segment,
-      Term start,
-      Supplier<Completions> finder,
-      UnionPostings union,
-      UnionScratch scratch) {
-    PrefixCache cache =
-        segment.bytes().isLoaded()
-            ? segment.derived().get(KEY, () -> new PrefixCache(segment))
-            : null;
-    Entry entry = cache == null ? null : cache.entries.get(start);
-    if (entry != null) {
-      entry.addTo(union);
-      return;
-    }
-    union.addLater(
-        later -> {
-          Completions found = finder.get();
-          found.addTo(later);
-          if (cache != null) {
-            cache.missed(start, found, scratch.draw());
-          }
-        });
+  /** Null unless the segment is loaded, since what is read in place may prove to be damaged. */
+  static @Nullable PrefixCache of(Segment segment) {
+    return segment.bytes().isLoaded()
+        ? segment.derived().get(KEY, () -> new PrefixCache(segment))
+        : null;
+  }
+
+  @Nullable WordLists get(Term start) {
+    return entries.get(start);
   }
 
   /**
@@ -109,7 +91,7 @@ final class PrefixCache {
    *
    * @param draw spread evenly from 0 to 1
    */
-  private void missed(Term start, Completions found, double draw) {
+  void missed(Term start, WordLists found, double draw) {
     boolean due = freeBytes > 0 && found.wordCount() >= MIN_WORDS && draw < chanceFor(found);
     if ((due || unfinished != null) && merging.tryLock()) {
       try {
@@ -127,7 +109,7 @@ final class PrefixCache {
     }
   }
 
-  private double chanceFor(Completions found) {
+  private double chanceFor(WordLists found) {
     double loss = LOSS_PER_WORD * (double) found.wordCount() + LOSS_PER_LIST * found.lists().size();
     long cost =
         COST_PER_MERGE + COST_PER_POSTING * found.postingCount() + segment.size() / DOCS_PER_COST;
@@ -137,6 +119,7 @@ final class PrefixCache {
   /** An entry in the making. */
   private final class Merge {
     private final Term start;
+    private final int wordCount;
     private final List<Postings> longLists = new ArrayList<>();
     private final Deque<Postings> unmerged = new ArrayDeque<>();
     private final MergedPostings rest = new MergedPostings(segment.dictionary().listContext());
@@ -146,8 +129,9 @@ final class PrefixCache {
     /** In the first of the unmerged lists. */
     private int nextDoc;
 
-    Merge(Term start, Completions found) {
+    Merge(Term start, WordLists found) {
       this.start = start;
+      wordCount = found.wordCount();
       long total = found.postingCount();
       restSize = total;
       for (Postings list : found.lists()) {
@@ -157,7 +141,7 @@ final class PrefixCache {
         restSize -= isLong ? list.size() : 0;
       }
       // A bitmap takes the long lists in for nothing.
-      if (restSize == 0 || restSize * DensePostings.MIN_SHARE >= segment.size()) {
+      if (restSize == 0 || MergedPostings.isDense(restSize, segment.size())) {
         unmerged.addAll(longLists);
         longLists.clear();
         restSize = total;
@@ -186,7 +170,8 @@ final class PrefixCache {
 
     private void publish(@Nullable Postings merged) {
       if (merged != null) {
-        entries.put(start, new Entry(List.copyOf(longLists), merged));
+        longLists.add(merged);
+        entries.put(start, new WordLists(wordCount, List.copyOf(longLists), NO_POOL));
       }
       long bytes = BYTES_PER_ENTRY + MergedPostings.bytesFor(restSize, segment.size());
       freeBytes = merged == null || entries.size() == MAX_ENTRIES ? 0 : freeBytes - bytes;

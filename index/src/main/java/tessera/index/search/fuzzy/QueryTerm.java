@@ -12,7 +12,6 @@ import tessera.index.search.plan.UnionPostings;
 import tessera.index.search.request.Leniency;
 import tessera.index.segment.IndexView;
 import tessera.index.segment.Segment;
-import tessera.index.segment.StartFinder;
 import tessera.index.segment.TermFinder;
 import tessera.index.terms.Term;
 import tessera.index.text.Plurals;
@@ -36,14 +35,13 @@ final class QueryTerm {
   /** Null unless it is unfinished. */
   private final @Nullable Term start;
 
-  // Each is looked up in all segments on first use, since those cache misses can overlap.
+  // Each is made on first use, for all segments. Many searches never come to their typos.
 
   /** The words of the phrases, in order, and then the start. */
   private @Nullable TermFinder exactTerms;
 
-  private @Nullable TermFinder typoTerms;
-  private int typoCount;
-  private int @Nullable [] startBlocks;
+  private @Nullable Completions completions;
+  private @Nullable Slips slips;
 
   private QueryTerm(
       IndexView view, TypoFinder typoFinder, QueryWord word, boolean unfinished, boolean typos) {
@@ -109,44 +107,31 @@ final class QueryTerm {
     if (start != null) {
       Postings written = finder.postings(index, term);
       if (written == null) {
-        PrefixCache.addCompletions(
-            segment, start, () -> completionsIn(index, start), holders, batch.aside());
+        completions =
+            completions == null ? new Completions(view, start, batch.aside()) : completions;
+        completions.addLater(holders, index);
       } else {
-        holders.addMerged(written);
+        holders.add(written);
       }
     }
     return holders;
   }
 
   /** Adds those that have it with a typo. If there are none, returns {@code exact} itself. */
-  UnionPostings looselyIn(int index, UnionPostings exact, DocBatch batch) {
+  UnionPostings looselyIn(int index, UnionPostings exact) {
     if (!mayHaveTypos) {
       return exact;
     }
-    TermFinder finder = typoTerms();
-    UnionPostings holders = null;
-    for (int term = 0; term < typoCount; term++) {
-      Postings list = finder.postings(index, term);
-      if (list != null) {
-        holders = holders == null ? exact.copy(batch) : holders;
-        holders.add(list);
-      }
+    if (slips == null) {
+      slips = new Slips(view, typos());
     }
-    return holders == null ? exact : holders;
+    return slips.with(exact, index);
   }
 
   private void add(List<String> phrase) {
     if (!phrases.contains(phrase)) {
       phrases.add(phrase);
     }
-  }
-
-  private Completions completionsIn(int index, Term of) {
-    if (startBlocks == null) {
-      startBlocks = StartFinder.blocksBefore(view.segments(), of);
-    }
-    return Completions.find(
-        view.segments().get(index).segment(), of.startText(), startBlocks[index]);
   }
 
   private TermFinder exactTerms() {
@@ -163,21 +148,18 @@ final class QueryTerm {
     return exactTerms;
   }
 
-  private TermFinder typoTerms() {
-    if (typoTerms == null) {
-      List<Term> terms = new ArrayList<>();
-      if (word.maxTypos() > 0) {
-        Term itself = Term.word(new BytesRef(word.word()));
-        for (Term typo : typoFinder.typosOf(word)) {
-          if (!typo.equals(itself) && !(start != null && start.covers(typo))) {
-            terms.add(typo);
-          }
+  /** Leaves out what counts as having the word exactly. */
+  private List<Term> typos() {
+    List<Term> terms = new ArrayList<>();
+    if (word.maxTypos() > 0) {
+      Term itself = Term.word(new BytesRef(word.word()));
+      for (Term typo : typoFinder.typosOf(word)) {
+        if (!typo.equals(itself) && !(start != null && start.covers(typo))) {
+          terms.add(typo);
         }
       }
-      typoCount = terms.size();
-      typoTerms = TermFinder.ofEach(view, terms);
     }
-    return typoTerms;
+    return terms;
   }
 
   private static void addPhrase(

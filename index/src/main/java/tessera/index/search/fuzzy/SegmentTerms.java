@@ -2,7 +2,6 @@ package tessera.index.search.fuzzy;
 
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
 import java.util.function.BiConsumer;
 import org.apache.lucene.util.IntsRef;
@@ -43,12 +42,6 @@ public final class SegmentTerms {
   private static final int HEADLINE_SHIFT = 16;
   private static final int EXACT_SHIFT = 24;
 
-  /**
-   * With no more candidates than this, a plan need not know how many listings have a start. Often
-   * none is left to try for it, or the page is full before the segment's turn comes.
-   */
-  private static final int MAX_TRIED_BLINDLY = 16_384;
-
   final LiveSegment live;
 
   /** The segment's place in the view. */
@@ -85,18 +78,13 @@ public final class SegmentTerms {
   /** Every word, with no typo; null if a word is not here. An unfinished word comes last. */
   @Nullable Demand allExactly() {
     List<UnionPostings> all = new ArrayList<>(words.size());
-    int fewest = live.segment().size();
     for (int word = 0; word < words.size(); word++) {
-      if (fewest > MAX_TRIED_BLINDLY) {
-        exact(word).gauge();
-      }
       if (exact(word).isEmpty()) {
         return null;
       }
-      fewest = Math.min(fewest, exact(word).size());
       all.add(exact(word));
     }
-    return new Demand(all, List.of());
+    return hasLead(all) ? new Demand(all, List.of()) : null;
   }
 
   /**
@@ -114,7 +102,7 @@ public final class SegmentTerms {
     }
     if (missing > 0) {
       lacking(missing, demands);
-    } else if (!Arrays.equals(exact, loose)) {
+    } else if (!Arrays.equals(exact, loose) && hasLead(present().holders)) {
       Demand exactly = allExactly();
       List<DocFilter> inexact = exactly == null ? List.of() : List.of(notAll(exactly.words()));
       demands.accept(new Demand(present().holders, inexact), TYPO | leastGrade(0, words.size()));
@@ -204,6 +192,16 @@ public final class SegmentTerms {
     }
   }
 
+  /** Finds the lists of the word that a plan would read first, which often saves making one. */
+  private static boolean hasLead(List<UnionPostings> all) {
+    UnionPostings lead = all.getFirst();
+    for (int i = 1; i < all.size(); i++) {
+      lead = all.get(i).size() < lead.size() ? all.get(i) : lead;
+    }
+    lead.gauge();
+    return !lead.isEmpty();
+  }
+
   private boolean lacksAtMost(int missing) {
     int absent = 0;
     for (int word = 0; word < words.size() && absent <= missing; word++) {
@@ -214,14 +212,19 @@ public final class SegmentTerms {
 
   private Present present() {
     if (present == null) {
-      List<Integer> numbers = new ArrayList<>(words.size());
+      long[] bySize = new long[words.size()];
+      int count = 0;
       for (int word = 0; word < words.size(); word++) {
         if (!loose(word).isEmpty()) {
-          numbers.add(word);
+          bySize[count++] = ((long) loose(word).size() << Integer.SIZE) | word;
         }
       }
-      numbers.sort(Comparator.comparingInt(word -> loose(word).size()));
-      present = new Present(numbers, numbers.stream().map(this::loose).toList());
+      Arrays.sort(bySize, 0, count);
+      present = new Present(new ArrayList<>(count), new ArrayList<>(count));
+      for (int i = 0; i < count; i++) {
+        present.numbers.add((int) bySize[i]);
+        present.holders.add(loose((int) bySize[i]));
+      }
     }
     return present;
   }
@@ -255,10 +258,18 @@ public final class SegmentTerms {
     return sum;
   }
 
+  /** What the largest segment holds is the guide to the others, which may never have to look. */
+  private UnionPostings measured(UnionPostings holders) {
+    if (index == 0) {
+      holders.gauge();
+    }
+    return holders;
+  }
+
   private UnionPostings exact(int word) {
     UnionPostings holders = exact[word];
     if (holders == null) {
-      holders = words.get(word).exactlyIn(index, batch);
+      holders = measured(words.get(word).exactlyIn(index, batch));
       exact[word] = holders;
     }
     return holders;
@@ -267,7 +278,7 @@ public final class SegmentTerms {
   private UnionPostings loose(int word) {
     UnionPostings holders = loose[word];
     if (holders == null) {
-      holders = words.get(word).looselyIn(index, exact(word), batch);
+      holders = measured(words.get(word).looselyIn(index, exact(word)));
       loose[word] = holders;
     }
     return holders;

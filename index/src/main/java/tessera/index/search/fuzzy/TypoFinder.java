@@ -40,7 +40,7 @@ final class TypoFinder {
     for (LiveSegment live : view.segments()) {
       KnownWords known = Vocabulary.covering(live.segment());
       if (known == null) {
-        filters.add(new DictionaryFilter(live.segment()));
+        filters.add(new DictionaryFilter(live));
       } else if (!filters.contains(known)) {
         filters.add(known);
       }

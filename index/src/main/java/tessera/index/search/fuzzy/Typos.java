@@ -7,9 +7,10 @@ import static tessera.index.search.fuzzy.WordFilter.EMPTY_HASH;
 import static tessera.index.search.fuzzy.WordFilter.extend;
 
 import java.nio.CharBuffer;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Set;
-import org.apache.lucene.util.BytesRef;
-import org.apache.lucene.util.UnicodeUtil;
+import org.apache.lucene.util.BytesRefBuilder;
 import tessera.index.terms.Term;
 import tessera.index.text.Alphabets;
 import tessera.index.text.Plurals;
@@ -25,6 +26,10 @@ import tessera.index.text.QueryWord;
  */
 final class Typos {
   private static final int PLACES_PER_BATCH = 16;
+  private static final int GUESSES_PER_BATCH = 256;
+
+  /** Most starts that a first edit makes lead nowhere before they are this long. */
+  private static final int USUAL_DEAD_END = 4;
 
   // The questions that are asked at a place.
   private static final int ADDED = 0;
@@ -46,6 +51,7 @@ final class Typos {
   private final Set<Term> found;
   private final char[] typed;
   private final String alphabet;
+  private final long wholeAlphabet;
 
   // By index in the typed word: the hash of the rest, and what that rest multiplies a hash by.
   private final long[] restHashes;
@@ -56,7 +62,8 @@ final class Typos {
   private int placeCount;
 
   private final char[] guess;
-  private final byte[] key;
+  private final BytesRefBuilder utf8 = new BytesRefBuilder();
+  private final List<Term> guesses = new ArrayList<>();
 
   /** Adds the terms of all such words that a filter covers, and perhaps of a few others. */
   static void find(QueryWord word, WordFilter words, Set<Term> found) {
@@ -67,6 +74,7 @@ final class Typos {
       typos.editTwice();
     }
     typos.makeLastEdits();
+    typos.sift();
   }
 
   private Typos(String word, WordFilter words, Set<Term> found) {
@@ -75,8 +83,11 @@ final class Typos {
     typed = word.toCharArray();
     alphabet = Alphabets.of(word);
     guess = new char[typed.length + 2];
-    key = new byte[Term.KIND_BYTES + UnicodeUtil.maxUTF8Length(guess.length) + Long.BYTES];
-    key[0] = Term.WORD;
+    long all = 0;
+    for (int i = 0; i < alphabet.length(); i++) {
+      all |= 1L << alphabet.charAt(i);
+    }
+    wholeAlphabet = all;
     restHashes = new long[typed.length + 1];
     restFactors = new long[typed.length + 1];
     restFactors[typed.length] = 1;
@@ -96,7 +107,7 @@ final class Typos {
 
   private void editTwice() {
     editOnce();
-    long[] soon = new long[3 * alphabet.length()];
+    long[] soon = new long[2 * USUAL_DEAD_END * alphabet.length()];
     long hash = EMPTY_HASH;
     for (int at = 0; at <= typed.length; at++) {
       long next = nextLetters(typed, at, hash, typed.length - at - 2);
@@ -109,15 +120,20 @@ final class Typos {
     }
   }
 
-  /** Most starts that a first edit makes lead nowhere within a letter or two. */
   private void prefetchStarts(int at, long hash, long next, long[] soon) {
     int count = 0;
     for (int i = 0; i < alphabet.length(); i++) {
-      long longer = extend(hash, alphabet.charAt(i));
-      soon[count] = extend(longer, AND_MORE);
-      soon[count + 1] = extend(extend(longer, typedAt(at)), AND_MORE);
-      soon[count + 2] = extend(extend(longer, typedAt(at + 1)), AND_MORE);
-      count += has(next, alphabet.charAt(i)) ? 3 : 0;
+      if (has(next, alphabet.charAt(i))) {
+        long added = extend(hash, alphabet.charAt(i));
+        long changed = added;
+        soon[count++] = extend(added, AND_MORE);
+        for (int more = 0; more < Math.max(1, USUAL_DEAD_END - 1 - at); more++) {
+          added = extend(added, typedAt(at + more));
+          changed = extend(changed, typedAt(at + more + 1));
+          soon[count++] = extend(added, AND_MORE);
+          soon[count++] = extend(changed, AND_MORE);
+        }
+      }
     }
     words.prefetch(soon, count);
   }
@@ -213,10 +229,18 @@ final class Typos {
       }
     }
     placeCount = 0;
+    if (guesses.size() >= GUESSES_PER_BATCH) {
+      sift();
+    }
+  }
+
+  private void sift() {
+    words.sift(guesses, found);
+    guesses.clear();
   }
 
   private void fill(Place place, long fillers, int rest) {
-    long letters = fillers & place.next;
+    long letters = fillers & place.next & wholeAlphabet;
     for (int i = 0; letters != 0 && i < alphabet.length(); i++) {
       char letter = alphabet.charAt(i);
       if (has(letters, letter) && (rest == place.rest || letter != typed[place.rest])) {
@@ -235,10 +259,8 @@ final class Typos {
         Plurals.mayFold(guess, letters)
             ? Plurals.fold(new String(guess, 0, letters))
             : CharBuffer.wrap(guess, 0, letters);
-    int length = UnicodeUtil.UTF16toUTF8(form, 0, form.length(), key, Term.KIND_BYTES);
-    if (words.mayHaveKey(key, length)) {
-      found.add(Term.word(new BytesRef(key, Term.KIND_BYTES, length - Term.KIND_BYTES)));
-    }
+    utf8.copyChars(form);
+    guesses.add(Term.word(utf8.get()));
   }
 
   private long withRest(long hash, int rest) {

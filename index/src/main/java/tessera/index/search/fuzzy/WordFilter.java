@@ -1,5 +1,9 @@
 package tessera.index.search.fuzzy;
 
+import java.util.List;
+import java.util.Set;
+import tessera.index.terms.Term;
+
 /**
  * Rules out guesses at a word, so that {@link Typos} need not spell them all out. It may let
  * through what no listing has, but never rules out a spelling, singular or plural, of a word that
@@ -28,7 +32,7 @@ interface WordFilter {
   void prefetch(long[] hashes, int count);
 
   /**
-   * The letters that may follow a start.
+   * The letters that may follow a start, in words long enough to be two edits from a typed one.
    *
    * @param hash of the start and {@link #AND_MORE}
    * @param more only words that go on for at least so many letters past the start matter
@@ -40,6 +44,6 @@ interface WordFilter {
 
   boolean mayHaveSpelling(long hash);
 
-  /** A finer test, of the key of a guess's term. The array has eight bytes to spare. */
-  boolean mayHaveKey(byte[] key, int length);
+  /** Adds to a set those of some guesses that pass a finer test. */
+  void sift(List<Term> guesses, Set<Term> found);
 }

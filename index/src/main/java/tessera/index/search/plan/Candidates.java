@@ -12,7 +12,7 @@ final class Candidates {
 
   private static final int MIN_LONGS = 64;
 
-  private final long[] bits = new long[LONGS_PER_DOC * DocBatch.CAPACITY];
+  private final long[] bits = new long[LONGS_PER_DOC * UnionScratch.CAPACITY];
   private int mask;
 
   /** Starts afresh with some docs, in any order. */

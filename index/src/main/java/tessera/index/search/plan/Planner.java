@@ -138,7 +138,7 @@ public final class Planner {
     }
     ListClauses required = ListClauses.of(view, opened, masks);
     required.clauses().forEach(this::addClause);
-    Clause lead = clauses.removeFirst();
+    Clause lead = UnionPair.takeLead(clauses, segment.size(), batch);
     if (lead.size() == 0) {
       return null;
     }

@@ -8,6 +8,8 @@ import java.util.function.Consumer;
 import org.apache.lucene.util.IntsRef;
 import org.jspecify.annotations.Nullable;
 import tessera.index.io.Loads;
+import tessera.index.postings.DensePostings;
+import tessera.index.postings.InlinePostings;
 import tessera.index.postings.PostingList;
 import tessera.index.postings.Postings;
 
@@ -18,6 +20,11 @@ import tessera.index.postings.Postings;
 public final class UnionPostings implements Clause {
   /** Reading a member past the {@link Candidates} costs about this much less than a probe. */
   private static final long READS_PER_PROBE = 5;
+
+  /** With more lists than this, their misses overlap without the help of other segments. */
+  private static final int MAX_LOADED = 4;
+
+  private static final int MAX_LINES_AHEAD = 32;
 
   private static final IntsRef NO_POOL = new IntsRef();
 
@@ -46,24 +53,21 @@ public final class UnionPostings implements Clause {
   private IntsRef pool = NO_POOL;
 
   private @Nullable Consumer<UnionPostings> pending;
+  private long pendingSize;
   private long listed;
   private boolean hasHeadline;
-  private boolean hasMergedList;
-  private boolean warm;
 
   public UnionPostings(int segmentSize, DocBatch batch) {
+    this(segmentSize, batch.aside());
+  }
+
+  private UnionPostings(int segmentSize, UnionScratch scratch) {
     this.segmentSize = segmentSize;
-    scratch = batch.aside();
+    this.scratch = scratch;
   }
 
   public void add(Postings list) {
     add(new Source(list, List.of()));
-  }
-
-  /** Adds a list that is no term's own. */
-  public void addMerged(Postings list) {
-    add(list);
-    hasMergedList = true;
   }
 
   /** Adds the docs that are in all of some lists, which it sorts. */
@@ -72,25 +76,36 @@ public final class UnionPostings implements Clause {
     add(new Source(lists.getFirst(), lists.subList(1, lists.size())));
   }
 
-  /** Adds postings in any order. A union takes just one such pool. */
+  /** Adds postings in any order, which it does not change. */
   public void addPool(IntsRef postings) {
-    pool = postings;
+    if (pool.length == 0) {
+      pool = postings;
+    } else if (postings.length > 0) {
+      int[] both = Arrays.copyOf(pool.ints, pool.length + postings.length);
+      System.arraycopy(postings.ints, 0, both, pool.length, postings.length);
+      pool = new IntsRef(both, 0, both.length);
+    }
     listed += postings.length;
     hasHeadline |= postings.length > 0;
   }
 
-  /** Puts off adding some lists until a doc needs them, or until {@link #gauge}. */
-  public void addLater(Consumer<UnionPostings> adds) {
-    pending = adds;
+  /**
+   * Puts off adding some lists until a doc needs them, or until {@link #gauge}.
+   *
+   * @param sizeGuess what they count for in {@link #size} until then; at least 1
+   */
+  public void addLater(Consumer<UnionPostings> adds, long sizeGuess) {
+    pending = pending == null ? adds : pending.andThen(adds);
+    pendingSize += sizeGuess;
   }
 
   /** A union that starts with this one's members. */
-  public UnionPostings copy(DocBatch batch) {
-    UnionPostings copy = new UnionPostings(segmentSize, batch);
+  public UnionPostings copy() {
+    UnionPostings copy = new UnionPostings(segmentSize, scratch);
     if (pending == null) {
       addTo(copy);
     } else {
-      copy.addLater(this::addTo);
+      copy.addLater(this::addTo, size());
     }
     return copy;
   }
@@ -100,23 +115,23 @@ public final class UnionPostings implements Clause {
     Consumer<UnionPostings> adds = pending;
     if (adds != null) {
       pending = null;
+      pendingSize = 0;
       adds.accept(this);
     }
   }
 
-  /** Whether none has put off adding lists. */
-  public static boolean areGauged(List<UnionPostings> unions) {
-    for (int i = 0; i < unions.size(); i++) {
-      if (unions.get(i).pending != null) {
-        return false;
-      }
-    }
-    return true;
-  }
-
-  /** The list of one term, if that is all there is to this. */
+  /**
+   * Its one list, if that is all there is to this and a plan can take it for a word's. A plan
+   * counts on a list's size to say whether it is a bitmap, which a merged one's may not.
+   */
   @Nullable Postings asWord() {
-    return isOneList() && pending == null && !hasMergedList ? sources.getFirst().list() : null;
+    if (!isOneList()) {
+      return null;
+    }
+    Postings list = sources.getFirst().list();
+    boolean denseAsWord =
+        list.size() > InlinePostings.MAX_SIZE && DensePostings.suits(list.size(), segmentSize);
+    return list.isDense() == denseAsWord ? list : null;
   }
 
   public boolean isEmpty() {
@@ -128,9 +143,10 @@ public final class UnionPostings implements Clause {
     return hasHeadline || pending != null;
   }
 
+  /** Only a guess while it puts off adding lists. */
   @Override
   public int size() {
-    return pending != null ? segmentSize : (int) Math.min(segmentSize, listed);
+    return (int) Math.min(segmentSize, listed + pendingSize);
   }
 
   @Override
@@ -143,36 +159,62 @@ public final class UnionPostings implements Clause {
     return keep(docs, count, true);
   }
 
-  /** Reads every list up to one horizon, which is drawn in whenever more turn up than fit. */
+  @Override
+  public int loadStart(int from, int link) {
+    int sum = 0;
+    for (int i = 0; i < Math.min(sources.size(), MAX_LOADED); i++) {
+      sum += sources.get(i).list().loadFrom(from, link);
+    }
+    return sum;
+  }
+
+  @Override
+  public int load(int[] docs, int count, int link) {
+    gauge();
+    int sum = 0;
+    for (int i = 0; i < Math.min(sources.size(), MAX_LOADED); i++) {
+      sum += sources.get(i).list().load(docs, count, link, false);
+    }
+    return sum;
+  }
+
   @Override
   public int read(int from, int to, int want, DocBatch batch) {
+    gauge();
+    return isOneList()
+        ? new Listed(sources.getFirst().list()).read(from, to, want, batch)
+        : read(from, to, want, DocFilter.ALL, batch);
+  }
+
+  /**
+   * As {@link Clause#read}, for the members that pass a filter. It reads every list up to one
+   * horizon, which is drawn in whenever more turn up than fit.
+   *
+   * @param want how many members to try; it and the filter's batches may be as large as {@link
+   *     UnionScratch#CAPACITY}
+   */
+  int read(int from, int to, int want, DocFilter filter, DocBatch batch) {
     gauge();
     if (isEmpty()) {
       batch.count = 0;
       return to;
     }
-    if (isOneList()) {
-      return new Listed(sources.getFirst().list()).read(from, to, want, batch);
-    }
     // Visiting a list has a cost of its own, so ask for a few members of each.
-    long expected = Math.min(Math.max(want, 4L * sources.size()), DocBatch.CAPACITY * 7 / 8);
-    long span = Math.min(DocWindow.SPAN, expected * segmentSize / size());
-    int end = (int) Math.min(to, from + span);
-    warm();
+    long expected = Math.max(want * 7L / 8, Math.min(4L * sources.size(), DocBatch.CAPACITY / 2));
+    int end =
+        (int) Math.min(to, from + Math.clamp(expected * segmentSize / size(), 1, DocWindow.SPAN));
+    prefetch(from, end);
     DocWindow window = scratch.takeWindow();
-    for (int i = 0; i < pool.length; i++) {
-      int offset = PostingList.docOf(pool.ints[i]) - from;
-      if (Integer.compareUnsigned(offset, end - from) < 0) {
-        window.add(offset);
-      }
-    }
+    window.start(from, filter);
+    window.addPostings(pool, end);
     int horizon = end;
+    int[] docs = scratch.members;
     for (Source source : sources) {
-      int count = source.list().decode(from, horizon, batch.docs, DocBatch.CAPACITY);
-      horizon = count == DocBatch.CAPACITY ? batch.docs[count - 1] + 1 : horizon;
-      window.add(batch.docs, source.keepOthers(batch.docs, count, false), from);
+      int count = source.list().decode(from, horizon, docs, docs.length);
+      horizon = count == docs.length ? docs[count - 1] + 1 : horizon;
+      window.add(docs, source.keepOthers(docs, count, false));
     }
-    int next = window.drain(from, end, horizon, batch);
+    int next = window.drain(end, horizon, batch);
     scratch.giveBack(window);
     return next;
   }
@@ -223,25 +265,26 @@ public final class UnionPostings implements Clause {
     gauge();
     sources.forEach(other::add);
     other.addPool(pool);
-    other.hasMergedList |= hasMergedList;
   }
 
-  private boolean isOneList() {
-    return isOneSource() && sources.getFirst().others().isEmpty();
+  boolean isOneList() {
+    return pending == null && isOneSource() && sources.getFirst().others().isEmpty();
   }
 
   private boolean isOneSource() {
     return sources.size() == 1 && pool.length == 0;
   }
 
-  /** The first visit to each list is a cache miss, and these can overlap. */
-  private void warm() {
+  /** The first read of each list takes two cache misses, and these can overlap. */
+  private void prefetch(int from, int to) {
     int sum = 0;
-    for (int i = 0; !warm && i < sources.size(); i++) {
-      sum += sources.get(i).list().loadHead();
+    for (int i = 0; i < sources.size(); i++) {
+      sum += sources.get(i).list().loadFrom(from, 0) + sources.get(i).list().loadFrom(to - 1, 0);
+    }
+    for (int i = 0; i < sources.size(); i++) {
+      sum += sources.get(i).list().loadRange(from, to, MAX_LINES_AHEAD);
     }
     Loads.keep(sum);
-    warm = true;
   }
 
   /** Collects each list's members among the docs, by probing it or by reading it through. */
@@ -256,13 +299,13 @@ public final class UnionPostings implements Clause {
     if (isEmpty()) {
       return 0;
     }
-    warm();
     int first = docs[0];
     int last = docs[0];
     for (int i = 1; i < count; i++) {
       first = Math.min(first, docs[i]);
       last = Math.max(last, docs[i]);
     }
+    prefetch(first, last + 1);
     long longestRead = READS_PER_PROBE * count * segmentSize / (last + 1 - first);
     scratch.candidates.reset(docs, count);
     scratch.found.clear();

@@ -5,11 +5,15 @@ import org.jspecify.annotations.Nullable;
 
 /** Room for the work of lenient searches, beside the {@link DocBatch} that they are working on. */
 public final class UnionScratch {
+  /** The most docs that a union can test at once. */
+  static final int CAPACITY = 4 * DocBatch.CAPACITY;
+
   /** The longs in each of {@link #bitmaps}. */
   public static final int BITMAP_LONGS = 1 << 10;
 
   // For one step of a UnionPostings.
-  final int[] docs = new int[DocBatch.CAPACITY];
+  final int[] members = new int[CAPACITY];
+  final int[] docs = new int[CAPACITY];
   final Candidates candidates = new Candidates();
   final DocSet found = new DocSet();
   final long[] denseBits = new long[BITMAP_LONGS];

@@ -3,7 +3,6 @@ package tessera.index.search.fuzzy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -47,9 +46,7 @@ class TyposTest {
                 .map(other -> Term.word(new BytesRef(Plurals.fold(other))))
                 .collect(Collectors.toSet());
         assertThat(typos(typed, known)).as(typed.typed()).isEqualTo(expected);
-        assertThat(typos(typed, new DictionaryFilter(live.segment())))
-            .as(typed.typed())
-            .isEqualTo(expected);
+        assertThat(typos(typed, new DictionaryFilter(live))).as(typed.typed()).isEqualTo(expected);
         foundCount += expected.size();
       }
     }
@@ -121,11 +118,7 @@ class TyposTest {
     Set<Term> found = new HashSet<>();
     Typos.find(word, filter, found);
     // The word itself may be among them or not.
-    Term itself = Term.word(new BytesRef(word.word()));
-    if (filter.mayHaveKey(
-        Arrays.copyOf(itself.key(), itself.key().length + 8), itself.key().length)) {
-      found.add(itself);
-    }
+    filter.sift(List.of(Term.word(new BytesRef(word.word()))), found);
     return found;
   }
 
