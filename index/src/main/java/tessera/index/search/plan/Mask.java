@@ -54,6 +54,9 @@ sealed interface Mask extends DocFilter {
     private final RangeBitmap bitmap;
     private final StampedBits.Exact fromColumn;
 
+    /** A search advances the bitmap once, and then by no more than it tests itself. */
+    private int credit = RangeBitmap.STEP_DOCS;
+
     private InRange(LiveSegment live, NumericColumn column, Range range, RangeBitmap bitmap) {
       this.live = live;
       this.bitmap = bitmap;
@@ -70,14 +73,14 @@ sealed interface Mask extends DocFilter {
 
     @Override
     public int keep(int[] docs, int count) {
-      return isCovered(live.segment().size())
+      return isCovered(live.segment().size(), count)
           ? bitmap.bits.keep(docs, count, 1, RangeBitmap.stampOf(live), fromColumn)
           : fromColumn.keep(docs, count);
     }
 
     @Override
     public void andWords(int firstWord, long[] words, int count) {
-      if (isCovered((int) Math.min(live.segment().size(), (long) (firstWord + count) << 6))) {
+      if (isCovered((int) Math.min(live.segment().size(), (long) (firstWord + count) << 6), count << 6)) {
         bitmap.bits.and(firstWord, words, count, 1, RangeBitmap.stampOf(live), fromColumn);
         return;
       }
@@ -92,8 +95,13 @@ sealed interface Mask extends DocFilter {
       return link == 0 ? bitmap.bits.load(docs, count) : 0;
     }
 
-    private boolean isCovered(int end) {
-      if (!bitmap.covers(live, end)) {
+    private boolean isCovered(int end, int docCount) {
+      if (bitmap.covers(live, end)) {
+        return true;
+      }
+      credit += docCount;
+      if (credit >= RangeBitmap.STEP_DOCS) {
+        credit = 0;
         bitmap.advance(live, fromColumn);
       }
       return bitmap.covers(live, end);

@@ -38,14 +38,14 @@ public record Plan(
   /** As {@link Clause#read}, leaving only matches in the batch. */
   public int read(int from, int to, int want, DocBatch batch) {
     int next = lead.read(from, to, want, batch);
-    batch.count = sift(batch.docs, batch.count);
+    batch.count = DocFilter.keepAll(filters, batch.docs, batch.count);
     return next;
   }
 
   /** As {@link #read}, for those that also pass a filter, which is put first. */
   public int read(int from, int to, int want, DocFilter first, DocBatch batch) {
     int next = lead.read(from, to, want, batch);
-    batch.count = sift(batch.docs, first.keep(batch.docs, batch.count));
+    batch.count = DocFilter.keepAll(filters, batch.docs, first.keep(batch.docs, batch.count));
     return next;
   }
 
@@ -93,7 +93,7 @@ public record Plan(
     return share;
   }
 
-  /** A quicker plan, whose lead passes over docs that lack one of its words in their headline. */
+  /** A quicker plan, which passes over many of the docs that lack a word in their headline. */
   Plan towardsHeadline() {
     Clause narrowed =
         switch (lead) {
@@ -103,7 +103,18 @@ public record Plan(
           case Intersection some -> some.towardsHeadline(words);
           default -> lead;
         };
-    return of(start, narrowed, filters, likelyShare);
+    List<DocFilter> tests = new ArrayList<>(filters.size() + words.size());
+    for (DocFilter filter : filters) {
+      Postings word = filter instanceof Clause.Listed(Postings list) && words.contains(list) ? list : null;
+      // In a sorted list, finding a headline bit takes longer than ruling out a non-member.
+      if (word == null || !word.isDense()) {
+        tests.add(filter);
+      }
+      if (word != null) {
+        tests.add(new Clause.InHeadline(word));
+      }
+    }
+    return of(start, narrowed, tests, likelyShare);
   }
 
   /** A plan for some of these matches, none of which lies before a doc. */
@@ -122,10 +133,6 @@ public record Plan(
 
   /** Keeps, of any docs, the matches that pass a filter. */
   public int keepMatches(int[] docs, int count, DocFilter also) {
-    return sift(docs, also.keep(docs, lead.keep(docs, count)));
-  }
-
-  private int sift(int[] docs, int count) {
-    return DocFilter.keepAll(filters, docs, count);
+    return DocFilter.keepAll(filters, docs, also.keep(docs, lead.keep(docs, count)));
   }
 }

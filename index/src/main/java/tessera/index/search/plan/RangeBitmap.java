@@ -20,11 +20,14 @@ import tessera.index.updates.StampedBits;
 final class RangeBitmap {
   private static final Derived.Key<Shelf> KEY = new Derived.Key<>();
 
+  /** A smaller segment's columns stay in the cache for the moment that it lasts. */
+  private static final int MIN_SEGMENT_SIZE = 1024;
+
   /** Memory is given back only with the segment, so the ranges that come later go without. */
   private static final int MAX_PER_SEGMENT = FrequentRanges.MAX_COUNT + 1;
 
   // One step takes up to about a fifth of a millisecond.
-  private static final int STEP_WORDS = 512;
+  static final int STEP_DOCS = 512 * Long.SIZE;
   private static final int STEP_DELETES = 4096;
   private static final int STEP_PATCHES = 2048;
 
@@ -83,9 +86,12 @@ final class RangeBitmap {
     reached = latest;
   }
 
-  /** Null if the segment is not loaded, or no memory can be had. */
+  /** Null if the segment is tiny or not loaded, or if no memory can be had. */
   @SuppressWarnings("ReferenceEquality") // Stamps mean nothing in other journals.
   static @Nullable RangeBitmap of(LiveSegment live, Range range) {
+    if (live.segment().size() < MIN_SEGMENT_SIZE) {
+      return null;
+    }
     Shelf shelf = live.segment().derived().get(KEY, Shelf::new);
     RangeBitmap bitmap = shelf.find(range);
     if (bitmap == null && shelf.bitmaps.length < MAX_PER_SEGMENT) {
@@ -166,7 +172,7 @@ final class RangeBitmap {
     if (builtEnd == size) {
       return;
     }
-    int end = (int) Math.min(size, builtEnd + (long) STEP_WORDS * Long.SIZE);
+    int end = (int) Math.min(size, builtEnd + (long) STEP_DOCS);
     int[] batch = new int[Long.SIZE];
     for (int start = builtEnd; start < end; start += Long.SIZE) {
       long docs = end - start < Long.SIZE ? (1L << (end - start)) - 1 : -1;
