@@ -7,8 +7,9 @@
  *
  * <p>A request's {@code Query} becomes one {@code Plan} for each segment: the rarest {@code Clause}
  * lists candidates a batch at a time, and each {@code DocFilter} thins them. The count, the page
- * and the facets are separate passes over those {@code Matches}. A page or a cut in rank order comes
- * from {@code RankOrder}, and an export from a {@code RankMerge}; an order by value comes from a {@code SortedPage}.
+ * and the facets are separate passes over those {@code Matches}. A page or a cut in rank order
+ * comes from {@code RankOrder}, and an export from a {@code RankMerge}; an order by value comes
+ * from a {@code SortedPage}.
  *
  * <p>With a prefix, typos or synonyms each word is {@code QueryTerm} in several ways, and its
  * {@code UnionPostings} stand in a plan as one clause. {@code MatchTiers} divides the matches into

@@ -2,6 +2,13 @@ package tessera.index.updates;
 
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import java.nio.ByteOrder;
+import jdk.incubator.vector.IntVector;
+import jdk.incubator.vector.LongVector;
+import jdk.incubator.vector.VectorMask;
+import jdk.incubator.vector.VectorOperators;
+import jdk.incubator.vector.VectorShuffle;
+import jdk.incubator.vector.VectorSpecies;
 import tessera.index.io.HugePages;
 import tessera.index.io.Loads;
 import tessera.index.io.Longs;
@@ -20,6 +27,16 @@ public final class StampedBits {
   private static final int SIGN_SHIFT = Integer.SIZE - 1;
   private static final int DOCS_PER_LINE = Loads.LINE_BYTES / Long.BYTES * Integer.SIZE;
   private static final long BITS = 0xFFFF_FFFFL;
+
+  // Seen as ints, a vector of words has their bits in its even lanes.
+  private static final VectorSpecies<Long> LONGS = LongVector.SPECIES_PREFERRED;
+  private static final VectorSpecies<Integer> INTS = LONGS.withLanes(int.class);
+  private static final VectorMask<Integer> HOLD_BITS =
+      VectorMask.fromLong(INTS, 0x5555_5555_5555_5555L);
+  private static final VectorMask<Integer> UPPER_HALF =
+      VectorMask.fromLong(INTS, -1L << LONGS.length());
+  private static final VectorShuffle<Integer> EVEN_LANES =
+      VectorShuffle.fromOp(INTS, lane -> 2 * lane % INTS.length());
 
   /**
    * Keeps the docs of a batch that have the wanted bit in the reader's snapshot, however slowly.
@@ -77,14 +94,17 @@ public final class StampedBits {
    * (firstWord + i) + b}.
    */
   public void and(int firstWord, long[] docs, int count, int wanted, int seen, Exact exactly) {
-    if (andUnlessInDoubt(firstWord, docs, count, wanted - 1L, seen)) {
-      return;
-    }
-    int[] batch = new int[Long.SIZE];
-    for (int i = 0; i < count; i++) {
-      long index = 2L * (firstWord + i);
-      if (Math.max(stampOf(words.get(index)), stampOf(words.get(index + 1))) > seen) {
-        docs[i] = filterWord(firstWord + i, docs[i], exactly, batch);
+    long flip = wanted - 1L;
+    for (int i = andWhileSure(firstWord, docs, 0, count, flip, seen); i < count; ) {
+      long low = words.get(2L * (firstWord + i));
+      long high = words.get(2L * (firstWord + i) + 1);
+      if (Math.max(stampOf(low), stampOf(high)) > seen) {
+        docs[i] = filterWord(firstWord + i, docs[i], exactly, new int[Long.SIZE]);
+      } else {
+        docs[i] &= ((low & BITS) | (high << Integer.SIZE)) ^ flip;
+      }
+      if (++i % LONGS.length() == 0) {
+        i = andWhileSure(firstWord, docs, i, count, flip, seen);
       }
     }
   }
@@ -126,17 +146,33 @@ public final class StampedBits {
     return kept ^ -anyDoubt;
   }
 
-  /** Returns false if it has left some docs as they were, being in doubt. */
-  private boolean andUnlessInDoubt(int firstWord, long[] docs, int count, long flip, int seen) {
-    int anyDoubt = 0;
-    for (int i = 0; i < count; i++) {
-      long low = words.get(2L * (firstWord + i));
-      long high = words.get(2L * (firstWord + i) + 1);
-      int doubt = ((seen - stampOf(low)) | (seen - stampOf(high))) >> SIGN_SHIFT;
-      anyDoubt |= doubt;
-      docs[i] &= (((low & BITS) | (high << Integer.SIZE)) ^ flip) | doubt;
+  /**
+   * Goes a vector at a time from an index, and returns that of the first that it has left alone. An
+   * aligned word is read whole, as it was written, also within a vector.
+   */
+  private int andWhileSure(int firstWord, long[] docs, int from, int count, long flip, int seen) {
+    IntVector limits = IntVector.broadcast(INTS, seen).blend(Integer.MAX_VALUE, HOLD_BITS);
+    int i = from;
+    for (; i + LONGS.length() <= count; i += LONGS.length()) {
+      long offset = 2L * Long.BYTES * (firstWord + i);
+      IntVector low = vectorAt(offset);
+      IntVector high = vectorAt(offset + INTS.vectorByteSize());
+      if (low.max(high).compare(VectorOperators.GT, limits).anyTrue()) {
+        break;
+      }
+      low.rearrange(EVEN_LANES)
+          .blend(high.rearrange(EVEN_LANES), UPPER_HALF)
+          .reinterpretAsLongs()
+          .lanewise(VectorOperators.XOR, flip)
+          .and(LongVector.fromArray(LONGS, docs, i))
+          .intoArray(docs, i);
     }
-    return anyDoubt == 0;
+    return i;
+  }
+
+  private IntVector vectorAt(long offset) {
+    return LongVector.fromMemorySegment(LONGS, words.memory(), offset, ByteOrder.nativeOrder())
+        .reinterpretAsInts();
   }
 
   private static int stampOf(long word) {

@@ -80,7 +80,8 @@ sealed interface Mask extends DocFilter {
 
     @Override
     public void andWords(int firstWord, long[] words, int count) {
-      if (isCovered((int) Math.min(live.segment().size(), (long) (firstWord + count) << 6), count << 6)) {
+      if (isCovered(
+          (int) Math.min(live.segment().size(), (long) (firstWord + count) << 6), count << 6)) {
         bitmap.bits.and(firstWord, words, count, 1, RangeBitmap.stampOf(live), fromColumn);
         return;
       }

@@ -53,7 +53,8 @@ public record Plan(
     return filters.isEmpty()
         && lead instanceof Bitmaps bitmaps
         && bitmaps.lists().isEmpty()
-        && bitmaps.masks().stream().allMatch(Mask.Undeleted.class::isInstance)
+        && bitmaps.masks().size() <= 1
+        && (bitmaps.masks().isEmpty() || bitmaps.masks().getFirst() instanceof Mask.Undeleted)
         && end - start == segment().size();
   }
 
@@ -105,7 +106,8 @@ public record Plan(
         };
     List<DocFilter> tests = new ArrayList<>(filters.size() + words.size());
     for (DocFilter filter : filters) {
-      Postings word = filter instanceof Clause.Listed(Postings list) && words.contains(list) ? list : null;
+      Postings word =
+          filter instanceof Clause.Listed(Postings list) && words.contains(list) ? list : null;
       // In a sorted list, finding a headline bit takes longer than ruling out a non-member.
       if (word == null || !word.isDense()) {
         tests.add(filter);
