@@ -2,6 +2,7 @@
 
 import operator
 from collections import Counter, defaultdict
+from datetime import datetime
 from functools import cache
 
 from catalogue import HEADLINE, SEARCHED, Catalogue
@@ -173,7 +174,7 @@ def search(catalogue: Catalogue, request: dict, after: tuple | None) -> tuple[di
         listing = catalogue.listings[listing_id]
         if not direction:
             return found[listing_id], *rank(listing)
-        values = _values(listing, name)
+        values = [datetime.fromisoformat(value).timestamp() if name == "created" else value for value in _values(listing, name)]
         return (not values, [value if direction == "asc" else -value for value in values]), *rank(listing)
 
     limit = request.get("limit", 20)

@@ -52,7 +52,7 @@ def describe(history: History) -> None:
     print(f"longest gap in writes {max(gaps([batch.ended for batch in batches if batch.ended > loaded])):.1f} s, in reads "
           f"{max(gaps([read.exchange.ended for read in newest_reads if read.exchange.ended < audited])):.1f} s")
     codes = Counter((route_of(each), each.code) for each in exchanges)
-    for route in ("write", "get", "search", "export"):
+    for route in ("write", "get", "search", "searches", "export"):
         print(f"{route}:", ", ".join(f"{code} {count:,}" for (other, code), count in codes.most_common() if other == route))
 
 

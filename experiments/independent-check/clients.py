@@ -127,6 +127,23 @@ def shopper(caller: Caller) -> None:
         exchange = persist(lambda: caller.call("search", "POST", "/v1/search", page), 1)
 
 
+def typist(caller: Caller) -> None:
+    """Searches at each letter of a last word."""
+    before, last = random.choice(["", workload.word() + " "]), workload.word()
+    request = {"prefix": True, "typos": random.random() < 0.3, "limit": 8, "fields": ["title"]}
+    for length in range(2, len(last) + (last + " " != before)):
+        caller.call("search", "POST", "/v1/search", request | {"q": before + last[:length]})
+
+
+def page_of_searches(caller: Caller) -> None:
+    """Sends several searches at once, and then turns all their pages at once on some node."""
+    searches = [workload.search() for _ in range(random.randint(1, 5))]
+    exchange = caller.call("search", "POST", "/v1/searches", {"searches": searches} | terms())
+    results = exchange.json()["results"] if exchange.ok else []
+    if pages := [search | {"after": result["next"]} for search, result in zip(searches, results) if "next" in result]:
+        persist(lambda: caller.call("search", "POST", "/v1/searches", {"searches": pages}), 1)
+
+
 def export(caller: Caller, request: dict, pace: int | None) -> None:
     """Goes on from the last cursor on any node, whether the node failed or the client hung up."""
     for _ in range(40):

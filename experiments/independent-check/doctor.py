@@ -46,14 +46,19 @@ def plants(history: History):
     true = next(each.exchange for each in history.reads if each.exchange.code == "not_found")
     yield "a deleted listing", "a get is exact", true, replace(answering(true, listing={"id": "p1"}), status=200)
 
-    true = read("search", lambda each: "next" not in each.head and len(each.exchange.json()["hits"]) > 3).exchange
+    true = read("search", lambda each: each.exchange.path == "/v1/search" and "next" not in each.head and len(each.exchange.json()["hits"]) > 3).exchange
     hits = true.json()["hits"]
     yield "a duplicate hit", "a search is exact", true, answering(true, hits=hits + hits[-1:])
     yield "two hits swapped", "a search is exact", true, answering(true, hits=[hits[1], hits[0], *hits[2:]])
-    true = read("search", lambda each: each.exchange.json().get("facets", {}).get("tags")).exchange
+    true = read("search", lambda each: each.exchange.path == "/v1/search" and each.exchange.json().get("facets", {}).get("tags")).exchange
     facets = true.json()["facets"]
     facets["tags"][0]["count"] += 1
     yield "a facet one too high", "a search is exact", true, answering(true, facets=facets)
+
+    true = next(each for each in history.exchanges if each.path == "/v1/searches" and each.ok)
+    *results, last = true.json()["results"]
+    yield "one of several searches left out", "several searches get a result each", true, answering(true, results=results)
+    yield "one of several searches wrong", "a search is exact", true, answering(true, results=[*results, last | {"total": {"value": -1}}])
 
     true = read("export", lambda each: "q" in each.request and len(each.exchange.lines()) > 9).exchange
     *lines, done = true.lines()

@@ -16,21 +16,24 @@ import urllib.request
 from pathlib import Path
 
 import gauges
+import links
 
-NO_RESTART = {"short pause", "long pause", "pause both standbys", "handover", "flip while running", "flip on all nodes but one"}
+NO_RESTART = {"short pause", "long pause", "pause both standbys", "handover", "flip while running", "flip on all nodes but one",
+              "cut off", "cut off one way", "cut off the primary and a standby"}
 
 
 class Server:
     """A node or a coordinator, as cluster.json describes it."""
 
-    def __init__(self, entry: dict, directory: Path):
+    def __init__(self, entry: dict, directory: Path, group: int | None):
+        self.group = group
         self.name, self.command, self.http = entry["name"], entry["command"], entry.get("http")
         self.data, self.old_data = Path(entry["data"]), directory / "old" / self.name
         self.log = (directory / "logs" / f"{self.name}.log").open("ab", buffering=0)
         self.start()
 
     def start(self) -> None:
-        self.process = subprocess.Popen(self.command, stdout=self.log, stderr=self.log)
+        self.process = subprocess.Popen(self.command, stdout=self.log, stderr=self.log, group=self.group)
 
     def stop(self, how=signal.SIGKILL) -> None:
         self.process.send_signal(how)
@@ -79,8 +82,9 @@ class Cluster:
         described = json.loads((directory / "cluster.json").read_text())
         for entry in described["nodes"][::2]:  # Given little, these search segments in their files, where a flipped bit is read.
             entry["command"][entry["command"].index("--index-memory") + 1] = options.index_memory
-        self.coordinators = [Server(entry, directory) for entry in described["coordinators"]]
-        self.nodes = [Server(entry, directory) for entry in described["nodes"]]
+        self.links = links.Links(options.base_port, options.base_port + 2 * options.nodes + 8) if options.cuts else None
+        self.coordinators = [Server(entry, directory, None) for entry in described["coordinators"]]
+        self.nodes = [Server(entry, directory, self.links and self.links.new_group()) for entry in described["nodes"]]
 
     def ask(self, node: Server, path: str, body: bytes | None = None) -> dict:
         request = urllib.request.Request(f"https://{node.http}{path}", body, {"Authorization": "Bearer " + self.key})
@@ -140,8 +144,19 @@ def kill_in_takeover(primary: Server, standby: Server) -> None:
     restart([standby, primary])
 
 
+def cut_off(cluster: Cluster, nodes: list[Server], lost: str) -> None:
+    cluster.links.cut(nodes, lost)
+    time.sleep(random.choice([2, 8, 14]))
+    cluster.links.mend()
+
+
 def faults(cluster: Cluster, ranked: list[Server], node: Server) -> dict:
-    return {
+    cuts = {
+        "cut off": lambda: cut_off(cluster, [node], "both"),
+        "cut off one way": lambda: cut_off(cluster, [node], random.choice(["in", "out"])),
+        "cut off the primary and a standby": lambda: cut_off(cluster, ranked[:2], "both"),
+    }
+    return (cuts if cluster.links else {}) | {
         "kill": lambda: restart([node]),
         "short pause": lambda: pause([node], random.uniform(0.5, 3)),
         "long pause": lambda: pause([node], random.choice([7, 22])),
@@ -195,7 +210,10 @@ def main() -> None:
     parser.add_argument("--spare", help="a node that is never restarted, such as node-1")
     parser.add_argument("--calm", type=float, default=4, help="the most seconds from a recovery to the next fault")
     parser.add_argument("--seconds", type=int, default=300)
+    parser.add_argument("--cuts", action="store_true", help="also cut nodes off; needs root, unshare, ip and nft")
     options, others = parser.parse_known_args()
+    if options.cuts:
+        links.enter_namespace()
     options.directory.mkdir(parents=True)
     os.environ.setdefault("TESSERA_JAVA_OPTS", "-Xmx768m")
     os.environ.setdefault("MALLOC_ARENA_MAX", "8")  # As bin/tessera does, which the servers' commands bypass.

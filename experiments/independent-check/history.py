@@ -2,10 +2,10 @@
 
 import json
 from collections import Counter, defaultdict
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from urllib.parse import parse_qsl, urlsplit
 
-from exchange import Exchange
+from exchange import Exchange, pack
 
 ROLES = ["search", "export", "write", "admin"]
 
@@ -87,6 +87,18 @@ def _read(exchange: Exchange, route: str) -> Read:
     return Read(exchange, route, json.loads(exchange.body or "{}") | _parameters(exchange), head)
 
 
+def _single_searches(exchange: Exchange, verdict: Verdict) -> list[Exchange]:
+    """A request of several searches promises what as many requests would, all at its one snapshot."""
+    terms = json.loads(exchange.body)
+    singles = [replace(exchange, packed_body=pack(json.dumps(search | terms).encode())) for search in terms.pop("searches")]
+    if not exchange.ok:
+        return singles[:1]
+    head = exchange.json()
+    results = head.pop("results")
+    verdict.expect("several searches get a result each", len(results) == len(singles), exchange)
+    return [replace(single, packed_answer=pack(json.dumps(result | head).encode())) for single, result in zip(singles, results)]
+
+
 class History:
     def __init__(self, exchanges: list[Exchange], verdict: Verdict):
         self.exchanges, self.verdict = exchanges, verdict
@@ -99,6 +111,7 @@ class History:
         by_route = defaultdict(list)
         for exchange in filter(is_allowed, exchanges):
             by_route[route_of(exchange)].append(exchange)
+        by_route["search"] += [single for exchange in by_route["searches"] for single in _single_searches(exchange, verdict)]
         for route in ("get", "search", "export", "config", "synonyms"):
             self.reads += [_read(exchange, route) for exchange in by_route[route]]
         self.reads.sort(key=lambda read: read.exchange.sent)

@@ -53,6 +53,7 @@ def run_process(index: int, options: argparse.Namespace, target: Target) -> None
     plan = 3 * [(feed, 3 * BATCH * options.processes / options.updates, None)]
     plan += 3 * [(clients.seller, 0.1, None), (clients.shopper, 0.2, None)]
     plan += [(buyer, 0.03, None), (clients.repeater, 0.2, None), (clients.exporter, 2, None)]
+    plan += [(clients.typist, 2, None), (clients.page_of_searches, 0.7, None)]
     for node in target.nodes[index :: options.processes]:
         plan += [(buyer, 0.02, node), (clients.seller, 0.1, node), (clients.careless_seller, 0.05, node)]
         plan += [(clients.watcher, 1, node)]

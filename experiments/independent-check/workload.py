@@ -51,19 +51,37 @@ VALUES = {
     "price": lambda: random.randrange(1, 20000) / 100,
     "stock": lambda: random.randrange(12),
     "popularity": lambda: random.randrange(-20, 3000) / 4,
+    "created": lambda: f"2026-{random.randint(1, 12):02}-{random.randint(1, 28):02}T{random.randrange(24):02}:00:00Z",
     "note": lambda: {"serial": random.getrandbits(70)},
 }
 
 
+_last_put: dict[str, dict] = {}
+
+
+def stamp() -> dict:
+    """Feeds send this with most changes. It is outside the schema."""
+    return {"updated_at": time.strftime("%FT%TZ", time.gmtime())} if random.random() < 0.8 else {}
+
+
 def listing(listing_id: str) -> dict:
     fields = {name: make() for name, make in VALUES.items() if random.random() < 0.93}
-    return {"id": listing_id, **fields, random.choice(ADDED_FIELDS): word()}
+    _last_put[listing_id] = {"id": listing_id, **fields, random.choice(ADDED_FIELDS): word(), **stamp()}
+    return _last_put[listing_id]
+
+
+def listing_again(listing_id: str) -> dict:
+    """Mostly what was last put, with few changes or none, as a feed of whole listings sends it."""
+    if listing_id not in _last_put or random.random() < 0.25:
+        return listing(listing_id)
+    last = _last_put[listing_id]
+    return last if random.random() < 0.25 else {name: value for name, value in (last | changes(listing_id)).items() if value is not None}
 
 
 def changes(listing_id: str) -> dict:
     pool = ["price", "stock"] if random.random() < 0.75 else list(VALUES)
     names = random.sample(pool, random.randint(1, 2))
-    return {"id": listing_id, **{name: VALUES[name]() if random.random() < 0.95 else None for name in names}}
+    return {"id": listing_id, **{name: VALUES[name]() if random.random() < 0.95 else None for name in names}, **stamp()}
 
 
 def hot_id() -> str:
@@ -78,7 +96,7 @@ def operation(listing_id: str) -> dict:
     """Ids in `v` always have a version, up to 20 s late; ids in `m` have one half of the time."""
     draw = random.random()
     if draw < 0.27:
-        result = {"put": listing(listing_id)}
+        result = {"put": listing_again(listing_id)}
     elif draw < 0.92:
         result = {"patch": changes(listing_id)}
     else:
@@ -104,6 +122,7 @@ def _entries(most: int) -> dict:
         "brand": random.sample(WORDS[500:540], 12),
         "price": {"gte": low, "lt": low + 80},
         "stock": random.choice([{"gt": 0}, {"lte": 5}, [0, 3], {}]),
+        "created": {"gte": VALUES["created"]()},
         "popularity": {"gte": 0, "lte": 400},
     }
     return dict(random.sample(list(entries.items()), random.randint(0, most)))
@@ -125,7 +144,7 @@ def query() -> dict:
         words = [misspelt(each) if random.random() < 0.5 else each for each in words]
     if random.random() < 0.3:
         request["prefix"] = True
-        words[-1] = words[-1][: random.randint(3, 7)]
+        words[-1] = words[-1][: random.randint(1, 7)]
     if len(words) > 1 and random.random() < 0.6:
         request["match"] = "most"
     if random.random() < 0.1:
@@ -136,9 +155,9 @@ def query() -> dict:
 def search() -> dict:
     request = query() | {"limit": random.choice([0, 5, 20, 20, 50, 250]), "count_up_to": random.choice([30, 1000, "all"])}
     if random.random() < 0.4:
-        request["sort"] = random.choice(["price", "stock", "popularity"]) + random.choice([":asc", ":desc"])
+        request["sort"] = random.choice(["price", "price", "stock", "created", "popularity"]) + random.choice([":asc", ":desc"])
     if random.random() < 0.7:
-        request["fields"] = random.sample(list(VALUES), 2)
+        request["fields"] = random.sample([*VALUES, "updated_at"], 2)
     if random.random() < 0.35:
         ranges = [{"lt": 50}, {"gte": 25, "lte": 120.5}, {"gt": 120.5}]
         request["facets"] = random.sample(
