@@ -27,6 +27,7 @@ public final class ClusterSimulation {
                   "changes of standbys",
                   "handovers done",
                   "changes of limits",
+                  "formats raised",
                   "schemas widened",
                   "changes of synonyms",
                   "merges replayed",
@@ -67,6 +68,7 @@ public final class ClusterSimulation {
   private void run() {
     world.note(cluster.layout()::toString);
     cluster.network().setLatency(Duration.ofNanos(dice.spread(50_000, 2_000_000)));
+    Rollout rollout = dice.chance(0.1) ? new Rollout(cluster, dice.fork()) : null;
     for (Machine machine : cluster.machines()) {
       machine.setJobTime(Duration.ofNanos(dice.spread(100_000, 3_000_000)));
       world.after(dice.millis(1, 1_000), machine::start);
@@ -76,6 +78,9 @@ public final class ClusterSimulation {
     storm.start();
     world.runFor(Duration.ofSeconds(dice.between(8, 25)));
     storm.stop();
+    if (rollout != null) {
+      raiseFormats(rollout, clients, storm);
+    }
     if (cluster.machines().size() >= 3 && dice.chance(0.2)) {
       loseMachines(clients);
     }
@@ -86,6 +91,18 @@ public final class ClusterSimulation {
     } else {
       clients.checkUnfinished();
       new ForcedRecovery(cluster).force(clients.acknowledged());
+    }
+  }
+
+  /** The storm starts again just as the formats rise. */
+  private void raiseFormats(Rollout rollout, Clients clients, Storm storm) {
+    clients.expectTrouble(Cluster.PATIENCE);
+    rollout.finish();
+    if (recoversByItself()) {
+      rollout.awaitTheNewestFormats();
+      storm.resume();
+      world.runFor(Duration.ofSeconds(dice.between(8, 25)));
+      storm.stop();
     }
   }
 

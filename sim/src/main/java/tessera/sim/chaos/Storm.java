@@ -77,6 +77,15 @@ final class Storm {
     }
   }
 
+  /** Goes on after {@link #stop}, and most likely strikes at once. */
+  void resume() {
+    if (!kinds.isEmpty()) {
+      over = false;
+      strikeSoon(0.8, this::chooseVictim);
+      strikeAtIntervals();
+    }
+  }
+
   /** Strikes one end of a message of this kind as it travels, with rests in between. */
   private void ambush(Class<? extends Message> kind) {
     long[] armedAtNanos = {0};

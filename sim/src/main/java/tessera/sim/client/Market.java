@@ -52,7 +52,9 @@ final class Market {
     bulkyShare = dice.chance(0.02) ? 0.1 : 0;
     int idCount = (int) dice.spread(4, 60);
     batches =
-        new RandomBatches(dice.nextLong(), idCount).withVersions(dice.pick(List.of(0.0, 0.5, 0.9)));
+        new RandomBatches(dice.nextLong(), idCount)
+            .withVersions(dice.pick(List.of(0.0, 0.5, 0.9)))
+            .withRepeatedPuts(dice.pick(List.of(0.0, 0.6)));
     requests = new RandomRequests(dice.nextLong(), idCount);
   }
 

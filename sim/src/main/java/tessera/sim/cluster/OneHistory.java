@@ -11,6 +11,7 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import tessera.cluster.group.Roster;
 import tessera.index.io.CorruptDataException;
+import tessera.store.Formats;
 import tessera.store.Store;
 import tessera.store.Token;
 import tessera.store.log.Edit;
@@ -120,6 +121,7 @@ final class OneHistory implements Invariant {
       LogRecord record = machine.store().read(id.position());
       if (!checksums.containsKey(id)) {
         countPatches(record.edit());
+        checkFormat(machine, record);
       }
       int checksum = Arrays.hashCode(record.bytes());
       if (checksums.computeIfAbsent(id, _ -> checksum) != checksum) {
@@ -127,6 +129,14 @@ final class OneHistory implements Invariant {
       }
     } catch (CorruptDataException e) {
       throw cluster.stuck("%s cannot read %s from a sound disk: %s".formatted(machine, id, e));
+    }
+  }
+
+  /** A forced recovery asks the nodes themselves whether they read its first record. */
+  private void checkFormat(Machine machine, LogRecord record) {
+    int inUse = machine.store().config().map(config -> config.formats().log()).orElse(Formats.LOG);
+    if (record.edit().logFormat() > inUse && !(record.edit() instanceof Edit.Lead)) {
+      throw cluster.stuck("%s is of a later log format than %d".formatted(record.id(), inUse));
     }
   }
 

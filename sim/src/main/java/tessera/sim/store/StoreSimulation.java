@@ -69,7 +69,9 @@ public final class StoreSimulation {
     tuning = Tunings.draw(dice, merging ? List.of(2, 3, 4, 8) : List.of(64));
     int idCount = (int) dice.spread(4, 100);
     batches =
-        new RandomBatches(dice.nextLong(), idCount).withVersions(dice.pick(List.of(0.0, 0.5, 0.9)));
+        new RandomBatches(dice.nextLong(), idCount)
+            .withVersions(dice.pick(List.of(0.0, 0.5, 0.9)))
+            .withRepeatedPuts(dice.pick(List.of(0.0, 0.6)));
     ledger = new Ledger(world, SCHEMA);
     examiner =
         new Examiner(

@@ -239,6 +239,13 @@ public final class SimulatedDisk implements Disk {
     return Objects.requireNonNull(visible.get(name), name).content().length();
   }
 
+  /** All that a file holds, seen from outside the machine. */
+  public byte[] bytes(String name) {
+    byte[] bytes = new byte[length(name)];
+    Objects.requireNonNull(visible.get(name)).content().read(0, MemorySegment.ofArray(bytes));
+    return bytes;
+  }
+
   /** The files that are open or mapped. After a store has closed, each is a leak. */
   public List<String> inUse() {
     List<String> names = new ArrayList<>();

@@ -3,7 +3,9 @@ package tessera.verify.random;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static tessera.verify.random.Values.NODES;
 
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
@@ -43,7 +45,9 @@ public final class RandomBatches {
 
   private final RandomGenerator random;
   private final Values values;
+  private final Map<String, ObjectNode> lastPuts = new HashMap<>();
   private double versionedShare;
+  private double repeatedShare;
   private long versionsDrawn;
 
   /** Draws on {@code idCount} ids, of which about three quarters come to exist at any time. */
@@ -65,6 +69,12 @@ public final class RandomBatches {
     return this;
   }
 
+  /** Makes this share of the puts repeat their id's last, with at most its numbers changed. */
+  public RandomBatches withRepeatedPuts(double share) {
+    repeatedShare = share;
+    return this;
+  }
+
   /** The NDJSON body of a valid batch of 1 to {@code maxLines} lines. */
   public byte[] batch(int maxLines) {
     return lines(1 + random.nextInt(maxLines)).getBytes(UTF_8);
@@ -83,8 +93,7 @@ public final class RandomBatches {
     ObjectNode listing = operation.putObject(kind < 10 ? "put" : kind < 27 ? "patch" : "delete");
     listing.set("id", values.idValue());
     if (kind < 10) {
-      boolean sparse = values.oneIn(10);
-      FIELDS.stream().filter(_ -> values.oneIn(6) == sparse).forEach(field -> set(listing, field));
+      fill(listing);
     } else if (kind < 16) {
       for (int i = random.nextInt(4); i > 0; i--) {
         set(listing, values.pick(values.oneIn(2) ? FIELDS : Values.NUMERIC_FIELDS));
@@ -102,6 +111,23 @@ public final class RandomBatches {
   public void setPriceOrStock(ObjectNode listing) {
     for (String field : values.pick(PRICE_OR_STOCK)) {
       listing.set(field, value(listing, field));
+    }
+  }
+
+  private void fill(ObjectNode listing) {
+    String id = listing.path("id").asString();
+    ObjectNode last = lastPuts.get(id);
+    if (last != null && random.nextDouble() < repeatedShare) {
+      listing.setAll(last);
+      if (!values.oneIn(3)) {
+        setPriceOrStock(listing);
+      }
+      return;
+    }
+    boolean sparse = values.oneIn(10);
+    FIELDS.stream().filter(_ -> values.oneIn(6) == sparse).forEach(field -> set(listing, field));
+    if (repeatedShare > 0) {
+      lastPuts.put(id, listing.deepCopy());
     }
   }
 
