@@ -26,6 +26,7 @@ import tessera.client.Reply;
  */
 final class Flood implements AutoCloseable {
   private static final int BATCH_LINES = 1000;
+  private static final String TITLE = "\"title\":\"";
   private static final int DISTINCT_BATCHES = 500;
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(30);
   private static final Duration AFTER_A_REFUSAL = Duration.ofMillis(100);
@@ -61,11 +62,11 @@ final class Flood implements AutoCloseable {
   }
 
   void start(int writers, int searchers) {
-    List<byte[]> bodies =
+    List<String> bodies =
         LongStream.range(0, DISTINCT_BATCHES)
             .mapToObj(n -> batch(n * BATCH_LINES, workload::write))
             .toList();
-    repeat(writers, () -> commit(Driver.anyOf(bodies)));
+    repeat(writers, () -> commit(retitled(Driver.anyOf(bodies))));
     repeat(searchers, () -> ask("search", node -> node.search(COSTLY_SEARCH)));
   }
 
@@ -108,7 +109,8 @@ final class Flood implements AutoCloseable {
     }
   }
 
-  private void commit(byte[] body) throws InterruptedException {
+  private void commit(String lines) throws InterruptedException {
+    byte[] body = lines.getBytes(UTF_8);
     String key = "flood-" + batches.incrementAndGet();
     for (int i = 0; i < MAX_TRIES; i++) {
       if (ask("write", node -> node.write(body, key))) {
@@ -133,10 +135,12 @@ final class Flood implements AutoCloseable {
     return outcome.equals("ok");
   }
 
-  private static byte[] batch(long from, LongFunction<String> line) {
-    return LongStream.range(from, from + BATCH_LINES)
-        .mapToObj(line)
-        .collect(joining("\n"))
-        .getBytes(UTF_8);
+  /** A put that is sent again unchanged costs nothing, so each title gains a word that varies. */
+  private String retitled(String lines) {
+    return lines.replace(TITLE, TITLE + "lot" + batches.get() % 1000 + " ");
+  }
+
+  private static String batch(long from, LongFunction<String> line) {
+    return LongStream.range(from, from + BATCH_LINES).mapToObj(line).collect(joining("\n"));
   }
 }
