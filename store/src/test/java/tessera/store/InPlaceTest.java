@@ -43,7 +43,7 @@ class InPlaceTest {
     long before = rig.save(puts(0, 500, 1)).seq();
     rig.save(patches(500, 7));
 
-    assertThat(rig.store.read(rig.store.last().position()).bytes()).hasSizeLessThan(12 * 500);
+    assertThat(rig.store.read(rig.store.last().position()).bytes()).hasSizeLessThan(11 * 500);
     assertThat(rig.stock().values()).hasSize(500).containsOnly(7L);
     assertThat(rig.stockAt(before).values()).containsOnly(1L);
   }
@@ -114,7 +114,10 @@ class InPlaceTest {
 
     assertThat(segments())
         .singleElement()
-        .matches(merged -> merged.patches().depth(399, merged.patched()) == 1);
+        .matches(
+            merged ->
+                IntStream.range(0, 400)
+                    .allMatch(doc -> merged.patches().depth(doc, merged.patched()) == 1));
     rig.rest();
     rig.restart();
     assertThat(rig.stock().values()).hasSize(400).containsOnly(7L);
@@ -139,7 +142,7 @@ class InPlaceTest {
     for (int round = 1; round <= 40; round++) {
       rig.save(patches(500, round));
       assertThat(segments())
-          .allMatch(live -> live.journalBytes() <= 256 * 500 && live.deleted() == 0);
+          .allMatch(live -> live.journalBytes() <= 128 * 500 && live.deleted() == 0);
     }
     assertThat(rig.stock().values()).containsOnly(40L);
   }

@@ -155,6 +155,7 @@ class ImporterTest {
           created | 46023            |                   | is not a date
           created | 1767225600       | --dates=seconds   | "2026-01-01T00:00:00Z"
           tags    | ["a", "b"]       |                   | "tags":["a","b"]}
+          title   | '=1+1            |                   | --apostrophes strip or keep
           title   | '=1+1            | --apostrophes=strip | "title":"=1+1"}
           title   | '80s hits        |                   | "title":"'80s hits"}
           Maker   | Acme             | --map=maker=Brand | "brand":"Acme"}

@@ -9,6 +9,8 @@ import java.lang.foreign.Arena;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
@@ -25,6 +27,7 @@ import tessera.index.schema.Field;
 import tessera.index.schema.Schema;
 import tessera.index.search.answer.HitWriter;
 import tessera.index.updates.Deletes;
+import tessera.index.updates.PatchIndex;
 import tessera.index.updates.PatchSet;
 import tessera.index.write.SegmentMerger;
 
@@ -134,6 +137,43 @@ class PatchesTest {
   }
 
   @Test
+  void aSetOfTensOfThousandsLosesNothing() {
+    State state = fresh(70_000);
+    PatchSet.Builder set = new PatchSet.Builder();
+    for (int doc = state.listings.length - 1; doc >= 0; doc--) {
+      Operation.Patch patch = patch("\"stock\":" + random.nextInt(1_000));
+      state.listings[doc] = state.listings[doc].patched(patch);
+      set.add(doc, Overlay.of(patch, SCHEMA));
+    }
+    state.live.patches().apply(set.build());
+
+    new State(state.live.newest(), state.listings).check();
+  }
+
+  @Test
+  void theIndexListsEverySnapshotsPatchesByValue() {
+    List<State> states = new ArrayList<>(List.of(fresh(400)));
+    for (int step = 0; step < 10_000; step++) {
+      if (random.nextInt(10) == 0) {
+        next(next(states.getLast()));
+        states.getLast().live.truncate();
+      }
+      states.add(next(states.getLast()));
+      // The first look-up has several turns to catch up with, and patches go on arriving.
+      if (step > 6_000 && random.nextInt(20) == 0) {
+        for (State state : List.of(states.getLast(), states.get(random.nextInt(states.size())))) {
+          for (int doc = 0; doc < state.listings.length; doc += 7) {
+            OptionalLong stock = state.listings[doc].number(STOCK);
+            if (stock.isPresent() && !stock.equals(states.getFirst().listings[doc].number(STOCK))) {
+              assertThat(indexed(state, stock.getAsLong(), random.nextBoolean())).contains(doc);
+            }
+          }
+        }
+      }
+    }
+  }
+
+  @Test
   void aMergeFoldsOverlaysIntoTheBytesThatAFlushWouldWrite() throws IOException {
     State state = fresh(50);
     for (int step = 0; step < 300; step++) {
@@ -203,6 +243,20 @@ class PatchesTest {
     assertThat(LegacyPatches.downgrade(live.newest()).bytes()).isEqualTo(both);
   }
 
+  /** The docs that the index of patches lists under this stock. */
+  private static List<Integer> indexed(State state, long stock, boolean descending) {
+    PatchIndex index = Objects.requireNonNull(state.live.patches().column(STOCK.ordinal())).index();
+    assertThat(index.catchUp(state.live.patched(), Long.MAX_VALUE, () -> {})).isTrue();
+    List<Integer> listed = new ArrayList<>();
+    int[] docs = new int[PatchIndex.LEAF_SIZE];
+    var cursor = index.new Cursor(stock, descending);
+    while (!cursor.isDone() && cursor.nextValue() == stock) {
+      Arrays.stream(docs, 0, cursor.read(stock, stock, docs, 0)).forEach(listed::add);
+    }
+    assertThat(index.count(stock, stock)).isGreaterThanOrEqualTo(listed.size());
+    return listed;
+  }
+
   private State next(State before) {
     Listing[] listings = before.listings.clone();
     PatchSet.Builder set = new PatchSet.Builder();
@@ -245,7 +299,7 @@ class PatchesTest {
         doc ->
             RandomListings.parse(
                 "{\"id\":%d,\"note\":1%s}"
-                    .formatted(1000 + doc, doc % 5 == 4 ? "" : ",\"stock\":" + doc % 3)));
+                    .formatted(100_000 + doc, doc % 5 == 4 ? "" : ",\"stock\":" + doc % 3)));
     return new State(open(List.of(listings)), listings);
   }
 

@@ -14,6 +14,8 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tessera.cluster.env.Message.Channel;
 import tessera.index.Refusal.Code;
 import tessera.sim.cluster.Layout;
@@ -58,10 +60,11 @@ class OverloadTest extends Scenario {
     assertShedsAndStaysFresh();
   }
 
-  @Test
-  void noFileWaitsForEverOnALinkThatIsFull() {
+  @ParameterizedTest
+  @ValueSource(doubles = {0.35, 0.5})
+  void noFileWaitsForEverOnALinkThatIsFull(double share) {
     start(ALL_FILES);
-    throttle(filesTo(s2), 0.5);
+    throttle(filesTo(s2), share);
 
     flood(ofSeconds(20));
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -13,6 +14,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import tessera.index.segment.LiveSegment;
 import tessera.store.read.Snapshot;
 import tessera.verify.oracle.Json;
 import tessera.verify.random.RandomBatches;
@@ -61,6 +63,7 @@ class LargeCataloguesTest {
     Snapshot unpatched = catalogue.snapshot();
     patchPricesAndStock(60_000);
     Snapshot layered = catalogue.snapshot();
+    assertThat(patchedInPlace(layered)).isGreaterThan(10_000);
     var segments = catalogue.segments();
     catalogue.merge();
     assertThat(catalogue.segments()).isNotEqualTo(segments);
@@ -108,6 +111,14 @@ class LargeCataloguesTest {
   }
 
   /** A broad search whose page lies where patches have reordered the prefixes. */
+  private static long patchedInPlace(Snapshot snapshot) {
+    LongAdder listings = new LongAdder();
+    for (LiveSegment live : snapshot.index().segments()) {
+      live.patches().forEachDoc(0, live.patched(), _ -> listings.increment());
+    }
+    return listings.sum();
+  }
+
   private ObjectNode sortedByPatchedField() {
     ObjectNode request = Json.object().put("limit", pick(List.of(1, 20, 300)));
     request.put("sort", pick(List.of("price", "price", "stock")) + pick(List.of(":asc", ":desc")));
