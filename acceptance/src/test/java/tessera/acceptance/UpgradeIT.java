@@ -50,7 +50,7 @@ import tools.jackson.databind.node.ObjectNode;
 class UpgradeIT {
   private static final ClusterLimits LIMITS = Testbed.limits(5, 300, 0);
   private static final Duration UNTIL_THE_FORMATS_RISE = Duration.ofMinutes(3);
-  private static final String REFUSAL = "run a newer release";
+  private static final String REFUSAL = "and this release reads";
 
   private static final List<String> VERSIONED =
       List.of(
