@@ -138,8 +138,10 @@ class RepeatedSearchesTest {
     Snapshot snapshot = catalogue.snapshot();
     for (String words : List.of("", "w0", "w1", "w5", "w0 w1")) {
       for (int count : List.of(0, 1, 170, 1_000, 7_501, 12_288, 13_000, 40_000)) {
-        String body = "\"q\":\"%s\",\"count_up_to\":%d,\"facets\":[\"seller\"],\"limit\":%d";
-        comparison.search(search(body.formatted(words, count, 1 + count % 300)), 3, () -> snapshot);
+        String body =
+            "\"q\":\"%s\",\"count_up_to\":%d,\"facets\":[\"seller\"],\"limit\":%d"
+                .formatted(words, count, 1 + count % 300);
+        comparison.search(search(body), 3, () -> snapshot);
       }
     }
     comparison.check();
