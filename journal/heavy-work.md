@@ -42,3 +42,26 @@ and heavy searches pass round every millisecond. Each takes three permits while 
 The price is heavy throughput: beside shoppers it has one core where it had two. A thread also keeps its turn while it waits for a cold
 page. In [the benchmark](../docs/search-benchmarks.md) the replica had no core to spare, so the doubling could not be judged. It showed
 another price: exports, which share the turns, fell to 70% of their pace. A likely cause is that a thread which yields on a busy core keeps its turn.
+
+## Slow neighbours
+
+A search that overran its slice went to one queue with a few threads, whether it had only been descheduled or had 700 ms to go. So two clients
+who pasted 60 words with `typos` took other shoppers' p99 from 19 to 979 ms.
+
+| option | |
+| --- | --- |
+| A thread for every long search, taking turns | Reasoned: a facet can hold 150 MiB, so the number in progress must be small. |
+| One queue, ordered by time already had | Reasoned: it does nothing while every thread is held, and to take a thread away is to throw its work away. |
+| **Threads set aside by level: under 10 ms, under 100 ms, and the rest** | A search moves up in place if the next level has a thread, and otherwise starts again there. It wastes at most 110 ms. |
+
+Turns on the heavy share go first to whoever has run least, up to 20 ms, past which all are equal so that none starves. On two cores of a busy
+machine, with 3,000 shoppers' searches a second and eight such clients, two runs each:
+
+| | p99 alone, ms | beside them | p99.9 beside them | their own searches in 9 s |
+| --- | --- | --- | --- | --- |
+| `3657139` | 8.3, 8.8 | 32, 14 | 6,200, 33 | 4, 2 |
+| Levels | 7.4, 7.5 | 10.6, 7.5 | 23, 12 | 28, 68 |
+
+The later build's engine also makes those searches cheaper, so the table does not credit the levels alone. `SearchSchedulingTest` shows their part.
+
+An exact count is no longer heavy from the start. Most are of a few words and cost little, and a shop that counts on every page would have had all its searches handed off.

@@ -35,3 +35,7 @@ The same runs tried Netty's native transports in place of NIO, which is a change
 
 Neither is clear of NIO's own spread, and both used more CPU at a fixed rate. That is no surprise after the profile: the sockets are about a
 sixth of a search, nearly all of it in TCP itself, which every transport shares. NIO stays, with no native library to ship.
+
+## Since then
+
+The pool of spare threads has gone. An idle loop now takes reads straight from a busy loop's queue: see [rounds](rounds.md), which also measures the transports again.

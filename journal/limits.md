@@ -105,3 +105,12 @@ After the fixes each parser ran clean for 200 to 240 s on one core:
 
 Only Tessera's classes are instrumented, so the fuzzer gets little guidance inside Jackson, and `frames` is the shallowest of these. What a node
 then does with a well-formed but senseless message is not fuzzed.
+
+## Idle connections and slow uploads
+
+The limit on connections followed the heap and not the file limit, so 1,100 idle ones could take all of 1,024 handles, which the store needs too. Clients now get
+half. Sockets are counted on the accepting thread, since those on their way to a busy loop were not bounded. That alone would let idle clients lock others out for two
+minutes, so when seven eighths are taken, 5 s of idleness closes one.
+
+A body took its memory when its length was declared, so eight uploads that sent almost nothing held the whole budget. Taking memory as bytes arrive is not
+enough: an upload can send all but its last bytes and then trickle. So those that are over 2 s old may hold only three quarters of the budget between them.

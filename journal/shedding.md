@@ -36,3 +36,37 @@ and `epoll_wait`. Over loopback the `write` also does the client's receiving. Th
 
 So the cheaper a search gets, the further off this target is. On a larger catalogue it comes nearer. Holding refusals back would slow down
 clients that have a bounded number of connections, and so improve the figure. We did not: a quick refusal is what lets a client go elsewhere.
+
+## Shedding by the wait itself
+
+Timing rounds failed on thirteen machines: 1.3% of searches were shed while 35% timed out, because 32 in each round were always admitted and
+the clients had only 300 connections. It also refused too readily. After 250 ms of rounds over 5 ms, it refused requests that were far inside a 20 ms target.
+
+Each loop now [reads ahead](rounds.md) into a queue, so it knows every wait. `Overload` then has to tell a pause from an excess.
+
+| rule | |
+| --- | --- |
+| Shed when the least wait of a window is too long, as CoDel does | Reasoned: a pause of 200 ms at 80% load leaves every wait too long for 800 ms, though all can be answered. |
+| Shed when the wait is growing | Reasoned: what arrived in a pause is first seen at its end, so its waits grow as the queue is worked off. |
+| **Shed when waits are over 20 ms for four windows of 100 ms, and the queue is no shorter** | In `OverloadTest`, pauses of 150 ms at 90% load and 1.5 s at 50% refuse nothing. The price is that the first half second of a true overload is late. |
+
+While shedding, the queue has room for 15 ms at its last pace, and the rest are refused as they are read.
+
+The first version collapsed: at 64,000 requests a second on 3,000 connections it answered 330. Rounds of refusals took so long that the queue ran dry in
+each, which lowered its pace, and so its room; and what did get in was refused again for being 40 ms old. Now room grows when the queue runs dry
+beside refusals, the bound on age is 100 ms, and a round answers for at least half as long as it spent on sockets.
+
+### What was measured
+
+Two cores, `market` at 1M without typos and exact counts, 20,000 updates a second, arrivals at random on 2,000 connections. The machine's load was 22 to 96 on
+32 cores and the loops waited for a core almost as long as they ran, so the peak that a run was sized by could halve during it. **These do not show the targets.**
+
+| offered | peak, searches/s | answered within 50 ms, as a share of that peak |
+| --- | --- | --- |
+| Twice the peak | 6,700; 10,900; 17,400 | 98%; 81%; 64% |
+| Five times | the same | 91%; 6%; none |
+
+In the first run the peak was surely taken too low. At 87,000 a second the node could not even refuse fast enough. A refusal cost 15 to 25 µs, some two thirds of it in
+the kernel, against 120 to 200 for an answer. By the formula above, *r* = 0.15 allows 82% at twice the peak and 29% at five times, and 60% needs *r* under 0.09.
+
+Replay needed no priority. The replica's `lag_ms` stayed under 150 in every such run, and at 36,000 updates a second too, which is what it shows with no searches.
