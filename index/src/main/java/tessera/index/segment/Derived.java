@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * searches that follow. None of it is shipped, and no answer depends on it. Any thread.
  */
 public final class Derived {
-  private static final int MAX_KEYS = 16;
+  private static final int MAX_KEYS = 32;
   private static final AtomicInteger KEY_COUNT = new AtomicInteger();
 
   /** Names one kind of derived data. Each is a constant of the class that uses it. */

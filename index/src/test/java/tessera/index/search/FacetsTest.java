@@ -102,24 +102,30 @@ class FacetsTest {
     assertThat(scan - recount).isGreaterThan(SEGMENT_SIZES[0] / DocBatch.CAPACITY / 2);
   }
 
+  /**
+   * The first searches earn the segments their rows, and the sellers then fill table after table.
+   */
   @Test
-  void answersAlikeWhileThreadsFillAndReplaceTheTable() {
+  void answersAlikeWhileThreadsWriteRowsAndReplaceTheTable() {
     Snapshot snapshot = first(true);
     IntStream.range(0, 4)
         .parallel()
         .forEach(
             thread -> {
               Searcher searcher = new Searcher(SMALL_HEAP);
-              for (int i = 0; i < 40; i++) {
-                String brand = brand(20 + 40 * thread + i);
-                var ofBrand =
-                    new Selection(
-                        "\"filter\":{\"brand\":\"%s\"},".formatted(brand),
-                        item -> item.brand.equals(brand));
-                assertCounts(searcher, snapshot, ofBrand, "seller", /* withRanges= */ false);
+              for (int i = 0; i < 500; i++) {
+                Selection ofBrand = ofBrand(brand((100 * thread + i) % 200));
                 assertCounts(searcher, snapshot, ofBrand, "tags", /* withRanges= */ false);
+                if (i > 150 && i % 60 < 2) {
+                  assertCounts(searcher, snapshot, ofBrand, "seller", /* withRanges= */ false);
+                }
               }
             });
+  }
+
+  private static Selection ofBrand(String brand) {
+    return new Selection(
+        "\"filter\":{\"brand\":\"%s\"},".formatted(brand), item -> item.brand.equals(brand));
   }
 
   @Test
@@ -239,7 +245,7 @@ class FacetsTest {
   private Item item(int id, String seller) {
     List<String> tags =
         Stream.generate(() -> skewed(60))
-            .limit(random.nextInt(8))
+            .limit(random.nextInt(random.nextInt(50) == 0 ? 9 : 4))
             .map(n -> n < 50 ? "t" + n : ODD_VALUES.get(n - 50))
             .distinct()
             .toList();

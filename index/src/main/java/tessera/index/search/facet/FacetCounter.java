@@ -37,6 +37,8 @@ public final class FacetCounter {
   private final long[] values;
   private final Runs runs = new Runs();
   private final ValueCounts valueCounts = new ValueCounts();
+  private final IdReader idReader = new IdReader();
+  private final RunCounter runCounter = new RunCounter(valueCounts, idReader);
   private final SegmentCounter segmentCounter;
   private final Recount recount;
 
@@ -176,15 +178,11 @@ public final class FacetCounter {
       if (!runs.hasRoomFor(batch.count)) {
         countRuns();
       }
-      runs.add(live.segment(), batch.docs, batch.count);
+      runs.add(live.segment(), batch.docs, 0, batch.count);
     }
 
     private void countRuns() {
-      for (int i = 0; i < facets.size(); i++) {
-        if (inRanges[i].length == 0) {
-          valueCounts.add(facets.get(i).field(), runs, values, table, met.get(i));
-        }
-      }
+      runCounter.count(runs, facets, met, table);
       runs.clear();
     }
 
@@ -237,7 +235,8 @@ public final class FacetCounter {
           for (int from = 0; from < slice.length(); from += DocBatch.CAPACITY) {
             checkpoint.run();
             SlotCounts.Slice piece = slice.piece(from, DocBatch.CAPACITY);
-            valueCounts.add(segment, facets.get(i).field(), piece, table, met.get(i));
+            idReader.read(facets.get(i).field(), segment, piece, table);
+            valueCounts.add(idReader.ids, piece, table, met.get(i));
           }
         } else {
           for (int j = 0; j < slice.length(); j++) {

@@ -7,7 +7,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicLong;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 import tessera.index.memory.HeapBudget;
@@ -17,6 +16,7 @@ import tessera.index.search.request.Query;
 import tessera.index.segment.Derived;
 import tessera.index.segment.IndexView;
 import tessera.index.segment.LiveSegment;
+import tessera.index.segment.SearchCaches;
 import tessera.index.updates.Deletes;
 import tessera.index.updates.Patches;
 
@@ -28,7 +28,6 @@ import tessera.index.updates.Patches;
 final class KeptCounts {
   private static final Derived.Key<KeptCounts> KEY = new Derived.Key<>();
   private static final Derived.Key<Journals> JOURNALS = new Derived.Key<>();
-  private static final AtomicLong SEGMENT_NUMBERS = new AtomicLong();
 
   /** About what an entry, and each value or range in its key, takes besides its own bytes. */
   private static final int OVERHEAD_BYTES = 200;
@@ -44,7 +43,7 @@ final class KeptCounts {
   record Question(List<Object> parts, long sizeBytes, boolean readsNumbers) {
     /** Null if the matches in a segment may depend on more than that segment. */
     static @Nullable Question of(Query query, boolean isLiteral, List<Facet> facets) {
-      if (!isLiteral) {
+      if (!isLiteral || !SearchCaches.ARE_ON) {
         return null;
       }
       List<Object> parts = new ArrayList<>(List.of(query.words(), facets, query.filter().size()));
@@ -87,10 +86,11 @@ final class KeptCounts {
     }
   }
 
-  /** Stands for a segment in keys, which must not keep it alive. */
-  private record Journals(long segmentNumber, Deletes deletes, Patches patches) {}
+  /** Those that a segment was first counted with. */
+  private record Journals(Deletes deletes, Patches patches) {}
 
-  private record Key(long segmentNumber, Question question) {}
+  /** It must not keep the segment alive. */
+  private record Key(long segmentSerial, Question question) {}
 
   private final Map<Key, Entry> entries = new LinkedHashMap<>(16, 0.75f, /* accessOrder= */ true);
   private final long maxBytes;
@@ -142,15 +142,9 @@ final class KeptCounts {
       return null;
     }
     Journals first =
-        live.segment()
-            .derived()
-            .get(
-                JOURNALS,
-                () ->
-                    new Journals(
-                        SEGMENT_NUMBERS.getAndIncrement(), live.deletes(), live.patches()));
+        live.segment().derived().get(JOURNALS, () -> new Journals(live.deletes(), live.patches()));
     return first.deletes == live.deletes() && first.patches == live.patches()
-        ? new Key(first.segmentNumber, question)
+        ? new Key(live.segment().serial(), question)
         : null;
   }
 

@@ -64,7 +64,7 @@ final class OrdinalMap {
 
   /** It remembers nothing if the segment is not loaded, or the table is not shared. */
   static OrdinalMap of(Segment segment, Field field, ValueTable table) {
-    if (table.serial == ValueTable.PRIVATE || !segment.bytes().isLoaded()) {
+    if (!table.isShared() || !segment.bytes().isLoaded()) {
       return NONE;
     }
     Shelf shelf = segment.derived().get(KEY, Shelf::new);

@@ -89,6 +89,10 @@ final class ValueTable {
     current(view, budget).compareAndSet(this, new ValueTable(SERIALS.getAndIncrement(), budget));
   }
 
+  boolean isShared() {
+    return serial != PRIVATE;
+  }
+
   /** Every id that has been given out is less than this. */
   int size() {
     return size;

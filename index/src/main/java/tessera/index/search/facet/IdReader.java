@@ -1,0 +1,112 @@
+package tessera.index.search.facet;
+
+import org.apache.lucene.util.ArrayUtil;
+import org.apache.lucene.util.BytesRefBuilder;
+import org.apache.lucene.util.IntsRefBuilder;
+import tessera.index.columns.KeywordColumn;
+import tessera.index.schema.Field;
+import tessera.index.search.plan.DocBatch;
+import tessera.index.segment.Prefetcher;
+import tessera.index.segment.Segment;
+
+/**
+ * Reads the {@link ValueTable}'s ids of a field's values from columns, through {@link OrdinalMap}s,
+ * and through dictionaries where those do not know. One thread reuses it.
+ */
+final class IdReader {
+  /** So many values are fetched from a dictionary together. */
+  private static final int FETCHED_TOGETHER = 32;
+
+  /** Where the values of each doc of the last {@link Runs} are. */
+  final long[] places = new long[DocBatch.CAPACITY];
+
+  /** What the last call read. */
+  final IntsRefBuilder ids = new IntsRefBuilder();
+
+  private final IntsRefBuilder ordinals = new IntsRefBuilder();
+  private final BytesRefBuilder key = new BytesRefBuilder();
+  private final int[] unknown = new int[FETCHED_TOGETHER];
+  private final int[] unknownAt = new int[FETCHED_TOGETHER];
+
+  /** By an ordinal's low bits, the index at which it may have been seen last. */
+  private final int[] seenAt = new int[1 << 10];
+
+  private int[] ends = {};
+
+  /** Reads the ids of each doc in turn. */
+  void read(Field field, Runs runs, ValueTable table) {
+    for (int run = 0; run < runs.count(); run++) {
+      runs.segment(run).keywords(field).locate(runs.docs, runs.start(run), runs.end(run), places);
+    }
+    ordinals.clear();
+    ends = ArrayUtil.growNoCopy(ends, runs.count());
+    for (int run = 0; run < runs.count(); run++) {
+      runs.segment(run).keywords(field).ordinals(places, runs.start(run), runs.end(run), ordinals);
+      ends[run] = ordinals.length();
+    }
+    sizeIds();
+    for (int run = 0, from = 0; run < runs.count(); from = ends[run++]) {
+      findIds(runs.segment(run), field, from, ends[run], table);
+    }
+  }
+
+  /** Reads the id of each slot. */
+  void read(Field field, Segment segment, SlotCounts.Slice slice, ValueTable table) {
+    ordinals.growNoCopy(slice.length());
+    ordinals.setLength(slice.length());
+    for (int i = 0; i < slice.length(); i++) {
+      ordinals.setIntAt(i, slice.slot(i));
+    }
+    sizeIds();
+    findIds(segment, field, 0, slice.length(), table);
+  }
+
+  private void sizeIds() {
+    ids.growNoCopy(ordinals.length());
+    ids.setLength(ordinals.length());
+  }
+
+  private void findIds(Segment segment, Field field, int from, int to, ValueTable table) {
+    if (from == to) {
+      return;
+    }
+    OrdinalMap map = OrdinalMap.of(segment, field, table);
+    int[] found = ids.ints();
+    if (map.get(ordinals.ints(), from, to, found, table)) {
+      return;
+    }
+    KeywordColumn column = segment.keywords(field);
+    for (int next = from; next < to; ) {
+      int count = 0;
+      for (; next < to && count < FETCHED_TOGETHER; next++) {
+        if (!OrdinalMap.isKnown(found[next]) && !markRepeat(from, next)) {
+          unknown[count] = ordinals.intAt(next);
+          unknownAt[count++] = next;
+        }
+      }
+      Prefetcher.values(segment, column, unknown, count);
+      for (int i = 0; i < count; i++) {
+        column.key(unknown[i], key);
+        found[unknownAt[i]] = table.idOf(key.get());
+        map.put(unknown[i], found[unknownAt[i]], table);
+      }
+    }
+    for (int i = from; i < to; i++) {
+      found[i] = found[i] < 0 ? found[~found[i]] : found[i];
+    }
+  }
+
+  /**
+   * If an ordinal was seen since an index, puts the earlier index, inverted, in place of its id.
+   */
+  private boolean markRepeat(int since, int index) {
+    int ordinal = ordinals.intAt(index);
+    int earlier = seenAt[ordinal & (seenAt.length - 1)];
+    if (earlier >= since && earlier < index && ordinals.intAt(earlier) == ordinal) {
+      ids.setIntAt(index, ~earlier);
+      return true;
+    }
+    seenAt[ordinal & (seenAt.length - 1)] = index;
+    return false;
+  }
+}

@@ -1,0 +1,117 @@
+package tessera.index.search.facet;
+
+import java.util.Arrays;
+import java.util.List;
+import org.apache.lucene.util.ArrayUtil;
+import org.apache.lucene.util.IntsRefBuilder;
+import org.jspecify.annotations.Nullable;
+import tessera.index.io.Loads;
+import tessera.index.schema.Field;
+import tessera.index.search.request.Facet;
+
+/**
+ * Counts the values of {@link Runs}: from {@link Rows} as far as there are any, and for the other
+ * docs from the columns. One thread reuses it.
+ */
+final class RunCounter {
+  private final ValueCounts counts;
+  private final IdReader reader;
+  private final IntsRefBuilder ids = new IntsRefBuilder();
+
+  /** The docs whose values of one field are in no row. */
+  private final Runs rest = new Runs();
+
+  // For each run: its segment's rows, and the index of its first doc that has none.
+  private @Nullable Rows[] rows = {};
+  private int[] rowEnds = {};
+
+  RunCounter(ValueCounts counts, IdReader reader) {
+    this.counts = counts;
+    this.reader = reader;
+  }
+
+  /** Takes, for each facet, the ids that it has met. */
+  void count(Runs runs, List<Facet> facets, List<IntsRefBuilder> met, ValueTable table) {
+    try {
+      findRows(runs, facets, table);
+      for (int i = 0; i < facets.size(); i++) {
+        if (facets.get(i).ranges().isEmpty()) {
+          count(runs, facets.get(i).field(), met.get(i), table);
+        }
+      }
+      writeMoreRows(runs, table);
+    } finally {
+      // They would keep retired segments alive.
+      Arrays.fill(rows, null);
+      rest.clear();
+    }
+  }
+
+  private void findRows(Runs runs, List<Facet> facets, ValueTable table) {
+    rows = rows.length < runs.count() ? new Rows[2 * runs.count()] : rows;
+    rowEnds = ArrayUtil.growNoCopy(rowEnds, runs.count());
+    for (int run = 0; run < runs.count(); run++) {
+      int docCount = runs.end(run) - runs.start(run);
+      Rows own = table.isShared() ? RowDemand.rowsOf(runs.segment(run), facets, docCount) : null;
+      rows[run] = own;
+      rowEnds[run] = own == null ? runs.start(run) : runs.indexOf(run, own.end(table));
+    }
+    int sum = 0;
+    for (int run = 0; run < runs.count(); run++) {
+      Rows own = rows[run];
+      sum += own == null ? 0 : own.load(runs.docs, runs.start(run), rowEnds[run]);
+    }
+    Loads.keep(sum);
+  }
+
+  private void count(Runs runs, Field field, IntsRefBuilder met, ValueTable table) {
+    ids.clear();
+    rest.clear();
+    for (int run = 0; run < runs.count(); run++) {
+      int unread = readRows(runs, run, field, table);
+      rest.add(runs.segment(run), runs.docs, unread, runs.end(run));
+    }
+    counts.add(ids, table, met);
+    if (rest.count() > 0) {
+      reader.read(field, rest, table);
+      counts.add(reader.ids, table, met);
+    }
+  }
+
+  /** Returns the index of the first doc that it has not seen to. */
+  private int readRows(Runs runs, int run, Field field, ValueTable table) {
+    Rows own = rows[run];
+    int start = runs.start(run);
+    if (own == null || !own.has(field)) {
+      return start;
+    }
+    int idCount = ids.length();
+    int restCount = rest.count();
+    if (!own.read(runs.docs, start, rowEnds[run], field, ids)) {
+      int[] docs = runs.docs;
+      rest.addWhere(runs.segment(run), docs, start, rowEnds[run], doc -> own.leavesOut(doc, field));
+    }
+    if (own.wasFor(table)) {
+      return rowEnds[run];
+    }
+    ids.setLength(idCount);
+    rest.truncate(restCount);
+    return start;
+  }
+
+  /** One step for each batch, in the segment where the most docs had no row. */
+  private void writeMoreRows(Runs runs, ValueTable table) {
+    int neediest = 0;
+    int most = 0;
+    for (int run = 0; run < runs.count(); run++) {
+      if (rows[run] != null && runs.end(run) - rowEnds[run] > most) {
+        neediest = run;
+        most = runs.end(run) - rowEnds[run];
+      }
+    }
+    Rows own = most == 0 ? null : rows[neediest];
+    if (own != null) {
+      own.advance(runs.segment(neediest), table, rest, reader);
+    }
+  }
+}
