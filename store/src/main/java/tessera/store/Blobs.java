@@ -5,6 +5,14 @@ import java.util.function.Consumer;
 
 /** The blobs that this node holds, and the ones that are arriving. Belongs to the loop. */
 public interface Blobs {
+  /** A blob travels in chunks of this size, each at a multiple of it. */
+  int CHUNK_BYTES = 512 << 10;
+
+  /** The size of the chunk at an offset. */
+  static int chunkBytes(Blob blob, long offset) {
+    return (int) Math.min(CHUNK_BYTES, blob.lengthBytes() - offset);
+  }
+
   /** Whether the blob is here whole, verified, durable and ready for use. */
   boolean holds(Blob blob);
 

@@ -15,7 +15,8 @@ import tessera.index.text.Analysis;
  * @param log records, checkpoints and runs of keys
  */
 public record Formats(int wire, int log, int segment, int analysis) {
-  public static final int WIRE = 1;
+  public static final int FIRST_WIRE = 1;
+  public static final int WIRE = 2;
   public static final int FIRST_LOG = 1;
   public static final int LOG = 2;
 
@@ -23,7 +24,7 @@ public record Formats(int wire, int log, int segment, int analysis) {
   public record Range(Formats oldest, Formats newest) {
     public static final Range THIS_RELEASE =
         new Range(
-            new Formats(WIRE, FIRST_LOG, Segment.OLDEST_FORMAT, Analysis.VERSION),
+            new Formats(FIRST_WIRE, FIRST_LOG, Segment.OLDEST_FORMAT, Analysis.VERSION),
             new Formats(WIRE, LOG, Segment.FORMAT, Analysis.VERSION));
 
     /** Why a node of this release cannot work with these formats, if it cannot. */
@@ -56,6 +57,11 @@ public record Formats(int wire, int log, int segment, int analysis) {
   /** Whether patches may be logged as overlays. Until then every change indexes its listing. */
   public boolean hasOverlays() {
     return log > FIRST_LOG;
+  }
+
+  /** Whether a merge's output may be shipped by {@link Recipe}s. */
+  public boolean hasRecipes() {
+    return wire > FIRST_WIRE;
   }
 
   public Formats min(Formats other) {

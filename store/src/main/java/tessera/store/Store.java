@@ -1,5 +1,6 @@
 package tessera.store;
 
+import tessera.store.blob.Recipes;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -83,7 +84,7 @@ public final class Store implements AutoCloseable {
             new Room(disk, tuning.logFileBytes()),
             tuning,
             damage -> report(damage, onDamage));
-    blobs = new BlobStore(host);
+    blobs = new BlobStore(host, () -> ledger().committed().parts());
     kept = new KeptStates(identity::clusterId, loop::nanos, tuning.snapshotHeapBytes());
     recovery = new Recovery(host, identity, blobs, kept, random);
     if (identity.diskId() == 0) {
@@ -276,6 +277,10 @@ public final class Store implements AutoCloseable {
 
   public Blobs blobs() {
     return blobs;
+  }
+
+  public Recipes recipes() {
+    return blobs.recipes();
   }
 
   /** Frees the room of all other blobs that were fetched ahead, and that nothing has named yet. */

@@ -1,5 +1,6 @@
 package tessera.cluster.env;
 
+import tessera.store.Recipe;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -123,10 +124,14 @@ public sealed interface Message {
 
   // Files.
 
-  record AskChunk(Blob blob, long offset) implements Message {}
+  /** Asks for the whole chunk, unless {@code byRecipe} is true. Wire format 1 lacks that. */
+  record AskChunk(Blob blob, long offset, @Nullable Boolean byRecipe) implements Message {}
 
-  /** Has no bytes if the sender does not hold the blob. */
-  record Chunk(Blob blob, long offset, byte[] bytes) implements Message {}
+  /**
+   * With a recipe, the bytes are its literals. Without, there are none if the sender does not hold
+   * the blob.
+   */
+  record Chunk(Blob blob, long offset, byte[] bytes, @Nullable Recipe recipe) implements Message {}
 
   record AskListing(long id) implements Message {}
 

@@ -21,7 +21,10 @@ record FrameHeader(int bodyBytes, int bodyChecksum) {
   static final int BYTES = 16;
 
   private static final int MAGIC = 'T' << 16 | 'S' << 8 | 'W';
-  private static final int VERSION = Formats.WIRE;
+
+  /** Later wire formats only add to messages, and any node must be able to read a frame. */
+  private static final int VERSION = Formats.FIRST_WIRE;
+
   private static final int CHECKED_BYTES = 12;
 
   FrameHeader {

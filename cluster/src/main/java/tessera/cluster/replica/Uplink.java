@@ -1,5 +1,6 @@
 package tessera.cluster.replica;
 
+import java.util.stream.Stream;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -163,7 +164,8 @@ final class Uplink {
       subscription = new Subscription(self, parent, false, parts.host()::committed);
     }
     subscription.retry();
-    parts.fetcher().want(parent, subscription.awaited().stream().toList(), offers);
+    List<Blob> ahead = Stream.concat(subscription.upcoming(), offers.stream()).toList();
+    parts.fetcher().wantMerged(parent, subscription.awaited().stream().toList(), ahead);
   }
 
   void close() {

@@ -1,5 +1,6 @@
 package tessera.cluster.ship;
 
+import tessera.store.Recipe;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -22,6 +23,9 @@ import tessera.store.Blobs;
 /**
  * Pulls blobs from a peer, a few chunks ahead, so that a copy goes at the pace of the slower end. A
  * copy that is interrupted goes on where it stopped, from any peer.
+ *
+ * <p>A node that follows the log has a merge's inputs, so it asks for {@link Recipe}s. If anything
+ * goes wrong with those, it asks for the same blob in whole chunks.
  */
 public final class Fetcher {
   private static final int AT_ONCE = 3;
@@ -52,6 +56,10 @@ public final class Fetcher {
   private final Map<Blob, Transfer> transfers = new LinkedHashMap<>();
   private final Set<Blob> writing = new HashSet<>();
 
+  // The lacking blobs of which some chunk came by a recipe, and those for which none may.
+  private final Set<Blob> partlyByRecipe = new HashSet<>();
+  private final Set<Blob> withoutRecipes = new HashSet<>();
+
   /** How long the last chunk took. A slow link's next file is not asked for twice. */
   private Duration latestWait = Duration.ZERO;
 
@@ -66,26 +74,35 @@ public final class Fetcher {
    * Works on the first few of these that are not yet held, and on no others. Call it every tick.
    */
   public void want(Member peer, List<Blob> wanted) {
-    want(peer, wanted, List.of());
+    want(peer, wanted, List.of(), false);
   }
 
   /**
-   * The same, with further blobs that nothing waits for yet. Those come oldest first, and give way
-   * to the log.
+   * The same, for the outputs of merges in the peer's log, and for further ones that nothing waits
+   * for yet. Those come oldest first, and give way to the log.
    */
-  public void want(Member peer, List<Blob> needed, List<Blob> ahead) {
+  public void wantMerged(Member peer, List<Blob> needed, List<Blob> ahead) {
+    boolean byRecipe = self.store().config().filter(now -> now.formats().hasRecipes()).isPresent();
+    want(peer, needed, ahead, byRecipe);
+  }
+
+  private void want(Member peer, List<Blob> needed, List<Blob> ahead, boolean byRecipe) {
     List<Blob> lacking =
         Stream.concat(needed.stream(), byUrgency(ahead))
             .filter(blob -> !blobs.holds(blob))
             .distinct()
             .toList();
+    partlyByRecipe.retainAll(lacking);
+    withoutRecipes.retainAll(lacking);
     List<Blob> active = lacking.subList(0, Math.min(AT_ONCE, lacking.size()));
     transfers
         .values()
         .removeIf(transfer -> !transfer.peer.equals(peer) || !active.contains(transfer.blob));
     for (Blob blob : active) {
       Transfer transfer = transfers.computeIfAbsent(blob, _ -> new Transfer(peer, blob));
-      transfer.givesWay = !needed.contains(blob) && lacking.size() < BACKLOG;
+      transfer.isNeeded = needed.contains(blob);
+      transfer.givesWay = !transfer.isNeeded && lacking.size() < BACKLOG;
+      transfer.byRecipe = byRecipe && !withoutRecipes.contains(blob);
       transfer.advance();
     }
   }
@@ -104,7 +121,7 @@ public final class Fetcher {
     if (transfer == null || !transfer.peer.equals(from)) {
       return;
     }
-    if (chunk.bytes().length == 0) {
+    if (chunk.bytes().length == 0 && chunk.recipe() == null) {
       listener.get().missing(chunk.blob());
     } else {
       transfer.arrived(chunk);
@@ -128,7 +145,34 @@ public final class Fetcher {
   }
 
   private static long sizeClass(Blob blob) {
-    return Long.highestOneBit(blob.lengthBytes() / FileService.CHUNK_BYTES);
+    return Long.highestOneBit(blob.lengthBytes() / Blobs.CHUNK_BYTES);
+  }
+
+  private void follow(Chunk chunk, Recipe recipe) {
+    Blob blob = chunk.blob();
+    writing.add(blob);
+    partlyByRecipe.add(blob);
+    self.store()
+        .recipes()
+        .follow(
+            blob,
+            chunk.offset(),
+            recipe,
+            chunk.bytes(),
+            made -> {
+              writing.remove(blob);
+              if (made.isEmpty()) {
+                giveUpRecipes(blob);
+              } else if (transfers.containsKey(blob) && blobs.received(blob) == chunk.offset()) {
+                write(blob, made.get());
+              }
+            });
+  }
+
+  /** The next call that wants the blob starts a transfer of whole chunks. */
+  private void giveUpRecipes(Blob blob) {
+    withoutRecipes.add(blob);
+    transfers.remove(blob);
   }
 
   private void write(Blob blob, byte[] bytes) {
@@ -147,11 +191,15 @@ public final class Fetcher {
           if (blobs.holds(blob)) {
             transfers.remove(blob);
             listener.get().fetched();
-          } else if (blobs.received(blob) <= before) {
+          } else if (blobs.received(blob) > before) {
+            transfer.advance();
+          } else if (partlyByRecipe.remove(blob)) {
+            // The fault may lie in this node's copy of an input, and not with the peer.
+            self.store().recipes().forget(blob);
+            giveUpRecipes(blob);
+          } else {
             transfers.remove(blob);
             listener.get().spoiled(blob);
-          } else {
-            transfer.advance();
           }
         });
   }
@@ -159,9 +207,11 @@ public final class Fetcher {
   private final class Transfer {
     private final Member peer;
     private final Blob blob;
-    private final NavigableMap<Long, byte[]> early = new TreeMap<>();
+    private final NavigableMap<Long, Chunk> early = new TreeMap<>();
     private final Map<Long, Long> firstAskedAt = new HashMap<>();
+    private boolean isNeeded;
     private boolean givesWay;
+    private boolean byRecipe;
     private long askedUpTo;
     private long movedAt = self.now();
     private long askedAt = movedAt;
@@ -173,14 +223,17 @@ public final class Fetcher {
     }
 
     void arrived(Chunk chunk) {
+      if (chunk.recipe() != null && !byRecipe) {
+        return;
+      }
       Long since = firstAskedAt.remove(chunk.offset());
       if (since != null) {
         latestWait = Duration.ofNanos(self.now() - since);
-        if (chunk.bytes().length == FileService.CHUNK_BYTES) {
+        if (chunk.bytes().length == Blobs.CHUNK_BYTES) {
           window.arrivedAfter(latestWait.toNanos());
         }
       }
-      early.put(chunk.offset(), chunk.bytes());
+      early.put(chunk.offset(), chunk);
       movedAt = self.now();
       advance();
     }
@@ -195,6 +248,17 @@ public final class Fetcher {
       }
       long received = blobs.received(blob);
       early.headMap(received).clear();
+      Chunk next = early.get(received);
+      if (next != null) {
+        movedAt = self.now();
+      }
+      askFrom(received);
+      if (next != null) {
+        take(next);
+      }
+    }
+
+    private void askFrom(long received) {
       if (self.passed(timeout, Math.max(askedAt, movedAt))) {
         // Longer each time, so that repeats do not choke a link that is merely slow.
         timeout = doubled(timeout);
@@ -204,14 +268,27 @@ public final class Fetcher {
       askedUpTo = Math.max(askedUpTo, received);
       long chunks = givesWay ? window.chunks() : Window.MOST_CHUNKS;
       while (askedUpTo
-          < Math.min(blob.lengthBytes(), received + chunks * FileService.CHUNK_BYTES)) {
+          < Math.min(blob.lengthBytes(), received + chunks * Blobs.CHUNK_BYTES)) {
         firstAskedAt.putIfAbsent(askedUpTo, self.now());
-        self.send(peer, new AskChunk(blob, askedUpTo));
-        askedUpTo += FileService.CHUNK_BYTES;
+        self.send(peer, new AskChunk(blob, askedUpTo, byRecipe));
+        askedUpTo += Blobs.CHUNK_BYTES;
       }
-      byte[] next = early.remove(received);
-      if (next != null) {
-        write(blob, next);
+    }
+
+    /**
+     * A recipe waits while the log has yet to bring its sources. Once the log waits for the blob,
+     * it will bring no more.
+     */
+    private void take(Chunk next) {
+      Recipe recipe = next.recipe();
+      if (recipe == null) {
+        early.remove(next.offset());
+        write(blob, next.bytes());
+      } else if (byRecipe && self.store().recipes().canFollow(recipe)) {
+        early.remove(next.offset());
+        follow(next, recipe);
+      } else if (isNeeded || !byRecipe) {
+        giveUpRecipes(blob);
       }
     }
   }

@@ -1,5 +1,9 @@
 package tessera.cluster.ship;
 
+import tessera.store.blob.Recipes;
+import tessera.store.Blobs;
+import tessera.store.Recipe;
+import java.util.Optional;
 import tessera.cluster.env.Message;
 import tessera.cluster.env.Message.AskChunk;
 import tessera.cluster.env.Message.AskImage;
@@ -13,8 +17,6 @@ import tessera.store.Formats;
 
 /** Answers peers that copy files or a whole image from this node. It keeps nothing for them. */
 public final class FileService {
-  static final int CHUNK_BYTES = 512 << 10;
-
   private final Self self;
 
   public FileService(Self self) {
@@ -22,15 +24,21 @@ public final class FileService {
   }
 
   public void onAskChunk(Member from, AskChunk ask) {
-    int length = (int) Math.min(CHUNK_BYTES, ask.blob().lengthBytes() - ask.offset());
-    self.store()
-        .repairs()
-        .read(
-            ask.blob(),
-            ask.offset(),
-            length,
-            bytes ->
-                self.send(from, new Chunk(ask.blob(), ask.offset(), bytes.orElse(new byte[0]))));
+    Recipes recipes = self.store().recipes();
+    Optional<Recipe> found = recipes.find(ask.blob(), ask.offset());
+    if (found.isEmpty() || !Boolean.TRUE.equals(ask.byRecipe())) {
+      sendWhole(from, ask);
+      return;
+    }
+    Recipe recipe = found.get();
+    recipes.readLiterals(
+        ask.blob(),
+        ask.offset(),
+        recipe,
+        read ->
+            read.ifPresentOrElse(
+                literals -> self.send(from, new Chunk(ask.blob(), ask.offset(), literals, recipe)),
+                () -> sendWhole(from, ask)));
   }
 
   public void onAskListing(Member from, AskListing ask) {
@@ -42,6 +50,17 @@ public final class FileService {
         .image(
             made ->
                 made.ifPresent(image -> self.send(from, new Imaged(ask.id(), image, formats()))));
+  }
+
+  private void sendWhole(Member to, AskChunk ask) {
+    self.store()
+        .repairs()
+        .read(
+            ask.blob(),
+            ask.offset(),
+            Blobs.chunkBytes(ask.blob(), ask.offset()),
+            bytes ->
+                self.send(to, new Chunk(ask.blob(), ask.offset(), bytes.orElse(new byte[0]), null)));
   }
 
   private Formats formats() {

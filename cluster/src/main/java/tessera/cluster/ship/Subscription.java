@@ -1,5 +1,6 @@
 package tessera.cluster.ship;
 
+import java.util.stream.Stream;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Optional;
@@ -86,6 +87,11 @@ public final class Subscription {
     return Optional.ofNullable(waiting.peekFirst())
         .flatMap(LogRecord::needs)
         .filter(blob -> !self.store().blobs().holds(blob));
+  }
+
+  /** The files that the records which wait will need, in their order. */
+  public Stream<Blob> upcoming() {
+    return waiting.stream().flatMap(record -> record.needs().stream());
   }
 
   public void onAppend(Append append) {

@@ -42,6 +42,11 @@ public final class BytesColumn {
     bytes.appendTo(into, offset + start, requireFrom(start, doc));
   }
 
+  /** Where a doc's string starts in the segment, which is where the one before ends. */
+  public long offsetOf(int doc) {
+    return offset + starts.get(doc);
+  }
+
   /** Returns a sum to {@link Loads#keep}. */
   public int loadStart(int doc) {
     return starts.load(doc);

@@ -74,6 +74,17 @@ final class Members {
             other.nameOffset + other.nameLength);
   }
 
+  /** The offset of the member's first byte. */
+  int start() {
+    return start;
+  }
+
+  /** How many bytes at the start of the two cursors' members are the same. */
+  int commonPrefix(Members other) {
+    int first = Arrays.mismatch(bytes, start, position, other.bytes, other.start, other.position);
+    return first < 0 ? position - start : first;
+  }
+
   boolean hasSameValueAs(Members other) {
     return Arrays.equals(
         bytes, valueOffset, position, other.bytes, other.valueOffset, other.position);

@@ -75,6 +75,11 @@ public record HeapBudget(long heapBytes) {
     return Math.min(512 << 20, heapBytes / 8);
   }
 
+  /** The recipes by which recent merges are shipped: some ten bytes for each of their listings. */
+  public long recipeBytes() {
+    return heapBytes / 32;
+  }
+
   /** The filter of the words that the index knows. */
   public long knownWordsBytes() {
     return heapBytes / 32;

@@ -68,6 +68,11 @@ public final class StoredListings {
     into.setLength(length);
   }
 
+  /** Where a listing starts in the segment, which is where the checksum of the one before ends. */
+  long offsetOf(int doc) {
+    return starts.get(doc);
+  }
+
   void expect(int doc) {
     if (bytes.paging().isDue()) {
       long start = starts.get(doc);

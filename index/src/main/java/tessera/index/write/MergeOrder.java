@@ -60,11 +60,13 @@ final class MergeOrder implements SegmentMerger.Moves {
     return destinations[input].get(doc) - 1;
   }
 
-  int inputOf(int doc) {
+  @Override
+  public int inputOf(int doc) {
     return (int) (origins.get(doc) >>> Integer.SIZE);
   }
 
-  int docInInput(int doc) {
+  @Override
+  public int docInInput(int doc) {
     return (int) origins.get(doc);
   }
 

@@ -1,5 +1,6 @@
 package tessera.index.write;
 
+import tessera.index.segment.SharedRanges;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.lang.foreign.Arena;
@@ -13,7 +14,7 @@ public final class SegmentMerger {
   private SegmentMerger() {}
 
   /** Where each input's listings went. Valid while the scratch arena lives. */
-  public interface Moves {
+  public interface Moves extends SharedRanges.Origins {
     /** The number of listings in the output. If 0, nothing was written. */
     int size();
 

@@ -27,6 +27,9 @@ final class Milestones implements Invariant {
             packet -> {
               if (packet.message() instanceof Chunk chunk && chunk.bytes().length > 0) {
                 coverage.count(chunk.offset() == 0 ? "files copied" : "further chunks copied");
+                if (chunk.recipe() != null) {
+                  coverage.count("chunks copied by recipe");
+                }
               }
             });
   }

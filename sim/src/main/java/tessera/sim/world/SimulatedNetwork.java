@@ -31,7 +31,8 @@ public final class SimulatedNetwork {
       return switch (message()) {
         case Message.Append append ->
             append.records().stream().mapToLong(record -> record.length).sum();
-        case Message.Chunk chunk -> chunk.bytes().length;
+        case Message.Chunk chunk ->
+ chunk.bytes().length + (chunk.recipe() == null ? 0 : chunk.recipe().steps().length);
         default -> 0;
       };
     }

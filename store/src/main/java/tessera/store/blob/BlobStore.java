@@ -1,5 +1,7 @@
 package tessera.store.blob;
 
+import tessera.store.part.Stored;
+import java.util.function.Supplier;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -37,6 +39,7 @@ public final class BlobStore implements Blobs {
   private static final Duration SPARE_LIFETIME = Duration.ofMinutes(10);
 
   private final Host host;
+  private final Recipes recipes;
   private final Map<String, Held> held = new TreeMap<>();
   private final Map<String, Incoming> arriving = new TreeMap<>();
 
@@ -47,14 +50,20 @@ public final class BlobStore implements Blobs {
   private LogId committed = LogId.START;
   private long progressNanos;
 
-  public BlobStore(Host host) {
+  /** {@code committedParts} gives those of the newest state, from which recipes may copy. */
+  public BlobStore(Host host, Supplier<List<Stored>> committedParts) {
     this.host = host;
+    this.recipes = new Recipes(host, this::extentOf, committedParts);
     this.progressNanos = host.jobs().nanos();
   }
 
   @Override
   public boolean holds(Blob blob) {
     return find(blob) != null;
+  }
+
+  public Recipes recipes() {
+    return recipes;
   }
 
   public boolean isSurveying() {
@@ -230,6 +239,7 @@ public final class BlobStore implements Blobs {
         .values()
         .removeIf(
             copy -> !copy.arrival.isWriting() && isAbandoned(copy.arrival.blob(), copy.since));
+    recipes.prune(blob -> holds(blob) || arriving.containsKey(blob.name()));
     held.values().forEach(own -> needed.add(own.extent.file()));
     arriving.values().forEach(copy -> needed.add(copy.arrival.file()));
   }
@@ -294,6 +304,10 @@ public final class BlobStore implements Blobs {
       throw new IllegalStateException(blob + " is not held");
     }
     return own;
+  }
+
+  private Optional<Extent> extentOf(Blob blob) {
+    return Optional.ofNullable(find(blob)).map(own -> own.extent);
   }
 
   private @Nullable Held find(Blob blob) {

@@ -1,5 +1,7 @@
 package tessera.store.merge;
 
+import tessera.store.Recipe;
+import java.util.Map;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.lang.foreign.Arena;
@@ -39,6 +41,8 @@ final class Merge {
     /** It waits for a gap between flushes. */
     READY
   }
+
+  private record Written(SealedFile file, Map<Long, Recipe> recipes) {}
 
   private final Host host;
   private final Rewrite rewrite;
@@ -141,13 +145,16 @@ final class Merge {
           FileOutput out = new FileOutput(file, cancelled);
           rewrite.write(out, scratch);
           Blob written = Part.filling(outputId, out.written()).blob();
-          return SealedFile.seal(file, host.directory()).expect(written);
+          SealedFile sealed = SealedFile.seal(file, host.directory()).expect(written);
+          return new Written(sealed, rewrite.recipesOf(sealed));
         },
         finished -> {
           if (!cancelled.getAsBoolean()) {
-            blobs.adopt(finished);
+            blobs.adopt(finished.file);
+            Blob blob = finished.file.blob();
+            finished.recipes.forEach((at, recipe) -> blobs.recipes().keep(blob, at, recipe));
           }
-          output = Optional.of(finished.part());
+          output = Optional.of(finished.file.part());
           stage = Stage.OFFERED;
           done.run();
         },

@@ -1,5 +1,8 @@
 package tessera.store.merge;
 
+import tessera.store.blob.SealedFile;
+import tessera.store.Recipe;
+import java.util.Map;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.lang.foreign.Arena;
@@ -17,6 +20,11 @@ sealed interface Rewrite permits SegmentRewrite, Rewrite.OfKeys {
 
   /** Writes the output's part, or nothing if it would be empty. For a job. */
   void write(OutputStream out, Arena scratch) throws IOException;
+
+  /** How the file that {@link #write} filled can be made from the inputs. For the same job. */
+  default Map<Long, Recipe> recipesOf(SealedFile output) {
+    return Map.of();
+  }
 
   /** The scratch files that {@link #write} uses. */
   default List<DataFile> spills() {

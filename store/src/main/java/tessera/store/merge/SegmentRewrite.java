@@ -1,5 +1,14 @@
 package tessera.store.merge;
 
+import tessera.index.segment.SharedRanges;
+import tessera.index.segment.Segment;
+import tessera.store.part.Journals;
+import tessera.store.blob.Recipes;
+import tessera.store.blob.RecipeWriter;
+import tessera.store.blob.SealedFile;
+import tessera.store.Formats;
+import tessera.store.Recipe;
+import java.util.Map;
 import java.io.FilterOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -30,7 +39,7 @@ import tessera.store.part.StoredSegment;
 final class SegmentRewrite implements Rewrite {
   private final List<StoredSegment> inputs;
   private final Schema schema;
-  private final int format;
+  private final Formats formats;
   private final @Nullable Reindexing next;
   private final Supplier<Manifest> committed;
 
@@ -43,6 +52,7 @@ final class SegmentRewrite implements Rewrite {
   private PatchSet laterPatches = PatchSet.EMPTY;
 
   private IntBinaryOperator moved = (_, _) -> -1;
+  private SharedRanges.@Nullable Origins origins;
 
   SegmentRewrite(
       List<StoredSegment> inputs,
@@ -52,7 +62,7 @@ final class SegmentRewrite implements Rewrite {
     this.next = next;
     this.inputs = inputs;
     this.schema = schema;
-    this.format = committed.get().config().formats().segment();
+    this.formats = committed.get().config().formats();
     this.committed = committed;
     this.accounted = inputs.stream().map(StoredSegment::live).toList();
   }
@@ -68,6 +78,7 @@ final class SegmentRewrite implements Rewrite {
     if (isEmpty()) {
       return;
     }
+    int format = formats.segment();
     Counting first = new Counting(out);
     SegmentMerger.Moves moves = SegmentMerger.merge(live, schema, format, first, scratch);
     if (next != null) {
@@ -76,9 +87,30 @@ final class SegmentRewrite implements Rewrite {
       Editions.finish(out, first.bytes, next.schema());
     }
     moved = moves::moved;
+    origins = moves;
     List<LiveSegment> now = inputsIn(committed.get());
     StoredSegment.writeTrailer(out, moves.size(), movedDeletes(now), movedPatches(now));
     accounted = now;
+  }
+
+  @Override
+  public Map<Long, Recipe> recipesOf(SealedFile output) {
+    Journals journals = output.journals();
+    if (!formats.hasRecipes() || origins == null || journals == null) {
+      return Map.of();
+    }
+    Segment written = Segment.open(journals.bytes(), schema);
+    long[] starts = inputs.stream().mapToLong(StoredSegment::segmentOffset).toArray();
+    RecipeWriter recipes =
+        new RecipeWriter(
+            inputs.stream().map(input -> input.part().blob()).toList(),
+            Recipes.MOST_BYTES_PER_BLOB);
+    SharedRanges.forEach(
+        inputs.stream().map(StoredSegment::live).toList(),
+        new LiveSegment(written, journals.deletes(), 0, journals.patches(), 0),
+        origins,
+        (to, input, from, length) -> recipes.add(to, input, starts[input] + from, length));
+    return recipes.finish();
   }
 
   @Override

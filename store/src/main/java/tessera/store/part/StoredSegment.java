@@ -108,6 +108,11 @@ public record StoredSegment(Part part, Extent extent, LiveSegment live, @Nullabl
     return this;
   }
 
+  /** Where the edition that is in use starts, within the part. */
+  public long segmentOffset() {
+    return live.segment().bytes().file().address() - extent.bytes().address();
+  }
+
   /** Whether it has been indexed for a schema that was to follow the one it was written under. */
   public boolean hasEdition(Schema next) {
     return editions != null && editions.secondIsFor(next);
