@@ -121,7 +121,7 @@ class CodecTest {
     return switch (kind.getSimpleName()) {
       case "long", "Long" -> random.nextLong() >> random.nextInt(64);
       case "int" -> random.nextInt();
-      case "boolean" -> random.nextBoolean();
+      case "boolean", "Boolean" -> random.nextBoolean();
       case "String" -> pick(new String[] {"", "node-1", "Straße 日本 🫖"});
       case "byte[]" ->
           Long.toString(random.nextLong()).repeat(random.nextInt(3)).getBytes(ISO_8859_1);
