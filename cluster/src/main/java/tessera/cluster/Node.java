@@ -167,7 +167,10 @@ public final class Node implements Network.Listener, AutoCloseable {
       return;
     }
     switch (envelope.message()) {
-      case Probe probe -> parts.children().onProbe(from, probe);
+      case Probe probe -> {
+        parts.children().onProbe(from, probe);
+        post.onReport();
+      }
       case Ask ask -> parts.polls().onAsk(from, ask);
       case Opinion opinion -> parts.polls().onOpinion(from, opinion);
       case Count count -> census.onCount(from, count);

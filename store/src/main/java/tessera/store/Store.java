@@ -1,6 +1,5 @@
 package tessera.store;
 
-import tessera.store.blob.Recipes;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -12,6 +11,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.index.io.CorruptDataException;
 import tessera.store.blob.BlobStore;
+import tessera.store.blob.Recipes;
 import tessera.store.env.Disk;
 import tessera.store.env.DiskFullException;
 import tessera.store.env.Loop;

@@ -1,6 +1,5 @@
 package tessera.cluster.env;
 
-import tessera.store.Recipe;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -13,6 +12,7 @@ import tessera.store.Blob;
 import tessera.store.ConfigChange;
 import tessera.store.Formats;
 import tessera.store.Image;
+import tessera.store.Recipe;
 import tessera.store.Token;
 import tessera.store.log.LogId;
 import tessera.store.log.Position;

@@ -19,6 +19,9 @@ public interface Post extends Source, Fetcher.Listener {
 
   void onMessage(Member from, Message message);
 
+  /** A child has reported, perhaps that it holds a merge's output. */
+  default void onReport() {}
+
   /** The node has promised a newer epoch. */
   void onNewEpoch();
 

@@ -4,38 +4,40 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import tessera.cluster.env.Self;
+import tessera.cluster.ship.Child;
 import tessera.cluster.ship.Children;
 import tessera.store.Blob;
 
 /**
  * Decides when a merge whose output is being copied ahead may be logged: once a counted standby
  * holds the file, and so does every serving replica that is neither silent nor much slower.
+ *
+ * <p>A replica that lacks the file stops replaying until it has fetched it. But while a merge
+ * waits, every node searches its inputs. So the wait is in proportion to the file, and only the
+ * largest is awaited for long.
  */
 final class MergeGate {
-  private static final Duration LEAST_GRACE = Duration.ofSeconds(1);
-
   /**
-   * Replicas get this many times as long as the first standby took: each level of the tree copies
-   * the whole file before the next begins, and one that misses it stalls until it has caught up.
+   * Replicas get this many times as long as the first standby took, since each level of the tree
+   * copies the whole file before the next begins.
    */
-  private static final int GRACE_FACTOR = 8;
+  private static final int GRACE_FACTOR = 4;
 
   /**
-   * The first standby says nothing of another's link, so the largest offers also get the time that
-   * they take at this rate. Only a few do, or one slow replica could make merges pile up.
+   * The first standby says nothing of another's link, so the largest offer also gets the whole
+   * seconds that it takes at this rate.
    */
   private static final long SLOW_BYTES_PER_SECOND = 8 << 20;
 
-  private static final int MOST_AWAITED_SLOWLY = 3;
-
+  private static final Duration STANDBY_GRACE = Duration.ofSeconds(1);
   private static final Duration BUSY = Duration.ofSeconds(2);
 
   private final Self self;
   private final Children children;
   private final Standbys standbys;
-  private final Map<Blob, Long> offeredAt = new HashMap<>();
-  private final Map<Blob, Long> deadlines = new HashMap<>();
+  private final Map<Blob, Long> firstHeldAt = new HashMap<>();
   private boolean waitsOvertime;
 
   MergeGate(Self self, Children children, Standbys standbys) {
@@ -47,15 +49,17 @@ final class MergeGate {
   /**
    * Those of the present offers that may be logged now.
    *
-   * @param patient whether a standby that is busy copying may take longer than its grace. Merges
+   * @param mindsStandbys whether the slower standby must be kept from falling behind
+   * @param patient whether it may then take longer than its grace, while it is busy copying. Merges
    *     then pile up, which slows the writes to what it can take.
    */
-  List<Blob> passing(List<Blob> offers, boolean patient) {
+  List<Blob> passing(List<Blob> offers, boolean mindsStandbys, boolean patient) {
     waitsOvertime = false;
-    offeredAt.keySet().retainAll(offers);
-    deadlines.keySet().retainAll(offers);
+    firstHeldAt.keySet().retainAll(offers);
     return offers.stream()
-        .filter(offer -> passes(offer, patient) && !isAwaitedSlowly(offer, offers))
+        .filter(this::isOnAStandby)
+        .filter(offer -> !(mindsStandbys && isAwaitedByStandby(offer, patient)))
+        .filter(offer -> children.haveSettled(offer) || isGraceOver(offer, offers))
         .toList();
   }
 
@@ -64,35 +68,38 @@ final class MergeGate {
     return waitsOvertime;
   }
 
-  private boolean passes(Blob offer, boolean patient) {
-    long now = self.now();
-    long tookNanos = now - offeredAt.computeIfAbsent(offer, _ -> now);
-    if (children.all().stream()
-        .noneMatch(
-            child -> standbys.counts(child.member()) && child.report().held().contains(offer))) {
-      return false;
+  private boolean isOnAStandby(Blob offer) {
+    return counted().anyMatch(child -> child.report().held().contains(offer));
+  }
+
+  private boolean isAwaitedByStandby(Blob offer, boolean patient) {
+    // One that trails the log lacks the merge's inputs, so waiting would not bring it the file.
+    List<Child> lacking =
+        counted()
+            .filter(child -> child.isCopying(offer) && child.keepsUpWithin(Stragglers.MOST_BEHIND))
+            .toList();
+    if (!self.passed(STANDBY_GRACE, firstHeldAt(offer))) {
+      return !lacking.isEmpty();
     }
-    long deadline =
-        deadlines.computeIfAbsent(
-            offer, _ -> now + Math.max(LEAST_GRACE.toNanos(), GRACE_FACTOR * tookNanos));
-    boolean settled = children.haveSettled(offer);
-    boolean overtime = !settled && now >= deadline && isAwaitedByBusyStandby(offer);
+    boolean overtime = lacking.stream().anyMatch(child -> child.hasCopiedWithin(BUSY));
     waitsOvertime |= overtime;
-    return !(overtime && patient) && (now >= deadline || settled);
+    return overtime && patient;
   }
 
-  private boolean isAwaitedSlowly(Blob offer, List<Blob> offers) {
-    long larger =
-        offers.stream().filter(other -> other.lengthBytes() > offer.lengthBytes()).count();
-    Duration allowed = Duration.ofSeconds(offer.lengthBytes() / SLOW_BYTES_PER_SECOND);
-    return larger < MOST_AWAITED_SLOWLY
-        && !children.haveSettled(offer)
-        && !self.passed(allowed, offeredAt.getOrDefault(offer, 0L));
+  private boolean isGraceOver(Blob offer, List<Blob> offers) {
+    long offeredAt = children.offeredAt(offer);
+    long heldAt = firstHeldAt(offer);
+    boolean largest = offers.stream().allMatch(other -> other.lengthBytes() <= offer.lengthBytes());
+    Duration slowly = Duration.ofSeconds(largest ? offer.lengthBytes() / SLOW_BYTES_PER_SECOND : 0);
+    return self.passed(Duration.ofNanos(GRACE_FACTOR * (heldAt - offeredAt)), heldAt)
+        && self.passed(slowly, offeredAt);
   }
 
-  private boolean isAwaitedByBusyStandby(Blob offer) {
-    return children.all().stream()
-        .filter(child -> standbys.counts(child.member()) && child.hasCopiedWithin(BUSY))
-        .anyMatch(child -> !child.report().held().contains(offer));
+  private long firstHeldAt(Blob offer) {
+    return firstHeldAt.computeIfAbsent(offer, _ -> self.now());
+  }
+
+  private Stream<Child> counted() {
+    return children.all().stream().filter(child -> standbys.counts(child.member()));
   }
 }

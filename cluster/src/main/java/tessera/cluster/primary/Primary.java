@@ -151,6 +151,13 @@ public final class Primary implements Post {
   }
 
   @Override
+  public void onReport() {
+    if (isListed()) {
+      logCopiedMerges();
+    }
+  }
+
+  @Override
   public void tick() {
     regroup();
     if (!isListed()) {
@@ -161,8 +168,9 @@ public final class Primary implements Post {
     }
     commit();
     stragglers.judge(
-        countedStandbys().toList(), merges.waitsOvertime() && writer.areMergesBehind());
-    merges.passing(writer.offers(), stragglers.hasPatience()).forEach(writer::logMerge);
+        hasSpareStandby() ? List.of() : countedStandbys().toList(),
+        merges.waitsOvertime() && writer.areMergesBehind());
+    logCopiedMerges();
     if (reclaiming.isDue()) {
       pins.report(store.snapshots().takeOldestUsed());
       parts.children().takeOldestReported().ifPresent(pins::report);
@@ -238,6 +246,7 @@ public final class Primary implements Post {
   private void commit(Position position) {
     store.commit(position);
     parts.host().committed();
+    parts.children().announceOffers();
   }
 
   /**
@@ -282,6 +291,24 @@ public final class Primary implements Post {
       self.send(ahead.get().member(), new Succeed());
       syncKeptUpAt = self.now();
     }
+  }
+
+  private void logCopiedMerges() {
+    parts.children().announceOffers();
+    merges
+        .passing(writer.offers(), !hasSpareStandby(), stragglers.hasPatience())
+        .forEach(writer::logMerge);
+  }
+
+  /** A standby that falls behind can then be replaced, which costs less than waiting for it. */
+  private boolean hasSpareStandby() {
+    return parts.children().all().stream()
+        .anyMatch(
+            child ->
+                !standbys.counts(child.member())
+                    && !self.isLeaving(child.member())
+                    && !child.isLate()
+                    && child.keepsUpWithin(Stragglers.MOST_BEHIND));
   }
 
   private Stream<Child> countedStandbys() {

@@ -16,7 +16,7 @@ import tessera.store.env.FadingSum;
  * half of the time. One that is paused, stuck or crippled is not, and soon leaves the group.
  */
 final class Stragglers {
-  private static final Duration MOST_BEHIND = Duration.ofMillis(500);
+  static final Duration MOST_BEHIND = Duration.ofMillis(500);
 
   /** Long enough for one that has come back from a pause to show that it is gaining. */
   private static final Duration STEADY = Duration.ofSeconds(1);

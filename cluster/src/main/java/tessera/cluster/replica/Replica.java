@@ -120,6 +120,11 @@ public final class Replica implements Post {
   }
 
   @Override
+  public void onReport() {
+    reportCopies();
+  }
+
+  @Override
   public void onNewEpoch() {
     if (uplink != null) {
       uplink.onNewEpoch();

@@ -14,6 +14,7 @@ import tessera.cluster.env.Message.Follow;
 import tessera.cluster.env.Message.Report;
 import tessera.cluster.env.Self;
 import tessera.cluster.group.Member;
+import tessera.store.Blob;
 import tessera.store.SizeLimits;
 import tessera.store.Store;
 import tessera.store.log.LogId;
@@ -26,6 +27,11 @@ public final class Child {
    * more.
    */
   private static final long WINDOW_BYTES = 8 << 20;
+
+  private static final Duration SILENT = Duration.ofSeconds(1);
+
+  /** After this long a child that was late with a file is given another chance. */
+  private static final Duration LATE_FOR = Duration.ofSeconds(5);
 
   private record InFlight(Position upTo, long bytes) {}
 
@@ -45,6 +51,7 @@ public final class Child {
   private OptionalLong lastProbe = OptionalLong.empty();
   private long heardAt;
   private OptionalLong copiedAt = OptionalLong.empty();
+  private OptionalLong lateAt = OptionalLong.empty();
 
   /** The commit point as of when the child last caught up, which it must pass to do so again. */
   private Position goal;
@@ -87,6 +94,16 @@ public final class Child {
     return copiedAt.isPresent() && !self.passed(time, copiedAt.getAsLong());
   }
 
+  /** Whether it serves reads, and so would stall for lack of this offer. */
+  public boolean isCopying(Blob offer) {
+    return !hasSettled(offer) && !report.held().contains(offer);
+  }
+
+  /** Whether it has recently taken too long over an offer. */
+  public boolean isLate() {
+    return lateAt.isPresent() && !self.passed(LATE_FOR, lateAt.getAsLong());
+  }
+
   public boolean isHeardWithin(Duration time) {
     return !self.passed(time, heardAt);
   }
@@ -94,6 +111,15 @@ public final class Child {
   /** Whether it is known to hold all that was committed this long ago. */
   public boolean keepsUpWithin(Duration time) {
     return caughtUpAt.isPresent() && !self.passed(time, caughtUpAt.getAsLong());
+  }
+
+  /** Whether nobody in its subtree need be waited for, as far as it says. */
+  boolean hasSettled(Blob offer) {
+    return !isHeardWithin(SILENT) || report.settled().contains(offer);
+  }
+
+  void noteLate() {
+    lateAt = OptionalLong.of(self.now());
   }
 
   long session() {

@@ -3,6 +3,7 @@ package tessera.cluster.ship;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,8 +30,14 @@ public final class Children {
   /** Twice the tree's degree, which leaves room for the orphans of a dead sibling. */
   private static final int MOST = 8;
 
-  private static final Duration SILENT = Duration.ofSeconds(1);
   private static final Duration GONE = Duration.ofSeconds(3);
+
+  // A child is late with an offer that it lacks after this time, plus the file's time at this rate.
+  private static final Duration PROMPT = Duration.ofMillis(50);
+  private static final long PROMPT_BYTES_PER_MILLI = 64 << 10;
+
+  /** A late child is not awaited for a smaller file, since fetching one later stalls it little. */
+  private static final long LARGE_BYTES = 16 << 20;
 
   private final Self self;
   private final Freshness freshness;
@@ -38,7 +45,7 @@ public final class Children {
   private final Consumer<CorruptDataException> onDamage;
   private final Map<Member, Child> children = new LinkedHashMap<>();
   private @Nullable Position oldestReported;
-  private List<Blob> announced = List.of();
+  private final Map<Blob, Long> offeredAt = new HashMap<>();
 
   public Children(
       Self self,
@@ -61,9 +68,13 @@ public final class Children {
 
   /** Whether no child need be waited for before this merge output is logged. */
   public boolean haveSettled(Blob offer) {
-    return children.values().stream()
-        .allMatch(
-            child -> !child.isHeardWithin(SILENT) || child.report().settled().contains(offer));
+    boolean small = offer.lengthBytes() < LARGE_BYTES;
+    return all().stream().allMatch(child -> child.hasSettled(offer) || (small && child.isLate()));
+  }
+
+  /** When the children were first told of an offer. */
+  public long offeredAt(Blob offer) {
+    return offeredAt.getOrDefault(offer, self.now());
   }
 
   /** The oldest position reported since the last call. Each report is passed on just once. */
@@ -117,10 +128,11 @@ public final class Children {
    */
   public void announceOffers() {
     List<Blob> offers = source.get().offers();
-    if (!announced.containsAll(offers)) {
+    if (!offeredAt.keySet().containsAll(offers)) {
       all().forEach(child -> child.lastProbe().ifPresent(id -> answer(child.member(), id)));
     }
-    announced = offers;
+    offeredAt.keySet().retainAll(offers);
+    offers.forEach(offer -> offeredAt.putIfAbsent(offer, self.now()));
   }
 
   private void answer(Member from, long probe) {
@@ -149,6 +161,7 @@ public final class Children {
 
   public void tick() {
     announceOffers();
+    offeredAt.forEach(this::noteLateChildren);
     children
         .values()
         .removeIf(child -> !child.isHeardWithin(GONE) || self.isUnreachable(child.member()));
@@ -157,6 +170,12 @@ public final class Children {
   /** Ends every stream. The children find out from their next probe, and subscribe again. */
   public void dropAll() {
     children.clear();
+  }
+
+  private void noteLateChildren(Blob offer, long since) {
+    if (self.passed(PROMPT.plusMillis(offer.lengthBytes() / PROMPT_BYTES_PER_MILLI), since)) {
+      all().stream().filter(child -> child.isCopying(offer)).forEach(Child::noteLate);
+    }
   }
 
   private Optional<Child> subscribed(Member from, long session) {

@@ -1,6 +1,5 @@
 package tessera.cluster.ship;
 
-import tessera.store.Recipe;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -19,6 +18,7 @@ import tessera.cluster.env.Self;
 import tessera.cluster.group.Member;
 import tessera.store.Blob;
 import tessera.store.Blobs;
+import tessera.store.Recipe;
 
 /**
  * Pulls blobs from a peer, a few chunks ahead, so that a copy goes at the pace of the slower end. A
@@ -267,8 +267,7 @@ public final class Fetcher {
       }
       askedUpTo = Math.max(askedUpTo, received);
       long chunks = givesWay ? window.chunks() : Window.MOST_CHUNKS;
-      while (askedUpTo
-          < Math.min(blob.lengthBytes(), received + chunks * Blobs.CHUNK_BYTES)) {
+      while (askedUpTo < Math.min(blob.lengthBytes(), received + chunks * Blobs.CHUNK_BYTES)) {
         firstAskedAt.putIfAbsent(askedUpTo, self.now());
         self.send(peer, new AskChunk(blob, askedUpTo, byRecipe));
         askedUpTo += Blobs.CHUNK_BYTES;

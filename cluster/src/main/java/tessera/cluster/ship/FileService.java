@@ -1,8 +1,5 @@
 package tessera.cluster.ship;
 
-import tessera.store.blob.Recipes;
-import tessera.store.Blobs;
-import tessera.store.Recipe;
 import java.util.Optional;
 import tessera.cluster.env.Message;
 import tessera.cluster.env.Message.AskChunk;
@@ -12,8 +9,11 @@ import tessera.cluster.env.Message.Chunk;
 import tessera.cluster.env.Message.Imaged;
 import tessera.cluster.env.Self;
 import tessera.cluster.group.Member;
+import tessera.store.Blobs;
 import tessera.store.Config;
 import tessera.store.Formats;
+import tessera.store.Recipe;
+import tessera.store.blob.Recipes;
 
 /** Answers peers that copy files or a whole image from this node. It keeps nothing for them. */
 public final class FileService {
@@ -60,7 +60,8 @@ public final class FileService {
             ask.offset(),
             Blobs.chunkBytes(ask.blob(), ask.offset()),
             bytes ->
-                self.send(to, new Chunk(ask.blob(), ask.offset(), bytes.orElse(new byte[0]), null)));
+                self.send(
+                    to, new Chunk(ask.blob(), ask.offset(), bytes.orElse(new byte[0]), null)));
   }
 
   private Formats formats() {

@@ -1,9 +1,9 @@
 package tessera.cluster.ship;
 
-import java.util.stream.Stream;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.cluster.env.Message.Ack;

@@ -1,6 +1,5 @@
 package tessera.index.write;
 
-import tessera.index.segment.SharedRanges;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.lang.foreign.Arena;
@@ -8,6 +7,7 @@ import java.util.List;
 import tessera.index.schema.Schema;
 import tessera.index.segment.LiveSegment;
 import tessera.index.segment.Reading;
+import tessera.index.segment.SharedRanges;
 
 /** Merges the live listings of several segments into one, with nothing per listing on the heap. */
 public final class SegmentMerger {

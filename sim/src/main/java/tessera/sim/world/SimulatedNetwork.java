@@ -32,7 +32,7 @@ public final class SimulatedNetwork {
         case Message.Append append ->
             append.records().stream().mapToLong(record -> record.length).sum();
         case Message.Chunk chunk ->
- chunk.bytes().length + (chunk.recipe() == null ? 0 : chunk.recipe().steps().length);
+            chunk.bytes().length + (chunk.recipe() == null ? 0 : chunk.recipe().steps().length);
         default -> 0;
       };
     }

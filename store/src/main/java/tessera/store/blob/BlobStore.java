@@ -1,7 +1,5 @@
 package tessera.store.blob;
 
-import tessera.store.part.Stored;
-import java.util.function.Supplier;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -12,6 +10,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -27,6 +26,7 @@ import tessera.store.log.LogId;
 import tessera.store.part.Journals;
 import tessera.store.part.PartId;
 import tessera.store.part.Piece;
+import tessera.store.part.Stored;
 
 /**
  * The parts that have a file of their own.

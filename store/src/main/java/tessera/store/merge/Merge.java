@@ -1,12 +1,11 @@
 package tessera.store.merge;
 
-import tessera.store.Recipe;
-import java.util.Map;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.function.BooleanSupplier;
@@ -14,6 +13,7 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tessera.store.Blob;
+import tessera.store.Recipe;
 import tessera.store.blob.BlobStore;
 import tessera.store.blob.SealedFile;
 import tessera.store.env.Loop.Lane;

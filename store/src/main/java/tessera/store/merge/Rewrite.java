@@ -1,13 +1,13 @@
 package tessera.store.merge;
 
-import tessera.store.blob.SealedFile;
-import tessera.store.Recipe;
-import java.util.Map;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.lang.foreign.Arena;
 import java.util.List;
+import java.util.Map;
 import tessera.index.updates.PatchSet;
+import tessera.store.Recipe;
+import tessera.store.blob.SealedFile;
 import tessera.store.file.DataFile;
 import tessera.store.keys.KeyRun;
 import tessera.store.keys.KeyRuns;

@@ -82,7 +82,8 @@ class RecipeTest {
       source = random.nextBoolean() ? source : random.nextInt(ends.length);
       ends[source] += random.nextInt(3) == 0 ? random.nextInt(longest) : 0;
       int length = Math.min(FILE_BYTES - at, 1 + random.nextInt(longest));
-      MemorySegment.copy(sources.get(source), ends[source], MemorySegment.ofArray(file), at, length);
+      MemorySegment.copy(
+          sources.get(source), ends[source], MemorySegment.ofArray(file), at, length);
       writer.add(at, source, ends[source], length);
       ends[source] += length;
       at += length;
