@@ -1,5 +1,6 @@
 package tessera.index.updates;
 
+import java.util.function.IntConsumer;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.Objects;
@@ -68,10 +69,7 @@ public record PatchSet(byte[] bytes) {
   }
 
   void forEach(Visitor visitor) {
-    if (!hasOverlays()) {
-      throw new IllegalStateException("the patches have not been translated");
-    }
-    ByteArrayDataInput in = new ByteArrayDataInput(bytes, 1, bytes.length - 1);
+    ByteArrayDataInput in = entries();
     while (!in.eof()) {
       int doc = in.readVInt();
       int length = in.readVInt();
@@ -79,6 +77,19 @@ public record PatchSet(byte[] bytes) {
       in.skipBytes(length);
       visitor.visit(doc, new Overlay(Arrays.copyOfRange(bytes, start, start + length)));
     }
+  }
+
+  void forEachDoc(IntConsumer visitor) {
+    for (ByteArrayDataInput in = entries(); !in.eof(); in.skipBytes(in.readVInt())) {
+      visitor.accept(in.readVInt());
+    }
+  }
+
+  private ByteArrayDataInput entries() {
+    if (!hasOverlays()) {
+      throw new IllegalStateException("the patches have not been translated");
+    }
+    return new ByteArrayDataInput(bytes, 1, bytes.length - 1);
   }
 
   /** Takes patches in the order in which they are to apply. */

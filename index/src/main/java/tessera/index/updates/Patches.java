@@ -27,6 +27,9 @@ import tessera.index.listing.Overlay;
 public final class Patches {
   private static final VarHandle HEAD = ValueLayout.JAVA_INT.varHandle();
 
+  /** What was fetched for a larger set would have left the cache before its turn. */
+  private static final int MOST_FETCHED_SET_BYTES = 256 << 10;
+
   private final int segmentSize;
   private final Arena arena;
   private final PatchJournal journal;
@@ -65,6 +68,7 @@ public final class Patches {
 
   public void apply(PatchSet set) {
     if (!set.isEmpty()) {
+      fetchFor(set);
       set.forEach(this::write);
       stamp = journal.last();
     }
@@ -170,6 +174,18 @@ public final class Patches {
     mark(doc, restored);
     undone.forEachNumber((ordinal, _, _) -> columnToWrite(ordinal).restore(doc));
     setNumbers(doc, restored);
+  }
+
+  /** A doc's last entry is two cache misses away, and those of a set's docs can overlap. */
+  private void fetchFor(PatchSet set) {
+    if (set.bytes().length > MOST_FETCHED_SET_BYTES) {
+      return;
+    }
+    Loads loads = new Loads();
+    set.forEachDoc(doc -> addHead(doc, loads));
+    loads.fetch();
+    set.forEachDoc(doc -> addOverlay(doc, loads));
+    loads.fetch();
   }
 
   private void write(int doc, Overlay overlay) {

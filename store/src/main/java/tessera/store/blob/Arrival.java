@@ -1,5 +1,7 @@
 package tessera.store.blob;
 
+import tessera.store.file.Extent;
+import java.util.zip.CRC32C;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Optional;
@@ -30,6 +32,9 @@ final class Arrival {
 
   /** The first is being written. A second is there only when a new connection overtakes it. */
   private final Queue<Chunk> chunks = new ArrayDeque<>();
+
+  /** Of all that has been written. It belongs to the job that is writing. */
+  private final CRC32C crc = new CRC32C();
 
   private long acceptedBytes;
 
@@ -73,8 +78,10 @@ final class Arrival {
   private Optional<SealedFile> write(Chunk chunk) {
     long end = chunk.offset + chunk.bytes.length;
     file.write(chunk.offset, chunk.bytes);
+    crc.update(chunk.bytes);
     if (end >= blob.lengthBytes()) {
-      return Optional.of(SealedFile.seal(file, host.directory()).expect(blob));
+      Extent whole = new Extent(file, 0, end, (int) crc.getValue());
+      return Optional.of(SealedFile.seal(whole, host.directory()).expect(blob));
     }
     if (end / FileOutput.SYNC_STEP_BYTES > chunk.offset / FileOutput.SYNC_STEP_BYTES) {
       file.sync();

@@ -22,10 +22,15 @@ public record SealedFile(Part part, Extent extent, @Nullable Journals journals) 
     if (file.length() == 0) {
       throw new CorruptDataException(file.name(), "it is empty");
     }
+    return seal(Extent.allOf(file), directory);
+  }
+
+  /** The same, for all of a file whose checksum was taken as it was written. */
+  static SealedFile seal(Extent extent, Directory directory) {
+    DataFile file = extent.file();
     file.sync();
     directory.sync();
     PartId id = PartId.parse(file.name()).orElseThrow();
-    Extent extent = Extent.allOf(file);
     if (extent.bytes().isMapped()) {
       // Or the first searches would each pay for some of its page faults.
       extent.bytes().load();

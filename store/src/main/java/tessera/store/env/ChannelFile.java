@@ -11,8 +11,8 @@ import java.nio.file.Path;
 import java.util.concurrent.atomic.LongAdder;
 
 /**
- * An open file of a {@link FileDisk}. Heap memory passes through a small native buffer: left to
- * itself, the JDK would keep one as large as the largest transfer for every thread.
+ * An open file of a {@link FileDisk}. Memory passes in small steps, since for the heap's the JDK
+ * keeps a native buffer in every thread, as large as that thread's largest transfer.
  */
 final class ChannelFile implements Disk.File {
   private static final long STEP_BYTES = 256 << 10;
@@ -41,38 +41,20 @@ final class ChannelFile implements Disk.File {
 
   @Override
   public void write(long offset, MemorySegment bytes) {
-    try (Arena arena = Arena.ofConfined()) {
-      MemorySegment staging = stagingFor(bytes, arena);
-      for (long done = 0; done < bytes.byteSize(); done += STEP_BYTES) {
-        MemorySegment step = stepOf(bytes, done);
-        MemorySegment source =
-            step.isNative() ? step : staging.asSlice(0, step.byteSize()).copyFrom(step);
-        long at = offset + done;
-        FileCalls.runNeedingRoom(path, () -> writeFully(at, source.asByteBuffer()));
-      }
+    for (long done = 0; done < bytes.byteSize(); done += STEP_BYTES) {
+      ByteBuffer step = stepOf(bytes, done).asByteBuffer();
+      long at = offset + done;
+      FileCalls.runNeedingRoom(path, () -> writeFully(at, step));
     }
   }
 
   @Override
   public void read(long offset, MemorySegment into) {
-    try (Arena arena = Arena.ofConfined()) {
-      MemorySegment staging = stagingFor(into, arena);
-      for (long done = 0; done < into.byteSize(); done += STEP_BYTES) {
-        MemorySegment step = stepOf(into, done);
-        MemorySegment target = step.isNative() ? step : staging.asSlice(0, step.byteSize());
-        long at = offset + done;
-        FileCalls.runReading(path, () -> readFully(at, target.asByteBuffer()));
-        if (!step.isNative()) {
-          step.copyFrom(target);
-        }
-      }
+    for (long done = 0; done < into.byteSize(); done += STEP_BYTES) {
+      ByteBuffer step = stepOf(into, done).asByteBuffer();
+      long at = offset + done;
+      FileCalls.runReading(path, () -> readFully(at, step));
     }
-  }
-
-  private static MemorySegment stagingFor(MemorySegment bytes, Arena arena) {
-    return bytes.isNative()
-        ? MemorySegment.NULL
-        : arena.allocate(Math.min(STEP_BYTES, bytes.byteSize()));
   }
 
   private static MemorySegment stepOf(MemorySegment bytes, long offset) {

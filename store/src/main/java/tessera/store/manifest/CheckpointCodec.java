@@ -1,5 +1,6 @@
 package tessera.store.manifest;
 
+import tessera.index.io.Loads;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.foreign.MemorySegment;
@@ -62,6 +63,9 @@ public final class CheckpointCodec {
 
   /** So much of a segment's patches is on the heap at a time. */
   private static final int PATCH_SET_BYTES = 1 << 20;
+
+  /** Overlays lie all over their journal, and cache misses overlap if they are taken together. */
+  private static final int DOCS_FETCHED_AT_ONCE = 128;
 
   /** Finds the parts that a checkpoint names. */
   public interface Locator {
@@ -244,7 +248,15 @@ public final class CheckpointCodec {
       return;
     }
     PatchSet.Builder set = new PatchSet.Builder();
-    for (int doc = 0; live.patched() > 0 && doc < live.segment().size(); doc++) {
+    Loads loads = new Loads();
+    int size = live.patched() > 0 ? live.segment().size() : 0;
+    for (int doc = 0; doc < size; doc++) {
+      if (doc % DOCS_FETCHED_AT_ONCE == 0) {
+        for (int next = doc; next < Math.min(size, doc + DOCS_FETCHED_AT_ONCE); next++) {
+          live.patches().addOverlay(next, loads);
+        }
+        loads.fetch();
+      }
       if (live.isLive(doc) && set.add(doc, live.overlay(doc)).sizeBytes() >= PATCH_SET_BYTES) {
         set.build().write(out);
       }
