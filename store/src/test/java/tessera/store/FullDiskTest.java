@@ -89,8 +89,8 @@ class FullDiskTest {
       if (primary.write(puts(listings, 100, 1), null) instanceof WriteOutcome.Saved) {
         listings += 100;
         primary.logMerges();
-      } else {
-        refusals++;
+      } else if (++refusals < 5) {
+        // Not after the last: a probe may find the quota larger than it seemed, and forget it.
         primary.rest();
       }
     }

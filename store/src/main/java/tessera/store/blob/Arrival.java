@@ -1,14 +1,14 @@
 package tessera.store.blob;
 
-import tessera.store.file.Extent;
-import java.util.zip.CRC32C;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.zip.CRC32C;
 import tessera.store.Blob;
 import tessera.store.env.Loop.Lane;
 import tessera.store.file.DataFile;
+import tessera.store.file.Extent;
 import tessera.store.file.FileOutput;
 import tessera.store.file.Host;
 

@@ -11,11 +11,14 @@ import java.nio.file.Path;
 import java.util.concurrent.atomic.LongAdder;
 
 /**
- * An open file of a {@link FileDisk}. Memory passes in small steps, since for the heap's the JDK
- * keeps a native buffer in every thread, as large as that thread's largest transfer.
+ * An open file of a {@link FileDisk}. Heap memory passes through a small native buffer: left to
+ * itself, the JDK would keep one as large as the largest transfer for every thread.
  */
 final class ChannelFile implements Disk.File {
   private static final long STEP_BYTES = 256 << 10;
+
+  private static final ThreadLocal<MemorySegment> STAGING =
+      ThreadLocal.withInitial(() -> Arena.ofAuto().allocate(STEP_BYTES));
 
   private final Path path;
   private final RandomAccessFile file;
@@ -42,19 +45,28 @@ final class ChannelFile implements Disk.File {
   @Override
   public void write(long offset, MemorySegment bytes) {
     for (long done = 0; done < bytes.byteSize(); done += STEP_BYTES) {
-      ByteBuffer step = stepOf(bytes, done).asByteBuffer();
+      MemorySegment step = stepOf(bytes, done);
+      MemorySegment source = step.isNative() ? step : stagingFor(step).copyFrom(step);
       long at = offset + done;
-      FileCalls.runNeedingRoom(path, () -> writeFully(at, step));
+      FileCalls.runNeedingRoom(path, () -> writeFully(at, source.asByteBuffer()));
     }
   }
 
   @Override
   public void read(long offset, MemorySegment into) {
     for (long done = 0; done < into.byteSize(); done += STEP_BYTES) {
-      ByteBuffer step = stepOf(into, done).asByteBuffer();
+      MemorySegment step = stepOf(into, done);
+      MemorySegment target = step.isNative() ? step : stagingFor(step);
       long at = offset + done;
-      FileCalls.runReading(path, () -> readFully(at, step));
+      FileCalls.runReading(path, () -> readFully(at, target.asByteBuffer()));
+      if (!step.isNative()) {
+        step.copyFrom(target);
+      }
     }
+  }
+
+  private static MemorySegment stagingFor(MemorySegment step) {
+    return STAGING.get().asSlice(0, step.byteSize());
   }
 
   private static MemorySegment stepOf(MemorySegment bytes, long offset) {

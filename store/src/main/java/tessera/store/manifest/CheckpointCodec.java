@@ -1,6 +1,5 @@
 package tessera.store.manifest;
 
-import tessera.index.io.Loads;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.foreign.MemorySegment;
@@ -17,6 +16,7 @@ import org.apache.lucene.store.DataOutput;
 import org.apache.lucene.store.OutputStreamDataOutput;
 import tessera.index.Prefixed;
 import tessera.index.io.CorruptDataException;
+import tessera.index.io.Loads;
 import tessera.index.schema.Schema;
 import tessera.index.segment.LegacyPatches;
 import tessera.index.segment.LiveSegment;
