@@ -5,15 +5,15 @@ import java.util.SplittableRandom;
 
 /**
  * A model of merging under the market workload, for more settings and longer runs than real ones
- * allow: 60,000 updates a second for half an hour. Run it with {@code java MergeModel.java LISTINGS
+ * allow: 60,000 updates a second for twenty minutes. Run it with {@code java MergeModel.java LISTINGS
  * SETTING...}, where a setting is {@code POLICY:BOTTOM_WIDTH:TOP_WIDTH:SPAN:DEAD_SHARE} and the
  * policy is {@code tiers} or {@code ratio}.
  */
 public final class MergeModel {
   private static final int FLUSH_MILLIS = 20;
   private static final int UPDATES_PER_FLUSH = 1_200;
-  private static final int FLUSHES = 90_000;
-  private static final double LISTING_BYTES = 480;
+  private static final int FLUSHES = 60_000;
+  private static final double LISTING_BYTES = 600;
   private static final double FLOOR_BYTES = 16 << 10;
   private static final double INLINE_BYTES = 1 << 20;
   private static final double MAX_INPUT_BYTES = 6L << 30;
@@ -25,6 +25,11 @@ public final class MergeModel {
     Part output;
     boolean busy;
     long readyMillis;
+
+    /** All but its stored listings and ids, which is what a recipe leaves to ship. */
+    double indexBytes() {
+      return size * Math.max(215, 365 * Math.pow(size / 350.0, -0.1));
+    }
 
     /** What it adds to a search, as measured from 350 listings to ten million. */
     double searchMicros() {
@@ -44,7 +49,7 @@ public final class MergeModel {
   private final SplittableRandom random = new SplittableRandom(1);
   private double flushed;
   private double rewritten;
-  private int merges;
+  private double shippedBytes;
 
   private MergeModel(int catalogue, String[] setting) {
     this.catalogue = catalogue;
@@ -81,13 +86,13 @@ public final class MergeModel {
       micros += parts.stream().mapToDouble(Part::searchMicros).sum();
       dead += 1 - live(parts) / size(parts);
     }
-    return "%.1f rewrites, %.1f segments, %.1f us a search, %.0f%% dead, %.1f merges a second"
+    return "%.1f rewrites, %.1f segments, %.1f us a search, %.0f%% dead, %.0f bytes an update"
         .formatted(
             rewritten / flushed,
             segments / FLUSHES,
             micros / FLUSHES,
             100 * dead / FLUSHES,
-            1000.0 * merges / FLUSHES / FLUSH_MILLIS);
+            shippedBytes / FLUSHES / UPDATES_PER_FLUSH);
   }
 
   /** Three updates in ten index a listing, and a third of those a hot one. */
@@ -105,6 +110,7 @@ public final class MergeModel {
       put(id, part);
     }
     flushed += part.size = part.live;
+    shippedBytes += part.indexBytes() + 360 * part.size + 30 * UPDATES_PER_FLUSH;
     parts.add(part);
   }
 
@@ -193,7 +199,7 @@ public final class MergeModel {
     boolean file = size(inputs) * LISTING_BYTES > INLINE_BYTES;
     output.readyMillis = now + (long) (file ? 50 + output.size * 0.0075 : 10 + output.size * 0.006);
     rewritten += output.size;
-    merges++;
+    shippedBytes += output.indexBytes();
     outputs.add(output);
   }
 

@@ -62,7 +62,7 @@ class MergePolicyTest {
     List<Candidate> parts = new ArrayList<>();
     for (int flush = 0; flush < 2000; flush++) {
       parts.add(part((long) Math.pow(10, random.nextDouble(1, 5))));
-      for (List<List<Candidate>> due; !(due = policy.choose(parts)).isEmpty(); ) {
+      for (var due = policy.choose(parts); !due.isEmpty(); due = policy.choose(parts)) {
         due.forEach(parts::removeAll);
         due.forEach(inputs -> parts.add(part(bytes(inputs))));
       }
