@@ -42,8 +42,7 @@ class RecipesTest extends Scenario {
     start(roomy(6));
     Machine leaf = leaf();
     List<Packet> chunks = watch(sentTo(leaf).and(carrying(Chunk.class)));
-    IntStream.range(0, 3).forEach(_ -> saveLongListings());
-    save(i -> "{\"patch\":{\"id\":\"k%d\",\"price\":%d,\"seen\":\"today\"}}".formatted(3 * i, i));
+    savePatchedListings();
     save(i -> "{\"delete\":{\"id\":\"k%d\"}}".formatted(7 * i));
 
     Blob merged = mergeOnEveryNode();
@@ -73,6 +72,7 @@ class RecipesTest extends Scenario {
   @Test
   void aWrongChunkIsFoundByTheChecksumAndTheFileIsSentWhole() {
     start(roomy(4));
+    savePatchedListings();
     Machine parent = parentOf(r);
     cluster.network().observe(packet -> spoilLiterals(packet, r));
     List<Packet> whole = watch(sentTo(r).and(carrying(Chunk.class)).and(RecipesTest::isWhole));
@@ -80,6 +80,7 @@ class RecipesTest extends Scenario {
     Blob merged = mergeOnEveryNode();
 
     assertThat(whole.stream().filter(of(merged)).mapToLong(Packet::payloadBytes).sum())
+        .as("bytes sent whole")
         .isGreaterThanOrEqualTo(merged.lengthBytes());
     assertThat(parentOf(r)).isEqualTo(parent);
     assertRecoversWith("k0");
@@ -129,11 +130,13 @@ class RecipesTest extends Scenario {
     return Layout.of(nodes).with(Limits.DEFAULT);
   }
 
+  /** Changes a patched listing, which nothing but the file's checksum checks as it arrives. */
   private static void spoilLiterals(Packet packet, Machine receiver) {
     if (sentTo(receiver).test(packet)
         && packet.message() instanceof Chunk chunk
         && chunk.recipe() != null
-        && chunk.bytes().length > 0) {
+        && chunk.offset() == 0
+        && chunk.blob().lengthBytes() > Blobs.CHUNK_BYTES) {
       chunk.bytes()[chunk.bytes().length - 1] ^= 1;
     }
   }
@@ -171,6 +174,11 @@ class RecipesTest extends Scenario {
       saveLongListings();
     }
     return ((AskChunk) asked.getFirst().message()).blob();
+  }
+
+  private void savePatchedListings() {
+    IntStream.range(0, 2).forEach(_ -> saveLongListings());
+    save(i -> "{\"patch\":{\"id\":\"k%d\",\"price\":%d,\"seen\":\"today\"}}".formatted(2 * i, i));
   }
 
   private void saveLongListings() {
