@@ -77,11 +77,13 @@ class RecipesTest extends Scenario {
     cluster.network().observe(packet -> spoilLiterals(packet, r));
     List<Packet> whole = watch(sentTo(r).and(carrying(Chunk.class)).and(RecipesTest::isWhole));
 
-    Blob merged = mergeOnEveryNode();
+    Blob merged = merge();
+    cluster.await(r + " holds the file", () -> r.store().blobs().holds(merged));
 
     assertThat(whole.stream().filter(of(merged)).mapToLong(Packet::payloadBytes).sum())
         .as("bytes sent whole")
         .isGreaterThanOrEqualTo(merged.lengthBytes());
+    awaitEverywhere(merged);
     assertThat(parentOf(r)).isEqualTo(parent);
     assertRecoversWith("k0");
   }
