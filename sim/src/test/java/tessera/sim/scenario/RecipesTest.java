@@ -42,8 +42,6 @@ class RecipesTest extends Scenario {
     start(roomy(6));
     Machine leaf = leaf();
     List<Packet> chunks = watch(sentTo(leaf).and(carrying(Chunk.class)));
-    savePatchedListings();
-    save(i -> "{\"delete\":{\"id\":\"k%d\"}}".formatted(7 * i));
 
     Blob merged = mergeOnEveryNode();
 
@@ -72,7 +70,6 @@ class RecipesTest extends Scenario {
   @Test
   void aWrongChunkIsFoundByTheChecksumAndTheFileIsSentWhole() {
     start(roomy(4));
-    savePatchedListings();
     Machine parent = parentOf(r);
     cluster.network().observe(packet -> spoilLiterals(packet, r));
     List<Packet> whole = watch(sentTo(r).and(carrying(Chunk.class)).and(RecipesTest::isWhole));
@@ -178,11 +175,7 @@ class RecipesTest extends Scenario {
     return ((AskChunk) asked.getFirst().message()).blob();
   }
 
-  private void savePatchedListings() {
-    IntStream.range(0, 2).forEach(_ -> saveLongListings());
-    save(i -> "{\"patch\":{\"id\":\"k%d\",\"price\":%d,\"seen\":\"today\"}}".formatted(2 * i, i));
-  }
-
+  /** Then patches half of them and deletes a tenth. */
   private void saveLongListings() {
     int first = BATCH * batches++;
     save(
@@ -192,6 +185,12 @@ class RecipesTest extends Scenario {
           return "{\"put\":{\"id\":\"k%d\",\"popularity\":%d,\"price\":5,\"picture\":\"%s\"}}"
               .formatted(first + i, random.nextInt(1000), HexFormat.of().formatHex(picture));
         });
+    save(
+        i ->
+            i % 10 == 1
+                ? "{\"delete\":{\"id\":\"k%d\"}}".formatted(first + i)
+                : "{\"patch\":{\"id\":\"k%d\",\"price\":%d,\"seen\":\"today\"}}"
+                    .formatted(first + i / 2 * 2, i));
   }
 
   private void save(IntFunction<String> line) {
