@@ -12,6 +12,7 @@ import tessera.store.log.Jump;
 import tessera.store.log.LogRecord;
 import tessera.store.log.Position;
 import tessera.store.log.RecordTooLargeException;
+import tessera.store.part.Part;
 import tessera.store.part.PartId;
 import tessera.store.part.Stored;
 
@@ -24,6 +25,7 @@ public final class Tail {
   private final Epoch epoch;
   private final Runnable onAppend;
   private long partsMade;
+  private long flushedBytes;
   private boolean announcing;
   private boolean closed;
 
@@ -81,10 +83,18 @@ public final class Tail {
    */
   public void append(Edit edit, List<byte[]> parts) {
     write(edit, parts);
+    if (edit instanceof Edit.Commit commit) {
+      flushedBytes += commit.segments().stream().mapToLong(Part::lengthBytes).sum();
+    }
     if (!announcing) {
       announcing = true;
       host.jobs().later(this::announce);
     }
+  }
+
+  /** The size of all the segments that this epoch's commits have brought. */
+  public long flushedBytes() {
+    return flushedBytes;
   }
 
   /** False once a record could not be read back. Nothing may then be built on the staged state. */

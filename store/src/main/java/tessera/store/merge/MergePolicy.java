@@ -24,6 +24,8 @@ import tessera.store.part.StoredSegment;
  * @param leastWidth that of the largest parts
  * @param mostAtOnce the most parts in one merge. Those that have fallen behind are merged together,
  *     which saves their listings a later rewrite.
+ * @param maxDeadShare the share of all bytes that deleted listings may have before a part is
+ *     rewritten
  * @param floorBytes smaller parts count as this large
  * @param maxInputBytes the most that one merge of several parts may retire. A part of any size may
  *     be rewritten alone, or its deleted listings would stay on the disk for ever.
@@ -31,13 +33,14 @@ import tessera.store.part.StoredSegment;
  */
 record MergePolicy(
     int width,
-    int leastWidth,
+    double leastWidth,
     int mostAtOnce,
+    double maxDeadShare,
     long floorBytes,
     long maxInputBytes,
     long roomBytes) {
-  /** The share of all bytes that may belong to deleted listings before a part is rewritten. */
-  private static final double MAX_DEAD_SHARE = 0.15;
+  private static final double USUAL_DEAD_SHARE = 0.15;
+  private static final double DEAD_SHARE_UNDER_STRAIN = 0.3;
 
   /** The share of a part that makes its rewrite worth while when writes wait for room. */
   private static final double DEAD_SHARE_WHEN_SHORT = 0.02;
@@ -87,25 +90,38 @@ record MergePolicy(
   }
 
   MergePolicy(int width, long floorBytes, long maxInputBytes) {
-    this(width, width, MAX_WIDTHS_AT_ONCE * width, floorBytes, maxInputBytes, Long.MAX_VALUE);
+    this(
+        width,
+        width,
+        MAX_WIDTHS_AT_ONCE * width,
+        USUAL_DEAD_SHARE,
+        floorBytes,
+        maxInputBytes,
+        Long.MAX_VALUE);
   }
 
   MergePolicy withRoom(long sizeBytes) {
-    return new MergePolicy(width, leastWidth, mostAtOnce, floorBytes, maxInputBytes, sizeBytes);
+    return new MergePolicy(
+        width, leastWidth, mostAtOnce, maxDeadShare, floorBytes, maxInputBytes, sizeBytes);
   }
 
-  /** Merges large parts sooner: a listing is written more times, and searches meet fewer parts. */
-  MergePolicy forSearches() {
-    int least = Math.min(width, LEAST_WIDTH_FOR_SEARCHES);
-    return new MergePolicy(width, least, mostAtOnce, floorBytes, maxInputBytes, roomBytes);
+  /**
+   * Merges large parts sooner: a listing is written more times, and searches meet fewer parts.
+   *
+   * @param strain see {@link Strain}. A heavier stream is rewritten fewer times.
+   */
+  MergePolicy forSearches(double strain) {
+    return reshaped(
+        width,
+        Math.min(width, LEAST_WIDTH_FOR_SEARCHES * strain),
+        Math.min(DEAD_SHARE_UNDER_STRAIN, USUAL_DEAD_SHARE * strain));
   }
 
   /**
    * Makes only the widest merges: a listing is written fewer times, and searches meet more parts.
    */
   MergePolicy forBulkLoad() {
-    return new MergePolicy(
-        mostAtOnce, mostAtOnce, mostAtOnce, floorBytes, maxInputBytes, roomBytes);
+    return reshaped(mostAtOnce, mostAtOnce, maxDeadShare);
   }
 
   /** The merges that are due, each with its largest part first. No part is in two. */
@@ -172,6 +188,11 @@ record MergePolicy(
       tier++;
     }
     return tier;
+  }
+
+  private MergePolicy reshaped(int bottomWidth, double topWidth, double deadShare) {
+    return new MergePolicy(
+        bottomWidth, topWidth, mostAtOnce, deadShare, floorBytes, maxInputBytes, roomBytes);
   }
 
   /**
@@ -260,11 +281,11 @@ record MergePolicy(
   private Optional<Candidate> mostWasteful(List<Candidate> parts, List<Candidate> free) {
     long sizeBytes = parts.stream().mapToLong(Candidate::sizeBytes).sum();
     long deadBytes = free.stream().mapToLong(part -> part.sizeBytes - part.liveBytes).sum();
-    if (deadBytes < floorBytes || deadBytes <= MAX_DEAD_SHARE * (double) sizeBytes) {
+    if (deadBytes < floorBytes || deadBytes <= maxDeadShare * (double) sizeBytes) {
       return Optional.empty();
     }
     return free.stream()
-        .filter(part -> part.liveBytes <= roomBytes && part.deadShare() > MAX_DEAD_SHARE)
+        .filter(part -> part.liveBytes <= roomBytes && part.deadShare() > maxDeadShare)
         .max(Comparator.comparingLong(part -> part.sizeBytes - part.liveBytes));
   }
 }

@@ -62,6 +62,7 @@ public final class Merges {
   private final Runnable onReady;
   private final List<Merge> merges = new ArrayList<>();
   private final Growth growth;
+  private final Strain strain = new Strain();
   private final Arrears arrears;
   private long resumeNanos;
   private @Nullable Schema nextSchema;
@@ -88,7 +89,8 @@ public final class Merges {
         policy(floorBytes, allowedBytes, MAX_SEGMENT_INPUT_BYTES, committed.allSegments());
     boolean bulk = growth.isBulk(tail.staged().listings(), host.jobs().nanos());
     MergePolicy inForce = bulk ? ofSegments.forBulkLoad() : ofSegments;
-    MergePolicy ofListings = bulk ? inForce : ofSegments.forSearches();
+    double heaviness = strain.of(tail.flushedBytes(), host.jobs().nanos());
+    MergePolicy ofListings = bulk ? inForce : ofSegments.forSearches(heaviness);
     MergePolicy ofKeys =
         policy(KEYS_FLOOR_BYTES, allowedBytes, MAX_KEYS_INPUT_BYTES, committed.keyRuns());
     long youngMillis = tail.staged().servedMillis() - MAX_MERGED_KEY_AGE.toMillis();

@@ -36,7 +36,7 @@ class MergePolicyTest {
 
   @Test
   void segmentsForSearchesAreMergedWideWhenSmallAndNarrowWhenLarge() {
-    MergePolicy narrowing = new MergePolicy(8, 16 << 10, 6L << 30).forSearches();
+    MergePolicy narrowing = new MergePolicy(8, 16 << 10, 6L << 30).forSearches(1);
 
     assertThat(narrowing.choose(parts(7, 200 << 10))).isEmpty();
     assertThat(narrowing.choose(parts(8, 200 << 10))).hasSize(1);
@@ -44,6 +44,24 @@ class MergePolicyTest {
     assertThat(narrowing.choose(parts(4, 4 << 20))).hasSize(1);
     assertThat(narrowing.choose(parts(2, 1 << 30))).isEmpty();
     assertThat(narrowing.choose(parts(3, 1 << 30))).hasSize(1);
+  }
+
+  @Test
+  void aHeavyStreamIsMergedWiderAndKeepsMoreOfItsDeletesUntilItEases() {
+    MergePolicy base = new MergePolicy(8, 16 << 10, 6L << 30);
+    List<Candidate> large = parts(5, 100 << 20);
+    List<Candidate> wasteful = List.of(part(100 << 20, 75 << 20, false));
+    Strain strain = new Strain();
+    double heavy = 1;
+    for (long second = 1; second <= 60; second++) {
+      heavy = strain.of(second * (48 << 20), second * 1_000_000_000);
+    }
+    double eased = strain.of(60L * (48 << 20), 90_000_000_000L);
+
+    assertThat(base.forSearches(heavy).choose(large)).isEmpty();
+    assertThat(base.forSearches(heavy).choose(wasteful)).isEmpty();
+    assertThat(base.forSearches(eased).choose(large)).containsExactly(large);
+    assertThat(base.forSearches(eased).choose(wasteful)).containsExactly(wasteful);
   }
 
   @Test
