@@ -161,19 +161,26 @@ final class KnownWords implements WordFilter {
   }
 
   private void addSpelling(String spelling) {
+    int length = spelling.length();
+    // The hash of each blank, then of each start, and then of the whole.
+    long[] hashes = new long[2 * length + 1];
     long hash = EMPTY_HASH;
-    for (int at = 0; at < spelling.length(); at++) {
-      if (spelling.length() >= QueryWord.TWO_TYPOS_FROM_LETTERS - 2) {
-        addLetter(WordFilter.extend(hash, AND_MORE), spelling.charAt(at));
-      }
+    for (int at = 0; at < length; at++) {
+      hashes[length + at] = WordFilter.extend(hash, AND_MORE);
       hash = WordFilter.extend(hash, spelling.charAt(at));
     }
-    set(longOf(mix(hash), 0), spellingBits(mix(hash)));
+    hashes[2 * length] = hash;
     long factor = 1;
-    for (int at = spelling.length() - 1; at >= 0; at--) {
-      addLetter(hash + (BLANK - spelling.charAt(at)) * factor, spelling.charAt(at));
+    for (int at = length - 1; at >= 0; at--) {
+      hashes[at] = hash + (BLANK - spelling.charAt(at)) * factor;
       factor *= HASH_BASE;
     }
+    prefetch(hashes, hashes.length);
+    boolean needsStarts = length >= QueryWord.TWO_TYPOS_FROM_LETTERS - 2;
+    for (int i = 0; i < (needsStarts ? 2 * length : length); i++) {
+      addLetter(hashes[i], spelling.charAt(i % length));
+    }
+    set(longOf(mix(hash), 0), spellingBits(mix(hash)));
   }
 
   private void addLetter(long hash, char letter) {

@@ -31,7 +31,7 @@ public final class SegmentTerms {
 
   // Rough costs, in members read.
   private static final int COST_PER_PLAN = 1_000;
-  private static final int COST_PER_PROBE = 3;
+  private static final int COST_PER_PROBE = 8;
 
   // A grade's parts. Each is more than all that a query can add up to in the parts before it.
   private static final int OUTSIDE_HEADLINE = 1 << 13;
@@ -278,6 +278,7 @@ public final class SegmentTerms {
   private UnionPostings loose(int word) {
     UnionPostings holders = loose[word];
     if (holders == null) {
+      checkpoint.run();
       holders = measured(words.get(word).looselyIn(index, exact(word)));
       loose[word] = holders;
     }

@@ -11,11 +11,20 @@ import tessera.index.text.QueryWord;
 
 /** Finds one search's typos in all the segments of its snapshot at once. */
 final class TypoFinder {
+  /** So many words are learnt at a time. They are all of a usual flush, and take 0.4 ms. */
+  private static final int LESSON_WORDS = 16_384;
+
+  // What asking a segment's own dictionary about a word costs, in words learnt.
+  private static final int COST_OF_ONE_EDIT = 2_000;
+  private static final int COST_OF_TWO_EDITS = 32_000;
+
   private final IndexView view;
   private final Runnable checkpoint;
 
   /** Between them they cover every segment. Usually there is one. */
   private final List<WordFilter> filters = new ArrayList<>(2);
+
+  private int unlearntCount;
 
   TypoFinder(IndexView view, Runnable checkpoint) {
     this.view = view;
@@ -25,7 +34,12 @@ final class TypoFinder {
   /** The terms of every word in the snapshot that this may be a slip for, and perhaps of others. */
   Set<Term> typosOf(QueryWord word) {
     if (filters.isEmpty()) {
-      chooseFilters();
+      learn();
+    }
+    // A search that is slowed by unlearnt segments spends as long again on learning them.
+    int cost = word.maxTypos() == 1 ? COST_OF_ONE_EDIT : COST_OF_TWO_EDITS;
+    for (long done = LESSON_WORDS; done <= (long) cost * unlearntCount; done += LESSON_WORDS) {
+      learn();
     }
     Set<Term> found = new LinkedHashSet<>();
     for (WordFilter filter : filters) {
@@ -35,12 +49,16 @@ final class TypoFinder {
     return found;
   }
 
-  private void chooseFilters() {
-    Vocabulary.of(view).learn(view.segments());
+  private void learn() {
+    checkpoint.run();
+    Vocabulary.of(view).learn(view.segments(), LESSON_WORDS);
+    filters.clear();
+    unlearntCount = 0;
     for (LiveSegment live : view.segments()) {
       KnownWords known = Vocabulary.covering(live.segment());
       if (known == null) {
         filters.add(new DictionaryFilter(live));
+        unlearntCount += live.segment().bytes().isLoaded() ? 1 : 0;
       } else if (!filters.contains(known)) {
         filters.add(known);
       }

@@ -30,11 +30,11 @@ final class Vocabulary {
   private static final int GROWTH = 4;
   private static final int MAX_CAPACITY = 1 << 28;
 
-  /** A search reads about this many words, which is all of a usual flush, in 0.4 ms. */
-  private static final int WORK_PER_SEARCH = 16_384;
+  /** The most that a set is made ready for, on the strength of a dictionary's size alone. */
+  private static final int MAX_GUESSED_CAPACITY = 1 << 19;
 
   /** Adding a new word costs as much as reading this many. */
-  private static final int WORK_PER_NEW_WORD = 32;
+  private static final int WORK_PER_NEW_WORD = 64;
 
   private static final int BLOCKS_PER_STEP = 32;
   private static final int WORDS_PER_STEP = BLOCKS_PER_STEP * TermDictionary.BLOCK_TERMS;
@@ -59,7 +59,7 @@ final class Vocabulary {
 
   private final int maxCapacity;
   private final AtomicBoolean replacing = new AtomicBoolean();
-  private final AtomicInteger searchesWhileFull = new AtomicInteger();
+  private final AtomicInteger lessonsWhileFull = new AtomicInteger();
   private volatile KnownWords current = new KnownWords(FIRST_CAPACITY);
 
   Vocabulary(long maxBytes) {
@@ -79,13 +79,14 @@ final class Vocabulary {
   }
 
   /**
-   * Does one search's share of the learning.
+   * Learns some more, starting with the smallest segments.
    *
    * @param segments largest first
+   * @param wordCount about how many words to read, at 25 ns each
    */
-  void learn(List<LiveSegment> segments) {
-    KnownWords words = withRoom();
-    int work = WORK_PER_SEARCH;
+  void learn(List<LiveSegment> segments, int wordCount) {
+    KnownWords words = withRoom(segments.getFirst().segment());
+    int work = wordCount;
     for (int i = segments.size() - 1; i >= 0 && work > 0 && !words.isFull(); i--) {
       Segment segment = segments.get(i).segment();
       // What is read in place may prove to be damaged, and a word that was missed would stay
@@ -97,22 +98,24 @@ final class Vocabulary {
   }
 
   /** A full set gives way to an empty one, which also forgets the words of retired segments. */
-  private KnownWords withRoom() {
+  private KnownWords withRoom(Segment largest) {
     KnownWords words = current;
     // At the limit the live words may not fit at all, so starting again must be rare.
     if (words.isFull()
-        && (words.capacity() < maxCapacity || searchesWhileFull.incrementAndGet() > maxCapacity)) {
-      replace(words);
+        && (words.capacity() < maxCapacity || lessonsWhileFull.incrementAndGet() > maxCapacity)) {
+      long termCount = (long) largest.dictionary().blockCount() * TermDictionary.BLOCK_TERMS;
+      int guess = Integer.highestOneBit((int) Math.min(termCount, MAX_GUESSED_CAPACITY));
+      replace(words, Math.min(maxCapacity, Math.max(guess, GROWTH * words.capacity())));
     }
     return current;
   }
 
-  private void replace(KnownWords full) {
+  private void replace(KnownWords full, int capacity) {
     if (replacing.compareAndSet(false, true)) {
       try {
         if (current == full) {
-          current = new KnownWords(Math.min(maxCapacity, GROWTH * full.capacity()));
-          searchesWhileFull.set(0);
+          current = new KnownWords(capacity);
+          lessonsWhileFull.set(0);
         }
       } finally {
         replacing.set(false);

@@ -9,7 +9,7 @@ import tessera.index.search.plan.UnionScratch;
 import tessera.index.segment.LiveSegment;
 
 /**
- * The live docs of a segment that have the most of some words, from one pass over all the words'
+ * The docs of a segment that have the most of some words, from one pass over all the words'
  * lists. It counts 64 docs at a time, with one bitmap for each binary digit of the counts, so its
  * cost does not depend on how many words must be given up.
  */
@@ -19,7 +19,7 @@ final class WordCounts {
   private static final int DIGIT_LONGS_PER_COST = 3;
 
   /** Beyond these, plans that can stop early are quicker than grading each doc. */
-  private static final int KEPT_PER_SQUARED_WORD = 32;
+  private static final int KEPT_PER_SQUARED_WORD = 4;
 
   private static final int MAX_KEPT = 1 << 14;
 
@@ -33,7 +33,8 @@ final class WordCounts {
   /** The least count for which every doc is kept. It rises as better docs turn up. */
   private int least = 1;
 
-  /** How many docs are kept for counts above the least. */
+  // How many live docs are kept for each count above the least, and for them all.
+  private final int[] liveCounts;
   private int betterCount;
 
   /** About what counting takes, in members read. */
@@ -54,6 +55,7 @@ final class WordCounts {
     digitCount = digitsOf(words.size());
     maxKept = Math.min(MAX_KEPT, KEPT_PER_SQUARED_WORD * words.size() * words.size());
     docs = new IntsRefBuilder[words.size() + 1];
+ liveCounts = new int[docs.length];
     long[][] digits = scratch.bitmaps(digitCount + 1);
     long[] spare = digits[digitCount];
     int longs = Math.ceilDiv(live.segment().size(), Long.SIZE);
@@ -74,7 +76,7 @@ final class WordCounts {
     least += least == words.size() ? 1 : 0;
   }
 
-  /** The live docs with just so many words, ascending; null if they were not all kept. */
+  /** The docs with just so many words, ascending; null if they were not all kept. */
   int @Nullable [] docsWith(int wordCount) {
     if (wordCount < least) {
       return null;
@@ -129,7 +131,7 @@ final class WordCounts {
 
   /** No search gives up more words once enough listings match, so lesser counts are let go. */
   private void offer(int doc, int wordCount) {
-    if (wordCount < least || !live.isLive(doc)) {
+    if (wordCount < least) {
       return;
     }
     IntsRefBuilder peers = docs[wordCount];
@@ -138,10 +140,13 @@ final class WordCounts {
       docs[wordCount] = peers;
     }
     peers.append(doc);
-    betterCount += wordCount > least ? 1 : 0;
+    if (wordCount > least && live.isLive(doc)) {
+ liveCounts[wordCount]++;
+ betterCount++;
+}
     while (betterCount >= MatchTiers.ENOUGH || keptWith(least) > maxKept) {
       least++;
-      betterCount -= keptWith(least);
+      betterCount -= least < docs.length ? liveCounts[least] : 0;
     }
   }
 

@@ -34,8 +34,9 @@ final class Candidates {
     int kept = 0;
     for (int i = 0; i < count; i++) {
       int doc = docs[i];
-      docs[kept] = doc;
-      kept += (int) (bits[(doc >>> 6) & mask] >>> doc) & 1;
+      if (mayHave(doc)) {
+        docs[kept++] = doc;
+      }
     }
     return kept;
   }

@@ -124,7 +124,7 @@ public final class Planner {
 
   /** Goes on from the lists of the words and keywords that have just one. */
   private @Nullable Plan plan(
-      Query query, RequiredLists opened, List<UnionPostings> unions, List<DocFilter> last) {
+      Query query, RequiredLists opened, List<UnionPostings> unions, List<DocFilter> ofWords) {
     List<Postings> lists = opened.lists();
     for (Condition condition : query.filter()) {
       if (!require(condition)) {
@@ -143,12 +143,12 @@ public final class Planner {
       return null;
     }
     List<DocFilter> all = new ArrayList<>(clauses);
+    all.addAll(ofWords);
     if (!required.hasMasks()) {
       all.addAll(masks);
     }
     all.addAll(filters);
     all.addAll(mildFilters);
-    all.addAll(last);
     for (Shortcut shortcut : shortcuts) {
       if (shortcut.surveyCost() < lead.size()) {
         lead = new AdaptiveLead(lead, shortcuts);
@@ -165,7 +165,19 @@ public final class Planner {
         opened.words(),
         unions,
         rarest,
-        required.likelyShare() * filtersShare());
+        required.likelyShare() * unionsShare(unions, lists) * filtersShare());
+  }
+
+  /** A guess at how many docs of the smallest list or union the others leave, lists aside. */
+  private double unionsShare(List<UnionPostings> unions, List<Postings> lists) {
+    double size = segment.size();
+    double least = lists.isEmpty() ? size : lists.getFirst().size();
+    double share = 1;
+    for (int i = 0; i < unions.size(); i++) {
+      share *= Math.max(least, unions.get(i).size()) / size;
+      least = Math.min(least, unions.get(i).size());
+    }
+    return share;
   }
 
   /** A guess at how many docs are live and pass the filters. */

@@ -21,6 +21,7 @@ import tessera.index.text.Plurals;
 import tessera.index.text.QueryWord;
 
 class TyposTest {
+  private static final int LESSON_WORDS = 10_000;
   private static final long AMPLE_BYTES = 64 << 20;
 
   private final SplittableRandom random = new SplittableRandom(1);
@@ -61,7 +62,7 @@ class TyposTest {
     KnownWords first = learnt(vocabulary, small);
 
     for (int i = 0; i < 1_000 && Vocabulary.covering(large.segment()) == null; i++) {
-      vocabulary.learn(List.of(large, small));
+      vocabulary.learn(List.of(large, small), LESSON_WORDS);
       assertThat(typos(QueryWord.allOf("ketle").getFirst(), covering(small))).hasSize(1);
     }
 
@@ -74,7 +75,7 @@ class TyposTest {
     LiveSegment large = Titles.loaded(words("abcdefgh", 5_000));
 
     for (int i = 0; i < 3_000; i++) {
-      vocabulary.learn(List.of(large));
+      vocabulary.learn(List.of(large), LESSON_WORDS);
     }
 
     assertThat(Vocabulary.covering(large.segment())).isNull();
@@ -98,14 +99,14 @@ class TyposTest {
   void learnsNothingFromBytesThatAreNotVerified() {
     LiveSegment live = Titles.inPlace(List.of("kettle"));
 
-    new Vocabulary(AMPLE_BYTES).learn(List.of(live));
+    new Vocabulary(AMPLE_BYTES).learn(List.of(live), LESSON_WORDS);
 
     assertThat(Vocabulary.covering(live.segment())).isNull();
   }
 
   private static KnownWords learnt(Vocabulary vocabulary, LiveSegment live) {
     for (int i = 0; i < 1_000_000 && Vocabulary.covering(live.segment()) == null; i++) {
-      vocabulary.learn(List.of(live));
+      vocabulary.learn(List.of(live), LESSON_WORDS);
     }
     return covering(live);
   }
