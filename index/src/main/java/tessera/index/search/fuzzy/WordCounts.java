@@ -9,9 +9,9 @@ import tessera.index.search.plan.UnionScratch;
 import tessera.index.segment.LiveSegment;
 
 /**
- * The docs of a segment that have the most of some words, from one pass over all the words'
- * lists. It counts 64 docs at a time, with one bitmap for each binary digit of the counts, so its
- * cost does not depend on how many words must be given up.
+ * The docs of a segment that have the most of some words, from one pass over all the words' lists.
+ * It counts 64 docs at a time, with one bitmap for each binary digit of the counts, so its cost
+ * does not depend on how many words must be given up.
  */
 final class WordCounts {
   // Rough costs, in members read.
@@ -55,7 +55,7 @@ final class WordCounts {
     digitCount = digitsOf(words.size());
     maxKept = Math.min(MAX_KEPT, KEPT_PER_SQUARED_WORD * words.size() * words.size());
     docs = new IntsRefBuilder[words.size() + 1];
- liveCounts = new int[docs.length];
+    liveCounts = new int[docs.length];
     long[][] digits = scratch.bitmaps(digitCount + 1);
     long[] spare = digits[digitCount];
     int longs = Math.ceilDiv(live.segment().size(), Long.SIZE);
@@ -141,9 +141,9 @@ final class WordCounts {
     }
     peers.append(doc);
     if (wordCount > least && live.isLive(doc)) {
- liveCounts[wordCount]++;
- betterCount++;
-}
+      liveCounts[wordCount]++;
+      betterCount++;
+    }
     while (betterCount >= MatchTiers.ENOUGH || keptWith(least) > maxKept) {
       least++;
       betterCount -= least < docs.length ? liveCounts[least] : 0;
