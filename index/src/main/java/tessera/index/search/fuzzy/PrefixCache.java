@@ -45,14 +45,16 @@ final class PrefixCache {
   private static final int MIN_WORDS = 6;
 
   // Rough costs in nanoseconds: what a search loses, and what merging takes.
-  private static final int LOSS_PER_WORD = 30;
-  private static final int LOSS_PER_LIST = 400;
+  private static final int LOSS_PER_WORD = 100;
+  private static final int LOSS_PER_LIST = 1_000;
   private static final int COST_PER_MERGE = 15_000;
   private static final int COST_PER_POSTING = 8;
   private static final int DOCS_PER_COST = 8;
 
   /** One search merges no more than about half a millisecond's worth. */
   private static final int POSTINGS_PER_STEP = 1 << 17;
+
+  private static final int POSTINGS_PER_VISIT = 64;
 
   /** In a large segment, a list with this share of a start's postings is not worth copying. */
   private static final int LONG_LIST_SHARE = 8;
@@ -155,7 +157,7 @@ final class PrefixCache {
       while (merged < POSTINGS_PER_STEP && !unmerged.isEmpty()) {
         int count = unmerged.getFirst().decodePostings(nextDoc, batch);
         rest.add(batch, count);
-        merged += count + LOSS_PER_LIST / COST_PER_POSTING;
+        merged += count + POSTINGS_PER_VISIT;
         nextDoc = count < batch.length ? 0 : PostingList.docOf(batch[count - 1]) + 1;
         if (nextDoc == 0) {
           unmerged.removeFirst();
