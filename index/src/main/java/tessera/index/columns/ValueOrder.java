@@ -53,11 +53,7 @@ public final class ValueOrder {
     try (Arena scratch = Arena.ofConfined()) {
       Longs entries = Longs.allocate(count, scratch);
       Longs spare = Longs.allocate(count, scratch);
-      for (int doc = 0, next = 0; doc < segmentSize; doc++) {
-        if (hasValue.test(doc)) {
-          entries.set(next++, (grade(codes.applyAsLong(doc)) << Integer.SIZE) | doc);
-        }
-      }
+      gradeAll(segmentSize, hasValue, codes, entries);
       sortByDigit(entries, spare, count, Integer.SIZE);
       sortByDigit(spare, entries, count, Integer.SIZE + DIGIT_BITS);
       Packed.write(out, count, segmentSize - 1, index -> (int) entries.get(index));
@@ -129,6 +125,15 @@ public final class ValueOrder {
   /** The bits of a code that its grade leaves out. */
   private static long ungraded(long code) {
     return (-1L >>> Long.numberOfLeadingZeros(code | 1)) >>> (FRACTION_BITS + 1);
+  }
+
+  private static void gradeAll(
+      int segmentSize, IntPredicate hasValue, IntToLongFunction codes, Longs entries) {
+    for (int doc = 0, next = 0; doc < segmentSize; doc++) {
+      if (hasValue.test(doc)) {
+        entries.set(next++, (grade(codes.applyAsLong(doc)) << Integer.SIZE) | doc);
+      }
+    }
   }
 
   private static void sortByDigit(Longs from, Longs to, int count, int shift) {

@@ -6,6 +6,9 @@ import java.lang.foreign.ValueLayout;
 
 /** An {@code int[]} off the heap, zero at first. */
 public record Ints(MemorySegment memory) {
+  /** The memory is aligned, but this spares every access the check. */
+  private static final ValueLayout.OfInt ELEMENT = ValueLayout.JAVA_INT_UNALIGNED;
+
   public static Ints allocate(long length, Arena arena) {
     return new Ints(arena.allocate(ValueLayout.JAVA_INT, length));
   }
@@ -16,11 +19,11 @@ public record Ints(MemorySegment memory) {
   }
 
   public int get(long index) {
-    return memory.get(ValueLayout.JAVA_INT, index * Integer.BYTES);
+    return memory.get(ELEMENT, index * Integer.BYTES);
   }
 
   public void set(long index, int value) {
-    memory.set(ValueLayout.JAVA_INT, index * Integer.BYTES, value);
+    memory.set(ELEMENT, index * Integer.BYTES, value);
   }
 
   /** Adds to an entry and returns what it held before. */

@@ -6,6 +6,9 @@ import java.lang.foreign.ValueLayout;
 
 /** A {@code long[]} off the heap, zero at first. It doubles as an array of bits. */
 public record Longs(MemorySegment memory) {
+  /** The memory is aligned, but this spares every access the check. */
+  private static final ValueLayout.OfLong ELEMENT = ValueLayout.JAVA_LONG_UNALIGNED;
+
   public static Longs allocate(long length, Arena arena) {
     return new Longs(arena.allocate(ValueLayout.JAVA_LONG, length));
   }
@@ -20,11 +23,11 @@ public record Longs(MemorySegment memory) {
   }
 
   public long get(long index) {
-    return memory.get(ValueLayout.JAVA_LONG, index * Long.BYTES);
+    return memory.get(ELEMENT, index * Long.BYTES);
   }
 
   public void set(long index, long value) {
-    memory.set(ValueLayout.JAVA_LONG, index * Long.BYTES, value);
+    memory.set(ELEMENT, index * Long.BYTES, value);
   }
 
   /** The bit as 0 or 1. */

@@ -1,5 +1,6 @@
 package tessera.index.io;
 
+import java.util.stream.LongStream;
 import org.apache.lucene.util.BitUtil;
 import org.apache.lucene.util.BytesRefBuilder;
 
@@ -10,6 +11,12 @@ import org.apache.lucene.util.BytesRefBuilder;
  */
 public final class ShortBytes {
   public static final int SLACK = 2 * Long.BYTES;
+
+  /** By how many bytes they keep. */
+  private static final long[] MASKS =
+      LongStream.rangeClosed(0, Long.BYTES)
+          .map(n -> n == 0 ? 0 : -1L >>> -(Byte.SIZE * n))
+          .toArray();
 
   private ShortBytes() {}
 
@@ -55,7 +62,6 @@ public final class ShortBytes {
 
   /** The same, with zeros after the first {@code length}, which may be any number. */
   public static long word(byte[] bytes, int at, int length) {
-    int halfBits = Math.max(0, Math.min(length, Long.BYTES)) * Byte.SIZE / 2;
-    return word(bytes, at) & ~(-1L << halfBits << halfBits); // One shift cannot move by 64.
+    return word(bytes, at) & MASKS[Math.max(0, Math.min(length, Long.BYTES))];
   }
 }

@@ -8,7 +8,8 @@ import tessera.index.io.HashIndex;
  * Finds where many ids are live, as {@link LiveSegment#find} would in each segment in turn.
  *
  * <p>It goes segment by segment, so that each id is hashed once and a small segment's index stays
- * in the cache. In a large one it overlaps the cache misses, as a {@link Prefetcher} does.
+ * in the cache. In a large one it overlaps the cache misses, as a {@link Prefetcher} does. The ids
+ * go in order of hash, which is the order of every index, so neighbours share lines and pages.
  */
 public final class IdFinder {
   public static final int NOWHERE = -1;
@@ -35,12 +36,12 @@ public final class IdFinder {
     segments = new int[ids.size()];
     docs = new int[ids.size()];
     Arrays.fill(segments, NOWHERE);
+    long[] byHash = sortedHashes(ids);
     for (int from = 0; from < ids.size(); from += CHUNK) {
       int count = Math.min(CHUNK, ids.size() - from);
       for (int i = 0; i < count; i++) {
-        byte[] id = ids.get(from + i);
-        sought[i] = from + i;
-        hashes[i] = HashIndex.hash(id, 0, id.length);
+        sought[i] = (int) byHash[from + i];
+        hashes[i] = (int) (byHash[from + i] >>> Integer.SIZE);
       }
       for (int segment = 0; segment < within.size() && count > 0; segment++) {
         count = search(within.get(segment), segment, count);
@@ -55,6 +56,17 @@ public final class IdFinder {
 
   public int doc(int idIndex) {
     return docs[idIndex];
+  }
+
+  /** Each id's hash in the high half, and its index in the low half. */
+  private static long[] sortedHashes(List<byte[]> ids) {
+    long[] hashes = new long[ids.size()];
+    for (int i = 0; i < hashes.length; i++) {
+      byte[] id = ids.get(i);
+      hashes[i] = ((long) HashIndex.hash(id, 0, id.length) << Integer.SIZE) | i;
+    }
+    Arrays.sort(hashes);
+    return hashes;
   }
 
   /** Returns how many are still sought. */

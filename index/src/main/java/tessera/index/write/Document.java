@@ -34,12 +34,19 @@ public final class Document {
 
   static final Comparator<Document> RANK_ORDER =
       (a, b) ->
-          a.rank != b.rank ? Long.compare(b.rank, a.rank) : Arrays.compareUnsigned(a.id(), b.id());
+          a.rank != b.rank
+              ? Long.compare(b.rank, a.rank)
+              : a.idStart != b.idStart
+                  ? Long.compareUnsigned(a.idStart, b.idStart)
+                  : Arrays.compareUnsigned(a.id(), b.id());
 
   private final Listing listing;
   private final byte[] id;
   private final byte[] packed;
   private final long rank;
+
+  /** The id's first eight bytes, which settle most ties of rank without a cache miss. */
+  private final long idStart;
 
   /** By ordinal, two entries each: 1 if the field has a value, and that value. */
   private final long[] numbers;
@@ -50,6 +57,7 @@ public final class Document {
   private Document(Listing listing, Schema schema) {
     this.listing = listing;
     id = listing.id();
+    idStart = Long.reverseBytes(ShortBytes.word(Arrays.copyOf(id, Long.BYTES), 0));
     packed = listing.packed();
     numbers = new long[2 * schema.fields().size()];
     ShortBytes.reserve(terms, listing.stored().length * 5 / 4); // Enough for most text.

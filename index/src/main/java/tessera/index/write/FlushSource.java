@@ -1,8 +1,8 @@
 package tessera.index.write;
 
-import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalLong;
+import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 import tessera.index.postings.PostingList;
@@ -17,7 +17,7 @@ final class FlushSource implements SegmentSource {
 
   FlushSource(List<Document> unsorted) {
     documents = unsorted.toArray(new Document[0]);
-    Arrays.sort(documents, Document.RANK_ORDER);
+    ArrayUtil.introSort(documents, Document.RANK_ORDER);
     occurrences = new Occurrences(documents);
     // Other threads made the documents, and in one short loop the cache misses on them overlap.
     ids = new BytesRef[documents.length];

@@ -93,27 +93,45 @@ final class KeywordColumnWriter {
   /** A counting sort by doc of the first ordinals, which are in place, and then the rest. */
   private void writeMultiValued(SegmentOutput out) throws IOException {
     Ints next = Ints.allocate(size + 1L, scratch);
-    for (int doc = 0; doc < size; doc++) {
-      next.set(doc, Math.min(1, byDoc.get(doc)));
-    }
-    for (long i = 0; i < pairs.longCount(); i++) {
-      next.getAndAdd(pairs.longAt(i) >>> Integer.SIZE, 1);
-    }
+    countFirsts(next);
+    countPairs(next);
     next.accumulate(size + 1);
     int entryCount = next.get(size);
     Packed.write(out, size + 1, entryCount, next::get);
 
     Ints ordinals = Ints.allocate(entryCount, scratch);
+    placeFirsts(next, ordinals);
+    placePairs(next, ordinals);
+    Packed.write(out, entryCount, valueCount - 1, ordinals::get);
+  }
+
+  // Each loop has a method. Together they were compiled anew, for seconds, as each grew hot.
+
+  private void countFirsts(Ints counts) {
+    for (int doc = 0; doc < size; doc++) {
+      counts.set(doc, Math.min(1, byDoc.get(doc)));
+    }
+  }
+
+  private void countPairs(Ints counts) {
+    for (long i = 0; i < pairs.longCount(); i++) {
+      counts.getAndAdd(pairs.longAt(i) >>> Integer.SIZE, 1);
+    }
+  }
+
+  private void placeFirsts(Ints next, Ints ordinals) {
     for (int doc = 0; doc < size; doc++) {
       if (byDoc.get(doc) != 0) {
         ordinals.set(next.getAndAdd(doc, 1), byDoc.get(doc) - 1);
       }
     }
+  }
+
+  private void placePairs(Ints next, Ints ordinals) {
     for (long i = 0; i < pairs.longCount(); i++) {
       long pair = pairs.longAt(i);
       ordinals.set(next.getAndAdd(pair >>> Integer.SIZE, 1), (int) pair);
     }
-    Packed.write(out, entryCount, valueCount - 1, ordinals::get);
   }
 
   private static long pair(int doc, int ordinal) {

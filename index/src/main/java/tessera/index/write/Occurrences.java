@@ -1,5 +1,6 @@
 package tessera.index.write;
 
+import java.util.Arrays;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 import tessera.index.postings.PostingList;
@@ -16,8 +17,8 @@ final class Occurrences {
 
   private final TermTable table;
 
-  /** The table's records in order of key. */
-  private final int[] records;
+  /** The table's numbers in order of key. */
+  private final int[] numbers;
 
   /** Each term's postings, repeats included, in order of key; and where each term's end. */
   private final int[] postings;
@@ -27,35 +28,22 @@ final class Occurrences {
 
   /** The documents are in rank order. */
   Occurrences(Document[] documents) {
-    int count = 0;
-    for (Document document : documents) {
-      count = Math.addExact(count, document.termCount());
-    }
+    int count = Math.toIntExact(Arrays.stream(documents).mapToLong(Document::termCount).sum());
     table = new TermTable(count);
-    // For each occurrence, its term's number times two, plus its headline bit.
-    int[] terms = new int[count];
-    for (int doc = 0, first = 0; doc < documents.length; first += documents[doc++].termCount()) {
-      if (doc % DOCUMENT_GROUP == 0) {
-        Document.fetch(documents, doc, Math.min(doc + DOCUMENT_GROUP, documents.length));
-      }
-      number(documents[doc], terms, first);
-    }
-    records = TermSorter.sortedRecords(table);
-    ends = new int[records.length];
-    int[] next = startsByNumber(countsByNumber(terms));
+    int[] terms = number(documents, count);
+    numbers = TermSorter.sortedNumbers(table);
+    ends = new int[numbers.length];
     postings = new int[count];
-    for (int doc = 0, first = 0; doc < documents.length; first += documents[doc++].termCount()) {
-      place(doc, terms, first, first + documents[doc].termCount(), next);
-    }
+    place(documents, terms, startsByNumber(countsByNumber(terms)));
   }
 
   /** As {@link SegmentSource#nextTerm}. */
   @Nullable BytesRef nextTerm(PostingList to) {
-    if (nextTerm == records.length) {
+    if (nextTerm == numbers.length) {
       return null;
     }
     if (nextTerm % GROUP == 0) {
-      table.fetchRecords(records, nextTerm, Math.min(nextTerm + GROUP, records.length));
+      table.fetch(numbers, nextTerm, Math.min(nextTerm + GROUP, numbers.length));
     }
     int first = nextTerm == 0 ? 0 : ends[nextTerm - 1];
     int pending = postings[first];
@@ -69,28 +57,23 @@ final class Occurrences {
       }
     }
     to.add(pending);
-    return table.key(records[nextTerm++]);
+    return table.key(numbers[nextTerm++]);
   }
 
-  private void number(Document document, int[] terms, int first) {
-    byte[] text = document.terms();
-    int end = first + document.termCount();
-    for (int i = first, at = 0; i < end; i++) {
-      int length = Document.keyLength(text, at);
-      terms[i] = TermTable.hash(text, at + Document.TERM_HEADER_BYTES, length);
-      at += Document.TERM_HEADER_BYTES + length;
+  /** For each occurrence, its term's number times two, plus its headline bit. */
+  private int[] number(Document[] documents, int count) {
+    int[] terms = new int[count];
+    for (int doc = 0, first = 0; doc < documents.length; first += documents[doc++].termCount()) {
+      if (doc % DOCUMENT_GROUP == 0) {
+        Document.fetch(documents, doc, Math.min(doc + DOCUMENT_GROUP, documents.length));
+      }
+      table.addAll(documents[doc], terms, first);
     }
-    table.fetchSlots(terms, first, end);
-    for (int i = first, at = 0; i < end; i++) {
-      int length = Document.keyLength(text, at);
-      int number = table.numberOf(terms[i], text, at + Document.TERM_HEADER_BYTES, length);
-      terms[i] = (number << 1) | Document.headlineBit(text, at);
-      at += Document.TERM_HEADER_BYTES + length;
-    }
+    return terms;
   }
 
   private int[] countsByNumber(int[] terms) {
-    int[] counts = new int[table.size()];
+    int[] counts = new int[table.numberLimit()];
     for (int term : terms) {
       counts[term >>> 1]++;
     }
@@ -99,17 +82,19 @@ final class Occurrences {
 
   /** Turns each term's count into the place of its first posting, and fills {@link #ends}. */
   private int[] startsByNumber(int[] counts) {
-    for (int i = 0, start = 0; i < records.length; start = ends[i++]) {
-      int number = table.numberAt(records[i]);
+    for (int i = 0, start = 0; i < numbers.length; start = ends[i++]) {
+      int number = numbers[i];
       ends[i] = start + counts[number];
       counts[number] = start;
     }
     return counts;
   }
 
-  private void place(int doc, int[] terms, int from, int to, int[] next) {
-    for (int i = from; i < to; i++) {
-      postings[next[terms[i] >>> 1]++] = PostingList.posting(doc, terms[i] & 1);
+  private void place(Document[] documents, int[] terms, int[] next) {
+    for (int doc = 0, i = 0; doc < documents.length; doc++) {
+      for (int end = i + documents[doc].termCount(); i < end; i++) {
+        postings[next[terms[i] >>> 1]++] = PostingList.posting(doc, terms[i] & 1);
+      }
     }
   }
 }

@@ -38,21 +38,20 @@ final class PostingSorter {
     few = new int[Math.clamp(summaryWords / 4, MAX_COUNTED, MAX_FEW)];
   }
 
-  void add(int[] postings, int count) {
-    if (fewCount + count <= few.length) {
-      for (int i = 0; i < count; i++) {
-        few[fewCount++] = postings[i];
-      }
+  /** Adds a range of an array, less those that are negative. It may overwrite the range. */
+  void add(int[] postings, int from, int to) {
+    if (fewCount + to - from <= few.length) {
+      fewCount = copyLive(postings, from, to, few, fewCount);
     } else {
       many = true;
-      mark(postings, count);
+      mark(postings, from, copyLive(postings, from, to, postings, from));
     }
   }
 
   /** Moves all that has been added to the end of a list, in order. */
   void drainTo(PostingList list) {
     if (many) {
-      mark(few, fewCount);
+      mark(few, 0, fewCount);
       for (int word = 0; word < summaryWords; word++) {
         drainWords(word, list);
       }
@@ -68,8 +67,19 @@ final class PostingSorter {
     fewCount = 0;
   }
 
-  private void mark(int[] postings, int count) {
-    for (int i = 0; i < count; i++) {
+  /** Returns the end of the copy. */
+  private static int copyLive(int[] postings, int from, int to, int[] target, int at) {
+    int end = at;
+    for (int i = from; i < to; i++) {
+      int posting = postings[i];
+      target[end] = posting;
+      end += ~posting >>> (Integer.SIZE - 1);
+    }
+    return end;
+  }
+
+  private void mark(int[] postings, int from, int to) {
+    for (int i = from; i < to; i++) {
       bits.setBit(postings[i]);
       wordsInUse.setBit(postings[i] >>> WORD_SHIFT);
     }

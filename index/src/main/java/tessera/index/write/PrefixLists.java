@@ -108,17 +108,9 @@ public final class PrefixLists {
 
   /** Adds the union of the pending postings from {@code first} on that lie before a doc. */
   private void addUnion(Term term, long first, int end) throws IOException {
-    for (long i = first; i < pendingCount; i++) {
-      int posting = pending.get(i);
-      if (PostingList.docOf(posting) < end) {
-        union.setBit(posting);
-      }
-    }
+    mark(first, end);
     int wordsInUse = Math.ceilDiv(end, Long.SIZE);
-    int size = 0;
-    for (int word = 0; word < wordsInUse; word++) {
-      size += Long.bitCount(members(word));
-    }
+    int size = countMembers(wordsInUse);
     if (size == 0) {
       return;
     }
@@ -130,6 +122,23 @@ public final class PrefixLists {
     }
     union.memory().asSlice(0, 2L * wordsInUse * Long.BYTES).fill((byte) 0);
     dictionary.addListed(new BytesRef(term.key()), address.get());
+  }
+
+  private void mark(long first, int end) {
+    for (long i = first; i < pendingCount; i++) {
+      int posting = pending.get(i);
+      if (PostingList.docOf(posting) < end) {
+        union.setBit(posting);
+      }
+    }
+  }
+
+  private int countMembers(int words) {
+    int count = 0;
+    for (int word = 0; word < words; word++) {
+      count += Long.bitCount(members(word));
+    }
+    return count;
   }
 
   private PostingList listed(int size) {

@@ -27,7 +27,7 @@ public interface SegmentSource {
 
   /**
    * Returns the next {@link tessera.index.terms.Term} key in order, or null, and fills the list
-   * with its postings.
+   * with its postings. The key has {@linkplain tessera.index.io.ShortBytes#SLACK slack}.
    */
   @Nullable BytesRef nextTerm(PostingList postings);
 }

@@ -143,14 +143,8 @@ public final class SegmentWriter {
     KeywordColumnWriter column = new KeywordColumnWriter(size, scratch);
     BytesRef key = source.nextTerm(postings);
     for (Field field : schema.fields()) {
-      boolean keyword = field.type() == FieldType.KEYWORD;
-      for (; key != null && Term.kindOf(key) == field.ordinal(); key = source.nextTerm(postings)) {
-        dictionary.add(key, postings);
-        if (keyword) {
-          column.add(key, postings);
-        }
-      }
-      if (keyword) {
+      key = writeTermsOf(field, key, dictionary, column);
+      if (field.type() == FieldType.KEYWORD) {
         column.finish(out, dictionary.termCount());
       }
     }
@@ -158,5 +152,22 @@ public final class SegmentWriter {
       throw new IllegalArgumentException("a listing was analysed for another schema");
     }
     dictionary.finish(out);
+  }
+
+  /** Writes the field's terms from this one on, and returns the next field's first. */
+  private @Nullable BytesRef writeTermsOf(
+      Field field,
+      @Nullable BytesRef first,
+      TermDictionaryWriter dictionary,
+      KeywordColumnWriter column)
+      throws IOException {
+    BytesRef key = first;
+    for (; key != null && Term.kindOf(key) == field.ordinal(); key = source.nextTerm(postings)) {
+      dictionary.add(key, postings);
+      if (field.type() == FieldType.KEYWORD) {
+        column.add(key, postings);
+      }
+    }
+    return key;
   }
 }

@@ -49,7 +49,6 @@ final class TermDictionaryWriter {
   private final Spool hashes;
   private final BytesRefBuilder pending = new BytesRefBuilder();
   private final BytesRefBuilder payload = new BytesRefBuilder();
-  private final BytesRefBuilder current = new BytesRefBuilder();
   private final BytesRefBuilder previous = new BytesRefBuilder();
   private int termCount;
 
@@ -85,7 +84,10 @@ final class TermDictionaryWriter {
 
   /** Takes the next term, whose list has been written. */
   void addListed(BytesRef key, BytesRef address) {
-    beginEntry(key);
+    BytesRefBuilder padded = new BytesRefBuilder();
+    padded.append(key);
+    ShortBytes.reserve(padded, 0);
+    beginEntry(padded.get());
     payload.copyBytes(address);
     appendPayload(EXTERNAL);
   }
@@ -98,18 +100,15 @@ final class TermDictionaryWriter {
   }
 
   private void beginEntry(BytesRef key) {
-    current.clear();
-    System.arraycopy(key.bytes, key.offset, ShortBytes.reserve(current, key.length), 0, key.length);
-    current.setLength(key.length);
-    int shared = sharedWithPrevious();
+    int shared = sharedWithPrevious(key);
     if (termCount % BLOCK_TERMS == 0) {
       startBlock();
       shared = 0;
     }
-    appendKey(shared);
+    appendKey(key, shared);
     hashes.addLong(HashIndex.hash(key.bytes, key.offset, key.length));
     previous.clear();
-    ShortBytes.append(previous, current.bytes(), 0, key.length);
+    ShortBytes.append(previous, key.bytes, key.offset, key.length);
     termCount = Math.incrementExact(termCount);
   }
 
@@ -124,13 +123,13 @@ final class TermDictionaryWriter {
     new HashIndex.Writer(hashes, scratch).write(out, BLOCK_SHIFT);
   }
 
-  private int sharedWithPrevious() {
-    int limit = Math.min(previous.length(), current.length());
-    int shared = ShortBytes.commonPrefix(previous.bytes(), 0, current.bytes(), 0, limit);
+  private int sharedWithPrevious(BytesRef key) {
+    int limit = Math.min(previous.length(), key.length);
+    int shared = ShortBytes.commonPrefix(previous.bytes(), 0, key.bytes, key.offset, limit);
     boolean ascends =
         shared == limit
-            ? current.length() > shared
-            : Byte.compareUnsigned(previous.byteAt(shared), current.byteAt(shared)) < 0;
+            ? key.length > shared
+            : Byte.compareUnsigned(previous.byteAt(shared), key.bytes[key.offset + shared]) < 0;
     if (!ascends) {
       throw new IllegalStateException("terms are out of order");
     }
@@ -145,8 +144,8 @@ final class TermDictionaryWriter {
     blockStarts.addLong(blocks.sizeBytes() + pending.length());
   }
 
-  private void appendKey(int shared) {
-    int rest = current.length() - shared;
+  private void appendKey(BytesRef key, int shared) {
+    int rest = key.length - shared;
     int halves = (Math.min(shared, HALF_MAX) << HALF_BITS) | Math.min(rest, HALF_MAX);
     ShortBytes.reserve(pending, 1)[pending.length()] = (byte) halves;
     pending.setLength(pending.length() + 1);
@@ -156,7 +155,7 @@ final class TermDictionaryWriter {
     if (rest >= HALF_MAX) {
       Varints.append(pending, rest - HALF_MAX);
     }
-    ShortBytes.append(pending, current.bytes(), shared, rest);
+    ShortBytes.append(pending, key.bytes, key.offset + shared, rest);
   }
 
   private void appendPostings(PostingList postings, boolean ofKeyword) throws IOException {

@@ -3,28 +3,18 @@ package tessera.index.write;
 import java.lang.foreign.Arena;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
-import org.apache.lucene.util.IntsRefBuilder;
 import org.jspecify.annotations.Nullable;
-import tessera.index.io.ShortBytes;
 import tessera.index.postings.PostingList;
-import tessera.index.postings.Postings;
 import tessera.index.segment.LiveSegment;
-import tessera.index.terms.Term;
-import tessera.index.terms.TermDictionary;
 
 /** The terms of a merge's inputs in order, each with its live postings renumbered. */
 final class TermMerger {
-  private static final int BATCH = 512;
-
-  private final MergeOrder order;
   private final PostingSorter sorter;
   private final BytesRefBuilder key = new BytesRefBuilder();
-  private final IntsRefBuilder inline = new IntsRefBuilder();
-  private final int[] batch = new int[BATCH];
 
   // The inputs that have terms left, and the start of each one's key, which is quicker to scan than
   // a heap is to keep.
-  private final Head[] heads;
+  private final InputTerms[] heads;
   private final long[] starts;
   private int headCount;
 
@@ -32,13 +22,13 @@ final class TermMerger {
   private final int[] least;
 
   TermMerger(LiveSegment[] inputs, MergeOrder order, Arena scratch) {
-    this.order = order;
+    int[] batch = new int[InputTerms.BATCH];
     sorter = new PostingSorter(order.size(), scratch);
-    heads = new Head[inputs.length];
+    heads = new InputTerms[inputs.length];
     starts = new long[inputs.length];
     least = new int[inputs.length];
     for (int input = 0; input < inputs.length; input++) {
-      heads[headCount] = new Head(input, inputs[input].segment().terms());
+      heads[headCount] = new InputTerms(inputs[input].segment().terms(), order, input, batch);
       advance(headCount++);
     }
   }
@@ -56,12 +46,11 @@ final class TermMerger {
 
   private void mergeLeastTerm() {
     int count = findLeast();
-    BytesRefBuilder found = heads[least[0]].key;
     key.clear();
-    ShortBytes.append(key, found.bytes(), 0, found.length());
+    heads[least[0]].appendKeyTo(key);
     // Backwards, since the last head takes the place of one that ends.
     for (int i = count - 1; i >= 0; i--) {
-      addPostings(heads[least[i]]);
+      heads[least[i]].addPostingsTo(sorter);
       advance(least[i]);
     }
   }
@@ -79,7 +68,7 @@ final class TermMerger {
     }
     int count = 1;
     for (int i = 1; i < tied; i++) {
-      int comparison = heads[least[i]].compareRest(heads[least[0]]);
+      int comparison = heads[least[i]].compareKeyTo(heads[least[0]]);
       if (comparison <= 0) {
         count = comparison < 0 ? 0 : count;
         least[count++] = least[i];
@@ -89,78 +78,11 @@ final class TermMerger {
   }
 
   private void advance(int index) {
-    if (heads[index].advance()) {
-      starts[index] = heads[index].start();
+    if (heads[index].next()) {
+      starts[index] = heads[index].keyStart();
     } else {
       heads[index] = heads[--headCount];
       starts[index] = starts[headCount];
-    }
-  }
-
-  private void addPostings(Head head) {
-    inline.clear();
-    if (head.terms.appendIfInline(inline)) {
-      sorter.add(inline.ints(), renumber(inline.ints(), inline.length(), head.input));
-    } else {
-      addListed(head.terms.postings(), head.input);
-    }
-  }
-
-  private void addListed(Postings list, int input) {
-    int next = 0;
-    for (int left = list.size(); left > 0; ) {
-      int count = list.decodePostings(next, batch);
-      next = PostingList.docOf(batch[count - 1]) + 1;
-      sorter.add(batch, renumber(batch, count, input));
-      left -= count;
-    }
-  }
-
-  /** Turns an input's postings into the output's, drops the deleted, and says how many are left. */
-  private int renumber(int[] postings, int count, int input) {
-    int kept = 0;
-    for (int i = 0; i < count; i++) {
-      int doc = order.moved(input, PostingList.docOf(postings[i]));
-      postings[kept] = PostingList.posting(doc, PostingList.headlineBitOf(postings[i]));
-      kept += ~doc >>> (Integer.SIZE - 1);
-    }
-    return kept;
-  }
-
-  /** An input's first term that has not been merged. */
-  private static final class Head {
-    private final int input;
-    private final TermDictionary.Cursor terms;
-    private final BytesRefBuilder key = new BytesRefBuilder();
-
-    Head(int input, TermDictionary.Cursor terms) {
-      this.input = input;
-      this.terms = terms;
-    }
-
-    boolean advance() {
-      do {
-        if (!terms.next()) {
-          return false;
-        }
-        terms.updateKey(key);
-      } while (Term.isStart(key.get())); // The output has start lists of its own.
-      ShortBytes.reserve(key, 0);
-      return true;
-    }
-
-    /** The key's first eight bytes, zero-filled, as a number that orders as they do. */
-    long start() {
-      return Long.reverseBytes(ShortBytes.word(key.bytes(), 0, key.length())) ^ Long.MIN_VALUE;
-    }
-
-    /** Compares keys that have the same start. */
-    int compareRest(Head other) {
-      int limit = Math.min(key.length(), other.key.length());
-      int same = ShortBytes.commonPrefix(key.bytes(), 0, other.key.bytes(), 0, limit);
-      return same == limit
-          ? key.length() - other.key.length()
-          : Byte.compareUnsigned(key.byteAt(same), other.key.byteAt(same));
     }
   }
 }

@@ -1,7 +1,7 @@
 package tessera.index.write;
 
 /**
- * Sorts the records of a {@link TermTable} by key.
+ * Sorts the terms of a {@link TermTable} by key.
  *
  * <p>It radix-sorts by a <i>digit</i>: the next few bytes of the key and a count of the bytes left.
  * Only runs that share a digit are read again. No choice of words can make this worse than linear.
@@ -17,23 +17,23 @@ final class TermSorter {
   private static final int RADIX = 1 << PASS_BITS;
 
   private final TermTable table;
-  private final int[] records;
+  private final int[] numbers;
   private final long[] digits;
-  private final int[] spareRecords;
+  private final int[] spareNumbers;
   private final long[] spareDigits;
 
   private TermSorter(TermTable table) {
     this.table = table;
-    records = table.records();
-    digits = new long[records.length];
-    spareRecords = new int[records.length];
-    spareDigits = new long[records.length];
+    numbers = table.numbers();
+    digits = new long[numbers.length];
+    spareNumbers = new int[numbers.length];
+    spareDigits = new long[numbers.length];
   }
 
-  static int[] sortedRecords(TermTable table) {
+  static int[] sortedNumbers(TermTable table) {
     TermSorter sorter = new TermSorter(table);
-    sorter.sort(0, table.size(), 0);
-    return sorter.records;
+    sorter.sort(0, sorter.numbers.length, 0);
+    return sorter.numbers;
   }
 
   /** Sorts a range whose keys agree in their first {@code depth} bytes. */
@@ -56,17 +56,17 @@ final class TermSorter {
   private long readDigits(int from, int to, int depth) {
     long differing = 0;
     for (int i = from; i < to; i++) {
-      digits[i] = digit(records[i], depth);
+      digits[i] = digit(numbers[i], depth);
       differing |= digits[i] ^ digits[from];
     }
     return differing;
   }
 
   /** Digits compare as the keys do: a key that ends is filled with zeros. */
-  private long digit(int record, int depth) {
-    int left = table.keyLength(record) - depth;
+  private long digit(int number, int depth) {
+    int left = table.keyLength(number) - depth;
     long mask = ~(-1L >>> (Byte.SIZE * Math.min(left, DIGIT_BYTES)));
-    long bytes = Long.reverseBytes(table.keyWord(record, depth)) & mask;
+    long bytes = Long.reverseBytes(table.keyWord(number, depth)) & mask;
     return (bytes >>> (Long.SIZE - Byte.SIZE * DIGIT_BYTES - COUNT_BITS)) | Math.min(left, MORE);
   }
 
@@ -81,14 +81,14 @@ final class TermSorter {
   private void insertionSort(int from, int to) {
     for (int i = from + 1; i < to; i++) {
       long digit = digits[i];
-      int record = records[i];
+      int number = numbers[i];
       int hole = i;
       for (; hole > from && digits[hole - 1] > digit; hole--) {
         digits[hole] = digits[hole - 1];
-        records[hole] = records[hole - 1];
+        numbers[hole] = numbers[hole - 1];
       }
       digits[hole] = digit;
-      records[hole] = record;
+      numbers[hole] = number;
     }
   }
 
@@ -102,20 +102,20 @@ final class TermSorter {
     }
     if (inSpare) {
       System.arraycopy(spareDigits, from, digits, from, to - from);
-      System.arraycopy(spareRecords, from, records, from, to - from);
+      System.arraycopy(spareNumbers, from, numbers, from, to - from);
     }
   }
 
   private void distribute(int from, int to, int shift, boolean fromSpare) {
     long[] sourceDigits = fromSpare ? spareDigits : digits;
-    int[] sourceRecords = fromSpare ? spareRecords : records;
+    int[] sourceNumbers = fromSpare ? spareNumbers : numbers;
     long[] targetDigits = fromSpare ? digits : spareDigits;
-    int[] targetRecords = fromSpare ? records : spareRecords;
+    int[] targetNumbers = fromSpare ? numbers : spareNumbers;
     int[] next = starts(sourceDigits, from, to, shift);
     for (int i = from; i < to; i++) {
       int target = next[(int) (sourceDigits[i] >>> shift) & (RADIX - 1)]++;
       targetDigits[target] = sourceDigits[i];
-      targetRecords[target] = sourceRecords[i];
+      targetNumbers[target] = sourceNumbers[i];
     }
   }
 

@@ -1,7 +1,9 @@
 package tessera.index.write;
 
 import static tessera.index.io.ShortBytes.word;
+import static tessera.index.write.Document.TERM_HEADER_BYTES;
 
+import java.util.Arrays;
 import java.util.concurrent.ThreadLocalRandom;
 import org.apache.lucene.util.BitUtil;
 import org.apache.lucene.util.BytesRef;
@@ -9,147 +11,163 @@ import org.apache.lucene.util.BytesRefBuilder;
 import tessera.index.io.Loads;
 import tessera.index.io.ShortBytes;
 
-/** Numbers the distinct terms of a flush in the order in which they come, and keeps their keys. */
+/**
+ * The distinct terms of a flush. Each is kept as a {@link Document} has it, without the headline
+ * bit, and padded with zeros to whole <i>units</i> of two words. Nearly all fit in one, so they are
+ * compared and copied without a loop. A term's number is that of its first unit.
+ */
 final class TermTable {
-  // A record is a term's number, the length of its key, and the key.
-  private static final int LENGTH_AT = Integer.BYTES;
-  private static final int KEY_AT = LENGTH_AT + Short.BYTES;
+  private static final int UNIT_BYTES = 2 * Long.BYTES;
 
-  private static final int USUAL_RECORD_BYTES = 16;
-  private static final int MAX_FIRST_GUESS = 1 << 16;
+  /** So many are looked up together, so that their cache misses overlap. */
+  private static final int GROUP = 128;
 
   // Secret, so that no seller can choose words that collide. No output depends on them.
   private static final long SEED = ThreadLocalRandom.current().nextLong();
   private static final long OTHER_SEED = ThreadLocalRandom.current().nextLong();
 
-  private final BytesRefBuilder records = new BytesRefBuilder();
+  private final BytesRefBuilder units = new BytesRefBuilder();
 
-  /** A hash in the high half, and in the low half where its record starts; 0 if free. */
-  private long[] slots;
+  /** Numbers, or 0 if free. There are more than there can be terms. */
+  private final int[] slots;
 
   private int size;
 
+  // For each term of a group: where it is in its document, its first unit, and its home slot.
+  private final int[] offsets = new int[GROUP];
+  private final long[] firstWords = new long[GROUP];
+  private final long[] secondWords = new long[GROUP];
+  private final int[] homes = new int[GROUP];
+
   TermTable(int occurrences) {
-    int guess = Math.clamp(occurrences / 3, 2, MAX_FIRST_GUESS);
-    slots = new long[Integer.highestOneBit(3 * guess)];
-    ShortBytes.reserve(records, guess * USUAL_RECORD_BYTES);
+    slots = new int[Math.addExact(occurrences, occurrences / 4 + 1)];
+    ShortBytes.reserve(units, Math.multiplyExact(occurrences / 2 + 1, UNIT_BYTES));
+    units.setLength(UNIT_BYTES); // No term has the number 0.
   }
 
-  /** Never 0. The key needs {@linkplain ShortBytes#SLACK slack}. */
-  static int hash(byte[] key, int from, int length) {
-    long hash = length;
-    int done = 0;
-    do {
-      long first = word(key, from + done, length - done) ^ SEED;
-      long second = word(key, from + done + Long.BYTES, length - done - Long.BYTES);
-      second ^= (hash + 1) * OTHER_SEED;
-      hash = (first * second) ^ Math.multiplyHigh(first, second);
-      done += 2 * Long.BYTES;
-    } while (done < length);
-    return (int) (hash ^ (hash >>> Integer.SIZE)) | Integer.MIN_VALUE;
-  }
-
-  /** Brings into the cache what looking up some hashes will read. See {@link Loads}. */
-  void fetchSlots(int[] hashes, int from, int to) {
-    byte[] bytes = records.bytes();
-    int sum = 0;
-    for (int i = from; i < to; i++) {
-      sum += bytes[(int) slots[hashes[i] & (slots.length - 1)]];
-    }
-    Loads.keep(sum);
-  }
-
-  void fetchRecords(int[] starts, int from, int to) {
-    int sum = 0;
-    for (int i = from; i < to; i++) {
-      sum += records.byteAt(starts[i]) + records.byteAt(starts[i] + USUAL_RECORD_BYTES);
-    }
-    Loads.keep(sum);
-  }
-
-  /** The number of a key, which is added if it is new. */
-  int numberOf(int hash, byte[] key, int from, int length) {
-    int mask = slots.length - 1;
-    for (int slot = hash & mask; ; slot = (slot + 1) & mask) {
-      long entry = slots[slot];
-      if ((int) (entry >>> Integer.SIZE) == hash && holds((int) entry, key, from, length)) {
-        return numberAt((int) entry);
-      } else if (entry == 0) {
-        slots[slot] = ((long) hash << Integer.SIZE) | records.length();
-        return add(key, from, length);
+  /** Adds a document's terms. For each it writes its number times two, plus its headline bit. */
+  void addAll(Document document, int[] into, int first) {
+    byte[] text = document.terms();
+    for (int done = 0, at = 0; done < document.termCount(); done += GROUP) {
+      int count = Math.min(GROUP, document.termCount() - done);
+      at = readGroup(text, at, count);
+      fetchHomes(count);
+      for (int i = 0; i < count; i++) {
+        into[first + done + i] = (numberOf(text, i) << 1) | Document.headlineBit(text, offsets[i]);
       }
     }
   }
 
-  int size() {
-    return size;
+  /** Every number is less than this. */
+  int numberLimit() {
+    return units.length() / UNIT_BYTES;
   }
 
-  /** Where each record starts, by number. */
-  int[] records() {
-    int[] starts = new int[size];
-    for (int number = 0, at = 0; number < size; number++, at += KEY_AT + keyLength(at)) {
-      starts[number] = at;
+  int[] numbers() {
+    int[] numbers = new int[size];
+    for (int i = 0, number = 1; i < size; i++) {
+      numbers[i] = number;
+      number += Math.ceilDiv(TERM_HEADER_BYTES + keyLength(number), UNIT_BYTES);
     }
-    return starts;
+    return numbers;
   }
 
-  int numberAt(int record) {
-    return (int) BitUtil.VH_LE_INT.get(records.bytes(), record);
-  }
-
-  int keyLength(int record) {
-    return (short) BitUtil.VH_LE_SHORT.get(records.bytes(), record + LENGTH_AT);
+  int keyLength(int number) {
+    return Document.keyLength(units.bytes(), number * UNIT_BYTES);
   }
 
   /** Eight bytes of a key from some depth on, with any that lie past its end. */
-  long keyWord(int record, int depth) {
-    return word(records.bytes(), record + KEY_AT + depth);
+  long keyWord(int number, int depth) {
+    return word(units.bytes(), number * UNIT_BYTES + TERM_HEADER_BYTES + depth);
   }
 
-  BytesRef key(int record) {
-    return new BytesRef(records.bytes(), record + KEY_AT, keyLength(record));
+  BytesRef key(int number) {
+    return new BytesRef(units.bytes(), number * UNIT_BYTES + TERM_HEADER_BYTES, keyLength(number));
   }
 
-  private boolean holds(int record, byte[] key, int from, int length) {
-    long difference = keyLength(record) ^ length;
-    for (int done = 0; difference == 0 && done < length; done += 2 * Long.BYTES) {
-      difference = differenceAt(record, key, from, length, done);
-      difference |= differenceAt(record, key, from, length, done + Long.BYTES);
+  /** Brings some terms into the cache. See {@link Loads}. */
+  void fetch(int[] numbers, int from, int to) {
+    int sum = 0;
+    for (int i = from; i < to; i++) {
+      sum += units.byteAt(numbers[i] * UNIT_BYTES);
     }
-    return difference == 0;
+    Loads.keep(sum);
   }
 
-  private long differenceAt(int record, byte[] key, int from, int length, int depth) {
-    return word(key, from + depth, length - depth)
-        ^ word(records.bytes(), record + KEY_AT + depth, length - depth);
-  }
-
-  private int add(byte[] key, int from, int length) {
-    int record = records.length();
-    byte[] bytes = ShortBytes.reserve(records, KEY_AT + length);
-    BitUtil.VH_LE_INT.set(bytes, record, size);
-    BitUtil.VH_LE_SHORT.set(bytes, record + LENGTH_AT, (short) length);
-    ShortBytes.copy(key, from, bytes, record + KEY_AT, length);
-    records.setLength(record + KEY_AT + length);
-    if (++size > slots.length / 4 * 3 - 1) {
-      grow();
+  /** Returns the offset of the term after them. */
+  private int readGroup(byte[] text, int from, int count) {
+    int at = from;
+    for (int i = 0; i < count; i++) {
+      int length = TERM_HEADER_BYTES + Document.keyLength(text, at);
+      offsets[i] = at;
+      firstWords[i] = word(text, at, length) & ~1L;
+      secondWords[i] = word(text, at + Long.BYTES, length - Long.BYTES);
+      long hash = mix(firstWords[i], secondWords[i]);
+      for (int done = UNIT_BYTES; done < length; done += Long.BYTES) {
+        hash = mix(hash, word(text, at + done, length - done));
+      }
+      homes[i] = (int) Math.unsignedMultiplyHigh(hash, slots.length);
+      at += length;
     }
-    return size - 1;
+    return at;
   }
 
-  private void grow() {
-    long[] old = slots;
-    slots = new long[2 * old.length];
-    int mask = slots.length - 1;
-    for (long entry : old) {
-      if (entry != 0) {
-        int slot = (int) (entry >>> Integer.SIZE) & mask;
-        while (slots[slot] != 0) {
-          slot = (slot + 1) & mask;
-        }
-        slots[slot] = entry;
+  /** Two rounds, since with some seeds one leaves similar keys in clusters. */
+  private static long mix(long a, long b) {
+    return foldedProduct(foldedProduct(a ^ SEED, b ^ OTHER_SEED), 0x9E37_79B9_7F4A_7C15L);
+  }
+
+  private static long foldedProduct(long a, long b) {
+    return (a * b) ^ Math.multiplyHigh(a, b);
+  }
+
+  private void fetchHomes(int count) {
+    byte[] bytes = units.bytes();
+    int sum = 0;
+    for (int i = 0; i < count; i++) {
+      sum += bytes[slots[homes[i]] * UNIT_BYTES];
+    }
+    Loads.keep(sum);
+  }
+
+  private int numberOf(byte[] text, int inGroup) {
+    for (int slot = homes[inGroup]; ; slot = slot + 1 == slots.length ? 0 : slot + 1) {
+      int number = slots[slot];
+      if (number == 0) {
+        slots[slot] = add(text, inGroup);
+        return slots[slot];
+      } else if (holds(number * UNIT_BYTES, text, inGroup)) {
+        return number;
       }
     }
+  }
+
+  private boolean holds(int start, byte[] text, int inGroup) {
+    byte[] bytes = units.bytes();
+    long difference = word(bytes, start) ^ firstWords[inGroup];
+    if ((difference | (word(bytes, start + Long.BYTES) ^ secondWords[inGroup])) != 0) {
+      return false;
+    }
+    int at = offsets[inGroup];
+    int length = TERM_HEADER_BYTES + Document.keyLength(text, at);
+    return length <= UNIT_BYTES
+        || Arrays.equals(
+            bytes, start + UNIT_BYTES, start + length, text, at + UNIT_BYTES, at + length);
+  }
+
+  private int add(byte[] text, int inGroup) {
+    int start = units.length();
+    int at = offsets[inGroup];
+    int length = TERM_HEADER_BYTES + Document.keyLength(text, at);
+    int padded = (length + UNIT_BYTES - 1) & -UNIT_BYTES;
+    byte[] bytes = ShortBytes.reserve(units, padded);
+    BitUtil.VH_LE_LONG.set(bytes, start, firstWords[inGroup]);
+    BitUtil.VH_LE_LONG.set(bytes, start + Long.BYTES, secondWords[inGroup]);
+    if (length > UNIT_BYTES) {
+      System.arraycopy(text, at + UNIT_BYTES, bytes, start + UNIT_BYTES, length - UNIT_BYTES);
+    }
+    units.setLength(start + padded);
+    size++;
+    return start / UNIT_BYTES;
   }
 }
