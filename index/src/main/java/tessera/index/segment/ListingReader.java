@@ -19,7 +19,7 @@ import tessera.index.listing.Overlay;
  */
 public final class ListingReader {
   /** Few enough that what is fetched for them stays in the processor's first cache. */
-  private static final int GROUP = 32;
+  public static final int GROUP = 32;
 
   /** The processor fetches the rest of a longer listing by itself. */
   private static final int LINES_PER_LISTING = 8;
@@ -46,15 +46,21 @@ public final class ListingReader {
       return false;
     }
     if (current % GROUP == 0) {
-      int end = Math.min(count, current + GROUP);
-      try {
-        fetch(current, end);
-      } catch (InternalError fault) {
-        throw damageAmong(current, end, fault);
-      }
+      fetchOrThrow(current, Math.min(count, current + GROUP), true);
     }
     segment(current).segment().stored(docs[current], written);
     return true;
+  }
+
+  /**
+   * Only brings them into the cache, for a caller that reads them in its own way, and forgets them.
+   * There should be no more than a {@link #GROUP}.
+   *
+   * @param whole false if only their overlays will be read
+   */
+  public void fetchAhead(boolean whole) {
+    fetchOrThrow(0, count, whole);
+    clear();
   }
 
   /** The present listing as its segment has it, until the next move. */
@@ -75,19 +81,31 @@ public final class ListingReader {
     current = -1;
   }
 
-  private void fetch(int from, int to) {
+  private void fetchOrThrow(int from, int to, boolean whole) {
+    try {
+      fetch(from, to, whole);
+    } catch (InternalError fault) {
+      throw damageAmong(from, to, fault);
+    }
+  }
+
+  private void fetch(int from, int to, boolean whole) {
     for (int i = from; i < to; i++) {
-      segment(i).segment().listings().addStart(docs[i], loads);
+      if (whole) {
+        segment(i).segment().listings().addStart(docs[i], loads);
+      }
       segment(i).patches().addHead(docs[i], loads);
     }
     loads.fetch();
     for (int i = from; i < to; i++) {
       // The first line of each comes first, since it also misses the page tables.
-      segment(i).segment().listings().addLines(docs[i], 0, 1, loads);
+      if (whole) {
+        segment(i).segment().listings().addLines(docs[i], 0, 1, loads);
+      }
       segment(i).patches().addOverlay(docs[i], loads);
     }
     loads.fetch();
-    for (int i = from; i < to; i++) {
+    for (int i = from; whole && i < to; i++) {
       segment(i).segment().listings().addLines(docs[i], 1, LINES_PER_LISTING, loads);
     }
     loads.fetch();

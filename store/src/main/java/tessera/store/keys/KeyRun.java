@@ -39,6 +39,9 @@ public final class KeyRun implements Stored {
   /** Hashes are even, so guessing ends in a few probes. Halving bounds the rare case. */
   private static final int MAX_GUESSES = 8;
 
+  /** A probe reads so many entries, which costs little more than the system call does. */
+  private static final int PROBE_ENTRIES = 16;
+
   private final Part part;
   private final Extent extent;
   private final long size;
@@ -116,16 +119,25 @@ public final class KeyRun implements Stored {
       double share =
           probes < MAX_GUESSES ? ((double) key.high() - fromHash) / (toHash - fromHash) : 0.5;
       long at = Math.clamp(from + (long) (share * (double) (to - from + 1)), from, to);
-      Entry entry = entries(at, 1).getFirst();
-      int order = entry.key().compareTo(key);
-      if (order == 0) {
-        return Optional.of(Receipt.of(entry.digest, entry.seq, listAt(entry.listOffset)));
-      } else if (order < 0) {
-        from = at + 1;
-        fromHash = (double) entry.high;
+      long first = Math.max(from, at - PROBE_ENTRIES / 2);
+      List<Entry> read = entries(first, PROBE_ENTRIES);
+      if (read.getLast().key().compareTo(key) < 0) {
+        from = first + read.size();
+        fromHash = (double) read.getLast().high;
+      } else if (read.getFirst().key().compareTo(key) > 0) {
+        to = first - 1;
+        toHash = (double) read.getFirst().high;
       } else {
-        to = at - 1;
-        toHash = (double) entry.high;
+        return receiptAmong(read, key);
+      }
+    }
+    return Optional.empty();
+  }
+
+  private Optional<Receipt> receiptAmong(List<Entry> entries, RequestKey key) {
+    for (Entry entry : entries) {
+      if (entry.key().equals(key)) {
+        return Optional.of(Receipt.of(entry.digest, entry.seq, listAt(entry.listOffset)));
       }
     }
     return Optional.empty();

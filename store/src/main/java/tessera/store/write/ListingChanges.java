@@ -15,6 +15,7 @@ import tessera.index.Refusal;
 import tessera.index.listing.Listing;
 import tessera.index.schema.Schema;
 import tessera.index.segment.IdFinder;
+import tessera.index.segment.ListingReader;
 import tessera.index.segment.LiveSegment;
 import tessera.index.segment.Reading;
 import tessera.index.updates.PatchSet;
@@ -65,6 +66,9 @@ final class ListingChanges {
     List<InBase> inBase = new ArrayList<>(share.size());
     long outcomeBytes = 0;
     for (int i = 0; i < share.size(); i++) {
+      if (i % ListingReader.GROUP == 0 && outcomeBytes < MAX_OUTCOME_BYTES) {
+        fetchGroup(share, found, i, ahead);
+      }
       Change untouched = Change.untouched(found.segment(i), found.doc(i));
       Change outcome =
           untouched.exists() && outcomeBytes < MAX_OUTCOME_BYTES
@@ -74,6 +78,16 @@ final class ListingChanges {
       inBase.add(new InBase(untouched, outcome));
     }
     return inBase;
+  }
+
+  private static void fetchGroup(
+      List<Batch.Line> share, IdFinder found, int first, Updater updater) {
+    for (int i = first; i < Math.min(first + ListingReader.GROUP, share.size()); i++) {
+      if (found.segment(i) != IdFinder.NOWHERE) {
+        updater.expect(share.get(i), found.segment(i), found.doc(i));
+      }
+    }
+    updater.fetchExpected();
   }
 
   /** A refusal is left to the serial step, where earlier lines may have changed the listing. */

@@ -9,6 +9,7 @@ import tessera.index.listing.Listing;
 import tessera.index.listing.Operation;
 import tessera.index.listing.Overlay;
 import tessera.index.schema.Schema;
+import tessera.index.segment.ListingReader;
 import tessera.index.segment.LiveSegment;
 import tessera.index.segment.PatchPolicy;
 import tessera.index.write.Document;
@@ -26,11 +27,28 @@ final class Updater {
   private final List<LiveSegment> segments;
   private final BytesRefBuilder stored = new BytesRefBuilder();
 
+  // What the lines that are expected will read: whole listings, and overlays alone.
+  private final ListingReader listings = new ListingReader();
+  private final ListingReader overlays = new ListingReader();
+
   /** The segments are readers of the base's. */
   Updater(Manifest base, List<LiveSegment> segments) {
     this.base = base;
     this.schema = base.schema();
     this.segments = segments;
+  }
+
+  /** Notes a line that will soon be applied to a listing of the base. */
+  void expect(Batch.Line line, int segment, int doc) {
+    if (!(line.operation() instanceof Operation.Delete)) {
+      (line.overlay() == null ? listings : overlays).add(segments.get(segment), doc);
+    }
+  }
+
+  /** Fetches what the expected lines will read, so that their cache misses overlap. */
+  void fetchExpected() {
+    listings.fetchAhead(true);
+    overlays.fetchAhead(false);
   }
 
   /** A patch needs a listing that exists. Throws {@code too_large} if it would grow too much. */
