@@ -43,6 +43,7 @@ public final class Document {
   private final Listing listing;
   private final byte[] id;
   private final byte[] packed;
+  private final boolean large;
   private final long rank;
 
   /** The id's first eight bytes, which settle most ties of rank without a cache miss. */
@@ -59,6 +60,7 @@ public final class Document {
     id = listing.id();
     idStart = Long.reverseBytes(ShortBytes.word(Arrays.copyOf(id, Long.BYTES), 0));
     packed = listing.packed();
+    large = listing.isLarge();
     numbers = new long[2 * schema.fields().size()];
     ShortBytes.reserve(terms, listing.stored().length * 5 / 4); // Enough for most text.
     setNumber(schema.rank(), 0);
@@ -106,6 +108,10 @@ public final class Document {
     return packed;
   }
 
+  boolean isLarge() {
+    return large;
+  }
+
   OptionalLong number(Field field) {
     int at = 2 * field.ordinal();
     return numbers[at] == 0 ? OptionalLong.empty() : OptionalLong.of(numbers[at + 1]);
@@ -120,16 +126,31 @@ public final class Document {
     return termCount;
   }
 
-  /** Brings the first terms of some documents into the cache. Other threads made them. */
-  static void fetch(Document[] documents, int from, int to) {
+  /** Brings the terms of some documents into the cache. See {@link Loads}. */
+  static void fetchTerms(Document[] documents, int from, int to) {
     int sum = 0;
     for (int i = from; i < to; i++) {
-      byte[] terms = documents[i].terms();
-      for (int line = 0; line < LINES_FETCHED; line++) {
-        sum += terms[Math.min(line * Loads.LINE_BYTES, terms.length - 1)];
-      }
+      sum += loadFirstLines(documents[i].terms());
     }
     Loads.keep(sum);
+  }
+
+  /** The same for their ids, numbers and packed listings. */
+  static void fetchValues(Document[] documents, int from, int to) {
+    int sum = 0;
+    for (int i = from; i < to; i++) {
+      Document each = documents[i];
+      sum += each.id[0] + (int) each.numbers[each.numbers.length - 1] + loadFirstLines(each.packed);
+    }
+    Loads.keep(sum);
+  }
+
+  private static int loadFirstLines(byte[] bytes) {
+    int sum = 0;
+    for (int line = 0; line < LINES_FETCHED; line++) {
+      sum += bytes[Math.min(line * Loads.LINE_BYTES, bytes.length - 1)];
+    }
+    return sum;
   }
 
   static int keyLength(byte[] terms, int headerOffset) {

@@ -10,22 +10,17 @@ import tessera.index.schema.Field;
 
 /** A flush's documents, sorted and inverted on the heap. */
 final class FlushSource implements SegmentSource {
+  /** Other threads made the documents, so they are fetched ahead, this many together. */
+  private static final int GROUP = 16;
+
   private final Document[] documents;
-  private final BytesRef[] ids;
-  private final BytesRef[] stored;
-  private final Occurrences occurrences;
+
+  /** Made when the terms are due, so that it is still in the cache as they are written. */
+  private @Nullable Occurrences occurrences;
 
   FlushSource(List<Document> unsorted) {
     documents = unsorted.toArray(new Document[0]);
     ArrayUtil.introSort(documents, Document.RANK_ORDER);
-    occurrences = new Occurrences(documents);
-    // Other threads made the documents, and in one short loop the cache misses on them overlap.
-    ids = new BytesRef[documents.length];
-    stored = new BytesRef[documents.length];
-    for (int doc = 0; doc < documents.length; doc++) {
-      ids[doc] = new BytesRef(documents[doc].id());
-      stored[doc] = new BytesRef(documents[doc].packed());
-    }
   }
 
   @Override
@@ -35,17 +30,20 @@ final class FlushSource implements SegmentSource {
 
   @Override
   public BytesRef id(int doc) {
-    return ids[doc];
+    return new BytesRef(documents[doc].id());
   }
 
   @Override
   public BytesRef stored(int doc) {
-    return stored[doc];
+    if (doc % GROUP == 0) {
+      Document.fetchValues(documents, doc, Math.min(doc + GROUP, documents.length));
+    }
+    return new BytesRef(documents[doc].packed());
   }
 
   @Override
   public boolean isLarge(int doc) {
-    return documents[doc].listing().isLarge();
+    return documents[doc].isLarge();
   }
 
   @Override
@@ -55,6 +53,9 @@ final class FlushSource implements SegmentSource {
 
   @Override
   public @Nullable BytesRef nextTerm(PostingList postings) {
+    if (occurrences == null) {
+      occurrences = new Occurrences(documents);
+    }
     return occurrences.nextTerm(postings);
   }
 }

@@ -65,7 +65,7 @@ final class Occurrences {
     int[] terms = new int[count];
     for (int doc = 0, first = 0; doc < documents.length; first += documents[doc++].termCount()) {
       if (doc % DOCUMENT_GROUP == 0) {
-        Document.fetch(documents, doc, Math.min(doc + DOCUMENT_GROUP, documents.length));
+        Document.fetchTerms(documents, doc, Math.min(doc + DOCUMENT_GROUP, documents.length));
       }
       table.addAll(documents[doc], terms, first);
     }
