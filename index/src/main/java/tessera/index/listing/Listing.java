@@ -40,7 +40,15 @@ public final class Listing {
   private final Schema schema;
   private final byte[] id;
 
+  /** The stored form with those values packed that a segment held so, which stay as they are. */
+  private final byte[] partlyPacked;
+
   Listing(byte[] stored, Schema schema, byte[] id) {
+    this(stored, stored, schema, id);
+  }
+
+  private Listing(byte[] stored, byte[] partlyPacked, Schema schema, byte[] id) {
+    this.partlyPacked = partlyPacked;
     this.stored = stored;
     this.schema = schema;
     this.id = id;
@@ -52,7 +60,8 @@ public final class Listing {
     if (id == null) {
       throw new IllegalArgumentException("not a stored listing: it has no id");
     }
-    return new Listing(Packing.unpack(stored), schema, decode(id).getFirst().getBytes(UTF_8));
+    return new Listing(
+        Packing.unpack(stored), stored, schema, decode(id).getFirst().getBytes(UTF_8));
   }
 
   /** The id as UTF-8. */
@@ -66,7 +75,7 @@ public final class Listing {
 
   /** The stored form with its long values compressed, as a segment holds it. */
   public byte[] packed() {
-    return Packing.pack(stored, schema);
+    return Packing.pack(partlyPacked, schema);
   }
 
   /** The values of a text or keyword field; empty if absent. */
@@ -125,10 +134,9 @@ public final class Listing {
    * @throws tessera.index.Refusal if the result is too large
    */
   public Listing patched(Operation.Patch patch) {
-    BytesRefBuilder merged = new BytesRefBuilder();
-    merged.grow(stored.length + patch.changes().length);
-    MemberJoin.apply(new BytesRef(stored), new BytesRef(patch.changes()), merged);
-    Listing result = new Listing(Arrays.copyOf(merged.bytes(), merged.length()), schema, id);
+    byte[] merged = apply(patch, stored);
+    byte[] mergedPacked = partlyPacked == stored ? merged : apply(patch, partlyPacked);
+    Listing result = new Listing(merged, mergedPacked, schema, id);
     if (result.isTooLarge()) {
       throw TOO_LARGE
           .because("the patched listing would pass " + Operations.MAX_LISTING_BYTES + " bytes")
@@ -162,6 +170,13 @@ public final class Listing {
   @Override
   public String toString() {
     return json().get().utf8ToString();
+  }
+
+  private static byte[] apply(Operation.Patch patch, byte[] members) {
+    BytesRefBuilder merged = new BytesRefBuilder();
+    merged.grow(members.length + patch.changes().length);
+    MemberJoin.apply(new BytesRef(members), new BytesRef(patch.changes()), merged);
+    return Arrays.copyOf(merged.bytes(), merged.length());
   }
 
   private boolean isTooLarge() {
