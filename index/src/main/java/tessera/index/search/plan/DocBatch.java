@@ -18,6 +18,7 @@ public final class DocBatch {
   private final int[] spare = new int[CAPACITY + 1];
 
   final long[] bits = new long[512];
+  final long[] spareBits = new long[bits.length];
 
   final IntsRefBuilder ordinals = new IntsRefBuilder();
   final long[] places = new long[CAPACITY];

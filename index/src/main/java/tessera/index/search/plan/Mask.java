@@ -30,6 +30,24 @@ sealed interface Mask extends DocFilter {
     }
   }
 
+  /** The docs that have any of some keyword values, which are common between them. */
+  record Inside(AnyOf values) implements Mask {
+    @Override
+    public int keep(int[] docs, int count) {
+      return values.keep(docs, count);
+    }
+
+    @Override
+    public void andWords(int firstWord, long[] words, int count) {
+      values.andWords(firstWord, words, count);
+    }
+
+    @Override
+    public int load(int[] docs, int count, int link) {
+      return values.load(docs, count, link);
+    }
+  }
+
   /** The docs that are not in a dense list. */
   record Outside(Postings list) implements Mask {
     @Override

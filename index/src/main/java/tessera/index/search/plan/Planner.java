@@ -26,7 +26,11 @@ public final class Planner {
   private static final double MASK_SHARE = 0.85;
   private static final double FILTER_SHARE = 0.5;
 
+  /** Keyword values that one listing in so many has between them are read as a bitmap. */
+  private static final int MASK_MIN_SHARE = 8;
+
   private final IndexView view;
+  private final KeywordLists keywordLists;
   private final LiveSegment live;
   private final Segment segment;
   private final Field rank;
@@ -47,7 +51,8 @@ public final class Planner {
   private int start;
   private int end;
 
-  private Planner(IndexView view, LiveSegment live, DocBatch batch) {
+  private Planner(IndexView view, LiveSegment live, KeywordLists keywordLists, DocBatch batch) {
+    this.keywordLists = keywordLists;
     this.view = view;
     this.live = live;
     this.segment = live.segment();
@@ -63,9 +68,10 @@ public final class Planner {
       return plans;
     }
     List<Term> terms = requiredTerms(query);
+    KeywordLists keywordLists = new KeywordLists(view);
     for (RequiredLists opened :
         Shortlist.of(view, terms, query.words().size(), batch, checkpoint)) {
-      Planner planner = new Planner(view, opened.live(), batch);
+      Planner planner = new Planner(view, opened.live(), keywordLists, batch);
       Plan plan = planner.plan(query, opened, List.of(), List.of());
       if (plan != null) {
         plans.add(plan);
@@ -77,7 +83,7 @@ public final class Planner {
   /** The plan for a query's filters and a demand that takes the place of its words. */
   public static @Nullable Plan plan(
       IndexView view, LiveSegment live, Query query, Demand demand, DocBatch batch) {
-    Planner planner = new Planner(view, live, batch);
+    Planner planner = new Planner(view, live, new KeywordLists(live), batch);
     List<UnionPostings> unions = new ArrayList<>(1);
     List<Postings> lists = new ArrayList<>();
     for (UnionPostings holders : demand.words()) {
@@ -184,7 +190,12 @@ public final class Planner {
   private double filtersShare() {
     double share = (double) live.liveCount() / segment.size();
     for (Mask mask : masks) {
-      share *= mask instanceof Mask.Undeleted ? 1 : MASK_SHARE;
+      share *=
+          switch (mask) {
+            case Mask.Undeleted _ -> 1;
+            case Mask.Inside(AnyOf values) -> (double) values.size() / segment.size();
+            default -> MASK_SHARE;
+          };
     }
     for (int i = 0; i < filters.size(); i++) {
       share *= FILTER_SHARE;
@@ -215,15 +226,40 @@ public final class Planner {
   }
 
   private boolean requireKeywords(Condition.Keywords keywords) {
-    if (keywords.valueCount() > 1) {
+    if (keywords.valueCount() <= 1) {
+      return keywords.valueCount() == 1; // The list of a single value is among those given.
+    }
+    if (keywords.valueCount() > KeywordLists.MAX_VALUES) {
       filters.add(new KeywordFilter(keywords, segment.keywords(keywords.field()), true, batch));
       shortcuts.add(new Shortcut.Lists(keywords, live, batch));
+      return true;
     }
-    return keywords.valueCount() > 0; // The list of a single value is among those given.
+    AnyOf values = new AnyOf(keywordLists.of(keywords, live), segment.size(), batch);
+    if (values.size() > segment.size() / MASK_MIN_SHARE) {
+      masks.add(new Mask.Inside(values));
+    } else {
+      addClause(values);
+    }
+    return values.size() > 0;
   }
 
-  private @Nullable Postings onlyList(Condition.Keywords keywords) {
-    return keywords.terms().isEmpty() ? null : segment.postings(keywords.terms().getFirst());
+  private void excludeKeywords(Condition.Keywords keywords) {
+    if (keywords.valueCount() > KeywordLists.MAX_VALUES) {
+      mildFilters.add(
+          new KeywordFilter(keywords, segment.keywords(keywords.field()), false, batch));
+      return;
+    }
+    List<Postings> sparse = new ArrayList<>(keywords.valueCount());
+    for (Postings list : keywordLists.of(keywords, live)) {
+      if (list.isDense()) {
+        masks.add(new Mask.Outside(list));
+      } else {
+        sparse.add(list);
+      }
+    }
+    if (!sparse.isEmpty()) {
+      mildFilters.add(new AnyOf(sparse, segment.size(), batch).negated());
+    }
   }
 
   private boolean requireRanges(Condition.Ranges ranges) {
@@ -273,17 +309,7 @@ public final class Planner {
           filters.add(DocFilter.where(chosen.negate()));
         }
       }
-      case Condition.Keywords keywords when keywords.valueCount() > 1 ->
-          mildFilters.add(
-              new KeywordFilter(keywords, segment.keywords(keywords.field()), false, batch));
-      case Condition.Keywords keywords -> {
-        Postings list = onlyList(keywords);
-        if (list != null && list.isDense()) {
-          masks.add(new Mask.Outside(list));
-        } else if (list != null) {
-          mildFilters.add(list::remove);
-        }
-      }
+      case Condition.Keywords keywords -> excludeKeywords(keywords);
       case Condition.Ranges ranges -> {
         NumericColumn column = live.numbers(ranges.field());
         if (overlap(ranges, column)) {
