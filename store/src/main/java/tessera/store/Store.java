@@ -11,6 +11,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.index.io.CorruptDataException;
 import tessera.store.blob.BlobStore;
+import tessera.store.blob.Recipes;
 import tessera.store.env.Disk;
 import tessera.store.env.DiskFullException;
 import tessera.store.env.Loop;
@@ -83,7 +84,7 @@ public final class Store implements AutoCloseable {
             new Room(disk, tuning.logFileBytes()),
             tuning,
             damage -> report(damage, onDamage));
-    blobs = new BlobStore(host);
+    blobs = new BlobStore(host, () -> ledger().committed().parts());
     kept = new KeptStates(identity::clusterId, loop::nanos, tuning.snapshotHeapBytes());
     recovery = new Recovery(host, identity, blobs, kept, random);
     if (identity.diskId() == 0) {
@@ -276,6 +277,10 @@ public final class Store implements AutoCloseable {
 
   public Blobs blobs() {
     return blobs;
+  }
+
+  public Recipes recipes() {
+    return blobs.recipes();
   }
 
   /** Frees the room of all other blobs that were fetched ahead, and that nothing has named yet. */

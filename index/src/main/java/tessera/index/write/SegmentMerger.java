@@ -7,13 +7,14 @@ import java.util.List;
 import tessera.index.schema.Schema;
 import tessera.index.segment.LiveSegment;
 import tessera.index.segment.Reading;
+import tessera.index.segment.SharedRanges;
 
 /** Merges the live listings of several segments into one, with nothing per listing on the heap. */
 public final class SegmentMerger {
   private SegmentMerger() {}
 
   /** Where each input's listings went. Valid while the scratch arena lives. */
-  public interface Moves {
+  public interface Moves extends SharedRanges.Origins {
     /** The number of listings in the output. If 0, nothing was written. */
     int size();
 

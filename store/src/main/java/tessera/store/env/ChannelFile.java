@@ -17,6 +17,9 @@ import java.util.concurrent.atomic.LongAdder;
 final class ChannelFile implements Disk.File {
   private static final long STEP_BYTES = 256 << 10;
 
+  private static final ThreadLocal<MemorySegment> STAGING =
+      ThreadLocal.withInitial(() -> Arena.ofAuto().allocate(STEP_BYTES));
+
   private final Path path;
   private final RandomAccessFile file;
   private final FileChannel channel;
@@ -41,38 +44,29 @@ final class ChannelFile implements Disk.File {
 
   @Override
   public void write(long offset, MemorySegment bytes) {
-    try (Arena arena = Arena.ofConfined()) {
-      MemorySegment staging = stagingFor(bytes, arena);
-      for (long done = 0; done < bytes.byteSize(); done += STEP_BYTES) {
-        MemorySegment step = stepOf(bytes, done);
-        MemorySegment source =
-            step.isNative() ? step : staging.asSlice(0, step.byteSize()).copyFrom(step);
-        long at = offset + done;
-        FileCalls.runNeedingRoom(path, () -> writeFully(at, source.asByteBuffer()));
-      }
+    for (long done = 0; done < bytes.byteSize(); done += STEP_BYTES) {
+      MemorySegment step = stepOf(bytes, done);
+      MemorySegment source = step.isNative() ? step : stagingFor(step).copyFrom(step);
+      long at = offset + done;
+      FileCalls.runNeedingRoom(path, () -> writeFully(at, source.asByteBuffer()));
     }
   }
 
   @Override
   public void read(long offset, MemorySegment into) {
-    try (Arena arena = Arena.ofConfined()) {
-      MemorySegment staging = stagingFor(into, arena);
-      for (long done = 0; done < into.byteSize(); done += STEP_BYTES) {
-        MemorySegment step = stepOf(into, done);
-        MemorySegment target = step.isNative() ? step : staging.asSlice(0, step.byteSize());
-        long at = offset + done;
-        FileCalls.runReading(path, () -> readFully(at, target.asByteBuffer()));
-        if (!step.isNative()) {
-          step.copyFrom(target);
-        }
+    for (long done = 0; done < into.byteSize(); done += STEP_BYTES) {
+      MemorySegment step = stepOf(into, done);
+      MemorySegment target = step.isNative() ? step : stagingFor(step);
+      long at = offset + done;
+      FileCalls.runReading(path, () -> readFully(at, target.asByteBuffer()));
+      if (!step.isNative()) {
+        step.copyFrom(target);
       }
     }
   }
 
-  private static MemorySegment stagingFor(MemorySegment bytes, Arena arena) {
-    return bytes.isNative()
-        ? MemorySegment.NULL
-        : arena.allocate(Math.min(STEP_BYTES, bytes.byteSize()));
+  private static MemorySegment stagingFor(MemorySegment step) {
+    return STAGING.get().asSlice(0, step.byteSize());
   }
 
   private static MemorySegment stepOf(MemorySegment bytes, long offset) {

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.function.BooleanSupplier;
@@ -12,6 +13,7 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tessera.store.Blob;
+import tessera.store.Recipe;
 import tessera.store.blob.BlobStore;
 import tessera.store.blob.SealedFile;
 import tessera.store.env.Loop.Lane;
@@ -39,6 +41,8 @@ final class Merge {
     /** It waits for a gap between flushes. */
     READY
   }
+
+  private record Written(SealedFile file, Map<Long, Recipe> recipes) {}
 
   private final Host host;
   private final Rewrite rewrite;
@@ -141,13 +145,16 @@ final class Merge {
           FileOutput out = new FileOutput(file, cancelled);
           rewrite.write(out, scratch);
           Blob written = Part.filling(outputId, out.written()).blob();
-          return SealedFile.seal(file, host.directory()).expect(written);
+          SealedFile sealed = SealedFile.seal(file, host.directory()).expect(written);
+          return new Written(sealed, rewrite.recipesOf(sealed));
         },
         finished -> {
           if (!cancelled.getAsBoolean()) {
-            blobs.adopt(finished);
+            blobs.adopt(finished.file);
+            Blob blob = finished.file.blob();
+            finished.recipes.forEach((at, recipe) -> blobs.recipes().keep(blob, at, recipe));
           }
-          output = Optional.of(finished.part());
+          output = Optional.of(finished.file.part());
           stage = Stage.OFFERED;
           done.run();
         },

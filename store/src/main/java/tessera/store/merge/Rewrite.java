@@ -4,7 +4,10 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.lang.foreign.Arena;
 import java.util.List;
+import java.util.Map;
 import tessera.index.updates.PatchSet;
+import tessera.store.Recipe;
+import tessera.store.blob.SealedFile;
 import tessera.store.file.DataFile;
 import tessera.store.keys.KeyRun;
 import tessera.store.keys.KeyRuns;
@@ -17,6 +20,11 @@ sealed interface Rewrite permits SegmentRewrite, Rewrite.OfKeys {
 
   /** Writes the output's part, or nothing if it would be empty. For a job. */
   void write(OutputStream out, Arena scratch) throws IOException;
+
+  /** How the file that {@link #write} filled can be made from the inputs. For the same job. */
+  default Map<Long, Recipe> recipesOf(SealedFile output) {
+    return Map.of();
+  }
 
   /** The scratch files that {@link #write} uses. */
   default List<DataFile> spills() {
