@@ -57,3 +57,17 @@ thread of its own, but holds each arena's lock in turn, so a thread that calls `
 
 Keeping fewer arenas, or a fixed threshold for `mmap`, was not tried. Both are variables of the environment, which a node that is started
 without `bin/tessera` would lack.
+
+## The first size of the heap
+
+The earlier runs all set `-Xms4g`, which hid what the defaults do. On a 32 GiB machine G1 kept a replica's heap at 888 MiB, since its pauses were
+within its goal for throughput. Copied merge files are large arrays, so they also started a marking cycle every second or two.
+
+A replica on 3 cores of an 8-core virtual machine, under 60,000 `market` updates a second, one run each:
+
+| heap at the start | listings, searches/s | young pauses | remark pauses | search p99 |
+| --- | --- | --- | --- | --- |
+| The JVM's default | 4M, 2,000 | 4 to 13 ms, every 0.7 s | 10 to 22 ms, 8 in 30 s | 49 ms |
+| 3 GiB | 2M, 3,000 | 6 to 13 ms, every 3 s | none | 22 ms |
+
+The catalogues differ, so only the pauses compare. `bin/tessera` now starts a node at an eighth of the machine's memory, up to 3 GiB.
