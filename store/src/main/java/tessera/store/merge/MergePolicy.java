@@ -118,10 +118,11 @@ record MergePolicy(
   }
 
   /**
-   * Makes only the widest merges: a listing is written fewer times, and searches meet more parts.
+   * Makes far wider merges: a listing is written fewer times, and searches meet more parts. They
+   * still narrow, since the inputs of a large one are searched for long after the load has ended.
    */
   MergePolicy forBulkLoad() {
-    return reshaped(mostAtOnce, mostAtOnce, maxDeadShare);
+    return reshaped(mostAtOnce, width, maxDeadShare);
   }
 
   /** The merges that are due, each with its largest part first. No part is in two. */

@@ -89,7 +89,7 @@ public final class Merges {
         policy(floorBytes, allowedBytes, MAX_SEGMENT_INPUT_BYTES, committed.allSegments());
     boolean bulk = growth.isBulk(tail.staged().listings(), host.jobs().nanos());
     MergePolicy inForce = bulk ? ofSegments.forBulkLoad() : ofSegments;
-    double heaviness = strain.of(tail.flushedBytes(), host.jobs().nanos());
+    double heaviness = strain.of(tail.flushedBytes(), bulk, host.jobs().nanos());
     MergePolicy ofListings = bulk ? inForce : ofSegments.forSearches(heaviness);
     MergePolicy ofKeys =
         policy(KEYS_FLOOR_BYTES, allowedBytes, MAX_KEYS_INPUT_BYTES, committed.keyRuns());

@@ -17,9 +17,12 @@ final class Strain {
   private final FadingSum recentBytes = new FadingSum(MEMORY);
   private long flushedBytes;
 
-  /** The stream as a multiple of the usual one, and never less than 1. */
-  double of(long flushedBytesNow, long nowNanos) {
-    recentBytes.add(flushedBytesNow - flushedBytes, nowNanos);
+  /**
+   * The stream as a multiple of the usual one, and never less than 1. A bulk load does not count,
+   * since it says nothing of the stream that follows it.
+   */
+  double of(long flushedBytesNow, boolean bulk, long nowNanos) {
+    recentBytes.add(bulk ? 0 : flushedBytesNow - flushedBytes, nowNanos);
     flushedBytes = flushedBytesNow;
     double perSecond = recentBytes.at(nowNanos) / (double) MEMORY.toSeconds();
     return Math.max(1, perSecond / USUAL_BYTES_PER_SECOND);

@@ -20,7 +20,7 @@ final class Checkpointer {
   private static final long NANOS_PER_BYTE = 1000;
 
   /** Or sooner, if it frees this many times its own size. */
-  private static final long MIN_YIELD = 8;
+  private static final long MIN_YIELD = 16;
 
   private final Host host;
   private final long diskId;

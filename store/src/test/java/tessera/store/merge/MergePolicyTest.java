@@ -54,9 +54,9 @@ class MergePolicyTest {
     Strain strain = new Strain();
     double heavy = 1;
     for (long second = 1; second <= 60; second++) {
-      heavy = strain.of(second * (48 << 20), second * 1_000_000_000);
+      heavy = strain.of(second * (48 << 20), false, second * 1_000_000_000);
     }
-    double eased = strain.of(60L * (48 << 20), 90_000_000_000L);
+    double eased = strain.of(60L * (48 << 20), false, 90_000_000_000L);
 
     assertThat(base.forSearches(heavy).choose(large)).isEmpty();
     assertThat(base.forSearches(heavy).choose(wasteful)).isEmpty();
@@ -127,6 +127,14 @@ class MergePolicyTest {
     assertThat(bulk.choose(parts.subList(0, 15))).isEmpty();
     assertThat(bulk.choose(parts)).containsExactly(parts.subList(0, 16));
     assertThat(bulk.debt(parts)).isEqualTo(1);
+  }
+
+  @Test
+  void aBulkLoadMergesLargePartsAtTheUsualWidth() {
+    MergePolicy bulk = new MergePolicy(8, 16 << 10, 6L << 30).forBulkLoad();
+
+    assertThat(bulk.choose(parts(7, 100 << 20))).isEmpty();
+    assertThat(bulk.choose(parts(8, 100 << 20))).hasSize(1);
   }
 
   @Test
