@@ -1,11 +1,15 @@
 package tessera.index.search.plan;
 
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tessera.index.postings.Postings;
 
 /** The docs of one segment that have any of a few keyword values, by those values' lists. */
 final class AnyOf implements Clause {
+  /** Finding a member among the docs costs as much as so many probes of a list. */
+  private static final int PROBES_PER_MEMBER = 6;
+
   private final List<Postings> lists;
   private final int segmentSize;
   private final DocBatch batch;
@@ -35,18 +39,7 @@ final class AnyOf implements Clause {
 
   @Override
   public int keep(int[] docs, int count) {
-    return lists.size() == 1
-        ? lists.getFirst().keep(docs, count)
-        : batch.keepRejected(this::remove, docs, count);
-  }
-
-  /** Removes the members. */
-  int remove(int[] docs, int count) {
-    int kept = count;
-    for (int i = 0; i < lists.size() && kept > 0; i++) {
-      kept = lists.get(i).remove(docs, kept);
-    }
-    return kept;
+    return lists.size() == 1 ? lists.getFirst().keep(docs, count) : filter(docs, count, 0);
   }
 
   /** As {@link Postings#andWords}. */
@@ -81,7 +74,7 @@ final class AnyOf implements Clause {
     return new DocFilter() {
       @Override
       public int keep(int[] docs, int count) {
-        return remove(docs, count);
+        return filter(docs, count, 1);
       }
 
       @Override
@@ -89,6 +82,72 @@ final class AnyOf implements Clause {
         return AnyOf.this.load(docs, count, link);
       }
     };
+  }
+
+  /** Keeps the members if {@code invert} is 0, and the others if it is 1. */
+  private int filter(int[] docs, int count, int invert) {
+    if (count == 0) {
+      return 0;
+    }
+    long[] marks = batch.spareBits;
+    Arrays.fill(marks, 0, Math.ceilDiv(count, Long.SIZE), 0);
+    boolean mayRead = count > PROBES_PER_MEMBER && ascend(docs, count);
+    long span = docs[count - 1] + 1L - docs[0];
+    boolean any = false;
+    for (int i = 0; i < lists.size(); i++) {
+      Postings list = lists.get(i);
+      any |=
+          mayRead && PROBES_PER_MEMBER * (1 + span * list.size() / segmentSize) < count
+              ? markByReading(list, docs, count, marks)
+              : markByProbing(list, docs, count, marks);
+    }
+    if (!any) {
+      return invert * count;
+    }
+    int kept = 0;
+    for (int i = 0; i < count; i++) {
+      docs[kept] = docs[i];
+      kept += ((int) (marks[i >>> 6] >>> i) & 1) ^ invert;
+    }
+    return kept;
+  }
+
+  /** Sets the bit of each member's index, and returns whether there is any. */
+  private boolean markByProbing(Postings list, int[] docs, int count, long[] marks) {
+    int[] members = batch.spare;
+    System.arraycopy(docs, 0, members, 0, count);
+    int memberCount = list.keep(members, count);
+    for (int i = 0, next = 0; next < memberCount; i++) {
+      long isMember = docs[i] == members[next] ? 1 : 0;
+      marks[i >>> 6] |= isMember << i;
+      next += (int) isMember;
+    }
+    return memberCount > 0;
+  }
+
+  /** The same, for docs that ascend and far outnumber the list's members between them. */
+  private boolean markByReading(Postings list, int[] docs, int count, long[] marks) {
+    int[] members = batch.spare;
+    int memberCount = list.decode(docs[0], docs[count - 1] + 1, members, count);
+    if (memberCount == count) {
+      return markByProbing(list, docs, count, marks); // They are bunched here, and may be more.
+    }
+    long any = 0;
+    for (int i = 0; i < memberCount; i++) {
+      int at = DocBatch.lowerBound(docs, 0, count, members[i]);
+      long isDoc = docs[at] == members[i] ? 1 : 0;
+      marks[at >>> 6] |= isDoc << at;
+      any |= isDoc;
+    }
+    return any != 0;
+  }
+
+  private static boolean ascend(int[] docs, int count) {
+    int falls = 0;
+    for (int i = 1; i < count; i++) {
+      falls |= docs[i] - docs[i - 1] - 1;
+    }
+    return falls >= 0;
   }
 
   private UnionPostings union() {

@@ -15,7 +15,7 @@ public final class DocBatch {
   public int count;
 
   /** For use within one step. */
-  private final int[] spare = new int[CAPACITY + 1];
+  final int[] spare = new int[CAPACITY + 1];
 
   final long[] bits = new long[512];
   final long[] spareBits = new long[bits.length];
