@@ -43,7 +43,7 @@ public final class GradedPage {
     while (next < plan.end() && !best.isClosedFrom(new Hit(leastKey, false, plan.live(), next))) {
       next = part.matches().read(next, plan.end(), want, batch);
       want = DocBatch.nextWant(want);
-      part.wording().grade(part.missing());
+      part.wording().grade(part.missing(), best.worstKey());
       for (int i = 0; i < batch.count; i++) {
         if (grades[i] <= best.worstKey() && grades[i] >= start.key()) {
           Hit hit = new Hit(grades[i], false, plan.live(), batch.docs[i]);

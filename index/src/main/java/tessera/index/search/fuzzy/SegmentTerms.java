@@ -30,7 +30,7 @@ public final class SegmentTerms {
   private record Present(List<Integer> numbers, List<UnionPostings> holders) {}
 
   // Rough costs, in members read.
-  private static final int COST_PER_PLAN = 1_000;
+  private static final int COST_PER_PLAN = 4_000;
   private static final int COST_PER_PROBE = 8;
 
   // A grade's parts. Each is more than all that a query can add up to in the parts before it.
@@ -54,6 +54,7 @@ public final class SegmentTerms {
   private final @Nullable UnionPostings[] loose;
   private final int allLetters;
   private @Nullable Present present;
+  private boolean isGauged;
   private @Nullable WordCounts counts;
 
   /** About what the plans for listings that lack words have cost so far, in members read. */
@@ -93,38 +94,37 @@ public final class SegmentTerms {
    */
   void near(int missing, BiConsumer<Demand, Integer> demands) {
     if (missing > 0) {
-      for (int word = 0; word < words.size(); word++) {
-        loose(word).gauge();
-      }
-    }
-    if (!lacksAtMost(missing)) {
-      return;
-    }
-    if (missing > 0) {
       lacking(missing, demands);
-    } else if (!Arrays.equals(exact, loose) && hasLead(present().holders)) {
+    } else if (mayHaveAll() && !Arrays.equals(exact, loose) && hasLead(present().holders)) {
       Demand exactly = allExactly();
       List<DocFilter> inexact = exactly == null ? List.of() : List.of(notAll(exactly.words()));
       demands.accept(new Demand(present().holders, inexact), TYPO | leastGrade(0, words.size()));
     }
   }
 
-  /** Leaves in the aside's scores the grades of the batch, which all lack this many words. */
-  public void grade(int missing) {
+  /**
+   * Leaves in the aside's scores the grades of the batch, which all lack this many words. It may
+   * drop docs whose grade is past the worst that is wanted.
+   */
+  public void grade(int missing, long worst) {
     UnionScratch aside = batch.aside();
+    int held = words.size() - missing;
+    // Without a word lacking, every near match has a typo.
+    long mayBeOutside = (worst - (missing > 0 ? missing * MISSING_WORD : TYPO)) / OUTSIDE_HEADLINE;
     Arrays.fill(aside.scores, 0, batch.count, 0);
-    for (int word = 0; word < words.size(); word++) {
+    for (int word = 0; word < words.size() && batch.count > 0; word++) {
       aside.score(loose(word)::keepHeadline, batch.docs, batch.count, 1 << HEADLINE_SHIFT);
-      if (missing > 0) {
-        boolean alike = exact(word).equals(loose(word));
-        int points = words.get(word).letters() + (alike ? 1 << EXACT_SHIFT : 0);
-        aside.score(loose(word), batch.docs, batch.count, points);
-        if (!alike) {
-          aside.score(exact(word), batch.docs, batch.count, 1 << EXACT_SHIFT);
-        }
+      long needed = Math.min(held + 1, held - mayBeOutside - (words.size() - 1 - word));
+      batch.count = needed > 0 ? keepScoring((int) needed << HEADLINE_SHIFT) : batch.count;
+    }
+    for (int word = 0; missing > 0 && word < words.size() && batch.count > 0; word++) {
+      boolean alike = exact(word).equals(loose(word));
+      int points = words.get(word).letters() + (alike ? 1 << EXACT_SHIFT : 0);
+      aside.score(loose(word), batch.docs, batch.count, points);
+      if (!alike) {
+        aside.score(exact(word), batch.docs, batch.count, 1 << EXACT_SHIFT);
       }
     }
-    int held = words.size() - missing;
     int letters = missing > 0 ? allLetters : 0;
     for (int i = 0; i < batch.count; i++) {
       int score = aside.scores[i];
@@ -136,19 +136,32 @@ public final class SegmentTerms {
     }
   }
 
+  private int keepScoring(int least) {
+    int[] scores = batch.aside().scores;
+    int kept = 0;
+    for (int i = 0; i < batch.count; i++) {
+      batch.docs[kept] = batch.docs[i];
+      scores[kept] = scores[i];
+      kept += scores[i] >= least ? 1 : 0;
+    }
+    return kept;
+  }
+
   /**
    * Plans are quick while few words are given up, and cost more with each. Once they would have
    * cost as much, every listing's words are counted.
    */
   private void lacking(int missing, BiConsumer<Demand, Integer> demands) {
-    List<UnionPostings> all = present().holders;
+    List<UnionPostings> all = gauged().holders;
     int held = words.size() - missing;
     if (held > all.size()) {
       return;
     }
-    spent += costOfPlans(all.size() - held + 1);
-    if (counts == null && spent > WordCounts.cost(all, live.segment().size())) {
-      counts = new WordCounts(live, all, batch.aside(), checkpoint);
+    if (counts == null) {
+      spent += costOfPlans(all.size() - held + 1);
+      if (spent > WordCounts.cost(all, live.segment().size())) {
+        counts = new WordCounts(live, all, batch.aside(), checkpoint);
+      }
     }
     int[] docs = counts == null ? null : counts.docsWith(held);
     if (docs == null) {
@@ -202,12 +215,25 @@ public final class SegmentTerms {
     return !lead.isEmpty();
   }
 
-  private boolean lacksAtMost(int missing) {
-    int absent = 0;
-    for (int word = 0; word < words.size() && absent <= missing; word++) {
-      absent += loose(word).isEmpty() ? 1 : 0;
+  private boolean mayHaveAll() {
+    for (int word = 0; word < words.size(); word++) {
+      if (loose(word).isEmpty()) {
+        return false;
+      }
     }
-    return absent <= missing;
+    return true;
+  }
+
+  /** The present words by their true sizes, since any of them may have to lead. */
+  private Present gauged() {
+    if (!isGauged) {
+      for (int word = 0; word < words.size(); word++) {
+        loose(word).gauge();
+      }
+      isGauged = true;
+      present = null;
+    }
+    return present();
   }
 
   private Present present() {

@@ -100,7 +100,7 @@ final class WordCounts {
 
   private void collect(long[][] digits, int firstLong, int count) {
     long[] enough = digits[digitCount];
-    markAtLeast(least, digits, enough, count);
+    markEnough(digits, enough, count);
     for (int i = 0, marked = least; i < count; i++) {
       for (long bits = enough[i]; bits != 0; bits &= bits - 1) {
         int bit = Long.numberOfTrailingZeros(bits);
@@ -117,8 +117,25 @@ final class WordCounts {
     }
   }
 
-  /** Compares from the lowest digit up, so that each digit overrules those before it. */
-  private void markAtLeast(int number, long[][] digits, long[] into, int count) {
+  /** Marks the docs with the least count or more, once counts with too many docs are let go. */
+  private void markEnough(long[][] digits, long[] into, int count) {
+    int marked = markAtLeast(least, digits, into, count);
+    while (marked > maxKept && least < docs.length - 1) {
+      int better = markAtLeast(least + 1, digits, into, count);
+      if (marked - better <= maxKept) {
+        markAtLeast(least, digits, into, count);
+        return;
+      }
+      raiseLeast();
+      marked = better;
+    }
+  }
+
+  /**
+   * Compares from the lowest digit up, so that each digit overrules those before it. Returns how
+   * many docs it marked.
+   */
+  private int markAtLeast(int number, long[][] digits, long[] into, int count) {
     Arrays.fill(into, 0, count, -1L);
     for (int digit = 0; digit < digitCount; digit++) {
       long[] bits = digits[digit];
@@ -127,6 +144,11 @@ final class WordCounts {
         into[i] = (into[i] & bits[i]) | ((into[i] | bits[i]) & unlessSet);
       }
     }
+    int marked = 0;
+    for (int i = 0; i < count; i++) {
+      marked += Long.bitCount(into[i]);
+    }
+    return marked;
   }
 
   /** No search gives up more words once enough listings match, so lesser counts are let go. */
@@ -145,9 +167,13 @@ final class WordCounts {
       betterCount++;
     }
     while (betterCount >= MatchTiers.ENOUGH || keptWith(least) > maxKept) {
-      least++;
-      betterCount -= least < docs.length ? liveCounts[least] : 0;
+      raiseLeast();
     }
+  }
+
+  private void raiseLeast() {
+    least++;
+    betterCount -= least < docs.length ? liveCounts[least] : 0;
   }
 
   private int keptWith(int wordCount) {
