@@ -7,9 +7,11 @@ import java.lang.foreign.MemorySegment;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import tessera.bench.workload.Workload;
+import tessera.bench.workload.Market;
+import tessera.bench.workload.Variant;
 import tessera.index.listing.Operation;
 import tessera.index.listing.Operations;
 import tessera.index.schema.Schema;
@@ -23,7 +25,8 @@ import tessera.index.write.SegmentMerger;
 
 /**
  * The processor time of each step of a first load, on one warm thread, with no network or log. The
- * argument is the number of listings in a flushed segment.
+ * argument is the number of the market's listings in a flushed segment. With a second, {@code long},
+ * they have descriptions of 2 KB.
  *
  * <pre>
  * java @bin/jvm.options --add-modules=jdk.incubator.vector -cp 'bench/target/*:bench/target/lib/*' \
@@ -41,7 +44,7 @@ final class LoadCost {
 
   public static void main(String[] args) throws IOException {
     int each = Integer.parseInt(args[0]);
-    Workload workload = new Workload(1, LISTINGS);
+    Market workload = new Market(1, 4_000_000, args.length > 1 ? Set.of(Variant.LONG) : Set.of());
     List<byte[]> batches =
         IntStream.range(0, LISTINGS / each).mapToObj(i -> batch(workload, i * each, each)).toList();
     long[] least = new LoadCost().load(batches);
@@ -57,7 +60,7 @@ final class LoadCost {
     System.out.println("us a listing, in each step's best round");
   }
 
-  private static byte[] batch(Workload workload, int from, int count) {
+  private static byte[] batch(Market workload, int from, int count) {
     return IntStream.range(from, from + count)
         .mapToObj(n -> "{\"put\":" + workload.listing(n) + "}")
         .collect(Collectors.joining("\n"))

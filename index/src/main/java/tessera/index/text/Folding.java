@@ -59,6 +59,9 @@ final class Folding {
 
   /** Deals with the characters that ICU would glue to a word, or drop from between two. */
   private static String prepare(String text) {
+    if (needsNoPreparing(text)) {
+      return text;
+    }
     StringBuilder prepared = new StringBuilder(text.length());
     int marks = 0;
     for (int at = 0; at < text.length(); ) {
@@ -83,6 +86,17 @@ final class Folding {
       }
     }
     return prepared.toString();
+  }
+
+  /** The only ASCII characters that are replaced lie between ^ and `. */
+  private static boolean needsNoPreparing(String text) {
+    for (int i = 0; i < text.length(); i++) {
+      char c = text.charAt(i);
+      if (c >= 0x80 || (c >= '^' && c <= '`')) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** Commas group thousands (1,250), or mark decimals (5,5 and 1.250,5), or part a list (6,7,8). */

@@ -76,7 +76,8 @@ final class Spellings {
 
   private void takeApart(Piece piece) {
     String word = piece.text();
-    boolean divisible = countDigits(word) > 0 && DIVISIBLE.matcher(word).matches();
+    int digits = countDigits(word);
+    boolean divisible = digits > 0 && digits < word.length() && DIVISIBLE.matcher(word).matches();
     int start = 0;
     for (int at = 1; at < word.length(); at++) {
       boolean apostrophe = word.charAt(at) == '\'' && at < word.length() - 2;

@@ -53,6 +53,19 @@ class ListingTest {
   }
 
   @Test
+  void aPatchedListingPacksAlikeWhereverItCameFrom() {
+    String text = "A sturdy oak table, which seats six and folds flat. ";
+    Listing sent =
+        put(Json.MAPPER.valueToTree(Map.of("id", "a", "description", text, "note", text)));
+    Listing read = Listing.fromStored(sent.packed(), SCHEMA);
+    for (String change :
+        List.of("\"popularity\":3", "\"note\":null", "\"description\":\"New. " + text + '"')) {
+      Operation.Patch patch = patch("{\"id\":\"a\"," + change + "}");
+      assertThat(read.patched(patch).packed()).isEqualTo(sent.patched(patch).packed());
+    }
+  }
+
+  @Test
   void longValuesShrinkAndHeadlinesStayPlain() {
     String text = "A sturdy oak table, which seats six and folds flat for storage. ".repeat(4);
     Listing described = put("{\"id\":\"a\",\"description\":\"" + text + "\"}");

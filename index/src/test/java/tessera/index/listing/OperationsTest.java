@@ -93,6 +93,21 @@ class OperationsTest {
         .hasMessage("line 501: byte 15 is not valid UTF-8");
   }
 
+  /** Strings are scanned eight bytes at a time, and only some are then decoded. */
+  @ParameterizedTest
+  @ValueSource(strings = {"\t", "\u001f", "\\ud800", "\\x"})
+  void aFaultAnywhereInAStringNamesItsField(String fault) {
+    for (String field : List.of("title", "note")) {
+      for (int at = 0; at < 20; at++) {
+        String value = "é".repeat(at % 2) + "a".repeat(at) + fault;
+        byte[] line = "{\"put\":{\"id\":1,\"%s\":\"%s\"}}".formatted(field, value).getBytes(UTF_8);
+        assertThatThrownBy(() -> Operations.parse(line, Schema.listings()))
+            .isInstanceOf(Refusal.class)
+            .hasMessageContaining("field \"" + field + '"');
+      }
+    }
+  }
+
   @Test
   void emptyAndUtf16BatchesAreRefused() {
     assertThat(refusal(new byte[0]).code()).isEqualTo(INVALID_REQUEST);

@@ -127,17 +127,22 @@ class AnalysisPropertiesTest {
     Arbitrary<String> words =
         Arbitraries.oneOf(
             Arbitraries.strings().withChars("aeisxhnmfS").ofMinLength(1).ofMaxLength(6),
-            Arbitraries.of(
-                "x", "12", "5.5", "usb-c", "\u0301", "k".repeat(63), "k".repeat(64), ""));
-    return Combinators.combine(
-            words, Arbitraries.of("", "", ",", ".", ";", ":", "!", "?", "..", "'"))
-        .as(String::concat)
+            Arbitraries.strings().withChars("axs15.,'-\"").ofMaxLength(5),
+            Arbitraries.strings().withChars("ax1.ü½×²カ漢’\u0301\u200D\u00A0").ofMaxLength(4),
+            Arbitraries.of("x", "12", "5.5", "usb-c", "\u0301", "ü", "k".repeat(63), ""));
+    Arbitrary<String> marks =
+        Arbitraries.frequencyOf(
+            Tuple.of(2, Arbitraries.just("")),
+            Tuple.of(1, Arbitraries.strings().ascii().ofMaxLength(2)),
+            Tuple.of(1, Arbitraries.strings().withChars(".,'\"-_`^#*:(\n").ofMaxLength(2)));
+    return Combinators.combine(marks, words, marks)
+        .as((before, word, after) -> before + word + after)
         .list()
         .ofMaxSize(12)
         .map(parts -> String.join(" ", parts));
   }
 
-  @Property(seed = SEED, tries = 10_000)
+  @Property(seed = SEED, tries = 30_000)
   void shortCutForClausesChangesNothing(@ForAll("prose") String text) {
     shortCutForPlainWordsChangesNothing(text);
   }

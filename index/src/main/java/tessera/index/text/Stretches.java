@@ -1,0 +1,148 @@
+package tessera.index.text;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.apache.lucene.util.BitUtil;
+import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.BytesRefBuilder;
+
+/**
+ * Takes one text through the rules of {@link Analysis}, and spares them most of it.
+ *
+ * <p>A <i>token</i> here is what lies between spaces. A rule reaches across a space only to or from
+ * a digit. So the text is cut between tokens wherever, ASCII punctuation aside, there is an ASCII
+ * letter on both sides. Most stretches are then <i>plain</i>, one run of letters with perhaps some
+ * punctuation around it, and only the others go through the rules.
+ */
+final class Stretches {
+  private static final long EACH_BYTE = 0x0101_0101_0101_0101L;
+
+  private final BytesRef text;
+
+  /** The text with its ASCII letters lowered, and zeros after it, which let a sink copy words. */
+  private final byte[] lowered;
+
+  private final BiConsumer<String, Consumer<String>> rules;
+  private final Consumer<BytesRef> sink;
+  private final BytesRef plainWord;
+  private final BytesRefBuilder otherWord = new BytesRefBuilder();
+
+  // The stretch so far, and whether it ends with an ASCII letter, punctuation aside.
+  private int start;
+  private int end;
+  private boolean closesWithLetter = true;
+
+  /** If so, {@link #plainWord} is its word, which is empty before the first token. */
+  private boolean plain = true;
+
+  Stretches(BytesRef text, BiConsumer<String, Consumer<String>> rules, Consumer<BytesRef> sink) {
+    this.text = text;
+    this.rules = rules;
+    this.sink = sink;
+    lowered = new byte[text.length + 2 * Long.BYTES];
+    System.arraycopy(text.bytes, text.offset, lowered, 0, text.length);
+    for (int at = 0; at < text.length; at++) {
+      lowered[at] = Ascii.lower(lowered[at]);
+    }
+    plainWord = new BytesRef(lowered, 0, 0);
+  }
+
+  void run() {
+    for (int from = 0, to; from < text.length; from = to + 1) {
+      int lettersEnd = skipLetters(from);
+      to = skipToSpace(lettersEnd);
+      if (to == lettersEnd && from < to) {
+        add(from, to, from, to, true);
+      } else {
+        addMixed(from, to);
+      }
+    }
+    emitStretch();
+  }
+
+  /** Takes a token that is more than letters, or is empty. */
+  private void addMixed(int from, int to) {
+    int first = to;
+    int last = from - 1;
+    for (int at = from; at < to; at++) {
+      byte c = text.bytes[text.offset + at];
+      if (c < 0 || Ascii.isLetter(lowered[at]) || Ascii.isDigit(c)) {
+        first = Math.min(first, at);
+        last = at;
+      }
+    }
+    if (first < to && Ascii.isLetter(lowered[first])) {
+      add(from, to, first, last + 1, skipLetters(first) == last + 1);
+    } else if (first < to) {
+      extend(to, Ascii.isLetter(lowered[last]));
+    } else if (!closesWithLetter) {
+      extend(to, false);
+    }
+  }
+
+  /**
+   * Takes a token that, without the punctuation around it, lies in a range and starts with a
+   * letter.
+   */
+  private void add(int from, int to, int wordFrom, int wordTo, boolean allLetters) {
+    if (closesWithLetter) {
+      emitStretch();
+      start = from;
+      plain = to - from <= Splitter.MAX_WORD_CHARS && allLetters;
+      plainWord.offset = wordFrom;
+      plainWord.length = wordTo - wordFrom;
+    }
+    end = to;
+    closesWithLetter = Ascii.isLetter(lowered[wordTo - 1]);
+  }
+
+  private void extend(int to, boolean withLetter) {
+    end = to;
+    closesWithLetter = withLetter;
+    plain = false;
+  }
+
+  /** Eight bytes at a time, which spares most words a mispredicted branch. */
+  private int skipLetters(int from) {
+    for (int at = from; ; at += Long.BYTES) {
+      long bytes = (long) BitUtil.VH_LE_LONG.get(lowered, at);
+      long low = bytes & (0x7F * EACH_BYTE);
+      long fromA = low + (0x80 - 'a') * EACH_BYTE;
+      long pastZ = low + (0x7F - 'z') * EACH_BYTE;
+      long others = (bytes | ~fromA | pastZ) & (EACH_BYTE << 7);
+      if (others != 0) {
+        return at + Long.numberOfTrailingZeros(others) / Byte.SIZE;
+      }
+    }
+  }
+
+  private int skipToSpace(int from) {
+    int at = from;
+    while (at < text.length && text.bytes[text.offset + at] != ' ') {
+      at++;
+    }
+    return at;
+  }
+
+  private void emitStretch() {
+    if (!plain) {
+      rules.accept(new String(text.bytes, text.offset + start, end - start, UTF_8), this::emit);
+    } else if (plainWord.length > 0) {
+      int from = plainWord.offset;
+      int length = Plurals.foldedLength(lowered, from, from + plainWord.length);
+      if (length < 0) {
+        emit(Plurals.fold(new String(lowered, from, plainWord.length, UTF_8)));
+      } else {
+        plainWord.length = length;
+        sink.accept(plainWord);
+      }
+    }
+  }
+
+  private void emit(String folded) {
+    otherWord.copyChars(folded);
+    sink.accept(otherWord.get());
+  }
+}
