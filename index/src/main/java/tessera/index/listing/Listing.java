@@ -134,9 +134,7 @@ public final class Listing {
    * @throws tessera.index.Refusal if the result is too large
    */
   public Listing patched(Operation.Patch patch) {
-    byte[] merged = apply(patch, stored);
-    byte[] mergedPacked = partlyPacked == stored ? merged : apply(patch, partlyPacked);
-    Listing result = new Listing(merged, mergedPacked, schema, id);
+    Listing result = new Listing(apply(patch, stored), apply(patch, partlyPacked), schema, id);
     if (result.isTooLarge()) {
       throw TOO_LARGE
           .because("the patched listing would pass " + Operations.MAX_LISTING_BYTES + " bytes")
