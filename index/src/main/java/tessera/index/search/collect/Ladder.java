@@ -1,5 +1,6 @@
 package tessera.index.search.collect;
 
+import org.apache.lucene.util.BytesRef;
 import java.util.List;
 import org.apache.lucene.util.BytesRefBuilder;
 import org.jspecify.annotations.Nullable;
@@ -79,7 +80,7 @@ final class Ladder {
     return known > 0 ? known - 1 : locate(segment, bounds, rung);
   }
 
-  /** The last rung that is not after a place, which is given as its first doc in each segment. */
+  /** The last rung that is not after a place, which is given as the first doc after it in the source. */
   int rungBefore(int firstDocInSource) {
     int rung = rungAtDepth(firstDocInSource);
     return Math.min(top - 1, depth(rung) > firstDocInSource ? rung - 1 : rung);
@@ -94,10 +95,23 @@ final class Ladder {
     if (rung > 0) {
       BytesRefBuilder id = new BytesRefBuilder();
       source.id(depth(rung) - 1, id);
-      bound = segment.firstAfter(source.rank(depth(rung) - 1), id.get());
+      int guess = (int) (share(rung) * segment.size());
+      bound = firstAfter(segment, source.rank(depth(rung) - 1), id.get(), guess);
     }
     bounds[rung] = bound + 1;
     return bound;
+  }
+
+  /** Looks near a guess first, which spares a segment that is not loaded many blocks. */
+  private static int firstAfter(Segment segment, long rank, BytesRef id, int guess) {
+    for (long reach = 8 + 4 * (long) Math.sqrt(guess); ; reach *= 8) {
+      int least = (int) Math.max(0, guess - reach);
+      int most = (int) Math.min(segment.size(), guess + reach);
+      int found = segment.firstAfter(rank, id, least, most);
+      if ((found > least || least == 0) && (found < most || most == segment.size())) {
+        return found;
+      }
+    }
   }
 
   /** A rung is a floating-point number, whose value is how many docs of the source precede it. */
