@@ -23,6 +23,9 @@ public final class HugePages {
   /** Finding a huge page can stall a thread, so the small segments of a commit do without. */
   private static final long MIN_HUGE_BYTES = 8 << 20;
 
+  private static final long HUGE_PAGE_BYTES = 2 << 20;
+  private static final long MIN_HOT_BYTES = 256 << 10;
+
   private static final boolean IS_LINUX = System.getProperty("os.name").equals("Linux");
 
   private HugePages() {}
@@ -37,11 +40,28 @@ public final class HugePages {
     if (!isLazy(sizeBytes)) {
       return arena.allocate(sizeBytes, Long.BYTES);
     }
-    MemorySegment memory = Linux.map(sizeBytes, arena);
-    if (sizeBytes >= MIN_HUGE_BYTES) {
-      Linux.advise(memory, Linux.HUGE_PAGES);
+    if (sizeBytes < MIN_HUGE_BYTES && sizeBytes % HUGE_PAGE_BYTES != 0) {
+      return Linux.map(sizeBytes, arena);
     }
-    return memory;
+    MemorySegment mapped = Linux.map(sizeBytes + HUGE_PAGE_BYTES, arena);
+    MemorySegment aligned = mapped.asSlice(-mapped.address() & (HUGE_PAGE_BYTES - 1), sizeBytes);
+    Linux.advise(aligned, Linux.HUGE_PAGES);
+    return aligned;
+  }
+
+  /**
+   * The size to allocate for one of the few tables of a segment that most searches read at random.
+   * Unless it is small, that is whole huge pages.
+   */
+  public static long sizeForHotTable(long sizeBytes) {
+    return IS_LINUX && sizeBytes >= MIN_HOT_BYTES
+        ? Math.ceilDiv(sizeBytes, HUGE_PAGE_BYTES) * HUGE_PAGE_BYTES
+        : sizeBytes;
+  }
+
+  /** As {@link #allocate}, for such a table. */
+  public static MemorySegment allocateHotTable(long sizeBytes, Arena arena) {
+    return allocate(sizeForHotTable(sizeBytes), arena).asSlice(0, sizeBytes);
   }
 
   /** Whether such memory can be filled and {@linkplain #discard emptied} in pieces of this size. */

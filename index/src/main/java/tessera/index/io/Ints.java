@@ -15,7 +15,7 @@ public record Ints(MemorySegment memory) {
 
   /** For an array that searches read at random. */
   public static Ints allocateHuge(long length, Arena arena) {
-    return new Ints(HugePages.allocate(length * Integer.BYTES, arena));
+    return new Ints(HugePages.allocateHotTable(length * Integer.BYTES, arena));
   }
 
   public int get(long index) {

@@ -48,13 +48,13 @@ public final class StampedBits {
 
   private final Longs words;
 
-  /** Takes zeroed memory of {@link #sizeBytes}. */
+  /** Takes zeroed memory of at least {@link #sizeBytes}. */
   public StampedBits(MemorySegment memory) {
     words = new Longs(memory);
   }
 
   StampedBits(int size, Arena arena) {
-    this(HugePages.allocate(sizeBytes(size), arena));
+    this(HugePages.allocateHotTable(sizeBytes(size), arena));
   }
 
   public static long sizeBytes(int size) {

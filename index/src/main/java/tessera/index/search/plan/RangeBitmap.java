@@ -1,5 +1,6 @@
 package tessera.index.search.plan;
 
+import tessera.index.io.HugePages;
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 import java.util.concurrent.locks.ReentrantLock;
@@ -47,8 +48,8 @@ final class RangeBitmap {
     synchronized @Nullable RangeBitmap add(Range range, LiveSegment live) {
       RangeBitmap bitmap = find(range);
       if (bitmap == null && bitmaps.length < MAX_PER_SEGMENT) {
-        MemorySegment memory =
-            live.segment().bytes().takeMemory(StampedBits.sizeBytes(live.segment().size()));
+        long sizeBytes = HugePages.sizeForHotTable(StampedBits.sizeBytes(live.segment().size()));
+        MemorySegment memory = live.segment().bytes().takeMemory(sizeBytes);
         if (memory != null) {
           bitmap = new RangeBitmap(range, new StampedBits(memory), live);
           RangeBitmap[] more = Arrays.copyOf(bitmaps, bitmaps.length + 1);
