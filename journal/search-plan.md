@@ -1,7 +1,8 @@
 # The search plan
 
-The plan as it was first built, and still its shape. What was changed later, and measured on an aged index beside Lucene, is in
-[the profile of a search](search-profile.md) and [the worst scans](worst-scans.md).
+The plan as it was first built. What was changed later, and measured on an aged index beside Lucene, is in
+[the profile of a search](search-profile.md) and [the worst scans](worst-scans.md). Pages and facets have since left the lazy merge for
+[a ladder of pivots](rank-ladder.md), and terms are [found in another way](term-look-up.md).
 
 ## The problem
 

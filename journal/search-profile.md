@@ -93,6 +93,8 @@ They read a column at random for each candidate, and so does Lucene, from a flat
 
 ## Not built
 
+The first two were taken up later: see [finding terms](term-look-up.md) and [common words](common-words.md).
+
 - **An index of word pairs.** In the prototype, at 40M, multi-word searches with few matches were 62% of the time. Here they are 53% at 40M, and
   48% at 4M, but most of them have a short list to lead them. Those whose rarest word is in over 16,000 listings are 17% at 40M and 4% at 4M,
   and are spread over the pairs of some thousands of words. The bytes would be shipped to every replica, and 40M meets its target without them.
