@@ -1,7 +1,7 @@
 package tessera.index.search.collect;
 
-import org.apache.lucene.util.BytesRef;
 import java.util.List;
+import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
 import org.jspecify.annotations.Nullable;
 import tessera.index.segment.Derived;
@@ -80,7 +80,10 @@ final class Ladder {
     return known > 0 ? known - 1 : locate(segment, bounds, rung);
   }
 
-  /** The last rung that is not after a place, which is given as the first doc after it in the source. */
+  /**
+   * The last rung that is not after a place, which is given as the first doc after it in the
+   * source.
+   */
   int rungBefore(int firstDocInSource) {
     int rung = rungAtDepth(firstDocInSource);
     return Math.min(top - 1, depth(rung) > firstDocInSource ? rung - 1 : rung);

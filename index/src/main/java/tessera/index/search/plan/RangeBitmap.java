@@ -1,10 +1,10 @@
 package tessera.index.search.plan;
 
-import tessera.index.io.HugePages;
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
+import tessera.index.io.HugePages;
 import tessera.index.search.plan.FrequentRanges.Range;
 import tessera.index.segment.Derived;
 import tessera.index.segment.LiveSegment;
