@@ -39,4 +39,5 @@ the disk was short, at about 450,000 listings. 200 batches of deletes were all t
 `EDQUOT` ended the process. Treating it as a full disk is not enough, because `statvfs` leaves out a user's quota, so the node would keep no headroom and let pins take
 half of a space that is not there. `quotactl` would tell, but only on some local file systems, and the kernel at hand had no quota format to try it with. So a node takes
 the size of its files at the failure as the quota. Forgetting that after a time would let writes eat the headroom again, so it is forgotten only when a scratch file
-proves that there is more room. A standby on a FUSE file system that failed writes past 150 MiB stayed up, where it had died before, and caught up once the quota was raised.
+proves that there is more room. That file was at first only a margin larger than the learnt quota allowed. But a write that fails may have been written in part, and those
+bytes were not counted, so after a large one the probe fitted under an unchanged quota, which was forgotten. The probe now allows for the whole of every failed write. A standby on a FUSE file system that failed writes past 150 MiB stayed up, where it had died before, and caught up once the quota was raised.

@@ -89,13 +89,17 @@ class FullDiskTest {
       if (primary.write(puts(listings, 100, 1), null) instanceof WriteOutcome.Saved) {
         listings += 100;
         primary.logMerges();
-      } else if (++refusals < 5) {
-        // Not after the last: a probe may find the quota larger than it seemed, and forget it.
+      } else {
+        refusals++;
         primary.rest();
       }
     }
-    assertThat(primary.store.stats().freeBytes()).isLessThan(200 << 10);
-    assertThat(primary.store.stats().shortOfDisk()).isTrue();
+    // The probes of these minutes must find that the quota is still there.
+    for (int minute = 0; minute < 3; minute++) {
+      assertThat(primary.store.stats().freeBytes()).isLessThan(200 << 10);
+      assertThat(primary.store.stats().shortOfDisk()).isTrue();
+      primary.loop.pass(Duration.ofMinutes(1));
+    }
     primary.save(Rig.delete("k1"));
 
     primary.quota.leaveFree(10 << 20);

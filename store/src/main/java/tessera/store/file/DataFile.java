@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import tessera.index.io.CheckedBytes;
 import tessera.index.io.HugePages;
 import tessera.store.env.Disk;
+import tessera.store.env.DiskFullException;
 
 /**
  * An open file of the {@link Directory}, with the arena that holds its mapping and whatever is
@@ -24,6 +25,7 @@ public final class DataFile {
   private @Nullable MemorySegment mapping;
   private boolean closed;
   private final AtomicLong usedBytes;
+  private volatile long failedWriteEnd;
   private final AtomicInteger mendings = new AtomicInteger();
 
   // These two belong to the loop.
@@ -51,6 +53,11 @@ public final class DataFile {
     return usedBytes.get();
   }
 
+  /** How much more it may take, since any part of a write that failed may have been written. */
+  long uncountedBytes() {
+    return Math.max(0, failedWriteEnd - usedBytes());
+  }
+
   /** Declares that the rest of the file is a hole. */
   public void usedUpTo(long offset) {
     usedBytes.set(offset);
@@ -61,7 +68,12 @@ public final class DataFile {
   }
 
   public void write(long offset, MemorySegment bytes) {
-    file.write(offset, bytes);
+    try {
+      file.write(offset, bytes);
+    } catch (DiskFullException full) {
+      failedWriteEnd = offset + bytes.byteSize();
+      throw full;
+    }
     usedBytes.accumulateAndGet(offset + bytes.byteSize(), Math::max);
   }
 

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import tessera.index.io.CorruptDataException;
 import tessera.store.env.Disk;
 import tessera.store.env.Loop.Lane;
@@ -131,6 +132,11 @@ public final class Directory {
     closing.forEach(file -> byName.put(file.name(), file.usedBytes()));
     open.forEach(file -> byName.put(file.name(), file.usedBytes()));
     return byName.values().stream().mapToLong(Long::longValue).sum();
+  }
+
+  /** The most by which failed writes have left {@link #usedBytes} too low. */
+  long uncountedBytes() {
+    return Stream.concat(closing.stream(), open.stream()).mapToLong(DataFile::uncountedBytes).sum();
   }
 
   /** Closes everything and deletes nothing. No job may be running. */

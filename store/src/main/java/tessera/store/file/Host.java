@@ -23,7 +23,7 @@ public record Host(
       case DiskFullException full -> {
         room.ranOut();
         if (full.isQuota()) {
-          room.metQuota(directory.usedBytes());
+          room.metQuota(directory.usedBytes(), directory.uncountedBytes());
         }
       }
       default -> throw Jobs.fatal(failure);

@@ -35,6 +35,9 @@ public final class Room {
   /** What the store's files and the ballast took when a write last met a quota. */
   private OptionalLong quotaBytes = OptionalLong.empty();
 
+  /** By how much the quota may be larger than that, since failed writes are not counted. */
+  private long quotaErrorBytes;
+
   private boolean spent;
   private boolean ranOut;
 
@@ -158,8 +161,14 @@ public final class Room {
   /**
    * Notes that a quota, which the disk's free space does not show, allows no more files than these.
    */
-  void metQuota(long sizeBytes) {
+  void metQuota(long sizeBytes, long uncountedBytes) {
     quotaBytes = OptionalLong.of(sizeBytes + ballastBytes);
+    quotaErrorBytes = uncountedBytes;
+  }
+
+  /** The size of a further file that fits only if the quota has been raised. */
+  public long pastQuotaBytes() {
+    return freeBytes + quotaErrorBytes + marginBytes;
   }
 
   /** Whether a quota has been met, and is taken to be still in force. */

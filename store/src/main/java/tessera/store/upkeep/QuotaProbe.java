@@ -15,7 +15,6 @@ import tessera.store.file.Room;
  */
 final class QuotaProbe {
   private static final Duration INTERVAL = Duration.ofSeconds(30);
-  private static final int STEP_BYTES = 4096;
 
   private final Host host;
   private long waitingSinceNanos;
@@ -33,7 +32,7 @@ final class QuotaProbe {
     } else if (now - waitingSinceNanos >= INTERVAL.toNanos()) {
       waitingSinceNanos = now;
       try {
-        probe(host.directory().createScratch(), room.freeBytes() + room.marginBytes());
+        probe(host.directory().createScratch(), room.pastQuotaBytes());
       } catch (DiskFullException full) {
         host.absorb(full);
       }
@@ -59,9 +58,11 @@ final class QuotaProbe {
 
   private long fill(DataFile scratch, long sizeBytes) {
     FileOutput out = new FileOutput(scratch, host.jobs()::isStopped);
-    byte[] zeros = new byte[STEP_BYTES];
-    for (long at = 0; at < sizeBytes; at += STEP_BYTES) {
-      out.write(zeros, 0, STEP_BYTES);
+    // The quota is learnt afresh from a write that fails, and so only to within its size.
+    byte[] zeros = new byte[Math.toIntExact(host.room().marginBytes() / 4)];
+    for (long at = 0; at < sizeBytes; at += zeros.length) {
+      out.write(zeros, 0, zeros.length);
+      out.flush();
     }
     return out.written().lengthBytes();
   }
