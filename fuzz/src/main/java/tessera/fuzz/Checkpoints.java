@@ -12,7 +12,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import tessera.index.io.CorruptDataException;
-import tessera.index.listing.Overlay;
 import tessera.index.text.Synonyms;
 import tessera.index.updates.PatchSet;
 import tessera.store.Config;
@@ -59,8 +58,6 @@ final class Checkpoints implements Target, CheckpointCodec.Locator {
       Extent keysFile = open(KeyRunFiles.ID);
       var segment =
           StoredSegment.open(Part.filling(SEGMENT, segmentFile), segmentFile, null, Shop.SCHEMA);
-      var patches = new PatchSet.Builder();
-      patches.add(3, Overlay.setting(Shop.SCHEMA.field("stock").orElseThrow(), "9", Shop.SCHEMA));
       var id = new LogId(new Epoch(1), new Position(9));
       var manifest =
           new Manifest(
@@ -76,7 +73,7 @@ final class Checkpoints implements Target, CheckpointCodec.Locator {
                   null,
                   Synonyms.NONE),
               Optional.of(new Edit.Group(new byte[] {1})),
-              List.of(segment.delete(new int[] {1, 7}).patch(patches.build())),
+              List.of(segment.delete(new int[] {1, 7}).patch(PatchSets.sound())),
               List.of(),
               List.of(new KeyRun(Part.filling(KeyRunFiles.ID, keysFile), keysFile)));
       DataFile file = scratch.create("checkpoint");

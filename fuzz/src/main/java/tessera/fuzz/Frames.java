@@ -28,6 +28,8 @@ final class Frames implements Target {
           7,
           boolean.class,
           true,
+          Boolean.class,
+          true,
           String.class,
           "node-1",
           byte[].class,

@@ -24,7 +24,7 @@ final class LogRecords implements Target {
   @Override
   public List<byte[]> seeds() {
     byte[] inline = {1, 2, 3};
-    var patches = new PatchSet(new byte[] {9, 0, -1});
+    PatchSet patches = PatchSets.sound();
     var commit =
         new Edit.Commit(
             1,
@@ -37,7 +37,12 @@ final class LogRecords implements Target {
     var merged = new Part(SEGMENT, 5L << 30, -1, false);
     return List.of(
         record(commit, inline),
-        record(new Edit.Merge(List.of(SEGMENT), Optional.of(merged), new int[] {4}, patches)),
+        record(
+            new Edit.Merge(
+                List.of(SEGMENT),
+                Optional.of(merged),
+                new int[] {4},
+                new PatchSet(new byte[] {9, 0, -1}))),
         record(new Edit.Reclaim(new Position(8), 3)),
         record(new Edit.Configure(new Config("{\"é\": 1}", Limits.DEFAULT))),
         record(new Edit.Lead(Jump.BY_EPOCH)),

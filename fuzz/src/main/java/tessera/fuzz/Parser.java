@@ -13,6 +13,8 @@ enum Parser {
   FRAMES,
   RECORDS,
   CHECKPOINTS,
+  PATCHES,
+  RECIPES,
   KEYS,
   SEGMENTS;
 
@@ -26,6 +28,8 @@ enum Parser {
       case FRAMES -> new Frames();
       case RECORDS -> new LogRecords();
       case CHECKPOINTS -> new Checkpoints(scratch.resolve("checkpoints"));
+      case PATCHES -> new PatchSets(scratch.resolve("patches"));
+      case RECIPES -> new MergeRecipes();
       case KEYS -> new KeyRunFiles(scratch.resolve("keys"));
       case SEGMENTS -> new Segments();
     };

@@ -7,6 +7,7 @@ import java.util.List;
 import tessera.index.Json;
 import tessera.index.search.request.SearchRequest;
 import tessera.index.segment.IndexView;
+import tessera.index.segment.LiveSegment;
 import tessera.index.segment.Segment;
 import tessera.index.write.SegmentMerger;
 
@@ -16,7 +17,7 @@ import tessera.index.write.SegmentMerger;
  * assertions, which a node runs without.
  */
 final class Segments implements Target {
-  private final List<SearchRequest> searches =
+  private static final List<SearchRequest> SEARCHES =
       Shop.utf8(Shop.SEARCHES).stream()
           .map(json -> SearchRequest.parse(Json.read(json), Shop.SCHEMA))
           .toList();
@@ -34,14 +35,21 @@ final class Segments implements Target {
       if (segment.size() > input.length) {
         return false;
       }
-      IndexView view = Shop.view(arena, segment);
-      long answered = searches.stream().filter(search -> isAnswered(view, search)).count();
-      SegmentMerger.merge(
-          view.segments(), Shop.SCHEMA, Segment.FORMAT, OutputStream.nullOutputStream(), arena);
-      return answered == searches.size();
+      return searchAndMerge(Shop.view(arena, segment).segments().getFirst());
     } catch (RuntimeException | AssertionError malformed) {
       return false;
     }
+  }
+
+  /** Returns whether every search was answered. The merge may throw. */
+  static boolean searchAndMerge(LiveSegment live) throws IOException {
+    IndexView view = new IndexView(Shop.SCHEMA, List.of(live));
+    long answered = SEARCHES.stream().filter(search -> isAnswered(view, search)).count();
+    try (Arena arena = Arena.ofConfined()) {
+      SegmentMerger.merge(
+          view.segments(), Shop.SCHEMA, Segment.FORMAT, OutputStream.nullOutputStream(), arena);
+    }
+    return answered == SEARCHES.size();
   }
 
   private static boolean isAnswered(IndexView view, SearchRequest search) {

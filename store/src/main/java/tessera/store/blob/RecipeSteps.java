@@ -42,7 +42,8 @@ public final class RecipeSteps {
     ends = new long[recipe.sources().size()];
   }
 
-  static void append(BytesRefBuilder steps, int literals, int source, long skip, int length) {
+  public static void append(
+      BytesRefBuilder steps, int literals, int source, long skip, int length) {
     int flags = (literals > 0 ? HAS_LITERALS : 0) | (skip > 0 ? HAS_SKIP : 0);
     Varints.append(steps, (long) source << SOURCE_SHIFT | flags);
     if (literals > 0) {
@@ -77,7 +78,7 @@ public final class RecipeSteps {
    *
    * @throws CorruptDataException unless the steps fit the sources, and fill the chunk exactly
    */
-  static byte[] assemble(
+  public static byte[] assemble(
       Recipe recipe, List<MemorySegment> sources, byte[] literals, int chunkBytes) {
     MemorySegment[] from = sources.toArray(MemorySegment[]::new);
     byte[] chunk = new byte[chunkBytes];
