@@ -32,6 +32,10 @@ class FileLimitIT {
       while (idle.size() < 1100) {
         idle.add(new Socket(address.getHost(), address.getPort()));
       }
+      URI peers = URI.create("//" + node.command().get(node.command().indexOf("--peer") + 1));
+      while (idle.size() < 2200) {
+        idle.add(new Socket(peers.getHost(), peers.getPort()));
+      }
       // The merges of these give the node new files to open.
       bed.rewrite(Testbed.LARGE_CATALOGUE);
       bed.rewrite(Testbed.LARGE_CATALOGUE);

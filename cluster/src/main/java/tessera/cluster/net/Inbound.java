@@ -39,18 +39,25 @@ final class Inbound extends ByteToMessageDecoder {
   private final Executor loop;
   private final Consumer<Envelope> receiver;
   private final LongAdder receivedBytes;
+  private final Runnable onFirstHeader;
   private final AtomicLong backlogBytes = new AtomicLong();
   private CompletableFuture<?> lastDecoded = CompletableFuture.completedFuture(true);
   private @Nullable Partial partial;
   private int filledBytes;
+  private boolean heard;
   private volatile boolean broken;
 
   Inbound(
-      Codec<Envelope> codec, Executor loop, Consumer<Envelope> receiver, LongAdder receivedBytes) {
+      Codec<Envelope> codec,
+      Executor loop,
+      Consumer<Envelope> receiver,
+      LongAdder receivedBytes,
+      Runnable onFirstHeader) {
     this.codec = codec;
     this.loop = loop;
     this.receiver = receiver;
     this.receivedBytes = receivedBytes;
+    this.onFirstHeader = onFirstHeader;
   }
 
   @Override
@@ -83,6 +90,10 @@ final class Inbound extends ByteToMessageDecoder {
         return;
       }
       FrameHeader header = FrameHeader.read(in);
+      if (!heard) {
+        heard = true;
+        onFirstHeader.run();
+      }
       partial = new Partial(header, new byte[header.bodyBytes()]);
       filledBytes = 0;
     }

@@ -30,6 +30,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tessera.cluster.env.Message;
 import tessera.cluster.env.Network;
+import tessera.store.env.FileHandles;
 
 /** The {@link Network} over TCP. */
 public final class PeerNetwork implements Network, AutoCloseable {
@@ -37,6 +38,10 @@ public final class PeerNetwork implements Network, AutoCloseable {
   private static final Duration IDLE_LIMIT = Duration.ofSeconds(5);
 
   private static final Duration RECONNECT_DELAY = Duration.ofMillis(50);
+
+  /** Enough for every node of a large cluster to be shaking hands with a new primary at once. */
+  private static final int MAX_UNKNOWN_PEERS = Math.clamp(FileHandles.forUnknownPeers(), 16, 4096);
+
   private static final Codec<Envelope> CODEC = new Codec<>(Envelope.class);
 
   private record Route(String peer, Message.Channel channel) {}
@@ -83,7 +88,9 @@ public final class PeerNetwork implements Network, AutoCloseable {
   }
 
   private ServerBootstrap server() {
+    var unknown = new UnknownPeers(MAX_UNKNOWN_PEERS);
     return new ServerBootstrap()
+        .handler(unknown)
         .group(receivers)
         .channel(NioServerSocketChannel.class)
         .option(ChannelOption.SO_REUSEADDR, true)
@@ -94,7 +101,13 @@ public final class PeerNetwork implements Network, AutoCloseable {
                 tls.accepting().addTo(channel);
                 channel
                     .pipeline()
-                    .addLast(new Inbound(CODEC, loop, PeerNetwork.this::received, receivedBytes));
+                    .addLast(
+                        new Inbound(
+                            CODEC,
+                            loop,
+                            PeerNetwork.this::received,
+                            receivedBytes,
+                            () -> unknown.forget(channel)));
               }
             });
   }

@@ -1,9 +1,8 @@
 package tessera.server.http;
 
-import com.sun.management.UnixOperatingSystemMXBean;
-import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import tessera.index.memory.HeapBudget;
+import tessera.store.env.FileHandles;
 
 /**
  * What clients may hold of a server, and for how long.
@@ -25,14 +24,9 @@ public record HttpLimits(
           Duration.ofSeconds(30),
           Duration.ofMinutes(5));
 
-  /** A node that cannot open its own files stops, so clients may have only half of the handles. */
   private static int connectionsThatFit() {
-    int inHeap = HeapBudget.OF_THIS_JVM.connections();
-    if (ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean unix) {
-      long sockets = unix.getMaxFileDescriptorCount() / 2;
-      return sockets > 0 ? Math.clamp(sockets - overflowOf(sockets), 1, inHeap) : inHeap;
-    }
-    return inHeap;
+    long sockets = FileHandles.forClients();
+    return Math.clamp(sockets - overflowOf(sockets), 1, HeapBudget.OF_THIS_JVM.connections());
   }
 
   private static int overflowOf(long connections) {
