@@ -6,7 +6,6 @@ import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.FileTime;
 import org.apache.commons.io.input.CloseShieldInputStream;
 import org.jspecify.annotations.Nullable;
@@ -53,19 +52,8 @@ final class Source implements AutoCloseable {
   }
 
   private static FileChannel copyOf(Path pipe) throws IOException {
-    Path name = Files.createTempFile("tessera-import", null);
-    FileChannel copy =
-        FileChannel.open(
-            name,
-            StandardOpenOption.READ,
-            StandardOpenOption.WRITE,
-            StandardOpenOption.DELETE_ON_CLOSE);
     try (InputStream in = Format.isStandardStream(pipe) ? System.in : Files.newInputStream(pipe)) {
-      in.transferTo(Channels.newOutputStream(copy));
-      return copy;
-    } catch (IOException e) {
-      copy.close();
-      throw new IOException("cannot copy " + pipe + " to " + name.getParent(), e);
+      return PipeCopy.of(in);
     }
   }
 }
