@@ -59,10 +59,15 @@ class LimitsAgreeTest {
 
   @ParameterizedTest
   @ValueSource(longs = {1024, 1536, 2048, 4096, 32_768, 524_288})
-  void theBudgetsOfWritesFitTheRecommendedHeapTogether(long heapMib) {
+  void theBudgetsOfWritesSnapshotsAndCachesFitTheRecommendedHeapTogether(long heapMib) {
     HeapBudget heap = new HeapBudget(heapMib * MIB);
     long parsingBytes = heap.parserThreads() * 80L * MIB;
-    long lastingBytes = 2 * heap.reindexingRunBytes() + heap.knownWordsBytes();
+    long lastingBytes =
+        2 * heap.reindexingRunBytes()
+            + heap.knownWordsBytes()
+            + heap.snapshotBytes()
+            + heap.recipeBytes()
+            + heap.matchCacheBytes();
     assertThat(heap.bodyBytes() + parsingBytes + heap.indexingBytes() + lastingBytes)
         .isLessThan(heap.heapBytes() * 9 / 10);
   }

@@ -27,7 +27,7 @@ public record HeapBudget(long heapBytes) {
 
   /** The most threads that parse batches. Analysing one listing can take 80 MiB. */
   public int parserThreads() {
-    return Math.clamp(heapBytes >> 28, 2, Integer.MAX_VALUE);
+    return Math.clamp(heapBytes >> 29, 2, Integer.MAX_VALUE);
   }
 
   /** What indexing one batch may take. */
