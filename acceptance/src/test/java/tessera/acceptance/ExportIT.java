@@ -1,5 +1,6 @@
 package tessera.acceptance;
 
+import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.io.CleanupMode.ON_SUCCESS;
 import static tessera.acceptance.Testbed.LARGE_CATALOGUE;
@@ -12,6 +13,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -33,8 +35,17 @@ class ExportIT {
       bed.rewrite(LARGE_CATALOGUE);
       Await.until("a merge to give a file", PATIENCE, () -> !segments(bed, replica).isEmpty());
       bed.awaitReclaimed(replica, bed.newestSnapshot(replica) - 1);
-      List<Path> read = segments(bed, replica);
+      List<Path> listed = segments(bed, replica);
+      Set<String> liveBefore = liveSegments(bed, replica);
       HeldExport export = new HeldExport(bed, replica);
+      // The directory also holds what merges have just retired, or have yet to publish. A segment
+      // that is live both before and after the export begins is one that it reads.
+      Set<String> liveAfter = liveSegments(bed, replica);
+      List<Path> read =
+          listed.stream()
+              .filter(file -> liveBefore.contains(nameOf(file)) && liveAfter.contains(nameOf(file)))
+              .toList();
+      assertThat(read).isNotEmpty();
       long merges = bed.status(replica, "merges");
 
       bed.rewrite(LARGE_CATALOGUE);
@@ -42,6 +53,7 @@ class ExportIT {
       Thread.sleep(Duration.ofSeconds(6));
       assertThat(bed.status(replica, "merges")).isGreaterThan(merges);
       assertThat(bed.status(replica, "pinned_bytes")).isGreaterThan(sizeBytes(read));
+      assertThat(liveSegments(bed, replica)).noneMatch(liveBefore::contains);
       assertThat(read).as("files under the export, three leases on").allMatch(Files::exists);
 
       ExportTrace trace = export.finish();
@@ -52,10 +64,10 @@ class ExportIT {
       for (String node : bed.driver.nodes()) {
         Path data = bed.cluster.node(node).data();
         Await.until(
-            node + " to delete and unmap " + read,
+            node + " to delete and unmap " + listed,
             PATIENCE,
             () ->
-                read.stream().noneMatch(file -> Files.exists(data.resolve(file.getFileName())))
+                listed.stream().noneMatch(file -> Files.exists(data.resolve(file.getFileName())))
                     && !mapsDeletedFile(bed, node));
       }
       bed.assertPromisesKept();
@@ -113,6 +125,18 @@ class ExportIT {
 
   private static List<Path> segments(Testbed bed, String node) {
     return bed.files(node).keySet().stream().filter(Testbed::isSegment).toList();
+  }
+
+  private static Set<String> liveSegments(Testbed bed, String node) throws InterruptedException {
+    return bed.driver
+        .segments(node)
+        .valueStream()
+        .map(segment -> segment.required("name").stringValue())
+        .collect(toSet());
+  }
+
+  private static String nameOf(Path file) {
+    return file.getFileName().toString();
   }
 
   private static long sizeBytes(List<Path> files) {
