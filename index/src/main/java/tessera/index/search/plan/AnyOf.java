@@ -96,8 +96,9 @@ final class AnyOf implements Clause {
     boolean any = false;
     for (int i = 0; i < lists.size(); i++) {
       Postings list = lists.get(i);
+      boolean isSparse = PROBES_PER_MEMBER * (1 + span * list.size() / segmentSize) < count;
       any |=
-          mayRead && PROBES_PER_MEMBER * (1 + span * list.size() / segmentSize) < count
+          (mayRead && isSparse)
               ? markByReading(list, docs, count, marks)
               : markByProbing(list, docs, count, marks);
     }
