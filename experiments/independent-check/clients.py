@@ -118,7 +118,7 @@ def buyer(caller: Caller, listings: int) -> None:
 def shopper(caller: Caller) -> None:
     """Searches, and may turn pages on other nodes, now and then after a long wait."""
     request, first_terms = workload.search(), terms()
-    if "q" in request and random.random() < 0.05:
+    if "q" in request and not (workload.either_release and "match" in request) and random.random() < 0.05:
         request["filter"][random.choice(workload.ADDED_FIELDS)] = workload.WORDS[:300]
     exchange = caller.call("search", "POST", "/v1/search", request | first_terms)
     while exchange.ok and "next" in exchange.json() and random.random() < 0.5:

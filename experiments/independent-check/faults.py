@@ -25,15 +25,17 @@ NO_RESTART = {"short pause", "long pause", "pause both standbys", "handover", "f
 class Server:
     """A node or a coordinator, as cluster.json describes it."""
 
-    def __init__(self, entry: dict, directory: Path, group: int | None):
-        self.group = group
-        self.name, self.command, self.http = entry["name"], entry["command"], entry.get("http")
+    def __init__(self, entry: dict, directory: Path, group: int | None, launchers: list[str]):
+        """Each start is by one of the `launchers`, which are the `bin/tessera` of different releases."""
+        self.group, self.launchers = group, launchers
+        self.name, self.http = entry["name"], entry.get("http")
+        self.command = entry["command"][entry["command"].index("tessera.cli.Main") + 1 :]
         self.data, self.old_data = Path(entry["data"]), directory / "old" / self.name
         self.log = (directory / "logs" / f"{self.name}.log").open("ab", buffering=0)
         self.start()
 
     def start(self) -> None:
-        self.process = subprocess.Popen(self.command, stdout=self.log, stderr=self.log, group=self.group)
+        self.process = subprocess.Popen([random.choice(self.launchers), *self.command], stdout=self.log, stderr=self.log, group=self.group)
 
     def stop(self, how=signal.SIGKILL) -> None:
         self.process.send_signal(how)
@@ -67,7 +69,7 @@ def say(text: str) -> None:
 class Cluster:
     def __init__(self, options: argparse.Namespace):
         def tessera(*arguments) -> str:
-            return subprocess.check_output([options.tessera, *map(str, arguments)], text=True).strip()
+            return subprocess.check_output([options.previous or options.tessera, *map(str, arguments)], text=True).strip()
 
         directory = options.directory / "cluster"
         self.secrets = options.directory / "secrets"
@@ -83,8 +85,11 @@ class Cluster:
         for entry in described["nodes"][::2]:  # Given little, these search segments in their files, where a flipped bit is read.
             entry["command"][entry["command"].index("--index-memory") + 1] = options.index_memory
         self.links = links.Links(options.base_port, options.base_port + 2 * options.nodes + 8) if options.cuts else None
-        self.coordinators = [Server(entry, directory, None) for entry in described["coordinators"]]
-        self.nodes = [Server(entry, directory, self.links and self.links.new_group()) for entry in described["nodes"]]
+        launchers = [options.tessera, *filter(None, [options.previous])]
+        self.coordinators = [Server(entry, directory, None, launchers) for entry in described["coordinators"]]
+        # The first node stays on the previous release, which keeps the formats from rising.
+        self.nodes = [Server(entry, directory, self.links and self.links.new_group(), launchers if n else launchers[-1:])
+                      for n, entry in enumerate(described["nodes"])]
 
     def ask(self, node: Server, path: str, body: bytes | None = None) -> dict:
         request = urllib.request.Request(f"https://{node.http}{path}", body, {"Authorization": "Bearer " + self.key})
@@ -199,10 +204,24 @@ def run(cluster: Cluster, record: Path, seconds: int, calm: float, spared: str |
     cluster.await_health()
 
 
+def finish_upgrade(cluster: Cluster, launcher: str) -> None:
+    for node in cluster.nodes:
+        node.launchers = [launcher]
+        drain(node)
+        cluster.await_health()
+    for _ in range(180):
+        view = cluster.ask(cluster.nodes[0], "/v1/cluster")
+        if view["formats"] == view["nodes"][0]["reads"]["newest"]:
+            return say(f"the formats are {view['formats']}")
+        time.sleep(1)
+    raise TimeoutError(f"the formats did not rise: {view}")
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, epilog="Other options go to record.py.")
     parser.add_argument("directory", type=lambda path: Path(path).absolute(), help="a new directory")
     parser.add_argument("--tessera", required=True, help="the path of bin/tessera")
+    parser.add_argument("--previous", help="that of the last release; the run then starts with as many seconds on a mix of the two")
     parser.add_argument("--nodes", type=int, default=5)
     parser.add_argument("--base-port", type=int, default=7400)
     parser.add_argument("--limits", default="--pin-lease 5s --max-pin-age 20s", help="short, so that snapshots expire under readers")
@@ -216,7 +235,7 @@ def main() -> None:
         links.enter_namespace()
     options.directory.mkdir(parents=True)
     os.environ.setdefault("TESSERA_JAVA_OPTS", "-Xmx768m")
-    os.environ.setdefault("MALLOC_ARENA_MAX", "8")  # As bin/tessera does, which the servers' commands bypass.
+    others += ["--either-release"] if options.previous else []
     record = options.directory / "record"
     cluster = Cluster(options)
     threading.Thread(target=gauges.watch, args=(cluster.nodes + cluster.coordinators, options.directory / "gauges.csv"), daemon=True).start()
@@ -225,6 +244,9 @@ def main() -> None:
         recorder = subprocess.Popen([sys.executable, Path(__file__).with_name("record.py"), record, "--tessera", options.tessera,
                                      "--secrets", cluster.secrets, "--nodes", ",".join(node.http for node in cluster.nodes), *others])
         try:
+            if options.previous:
+                run(cluster, record, options.seconds, options.calm, options.spare)
+                finish_upgrade(cluster, options.tessera)
             run(cluster, record, options.seconds, options.calm, options.spare)
         finally:
             (record / "stop").touch()

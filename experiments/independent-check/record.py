@@ -13,6 +13,7 @@ from pathlib import Path
 
 import ballast
 import clients
+import workload
 from caller import Caller, Target
 from exchange import Tape
 
@@ -53,7 +54,8 @@ def run_process(index: int, options: argparse.Namespace, target: Target) -> None
     plan = 3 * [(feed, 3 * BATCH * options.processes / options.updates, None)]
     plan += 3 * [(clients.seller, 0.1, None), (clients.shopper, 0.2, None)]
     plan += [(buyer, 0.03, None), (clients.repeater, 0.2, None), (clients.exporter, 2, None)]
-    plan += [(clients.typist, 2, None), (clients.page_of_searches, 0.7, None)]
+    plan += [(clients.typist, 2, None)]
+    plan += [] if options.either_release else [(clients.page_of_searches, 0.7, None)]
     for node in target.nodes[index :: options.processes]:
         plan += [(buyer, 0.02, node), (clients.seller, 0.1, node), (clients.careless_seller, 0.05, node)]
         plan += [(clients.watcher, 1, node)]
@@ -85,7 +87,9 @@ def main() -> None:
     parser.add_argument("--ballast-updates", type=int, default=60_000, help="a second")
     parser.add_argument("--fields", type=int, default=8, help="how many to add to the schema, up to 8")
     parser.add_argument("--processes", type=int, default=3)
+    parser.add_argument("--either-release", action="store_true", help="ask only what the last release answers alike")
     options = parser.parse_args()
+    workload.either_release = options.either_release
     options.record.mkdir(parents=True)
     sys.setswitchinterval(0.001)
     target = read_target(options)

@@ -13,6 +13,9 @@ UNCHECKED = {"seller": [RECEIPT, ballast.SELLER]}  # No other query can find the
 ADDED_FIELDS = [f"extra{n}" for n in range(8)]
 HOT_IDS = 400  # Of each kind: plain, versioned, and mixed.
 
+# The last release counted within the filters for "most", and gave totals only for the facets that ignore their own filter.
+either_release = False
+
 
 def misspelt(word: str, rng=random) -> str:
     at, letter = rng.randrange(len(word) - 1), rng.choice("bdgklmnprtaiou")
@@ -145,7 +148,7 @@ def query() -> dict:
     if random.random() < 0.3:
         request["prefix"] = True
         words[-1] = words[-1][: random.randint(1, 7)]
-    if len(words) > 1 and random.random() < 0.6:
+    if len(words) > 1 and random.random() < 0.6 and not (either_release and (request["filter"] or request["exclude"])):
         request["match"] = "most"
     if random.random() < 0.1:
         request["synonyms"] = False
@@ -163,4 +166,6 @@ def search() -> dict:
         request["facets"] = random.sample(
             ["tags", {"field": "brand", "ignore_own_filter": True}, {"field": "category"},
              {"field": "price", "ranges": ranges, "ignore_own_filter": random.random() < 0.5}], 2)
+        if either_release:
+            request["facets"] = [(each if isinstance(each, dict) else {"field": each}) | {"ignore_own_filter": True} for each in request["facets"]]
     return request
