@@ -37,7 +37,7 @@ public abstract sealed class ListedPostings extends Postings permits DensePostin
   final Headline headline;
   final long offset;
   final long headlineOffset;
-  final long prefixesOffset;
+  final long endOffset;
 
   /** Where a list is and what it holds. */
   record Address(int size, Headline headline, long offset) {}
@@ -50,8 +50,8 @@ public abstract sealed class ListedPostings extends Postings permits DensePostin
     headline = address.headline();
     offset = address.offset();
     headlineOffset = offset + membersBytes;
-    prefixesOffset = headlineOffset + (headline == Headline.SOME ? headlineBytes : 0);
-    bytes.require(offset, prefixesOffset - offset);
+    endOffset = headlineOffset + (headline == Headline.SOME ? headlineBytes : 0);
+    bytes.require(offset, endOffset - offset);
   }
 
   public static Postings open(long sizeAndHeadline, long offset, ListContext context) {

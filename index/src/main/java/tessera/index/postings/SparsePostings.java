@@ -158,7 +158,7 @@ public final class SparsePostings extends ListedPostings {
   public int loadHead() {
     int sum = 0;
     for (int line = 0; line < HEAD_LINES; line++) {
-      sum += bytes.byteAt(Math.min(offset + (long) line * Loads.LINE_BYTES, prefixesOffset - 1));
+      sum += bytes.byteAt(Math.min(offset + (long) line * Loads.LINE_BYTES, endOffset - 1));
     }
     return sum;
   }

@@ -21,7 +21,6 @@ import tessera.index.io.Varints;
 import tessera.index.listing.Listing;
 import tessera.index.postings.ListContext;
 import tessera.index.postings.Postings;
-import tessera.index.postings.SortOrders;
 import tessera.index.schema.Field;
 import tessera.index.schema.FieldType;
 import tessera.index.schema.Schema;
@@ -75,8 +74,8 @@ public final class Segment {
     large = Packed.open(contents);
     numbers = openNumbers(contents, schema, size);
     ranks = numbers[schema.rank().ordinal()];
-    SortOrders orders = new SortOrders(schema, ordinal -> !numbers[ordinal].isEmpty());
-    ListContext listContext = new ListContext(bytes, size, orders);
+
+    ListContext listContext = new ListContext(bytes, size);
     var _ = contents.nextLong(); // Where format 4 has sorted prefixes, which nothing reads.
     List<KeywordColumn.Layout> layouts = new ArrayList<>();
     List<Field> keywordFields =

@@ -6,13 +6,14 @@ import java.util.List;
 import tessera.index.io.Packed;
 import tessera.index.io.SegmentOutput;
 import tessera.index.postings.PostingList;
-import tessera.index.postings.SortOrders;
+import tessera.index.schema.Field;
 import tessera.index.schema.Schema;
 
 /**
  * Writes what only segment format 4 has, for the nodes that know no other: the first docs of a long
- * list in each of the {@link SortOrders}, by value, those without one last, and ties by doc. Each
- * such prefix is bit-packed at the width of the segment's last doc, and filled out to a byte.
+ * list in each sort order that doc order does not give already, by value, those without one last,
+ * and ties by doc. Each such prefix is bit-packed at the width of the segment's last doc, and
+ * filled out to a byte.
  */
 final class SortedPrefixWriter {
   private static final int CHUNK = 256;
@@ -32,11 +33,14 @@ final class SortedPrefixWriter {
   private record Selection(NumericValues values, long flip, Best best) {}
 
   SortedPrefixWriter(Schema schema, NumericValues[] valuesByOrdinal, int segmentSize) {
-    SortOrders orders = new SortOrders(schema, at -> valuesByOrdinal[at].presentCount() > 0);
-    for (SortOrders.Order order : orders.all()) {
-      NumericValues field = valuesByOrdinal[order.field().ordinal()];
-      Best best = new Best(sizeFor(segmentSize, true));
-      selections.add(new Selection(field, order.descending() ? -1 : 0, best));
+    for (Field field : schema.fields()) {
+      NumericValues values = valuesByOrdinal[field.ordinal()];
+      if (field.type().isNumeric() && values.presentCount() > 0) {
+        selections.add(new Selection(values, 0, new Best(sizeFor(segmentSize, true))));
+        if (!field.equals(schema.rank())) {
+          selections.add(new Selection(values, -1, new Best(sizeFor(segmentSize, true))));
+        }
+      }
     }
     ranks = valuesByOrdinal[schema.rank().ordinal()];
     width = Packed.widthFor(segmentSize - 1);

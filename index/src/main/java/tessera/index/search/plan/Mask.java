@@ -92,7 +92,7 @@ sealed interface Mask extends DocFilter {
     @Override
     public int keep(int[] docs, int count) {
       return isCovered(live.segment().size(), count)
-          ? bitmap.bits.keep(docs, count, 1, RangeBitmap.stampOf(live), fromColumn)
+          ? bitmap.bits.keep(docs, count, 1, live.stamp(), fromColumn)
           : fromColumn.keep(docs, count);
     }
 
@@ -100,7 +100,7 @@ sealed interface Mask extends DocFilter {
     public void andWords(int firstWord, long[] words, int count) {
       if (isCovered(
           (int) Math.min(live.segment().size(), (long) (firstWord + count) << 6), count << 6)) {
-        bitmap.bits.and(firstWord, words, count, 1, RangeBitmap.stampOf(live), fromColumn);
+        bitmap.bits.and(firstWord, words, count, 1, live.stamp(), fromColumn);
         return;
       }
       int[] batch = new int[Long.SIZE];

@@ -83,7 +83,7 @@ final class RangeBitmap {
     first = live;
     deleted = live.deleted();
     patched = live.patched();
-    latest = stampOf(live);
+    latest = live.stamp();
     reached = latest;
   }
 
@@ -105,21 +105,17 @@ final class RangeBitmap {
         : null;
   }
 
-  static int stampOf(LiveSegment live) {
-    return live.deleted() + live.patched();
-  }
-
   /** Whether a snapshot may read the bits of the docs before an end. */
   boolean covers(LiveSegment live, int end) {
-    return end <= builtEnd && stampOf(live) <= reached;
+    return end <= builtEnd && live.stamp() <= reached;
   }
 
   /** Takes one step towards covering a snapshot, given the test that the bits stand for. */
   void advance(LiveSegment live, StampedBits.Exact test) {
     if (lock.tryLock()) {
       try {
-        if (stampOf(live) >= latest) {
-          latest = stampOf(live);
+        if (live.stamp() >= latest) {
+          latest = live.stamp();
           readJournals(live, test);
           if (deleted == live.deleted() && patched == live.patched()) {
             reached = latest;
