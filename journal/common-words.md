@@ -10,18 +10,18 @@ All times are from an overloaded machine, with variants taking turns. Only ratio
 
 ## A faster intersection
 
-Nanoseconds for each of 1,000 docs of the lead, in a segment of 2M, in the cache, with 512-bit vectors (and 256-bit). The last row is
-from another run, with the larger ratios, in which the first row was 2.1 to 3.3.
+Nanoseconds for each of 1,000 docs of the lead, in a segment of 2M, in the cache, with 512-bit vectors (and 256-bit). The code is
+[`experiments/ListProbes.java`](../experiments/ListProbes.java).
 
-| the other list is longer by | 1.1 to 1.5 | 2 to 3 | 4 to 6 | 8 to 12 |
+| the other list is longer by | 1.1 | 2 | 4 | 8 |
 | --- | --- | --- | --- | --- |
-| **A directory entry and one vector compare, with a branch on a find** | 3.1 (3.3) | 2.6 (2.8) | 3.1 (3.5) | 2.5 (2.9) |
-| The same with no branch | 3.5 (4.2) | 3.6 (4.3) | 3.4 (4.3) | 3.5 (4.4) |
-| The same on a copy in a Java array, which has cheaper checks | 2.5 (2.8) | 2.5 (2.8) | 2.4 (2.9) | 2.6 (3.3) |
-| Merge in blocks: eight docs against a vector of the other list | 1.9 (1.5) | 2.5 (2.1) | 3.2 (3.4) | 5.2 (6.1) |
-| Mark the lead in a table, and read the other list through it | 2.7 (2.1) | 3.7 (3.4) | 6.5 (5.4) | 11.9 (9.4) |
+| **A directory entry and one vector compare, with a branch on a find** | 2.3 (2.7) | 2.0 (2.5) | 1.6 (2.5) | 1.6 (2.8) |
+| The same with no branch | 4.1 (3.8) | 3.8 (3.7) | 2.9 (3.7) | 2.9 (4.5) |
+| Merge in blocks: eight docs against a vector of the other list | 1.9 (1.7) | 2.2 (2.0) | 2.4 (3.1) | 3.8 (5.7) |
+| Mark the lead in a table, and read the other list through it | 2.8 (2.0) | 3.2 (2.3) | 3.3 (3.4) | 5.9 (7.4) |
 
-The merge wins only for lists of nearly one length, which would be a tenth of the probing. The probe stays, and needs no galloping,
+Probing a copy in a Java array, which has cheaper checks, was within the noise of the first row.
+The merge wins only for lists of nearly one length, which would save about a tenth of the probing. The probe stays, and needs no galloping,
 since the directory already skips. What did help a little was memory: the processor fetches ahead only after several misses, and a list
 is a few KB. So a list that will be read through is now loaded first, a line at a time, for all segments at once.
 
