@@ -24,6 +24,20 @@ public final class TermFinder {
   /** Most blocks end within this, and a term is halfway through its own on average. */
   private static final int BLOCK_BYTES = 96;
 
+  private static final int KEPT_CHAINS = 1024;
+
+  /** No chain outlasts the call that starts it, so a thread's finders share their arrays. */
+  private static final ThreadLocal<Room> ROOMS =
+      ThreadLocal.withInitial(() -> new Room(KEPT_CHAINS));
+
+  private record Room(int[] segmentOf, int[] termOf, long[] held, long[] offsets) {
+    Room(int chains) {
+      this(new int[chains], new int[chains], new long[chains], new long[chains]);
+    }
+  }
+
+  private static final Room NO_ROOM = new Room(0);
+
   private final Term[] terms;
   private final TermDictionary[] dictionaries;
   private final MemorySegment[] memories;
@@ -39,10 +53,10 @@ public final class TermFinder {
 
   // For each chain that is followed: its segment, its term, what its last link held, and where its
   // next link is.
-  private int[] segmentOf = NO_COLUMNS;
-  private int[] termOf = NO_COLUMNS;
-  private long[] held = {};
-  private long[] offsets = {};
+  private int[] segmentOf = NO_ROOM.segmentOf;
+  private int[] termOf = NO_ROOM.termOf;
+  private long[] held = NO_ROOM.held;
+  private long[] offsets = NO_ROOM.offsets;
   private int chainCount;
 
   private TermFinder(List<LiveSegment> segments, List<Term> terms) {
@@ -181,12 +195,11 @@ public final class TermFinder {
 
   /** Drops all chains, and makes room for so many. */
   private void makeRoom(int most) {
-    if (segmentOf.length < most) {
-      segmentOf = new int[most];
-      termOf = new int[most];
-      held = new long[most];
-      offsets = new long[most];
-    }
+    Room room = most <= KEPT_CHAINS ? ROOMS.get() : new Room(most);
+    segmentOf = room.segmentOf;
+    termOf = room.termOf;
+    held = room.held;
+    offsets = room.offsets;
     chainCount = 0;
   }
 

@@ -211,7 +211,11 @@ public final class TermDictionary {
     }
 
     private long location() {
-      return Location.of(tag, new Varints.Reader(context.bytes(), payloadOffset));
+      long end = reader.offset();
+      reader.seek(payloadOffset);
+      long location = Location.of(tag, reader);
+      reader.seek(end);
+      return location;
     }
 
     /**

@@ -1,7 +1,7 @@
 package tessera.index.search.plan;
 
+import java.util.Arrays;
 import java.util.List;
-import org.apache.lucene.util.ArrayUtil;
 import org.jspecify.annotations.Nullable;
 import tessera.index.segment.Segment;
 
@@ -145,8 +145,7 @@ public final class Matches {
       if (upper.rememberedCount == 0) {
         return from(start);
       }
-      inHeadline =
-          new Clause.Chosen(ArrayUtil.copyOfSubArray(upper.remembered, 0, upper.rememberedCount));
+      inHeadline = new Clause.Chosen(Arrays.copyOf(upper.remembered, upper.rememberedCount));
     } else if (plan.mayHaveHeadline()) {
       List<DocFilter> tests = plan.headlineFilters();
       inHeadline = (docs, count) -> DocFilter.keepAll(tests, docs, count);
@@ -166,7 +165,11 @@ public final class Matches {
   /** Takes all the matches from the frontier up to the next one. */
   void remember(int[] docs, int count, int next) {
     if (count > 0) {
-      remembered = ArrayUtil.grow(remembered, rememberedCount + count);
+      if (rememberedCount + count > remembered.length) {
+        // Most parts are read once, and the others again and again.
+        int room = Math.min(2 * remembered.length, MAX_REMEMBERED);
+        remembered = Arrays.copyOf(remembered, Math.max(room, rememberedCount + count));
+      }
       System.arraycopy(docs, 0, remembered, rememberedCount, count);
       rememberedCount += count;
     }
