@@ -20,11 +20,6 @@ public final class Prefetcher {
 
   private Prefetcher() {}
 
-  /** For {@link Segment#postings} of each term, whichever others the segment lacks. */
-  public static void eachTerm(List<LiveSegment> segments, List<Term> terms) {
-    TermFinder.ofEach(segments, terms);
-  }
-
   /** For the first read or probe of each list. */
   public static void heads(List<Postings> lists) {
     int sum = 0;

@@ -14,7 +14,8 @@ import tessera.index.terms.TermDictionary;
 public final class StartFinder {
   private static final Derived.Key<BlockTree> TREE = new Derived.Key<>();
 
-  /** The blocks under a leaf, and the one after, are about this many cache lines. */
+  // The blocks under a leaf and the one after, and about how many cache lines they take.
+  private static final int BLOCKS_PER_LEAF = (1 << BlockTree.LEAF_SHIFT) + 1;
   private static final int LINES_PER_LEAF = 6;
 
   private StartFinder() {}
@@ -60,23 +61,27 @@ public final class StartFinder {
   }
 
   private static void prefetch(List<LiveSegment> segments, int[] blocks) {
-    Loads loads = new Loads();
+    int sum = 0;
     for (int i = 0; i < blocks.length; i++) {
       Segment segment = segments.get(i).segment();
       if (blocks[i] != Lexicon.NO_BLOCK) {
-        loads.add(segment.bytes(), segment.dictionary().blockStartOffset(blocks[i]));
+        sum += segment.bytes().byteAt(segment.dictionary().blockStartOffset(blocks[i]));
       }
     }
-    loads.fetch();
     for (int i = 0; i < blocks.length; i++) {
-      Segment segment = segments.get(i).segment();
-      TermDictionary dictionary = segment.dictionary();
-      if (blocks[i] != Lexicon.NO_BLOCK) {
-        int end = Math.min(blocks[i] + (1 << BlockTree.LEAF_SHIFT) + 1, dictionary.blockCount());
-        long offset = dictionary.blockOffset(blocks[i]);
-        loads.add(segment.bytes(), offset, dictionary.blockOffset(end), LINES_PER_LEAF);
-      }
+      sum += blocks[i] == Lexicon.NO_BLOCK ? 0 : loadLeaf(segments.get(i).segment(), blocks[i]);
     }
-    loads.fetch();
+    Loads.keep(sum);
+  }
+
+  private static int loadLeaf(Segment segment, int block) {
+    TermDictionary dictionary = segment.dictionary();
+    long start = dictionary.blockOffset(block);
+    long end = dictionary.blockOffset(Math.min(block + BLOCKS_PER_LEAF, dictionary.blockCount()));
+    int sum = 0;
+    for (int line = 0; line < LINES_PER_LEAF; line++) {
+      sum += segment.bytes().byteAt(Math.min(end, start + (long) line * Loads.LINE_BYTES));
+    }
+    return sum;
   }
 }

@@ -125,7 +125,8 @@ final class SegmentModel {
   /** Prefetching has no answer. It must only stay inside the segment, even with no terms there. */
   private void prefetchTheEdges(Segment segment) {
     LiveSegment live = new LiveSegment(segment, Deletes.allocate(size(), Arena.ofAuto()), 0);
-    Prefetcher.eachTerm(List.of(live), List.of(Term.word(new BytesRef("b"))));
+    TermFinder.ofEach(List.of(live), List.of(Term.word(new BytesRef("b"))));
+    StartFinder.blocksBefore(List.of(live), Term.start(new BytesRef("b")));
     KeywordColumn tags = segment.keywords(SCHEMA.field("tags").orElseThrow());
     int[] ordinals = IntStream.range(0, tags.valueCount()).toArray();
     Prefetcher.values(segment, tags, ordinals, ordinals.length);

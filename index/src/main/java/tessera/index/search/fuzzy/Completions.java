@@ -10,15 +10,13 @@ import tessera.index.terms.Term;
 /** The words that have a start, from a segment's {@link PrefixCache} or else its dictionary. */
 final class Completions extends Expansion {
   private final Term start;
-  private final UnionScratch scratch;
 
   /** By segment. Null until one is needed. */
   private int @Nullable [] blocks;
 
   Completions(IndexView view, Term start, UnionScratch scratch) {
-    super(view);
+    super(view, scratch);
     this.start = start;
-    this.scratch = scratch;
   }
 
   @Override
@@ -32,7 +30,7 @@ final class Completions extends Expansion {
     if (blocks == null) {
       blocks = StartFinder.blocksBefore(view.segments(), start);
     }
-    WordLists found = WordLists.ofStart(segment, start.startText(), blocks[index]);
+    WordLists found = WordLists.ofStart(segment, start.startText(), blocks[index], scratch);
     if (cache != null) {
       cache.missed(start, found, scratch.draw());
     }

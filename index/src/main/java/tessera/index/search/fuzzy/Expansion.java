@@ -1,6 +1,7 @@
 package tessera.index.search.fuzzy;
 
 import tessera.index.search.plan.UnionPostings;
+import tessera.index.search.plan.UnionScratch;
 import tessera.index.segment.IndexView;
 
 /**
@@ -14,10 +15,12 @@ abstract sealed class Expansion permits Completions, Slips {
   private static final int CANDIDATES_PER_WORD = 8;
 
   final IndexView view;
+  final UnionScratch scratch;
   private double share = 1;
   private int wordCount;
 
-  Expansion(IndexView view) {
+  Expansion(IndexView view, UnionScratch scratch) {
+ this.scratch = scratch;
     this.view = view;
   }
 

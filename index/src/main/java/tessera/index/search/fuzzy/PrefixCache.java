@@ -14,6 +14,7 @@ import tessera.index.postings.PostingList;
 import tessera.index.postings.Postings;
 import tessera.index.search.plan.DocBatch;
 import tessera.index.segment.Derived;
+import tessera.index.segment.SearchCaches;
 import tessera.index.segment.Segment;
 import tessera.index.terms.Term;
 
@@ -79,7 +80,7 @@ final class PrefixCache {
 
   /** Null unless the segment is loaded, since what is read in place may prove to be damaged. */
   static @Nullable PrefixCache of(Segment segment) {
-    return segment.bytes().isLoaded()
+    return SearchCaches.ARE_ON && segment.bytes().isLoaded()
         ? segment.derived().get(KEY, () -> new PrefixCache(segment))
         : null;
   }

@@ -118,12 +118,12 @@ final class QueryTerm {
   }
 
   /** Adds those that have it with a typo. If there are none, returns {@code exact} itself. */
-  UnionPostings looselyIn(int index, UnionPostings exact) {
+  UnionPostings looselyIn(int index, UnionPostings exact, DocBatch batch) {
     if (!mayHaveTypos) {
       return exact;
     }
     if (slips == null) {
-      slips = new Slips(view, typos());
+      slips = new Slips(view, typos(), batch.aside());
     }
     return slips.with(exact, index);
   }

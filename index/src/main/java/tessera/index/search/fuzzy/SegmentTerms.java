@@ -305,7 +305,7 @@ public final class SegmentTerms {
     UnionPostings holders = loose[word];
     if (holders == null) {
       checkpoint.run();
-      holders = measured(words.get(word).looselyIn(index, exact(word)));
+      holders = measured(words.get(word).looselyIn(index, exact(word), batch));
       loose[word] = holders;
     }
     return holders;

@@ -3,6 +3,7 @@ package tessera.index.search.fuzzy;
 import java.util.List;
 import tessera.index.postings.Postings;
 import tessera.index.search.plan.UnionPostings;
+import tessera.index.search.plan.UnionScratch;
 import tessera.index.segment.IndexView;
 import tessera.index.segment.TermFinder;
 import tessera.index.terms.Term;
@@ -15,8 +16,8 @@ final class Slips extends Expansion {
   private final int count;
   private final TermFinder finder;
 
-  Slips(IndexView view, List<Term> terms) {
-    super(view);
+  Slips(IndexView view, List<Term> terms, UnionScratch scratch) {
+    super(view, scratch);
     count = terms.size();
     finder = count > FEW ? TermFinder.of(view, terms) : TermFinder.ofEach(view, terms);
   }
@@ -42,6 +43,6 @@ final class Slips extends Expansion {
   @Override
   WordLists find(int index) {
     finder.findEachIn(index);
-    return WordLists.ofTerms(finder, index, count);
+    return WordLists.ofTerms(finder, index, count, scratch);
   }
 }

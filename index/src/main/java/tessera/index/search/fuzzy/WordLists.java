@@ -7,6 +7,7 @@ import org.apache.lucene.util.IntsRef;
 import org.apache.lucene.util.IntsRefBuilder;
 import tessera.index.postings.Postings;
 import tessera.index.search.plan.UnionPostings;
+import tessera.index.search.plan.UnionScratch;
 import tessera.index.segment.Lexicon;
 import tessera.index.segment.Prefetcher;
 import tessera.index.segment.Segment;
@@ -22,15 +23,15 @@ record WordLists(int wordCount, List<Postings> lists, IntsRef pool) {
   private static final int MAX_POOLED = 128;
 
   /** See {@link Lexicon#gather}. */
-  static WordLists ofStart(Segment segment, BytesRef start, int blockBefore) {
+  static WordLists ofStart(Segment segment, BytesRef start, int blockBefore, UnionScratch scratch) {
     List<Postings> lists = new ArrayList<>();
-    IntsRefBuilder pool = new IntsRefBuilder();
+    IntsRefBuilder pool = scratch.emptyPool();
     int wordCount = new Lexicon(segment).gather(start, blockBefore, pool, lists::add);
-    return pooled(wordCount, lists, pool);
+    return pooled(wordCount, lists, pool, scratch);
   }
 
   /** Those of a finder's terms, in its segment at an index. */
-  static WordLists ofTerms(TermFinder finder, int index, int termCount) {
+  static WordLists ofTerms(TermFinder finder, int index, int termCount, UnionScratch scratch) {
     List<Postings> lists = new ArrayList<>(termCount);
     for (int term = 0; term < termCount; term++) {
       Postings list = finder.postings(index, term);
@@ -38,35 +39,25 @@ record WordLists(int wordCount, List<Postings> lists, IntsRef pool) {
         lists.add(list);
       }
     }
-    return pooled(lists.size(), lists, new IntsRefBuilder());
+    return pooled(lists.size(), lists, scratch.emptyPool(), scratch);
   }
 
-  private static WordLists pooled(int wordCount, List<Postings> lists, IntsRefBuilder pool) {
-    if (wordCount < 2 || lists.isEmpty()) {
-      return new WordLists(wordCount, lists, pool.get());
-    }
-    Prefetcher.heads(lists);
-    List<Postings> longer = new ArrayList<>();
-    int pooledCount = 0;
-    int longest = 0;
-    for (Postings list : lists) {
-      if (list.size() > MAX_POOLED) {
-        longer.add(list);
-      } else {
-        pooledCount += list.size();
-        longest = Math.max(longest, list.size());
+  /** Moves the short lists into the pool, of which it keeps a copy. */
+  private static WordLists pooled(
+      int wordCount, List<Postings> lists, IntsRefBuilder pool, UnionScratch scratch) {
+    if (wordCount > 1) {
+      Prefetcher.heads(lists);
+      int kept = 0;
+      for (int i = 0; i < lists.size(); i++) {
+        if (lists.get(i).size() > MAX_POOLED) {
+          lists.set(kept++, lists.get(i));
+        } else {
+          scratch.append(lists.get(i), pool);
+        }
       }
+      lists.subList(kept, lists.size()).clear();
     }
-    pool.grow(pool.length() + pooledCount);
-    int[] postings = new int[longest];
-    for (Postings list : lists) {
-      if (list.size() <= MAX_POOLED) {
-        int count = list.decodePostings(0, postings);
-        System.arraycopy(postings, 0, pool.ints(), pool.length(), count);
-        pool.setLength(pool.length() + count);
-      }
-    }
-    return new WordLists(wordCount, longer, pool.get());
+    return new WordLists(wordCount, lists, pool.toIntsRef());
   }
 
   void addTo(UnionPostings union) {

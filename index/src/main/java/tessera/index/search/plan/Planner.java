@@ -106,12 +106,6 @@ public final class Planner {
     return planner.plan(query, opened, unions, demand.filters());
   }
 
-  /** Some of the terms that every match has. Looking them up is nearly all cache misses. */
-  public static List<Term> firstTerms(Query query) {
-    List<Term> terms = requiredTerms(query);
-    return terms.subList(0, Math.min(terms.size(), 12));
-  }
-
   private static List<Term> requiredTerms(Query query) {
     List<Term> terms = new ArrayList<>(query.words());
     terms.addAll(requiredKeywords(query));

@@ -1,7 +1,9 @@
 package tessera.index.search.plan;
 
 import java.util.Arrays;
+import org.apache.lucene.util.IntsRefBuilder;
 import org.jspecify.annotations.Nullable;
+import tessera.index.postings.Postings;
 
 /** Room for the work of lenient searches, beside the {@link DocBatch} that they are working on. */
 public final class UnionScratch {
@@ -23,6 +25,7 @@ public final class UnionScratch {
   public final int[] scores = new int[DocBatch.CAPACITY];
 
   private final int[] passed = new int[DocBatch.CAPACITY + 1];
+  private final IntsRefBuilder pool = new IntsRefBuilder();
   private long[][] bitmaps = {};
   private int draws;
 
@@ -35,6 +38,20 @@ public final class UnionScratch {
       scores[i] += passes * points;
       next += passes;
     }
+  }
+
+  /** A buffer that the next call empties again. */
+  public IntsRefBuilder emptyPool() {
+    pool.clear();
+    return pool;
+  }
+
+  /** Appends the postings of a list that has no more than a batch of them. */
+  public void append(Postings list, IntsRefBuilder to) {
+    int count = list.decodePostings(0, members);
+    to.grow(to.length() + count);
+    System.arraycopy(members, 0, to.ints(), to.length(), count);
+    to.setLength(to.length() + count);
   }
 
   /** At least so many bitmaps, with whatever their last user left in them. */

@@ -99,10 +99,10 @@ class PrefixCacheTest {
         .toList();
   }
 
-  private static WordLists walk(LiveSegment live, String start) {
+  private WordLists walk(LiveSegment live, String start) {
     Segment segment = live.segment();
     int block = StartFinder.blocksBefore(List.of(live), term(start))[0];
-    return WordLists.ofStart(segment, new BytesRef(start), block);
+    return WordLists.ofStart(segment, new BytesRef(start), block, batch.aside());
   }
 
   private static Term term(String start) {
