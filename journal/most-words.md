@@ -66,9 +66,30 @@ to try if a catalogue has long descriptions. All of this was chosen on one data 
 
 ## Finding the matches
 
-A listing that lacks *m* words has one of the *m* + 1 rarest. So a level is *m* + 1 disjoint plans in each segment, each led by one word,
-with a `Quorum` that counts the others. They are ordinary plans, so filters, sorts and facets needed nothing.
+A listing that lacks *m* words has one of the *m* + 1 rarest. So a level can be *m* + 1 disjoint plans in each segment, each led by one
+word, with a `MinimumMatch` that counts the others. They are ordinary plans, so filters, sorts and facets need nothing, and they stop early.
 
-Eight words of which two are strays took 955 µs at 4M listings, a quarter of it in setting up plans. Sorting a segment's words once, and
-not at each level, made that 691. The rest is probing lists, again at each level. Keeping each candidate's count between levels would
-save that, but lose the early drop of candidates that cannot reach the level. It was not built.
+But each level reads the lists again, so the work grows with the cube of the query's length. Sixty words with `prefix` and `typos` took
+1 to 14 seconds at 4M listings, within the limits.
+
+| option | outcome |
+| --- | --- |
+| One pass in the manner of MaxScore, with a threshold that rises | Reasoned. The threshold is that of the tenth best listing, so it is a level too low for most of the pass. With 60 words it still probes a million candidates in dozens of lists. |
+| A counter for each doc | Reasoned: a few nanoseconds a posting, and 60 common words have 30 million. |
+| Counts as bitmaps, one for each binary digit, 64 docs at a time | Its cost does not depend on the level. But it reads every list whole, which the first levels of a short query need not. |
+| **Plans until they would have cost as much as that, and then the bitmaps, in each segment by itself** | Ships (`WordCounts`). A level with too many docs to keep goes back to plans. |
+
+| µs, mean / p99, measured as for [typos](typo-look-up.md#results) | before | after |
+| --- | --- | --- |
+| 60 of the 200 commonest words, with `prefix` and `typos` | 2,680,000 | 16,500 |
+| 60 words from titles, likewise | 847,000 | 16,800 |
+| Eight words, two of them strays | 573 / 1,452 | 402 / 709 |
+| Four words, one a stray | 281 / 525 | 260 / 542 |
+| ESCI's queries and one more word, in real product texts | 189 / 526 | 170 / 499 |
+
+At 4M the long queries took 21 to 31 ms. Once the node has learnt its words, the longest stretch between two checkpoints was 0.9 ms.
+
+Short queries gained little, and their profile is flat: look-ups, counting and grading in each of some twenty segments. Three things
+that we had wrong each took a tenth of the time or so. The counts tested every doc for deletion, where only those that can raise the
+threshold need it. The plans tested deletes before words. And grading probed every word twice, where the headline alone rules out most
+docs. Keeping more docs of a crowded level, and switching to the bitmaps sooner, made no difference.

@@ -16,7 +16,7 @@ first 50 or so expansions. Which those are depends on what a segment holds, so a
 | Have the writer unite the lists of a start that 2,048 words share, in segments of 16,384 listings or more | **Built** (`ea385e7`). Mostly bitmaps, for one and two letters. |
 | Walk only when a position needs it | **Built.** |
 | Whole lists from 256 words on | Reasoned: a third copy of most postings, about 45 bytes a listing. |
-| Lists from 256 words on, for just the first 1/32 of the positions | **Built** (`d97ef12`). 11 MB at 4M listings, or 0.5%. |
+| Lists from 256 words on, for just the first 1/32 of the positions | Built (`d97ef12`), for format 4. 11 MB at 4M listings, or 0.5%. |
 
 | µs a search, mean / p99 | one letter | two | three | last of 1 to 3 words, cut anywhere |
 | --- | --- | --- | --- | --- |
@@ -39,7 +39,42 @@ each, on a busy machine where like runs differed by up to 40%. The answers' hash
   planner a size, for which it used to walk.
 - The bound on candidates below which a plan does without that size hardly matters: 2,048, 16,384 and 200,000 gave 444, 411 and 419 µs.
 
-What is left is a short start after other words. Their candidates lie all over a segment, so the walk is needed, and is 45% of the time.
+That left a short start after other words. Their candidates lie all over a segment, so the walk was needed, and was 45% of the time.
+
+## Merged lists on the replica
+
+On `market` a start of two letters after one word took 2.7 ms, and one of three 1.5 ms. The lists for the top do not help there.
+
+| option | outcome |
+| --- | --- |
+| Ship no start lists, and let each node derive them all | Reasoned. One letter can start 600,000 words at 4M, so the first search for it after each large merge would walk for 10 ms, and ten times that at 40M. |
+| Ship whole lists for more starts | Reasoned, as above: a further copy of most postings for each length of start. |
+| A forward index, with each listing's words in order | Reasoned: 40 to 100 bytes a listing, and a cache miss for each candidate. |
+| **Ship whole lists from 2,048 words on, as before, and merge the others' on each node as they are used** | Ships (`PrefixCache`). |
+
+On `market` the whole lists take 16 bytes a listing. Those for the top took 1.7, and format 5 drops them.
+
+A search that had to walk merges the start's lists with a chance of its loss over the cost of merging. That needs no counters, and a
+segment that lives for 50 ms gets next to nothing. A merge goes in steps of 131,072 postings, and a last one that writes the list. In a
+large segment the few lists that hold most of a start's postings are left as they are. A merged list is a bitmap only from one doc in
+ten, where a word's is from one in 32, because with its headline bits a bitmap is the larger until then.
+
+A segment may take 48 bytes a listing, and a small one more, from the node's index memory. Nothing is evicted, since that memory is freed
+only with its segment. With typos cached too and bitmaps from one doc in 32, the largest segment's allowance went on 1,014 entries, which
+is why both were changed.
+
+Finding where a start's words begin was a bisection with two cache misses a step, in one segment after another: 48 µs a search.
+`StartFinder` descends a small tree of key heads in all segments at once, which takes about 8.
+
+| µs, mean / p99, measured as for [typos](typo-look-up.md#results) | before | after |
+| --- | --- | --- |
+| One letter | 503 / 893 | 104 / 382 |
+| Two | 366 / 956 | 129 / 363 |
+| Three | 375 / 684 | 188 / 373 |
+| The last of 1 to 3 words, cut anywhere | 336 / 2,655 | 99 / 299 |
+
+Those caches were warm. Under 60,000 updates a second, with about 700 such searches a second, walks were 8% of all search CPU and
+merging 2%. We then raised the chance of merging about threefold, and did not measure that again.
 
 ## What everyone pays
 
@@ -47,9 +82,7 @@ The lists are the only part of the features that is in the index, so they are al
 [matching.md](../docs/matching.md#what-they-cost-other-requests) has the figures. Our first try, before the lists for the top, ran the two builds
 by turns for 60 s at 4M listings and 60,000 updates a second. It gave 50.0k, 48.2k and 49.0k updates per CPU-second against 49.9k, 52.1k
 and 52.3k, a loss of 6% at the median and over our bound of 5%. But a profile of one of those primaries had 1.7% of its samples in
-`StartLists`, and a minute holds only one or two large merges. So we ran both builds at once, for three times as long, and got 1.4%. The
+`PrefixLists`, and a minute holds only one or two large merges. So we ran both builds at once, for three times as long, and got 1.4%. The
 noise is as large as the effect either way. The 5% more bytes are certain.
 
-Flushes are too small to get lists, which keeps
-them off the path of an acknowledgement. They have no sorted prefixes, which would double a merge's time, so a sort by price under a
-short start goes through the whole segment's prefix.
+Flushes are too small to get lists, which keeps them off the path of an acknowledgement.

@@ -80,7 +80,9 @@ public record HeapBudget(long heapBytes) {
     return heapBytes / 32;
   }
 
-  /** The filter of the words that the index knows. */
+  /**
+   * The words that typos are looked for in. They lie off the heap, and a large index allows more.
+   */
   public long knownWordsBytes() {
     return heapBytes / 32;
   }

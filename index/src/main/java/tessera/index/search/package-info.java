@@ -11,9 +11,10 @@
  * comes from {@code RankOrder}, and an export from a {@code RankMerge}; an order by value comes
  * from a {@code SortedPage}.
  *
- * <p>With a prefix, typos or synonyms each word is a {@code QueryTerm} with several lists, and their
- * {@code UnionPostings} stand in a plan as one clause. {@code MatchTiers} divides the matches into
- * exact and near ones, with several plans for a segment; a {@code GradedPage} orders the near ones.
+ * <p>With a prefix, typos or synonyms each word is a {@code QueryTerm} with several lists, and
+ * their {@code UnionPostings} stand in a plan as one clause. {@code MatchTiers} divides the matches
+ * into exact and near ones, with several plans for a segment; a {@code GradedPage} orders the near
+ * ones.
  *
  * <p>Requests and places are immutable. A {@link tessera.index.search.Searcher} belongs to one
  * thread; an {@link tessera.index.search.Export} may move between threads. The caller keeps the

@@ -5,7 +5,6 @@ import tessera.index.columns.KeywordColumn;
 import tessera.index.io.HashIndex;
 import tessera.index.io.Loads;
 import tessera.index.postings.Postings;
-import tessera.index.terms.Term;
 import tessera.index.terms.TermDictionary;
 
 /**

@@ -20,7 +20,7 @@ abstract sealed class Expansion permits Completions, Slips {
   private int wordCount;
 
   Expansion(IndexView view, UnionScratch scratch) {
- this.scratch = scratch;
+    this.scratch = scratch;
     this.view = view;
   }
 

@@ -1,6 +1,7 @@
 package tessera.index.search.fuzzy;
 
-import java.lang.invoke.MethodHandles;
+import java.lang.foreign.Arena;
+import java.lang.foreign.ValueLayout;
 import java.lang.invoke.VarHandle;
 import java.util.Arrays;
 import java.util.List;
@@ -10,6 +11,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.lucene.util.BitUtil;
 import org.apache.lucene.util.BytesRef;
 import tessera.index.io.Loads;
+import tessera.index.io.Longs;
 import tessera.index.terms.Term;
 import tessera.index.text.Plurals;
 import tessera.index.text.QueryWord;
@@ -37,11 +39,8 @@ final class KnownWords implements WordFilter {
 
   private static final int BIT_INDEX_BITS = 6;
 
-  /** Leaving so many unused puts each group of four in one cache line of a large array. */
-  private static final int HEADER_LONGS = 2;
-
   private static final long EMPTY = 0;
-  private static final VarHandle LONGS = MethodHandles.arrayElementVarHandle(long[].class);
+  private static final VarHandle LONGS = ValueLayout.JAVA_LONG.varHandle();
 
   /** Random, so that no seller can write a word that is taken for another, or crowd one slot. */
   private static final long SEED = ThreadLocalRandom.current().nextLong();
@@ -49,15 +48,16 @@ final class KnownWords implements WordFilter {
   private static final long MULTIPLIER = ThreadLocalRandom.current().nextLong() | 1;
 
   private final int capacity;
-  private final long[] keys;
-  private final long[] filter;
+  private final Longs keys;
+  private final Longs filter;
   private final AtomicInteger load = new AtomicInteger();
 
-  /** The capacity is a power of two. */
+  /** The capacity is a power of two. The collector frees the memory, which is off the heap. */
   KnownWords(int capacity) {
     this.capacity = capacity;
-    keys = new long[SLOTS_PER_WORD * capacity];
-    filter = new long[FILTER_LONGS_PER_WORD * capacity + HEADER_LONGS];
+    Arena arena = Arena.ofAuto();
+    keys = Longs.allocateHuge((long) SLOTS_PER_WORD * capacity, arena);
+    filter = Longs.allocateHuge((long) FILTER_LONGS_PER_WORD * capacity, arena);
   }
 
   int capacity() {
@@ -83,14 +83,14 @@ final class KnownWords implements WordFilter {
   void prefetchKeys(long[] keyHashes, int count) {
     long sum = 0;
     for (int i = 0; i < count; i++) {
-      sum += keys[slotOf(keyHashes[i])];
+      sum += keys.get(slotOf(keyHashes[i]));
     }
     Loads.keep(sum);
   }
 
   boolean contains(long keyHash) {
-    for (int slot = slotOf(keyHash); ; slot = (slot + 1) & (keys.length - 1)) {
-      long there = (long) LONGS.getAcquire(keys, slot);
+    for (int slot = slotOf(keyHash); ; slot = (slot + 1) & (SLOTS_PER_WORD * capacity - 1)) {
+      long there = (long) LONGS.getAcquire(keys.memory(), (long) slot * Long.BYTES);
       if (there == keyHash || there == EMPTY) {
         return there == keyHash;
       }
@@ -107,8 +107,9 @@ final class KnownWords implements WordFilter {
     }
     Plurals.spellings(word).forEach(this::addSpelling);
     // The key comes last, so whoever finds it there can count on the filter.
-    for (int slot = slotOf(keyHash); ; slot = (slot + 1) & (keys.length - 1)) {
-      long there = (long) LONGS.compareAndExchange(keys, slot, EMPTY, keyHash);
+    for (int slot = slotOf(keyHash); ; slot = (slot + 1) & (SLOTS_PER_WORD * capacity - 1)) {
+      long there =
+          (long) LONGS.compareAndExchange(keys.memory(), (long) slot * Long.BYTES, EMPTY, keyHash);
       if (there == keyHash || there == EMPTY) {
         return true;
       }
@@ -119,7 +120,7 @@ final class KnownWords implements WordFilter {
   public void prefetch(long[] hashes, int count) {
     long sum = 0;
     for (int i = 0; i < count; i++) {
-      sum += filter[longOf(mix(hashes[i]), 0)];
+      sum += filter.get(longOf(mix(hashes[i]), 0));
     }
     Loads.keep(sum);
   }
@@ -134,7 +135,7 @@ final class KnownWords implements WordFilter {
     long mixed = mix(hash);
     long letters = ANY_LETTER;
     for (int i = 0; i < LONGS_PER_SET; i++) {
-      letters &= Long.rotateRight(filter[longOf(mixed, i)], bitOf(mixed, i));
+      letters &= Long.rotateRight(filter.get(longOf(mixed, i)), bitOf(mixed, i));
     }
     return letters;
   }
@@ -142,7 +143,7 @@ final class KnownWords implements WordFilter {
   @Override
   public boolean mayHaveSpelling(long hash) {
     long mixed = mix(hash);
-    return (spellingBits(mixed) & ~filter[longOf(mixed, 0)]) == 0;
+    return (spellingBits(mixed) & ~filter.get(longOf(mixed, 0))) == 0;
   }
 
   @Override
@@ -191,18 +192,18 @@ final class KnownWords implements WordFilter {
   }
 
   private void set(int index, long bits) {
-    if ((bits & ~(long) LONGS.getAcquire(filter, index)) != 0) {
-      var _ = (long) LONGS.getAndBitwiseOr(filter, index, bits);
+    if ((bits & ~(long) LONGS.getAcquire(filter.memory(), (long) index * Long.BYTES)) != 0) {
+      var _ = (long) LONGS.getAndBitwiseOr(filter.memory(), (long) index * Long.BYTES, bits);
     }
   }
 
   private int slotOf(long keyHash) {
-    return (int) (keyHash >>> Integer.SIZE) & (keys.length - 1);
+    return (int) (keyHash >>> Integer.SIZE) & (SLOTS_PER_WORD * capacity - 1);
   }
 
   private int longOf(long mixed, int neighbour) {
     int mask = FILTER_LONGS_PER_WORD * capacity - 1;
-    return HEADER_LONGS + (((int) (mixed >>> Integer.SIZE) ^ neighbour) & mask);
+    return ((int) (mixed >>> Integer.SIZE) ^ neighbour) & mask;
   }
 
   /** One of several places in a long. Shifts and rotations use only its low six bits. */

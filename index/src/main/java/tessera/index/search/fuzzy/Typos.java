@@ -22,7 +22,7 @@ import tessera.index.text.QueryWord;
  *
  * <p>The last edit takes four questions to a {@link WordFilter} at each place, whatever the
  * alphabet. Of two edits the first is tried letter by letter, but only as far as some word starts
- * so. That makes about 30 questions for one edit and 2,000 for two.
+ * so. That makes about 30 questions for one edit, and a few thousand at most for two.
  */
 final class Typos {
   private static final int PLACES_PER_BATCH = 16;

@@ -7,6 +7,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
 import org.jspecify.annotations.Nullable;
+import tessera.index.io.CheckedBytes;
 import tessera.index.memory.HeapBudget;
 import tessera.index.segment.Derived;
 import tessera.index.segment.IndexView;
@@ -28,6 +29,10 @@ final class Vocabulary {
 
   private static final int FIRST_CAPACITY = 1 << 10;
   private static final int GROWTH = 4;
+
+  /** A set may take one part in so many of what the segments do. */
+  private static final int INDEX_SHARE = 6;
+
   private static final int MAX_CAPACITY = 1 << 28;
 
   /** The most that a set is made ready for, on the strength of a dictionary's size alone. */
@@ -57,15 +62,14 @@ final class Vocabulary {
     }
   }
 
-  private final int maxCapacity;
+  private final long minAllowanceBytes;
   private final AtomicBoolean replacing = new AtomicBoolean();
   private final AtomicInteger lessonsWhileFull = new AtomicInteger();
   private volatile KnownWords current = new KnownWords(FIRST_CAPACITY);
 
-  Vocabulary(long maxBytes) {
-    // A set that was outgrown serves its segments until they have been learnt again.
-    long words = maxBytes / (2 * KnownWords.BYTES_PER_WORD);
-    maxCapacity = Integer.highestOneBit(Math.clamp(words, FIRST_CAPACITY, MAX_CAPACITY));
+  /** It may take so many bytes, or more beside a large index. */
+  Vocabulary(long minAllowanceBytes) {
+    this.minAllowanceBytes = minAllowanceBytes;
   }
 
   static Vocabulary of(IndexView view) {
@@ -85,7 +89,7 @@ final class Vocabulary {
    * @param wordCount about how many words to read, at 25 ns each
    */
   void learn(List<LiveSegment> segments, int wordCount) {
-    KnownWords words = withRoom(segments.getFirst().segment());
+    KnownWords words = withRoom(segments);
     int work = wordCount;
     for (int i = segments.size() - 1; i >= 0 && work > 0 && !words.isFull(); i--) {
       Segment segment = segments.get(i).segment();
@@ -98,16 +102,30 @@ final class Vocabulary {
   }
 
   /** A full set gives way to an empty one, which also forgets the words of retired segments. */
-  private KnownWords withRoom(Segment largest) {
+  private KnownWords withRoom(List<LiveSegment> segments) {
     KnownWords words = current;
+    if (!words.isFull()) {
+      return words;
+    }
+    int most = maxCapacity(segments);
     // At the limit the live words may not fit at all, so starting again must be rare.
-    if (words.isFull()
-        && (words.capacity() < maxCapacity || lessonsWhileFull.incrementAndGet() > maxCapacity)) {
-      long termCount = (long) largest.dictionary().blockCount() * TermDictionary.BLOCK_TERMS;
+    if (words.capacity() < most || lessonsWhileFull.incrementAndGet() > most) {
+      TermDictionary largest = segments.getFirst().segment().dictionary();
+      long termCount = (long) largest.blockCount() * TermDictionary.BLOCK_TERMS;
       int guess = Integer.highestOneBit((int) Math.min(termCount, MAX_GUESSED_CAPACITY));
-      replace(words, Math.min(maxCapacity, Math.max(guess, GROWTH * words.capacity())));
+      replace(words, Math.min(most, Math.max(guess, GROWTH * words.capacity())));
     }
     return current;
+  }
+
+  private int maxCapacity(List<LiveSegment> segments) {
+    long loadedBytes = 0;
+    for (LiveSegment live : segments) {
+      CheckedBytes bytes = live.segment().bytes();
+      loadedBytes += bytes.isLoaded() ? bytes.loadedBytes() : 0;
+    }
+    long words = Math.max(minAllowanceBytes, loadedBytes / INDEX_SHARE) / KnownWords.BYTES_PER_WORD;
+    return Integer.highestOneBit(Math.clamp(words, FIRST_CAPACITY, MAX_CAPACITY));
   }
 
   private void replace(KnownWords full, int capacity) {
