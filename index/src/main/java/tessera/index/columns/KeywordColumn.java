@@ -62,13 +62,9 @@ public final class KeywordColumn {
       require(docs, from, to);
     }
     if (starts == null) {
-      for (int i = from; i < to; i++) {
-        places[i] = entries.getRequired(docs[i]);
-      }
+      entries.gatherRequired(docs, from, to, places);
     } else {
-      for (int i = from; i < to; i++) {
-        places[i] = starts.getRequired(docs[i]) | (starts.getRequired(docs[i] + 1) << Integer.SIZE);
-      }
+      starts.gatherPairsRequired(docs, from, to, places);
     }
   }
 

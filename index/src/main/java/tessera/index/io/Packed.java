@@ -1,6 +1,7 @@
 package tessera.index.io;
 
 import java.io.IOException;
+import java.lang.foreign.MemorySegment;
 import java.util.function.IntToLongFunction;
 
 /**
@@ -86,6 +87,35 @@ public final class Packed {
   public long getRequired(int index) {
     long bit = (long) index * width;
     return (bytes.longAt(offset + (bit >>> 3)) >>> (bit & 7)) & mask;
+  }
+
+  /** As {@link #getRequired}, from {@code indexes[i]} to {@code into[i]}, for a range of i. */
+  public void gatherRequired(int[] indexes, int from, int to, long[] into) {
+    gatherBits(indexes, from, to, into, mask);
+  }
+
+  /** The same, with each number's successor in the high half. They must fit in an int. */
+  public void gatherPairsRequired(int[] indexes, int from, int to, long[] into) {
+    if (windowLength() < 2) {
+      for (int i = from; i < to; i++) {
+        into[i] = getRequired(indexes[i]) | (getRequired(indexes[i] + 1) << Integer.SIZE);
+      }
+      return;
+    }
+    gatherBits(indexes, from, to, into, (mask << width) | mask);
+    for (int i = from; i < to; i++) {
+      into[i] = (into[i] & mask) | (into[i] >>> width << Integer.SIZE);
+    }
+  }
+
+  private void gatherBits(int[] indexes, int from, int to, long[] into, long wanted) {
+    MemorySegment memory = bytes.memory();
+    long firstBit = offset * Byte.SIZE;
+    long stride = width;
+    for (int i = from; i < to; i++) {
+      long bit = firstBit + indexes[i] * stride;
+      into[i] = (memory.get(CheckedBytes.U64, bit >>> 3) >>> (bit & 7)) & wanted;
+    }
   }
 
   public int width() {
