@@ -1,5 +1,6 @@
 package tessera.index.search.facet;
 
+import java.util.stream.Stream;
 import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.BytesRefBuilder;
 import org.apache.lucene.util.IntsRefBuilder;
@@ -15,7 +16,7 @@ import tessera.index.segment.Segment;
  */
 final class IdReader {
   /** So many values are fetched from a dictionary together. */
-  private static final int FETCHED_TOGETHER = 32;
+  private static final int FETCHED_TOGETHER = 64;
 
   /** Where the values of each doc of the last {@link Runs} are. */
   final long[] places = new long[DocBatch.CAPACITY];
@@ -24,9 +25,15 @@ final class IdReader {
   final IntsRefBuilder ids = new IntsRefBuilder();
 
   private final IntsRefBuilder ordinals = new IntsRefBuilder();
-  private final BytesRefBuilder key = new BytesRefBuilder();
+
+  // For each ordinal that is being looked up: itself, its index, and the steps to its id.
   private final int[] unknown = new int[FETCHED_TOGETHER];
   private final int[] unknownAt = new int[FETCHED_TOGETHER];
+  private final long[] offsets = new long[FETCHED_TOGETHER];
+  private final BytesRefBuilder[] keys =
+      Stream.generate(BytesRefBuilder::new).limit(FETCHED_TOGETHER).toArray(BytesRefBuilder[]::new);
+  private final int[] hashes = new int[FETCHED_TOGETHER];
+  private final int[] newIds = new int[FETCHED_TOGETHER];
 
   /** By an ordinal's low bits, the index at which it may have been seen last. */
   private final int[] seenAt = new int[1 << 10];
@@ -75,7 +82,6 @@ final class IdReader {
     if (map.get(ordinals.ints(), from, to, found, table)) {
       return;
     }
-    KeywordColumn column = segment.keywords(field);
     for (int next = from; next < to; ) {
       int count = 0;
       for (; next < to && count < FETCHED_TOGETHER; next++) {
@@ -84,11 +90,10 @@ final class IdReader {
           unknownAt[count++] = next;
         }
       }
-      Prefetcher.values(segment, column, unknown, count);
+      lookUp(segment, segment.keywords(field), count, table);
       for (int i = 0; i < count; i++) {
-        column.key(unknown[i], key);
-        found[unknownAt[i]] = table.idOf(key.get());
-        map.put(unknown[i], found[unknownAt[i]], table);
+        found[unknownAt[i]] = newIds[i];
+        map.put(unknown[i], newIds[i], table);
       }
     }
     for (int i = from; i < to; i++) {
@@ -96,8 +101,15 @@ final class IdReader {
     }
   }
 
-  /**
-   * If an ordinal was seen since an index, puts the earlier index, inverted, in place of its id.
+  private void lookUp(Segment segment, KeywordColumn column, int count, ValueTable table) {
+    Prefetcher.values(segment, column, unknown, count, offsets);
+    for (int i = 0; i < count; i++) {
+      column.key(unknown[i], keys[i]);
+    }
+    table.idsOf(keys, count, hashes, newIds);
+  }
+
+  /** If an ordinal was seen since an index, puts the earlier index, inverted, in place of its id.
    */
   private boolean markRepeat(int since, int index) {
     int ordinal = ordinals.intAt(index);

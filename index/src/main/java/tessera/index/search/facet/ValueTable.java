@@ -9,6 +9,8 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.StringHelper;
+import org.apache.lucene.util.BytesRefBuilder;
+import tessera.index.io.Loads;
 import tessera.index.memory.HeapBudget;
 import tessera.index.segment.Derived;
 import tessera.index.segment.IndexView;
@@ -99,14 +101,34 @@ final class ValueTable {
   }
 
   /**
-   * The id of the value with this key, new or not.
+   * Sets {@code ids[i]} to the id of the value with {@code wanted[i]} as its key, new or not. A
+   * look-up is a chain of three cache misses, and it takes one link of every chain at a time.
    *
-   * @throws Full if it is new and there is no room
+   * @param hashes room for as many
+   * @throws Full if one is new and there is no room
    */
-  int idOf(BytesRef key) {
-    int hash = StringHelper.murmurhash3_x86_32(key, SEED);
-    int id = find(key, hash);
-    return id >= 0 ? id : add(key, hash);
+  void idsOf(BytesRefBuilder[] wanted, int count, int[] hashes, int[] ids) {
+    for (int i = 0; i < count; i++) {
+      hashes[i] = StringHelper.murmurhash3_x86_32(wanted[i].get(), SEED);
+    }
+    int sum = 0;
+    for (int i = 0; i < count; i++) {
+      long[] slots = shards.get(shardOf(hashes[i]));
+      sum += (int) slots[hashes[i] & (slots.length - 1)];
+    }
+    int likely = 0;
+    for (int i = 0; i < count; i++) {
+      ids[likely] = likelyId(hashes[i]);
+      likely += ~ids[likely] >>> (Integer.SIZE - 1);
+    }
+    for (int i = 0; i < likely; i++) {
+      sum += key(ids[i]).length;
+    }
+    Loads.keep(sum);
+    for (int i = 0; i < count; i++) {
+      int id = find(wanted[i].get(), hashes[i]);
+      ids[i] = id >= 0 ? id : add(wanted[i].get(), hashes[i]);
+    }
   }
 
   byte[] key(int id) {
@@ -121,6 +143,17 @@ final class ValueTable {
   private static AtomicReference<ValueTable> current(IndexView view, HeapBudget budget) {
     return view.derived()
         .get(KEY, () -> new AtomicReference<>(new ValueTable(SERIALS.getAndIncrement(), budget)));
+  }
+
+  /** That of the first value with this hash, or -1. */
+  private int likelyId(int hash) {
+    long[] slots = shards.get(shardOf(hash));
+    for (int at = hash; ; at++) {
+      long slot = (long) SLOT.getAcquire(slots, at & (slots.length - 1));
+      if (slot == 0 || hashIn(slot) == hash) {
+        return (int) slot - 1;
+      }
+    }
   }
 
   private int find(BytesRef key, int hash) {
