@@ -5,7 +5,9 @@ import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
 import org.apache.lucene.util.IntsRefBuilder;
 import org.jspecify.annotations.Nullable;
+import tessera.index.io.CheckedBytes;
 import tessera.index.io.HashIndex;
+import tessera.index.io.Loads;
 import tessera.index.io.Packed;
 import tessera.index.io.Varints;
 import tessera.index.listing.Operations;
@@ -104,6 +106,18 @@ public final class KeywordColumn {
     dictionary.key(termNumber(ordinal), into);
   }
 
+  /** Brings in what {@link #key} reads of some ordinals, given room for as many offsets. */
+  public void prefetchKeys(int[] ordinals, int count, long[] offsets) {
+    for (int i = 0; i < count; i++) {
+      offsets[i] = dictionary.blockStartOffset(blockOf(ordinals[i]));
+    }
+    fetch(offsets, count, 0);
+    for (int i = 0; i < count; i++) {
+      offsets[i] = dictionary.blockOffset(blockOf(ordinals[i]));
+    }
+    fetch(offsets, count, Loads.LINE_BYTES - 1);
+  }
+
   public int termNumber(int ordinal) {
     return firstTerm + Objects.checkIndex(ordinal, valueCount);
   }
@@ -125,6 +139,20 @@ public final class KeywordColumn {
       }
     }
     return -1;
+  }
+
+  private int blockOf(int ordinal) {
+    return termNumber(ordinal) >>> TermDictionary.BLOCK_SHIFT;
+  }
+
+  /** Loads the byte at each offset, and the one so much further, which the padding allows. */
+  private void fetch(long[] offsets, int count, int further) {
+    CheckedBytes bytes = dictionary.listContext().bytes();
+    int sum = 0;
+    for (int i = 0; i < count; i++) {
+      sum += bytes.byteAt(offsets[i]) + bytes.byteAt(offsets[i] + further);
+    }
+    Loads.keep(sum);
   }
 
   private void require(int[] docs, int from, int to) {

@@ -7,7 +7,6 @@ import org.apache.lucene.util.IntsRefBuilder;
 import tessera.index.columns.KeywordColumn;
 import tessera.index.schema.Field;
 import tessera.index.search.plan.DocBatch;
-import tessera.index.segment.Prefetcher;
 import tessera.index.segment.Segment;
 
 /**
@@ -90,7 +89,7 @@ final class IdReader {
           unknownAt[count++] = next;
         }
       }
-      lookUp(segment, segment.keywords(field), count, table);
+      lookUp(segment.keywords(field), count, table);
       for (int i = 0; i < count; i++) {
         found[unknownAt[i]] = newIds[i];
         map.put(unknown[i], newIds[i], table);
@@ -101,15 +100,16 @@ final class IdReader {
     }
   }
 
-  private void lookUp(Segment segment, KeywordColumn column, int count, ValueTable table) {
-    Prefetcher.values(segment, column, unknown, count, offsets);
+  private void lookUp(KeywordColumn column, int count, ValueTable table) {
+    column.prefetchKeys(unknown, count, offsets);
     for (int i = 0; i < count; i++) {
       column.key(unknown[i], keys[i]);
     }
     table.idsOf(keys, count, hashes, newIds);
   }
 
-  /** If an ordinal was seen since an index, puts the earlier index, inverted, in place of its id.
+  /**
+   * If an ordinal was seen since an index, puts the earlier index, inverted, in place of its id.
    */
   private boolean markRepeat(int since, int index) {
     int ordinal = ordinals.intAt(index);

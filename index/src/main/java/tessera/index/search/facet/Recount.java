@@ -8,7 +8,6 @@ import tessera.index.search.plan.DocBatch;
 import tessera.index.search.plan.DocFilter;
 import tessera.index.search.plan.Plan;
 import tessera.index.search.plan.Planner;
-import tessera.index.search.request.Query;
 import tessera.index.segment.IndexView;
 import tessera.index.segment.LiveSegment;
 
@@ -57,16 +56,10 @@ final class Recount {
   }
 
   /** Corrects a counter that holds the kept counts, for the docs that were found. */
-  void correct(
-      IndexView view,
-      Query query,
-      KeptCounts.Entry kept,
-      Plan now,
-      SegmentCounter counter,
-      Runnable checkpoint) {
-    Plan then = planAt(kept, view, query, now.live(), checkpoint);
+  void correct(Scope scope, KeptCounts.Entry kept, Plan now, SegmentCounter counter) {
+    Plan then = planAt(kept, scope, now.live());
     for (int from = 0; from < changed.length(); from += DocBatch.CAPACITY) {
-      checkpoint.run();
+      scope.checkpoint().run();
       if (then != null) {
         count(then, from, -1, counter);
       }
@@ -74,12 +67,12 @@ final class Recount {
     }
   }
 
-  private @Nullable Plan planAt(
-      KeptCounts.Entry kept, IndexView view, Query query, LiveSegment live, Runnable checkpoint) {
+  private @Nullable Plan planAt(KeptCounts.Entry kept, Scope scope, LiveSegment live) {
     LiveSegment then =
         new LiveSegment(
             live.segment(), live.deletes(), kept.deleted(), live.patches(), kept.patched());
-    List<Plan> plans = Planner.plans(view.with(List.of(then)), query, batch, checkpoint);
+    IndexView alone = scope.view().with(List.of(then));
+    List<Plan> plans = Planner.plans(alone, scope.query(), batch, scope.checkpoint());
     return plans.isEmpty() ? null : plans.getFirst();
   }
 

@@ -10,6 +10,13 @@ import tessera.index.segment.IndexView;
  *
  * @param isLiteral whether the parts are just the query's plans, one for each segment
  * @param ends for each part, the doc before which its covered matches lie
+ * @param checkpoint run between batches of work
  */
 @SuppressWarnings("ArrayRecordComponent") // It lasts for one pass, and is never compared.
-record Scope(IndexView view, Query query, boolean isLiteral, List<Matches> parts, int[] ends) {}
+record Scope(
+    IndexView view,
+    Query query,
+    boolean isLiteral,
+    List<Matches> parts,
+    int[] ends,
+    Runnable checkpoint) {}

@@ -106,7 +106,7 @@ public final class Sidebar {
   }
 
   private FacetCounter.Result count(List<Facet> facets, Scope scope) {
-    return counter.count(facets, request.facetLimit, scope, checkpoint);
+    return counter.count(facets, request.facetLimit, scope);
   }
 
   private Scope scopeOfAll(Query query, MatchTiers matches) {
@@ -115,12 +115,12 @@ public final class Sidebar {
     for (int i = 0; i < ends.length; i++) {
       ends[i] = parts.get(i).plan.end();
     }
-    return new Scope(view, query, query.words().isEmpty(), parts, ends);
+    return new Scope(view, query, matches.isLiteral(), parts, ends, checkpoint);
   }
 
   private Scope scopeOfFirst(long count, Query query, MatchTiers matches) {
     List<Matches> parts = matches.all();
-    return new Scope(view, query, query.words().isEmpty(), parts, order.ends(parts, count));
+    return new Scope(view, query, matches.isLiteral(), parts, order.ends(parts, count), checkpoint);
   }
 
   private long listingCount() {

@@ -102,6 +102,11 @@ public final class MatchTiers {
     return under;
   }
 
+  /** Whether the matches are just those of {@link Planner#plans}. */
+  public boolean isLiteral() {
+    return wordings.isEmpty();
+  }
+
   public List<Matches> exact() {
     exact.removeIf(Matches::isKnownEmpty);
     return exact;
