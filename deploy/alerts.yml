@@ -32,6 +32,46 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is down, or refuses reads."
 
+      - alert: TesseraNodeMissing
+        expr: max by (node) (tessera_node_missing) == 1
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.node }} does not answer the primary. Start it, or if it has gone for good, 'tessera remove' it."
+
+      - alert: TesseraCannotFailOver
+        expr: max(tessera_can_fail_over) == 0
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: Losing the primary now would stop the cluster. 'tessera status' says why.
+
+      - alert: TesseraCoordinatorDown
+        expr: max by (coordinator) (tessera_coordinator_up) == 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The coordinator at {{ $labels.coordinator }} is down, or outside a quorum."
+
+      - alert: TesseraCoordinatorsUnreachable
+        expr: tessera_coordinators_reachable == 0
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: "No quorum of the coordinators answers {{ $labels.instance }}, so it could not take over."
+
+      - alert: TesseraCertificateExpiring
+        expr: tessera_certificate_expiry_seconds - time() < 14 * 86400
+        labels: {severity: ticket}
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} expires within two weeks. Replace its file; nothing need restart."
+
+      - alert: TesseraCertificateAboutToExpire
+        expr: tessera_certificate_expiry_seconds - time() < 2 * 86400
+        labels: {severity: page}
+        annotations:
+          summary: "Within two days clients will refuse the certificate of {{ $labels.instance }}."
+
       - alert: TesseraTakeoversRepeat
         expr: max(changes(tessera_epoch[15m])) > 3
         labels: {severity: ticket}
@@ -65,6 +105,15 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} cannot hold all its segments in memory, so searches are slower. Raise its --index-memory."
+
+      - alert: TesseraDiskFilling
+        expr: |
+          max_over_time(tessera_free_disk_bytes[15m]) < tessera_segment_bytes
+            or predict_linear(tessera_free_disk_bytes[6h], 24 * 3600) < 0
+        for: 1h
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} has less free disk than its index takes, or will have none within a day."
 
       - alert: TesseraShortOfDisk
         expr: avg_over_time(tessera_short_of_disk[5m]) > 0.2

@@ -135,7 +135,7 @@ public final class LoneStore implements Service {
                 serving,
                 OptionalLong.of(0),
                 store.stats(),
-                store.inventory()),
+                store.inventory(), true),
         loop::execute);
   }
 
@@ -143,7 +143,7 @@ public final class LoneStore implements Service {
   public CompletableFuture<ClusterStatus> cluster() {
     var self = new ClusterStatus.Entry("lone", Role.PRIMARY, http, serving, 0, null, null, null);
     return completedFuture(
-        new ClusterStatus(new Epoch(1), "lone", false, List.of(), null, List.of(self)));
+        new ClusterStatus(new Epoch(1), "lone", "it is alone", List.of(), null, List.of(self), List.of(), List.of()));
   }
 
   @Override
@@ -153,6 +153,11 @@ public final class LoneStore implements Service {
 
   @Override
   public CompletableFuture<WriteOutcome> reconfigure(ConfigChange change) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public CompletableFuture<String> remove(String name) {
     throw new UnsupportedOperationException();
   }
 

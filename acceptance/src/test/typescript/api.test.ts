@@ -155,6 +155,8 @@ test("an operator watches the cluster and moves its primary", async () => {
 
   const needless = await api.POST("/v1/cluster/recover", { body: { accept_data_loss: true } });
   assert.equal(needless.error?.code, "invalid_request");
+  const unknown = await api.POST("/v1/cluster/remove", { body: { name: "nobody" } });
+  assert.equal(unknown.error?.code, "not_found");
   const { nodes } = await ok(api.GET("/v1/cluster"));
   const successor = nodes.find((node) => node.role === "standby")!.name;
   const moved = await ok(api.POST("/v1/cluster/handover", { body: { successor } }));

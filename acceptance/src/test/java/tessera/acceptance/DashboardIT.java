@@ -9,6 +9,7 @@ import static tessera.acceptance.Testbed.PATIENCE;
 import java.io.File;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
@@ -22,6 +23,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.openqa.selenium.By;
 import org.openqa.selenium.Keys;
+import org.openqa.selenium.WebElement;
 import org.openqa.selenium.chrome.ChromeDriver;
 import org.openqa.selenium.chrome.ChromeDriverService;
 import org.openqa.selenium.chrome.ChromeOptions;
@@ -87,13 +89,18 @@ class DashboardIT {
         var client =
             new NodeClient(cluster.addresses().getFirst().http(), security.credentials())) {
       assertThat(client.write(LISTINGS).isOk()).isTrue();
-      assertAlertsUseOnly(client.metrics().text());
+      assertAlertsUseOnlyWhatThePrimaryReports(cluster, security);
 
       browser.get("https://" + client.address() + "/");
       Await.until("the login", PATIENCE, () -> browser.findElement(By.id("key")).isDisplayed());
-      type("key", tessera(0, "secrets", "key", secrets, "search").strip() + Keys.ENTER);
+      String key = tessera(0, "secrets", "key", secrets, "search").strip();
+      type("key", "\u201c" + key + "\u201d" + Keys.ENTER);
+      await("#login-note", notes -> notes.getFirst().contains("curly quote"));
+      browser.findElement(By.id("key")).clear();
+      type("key", key + Keys.ENTER);
       await("#tree .lag", lags -> lags.stream().filter(lag -> lag.startsWith("lag ")).count() == 3);
       await("#segments div", bars -> !bars.isEmpty());
+      assertKeepsFocusAsItRedraws(browser.findElement(By.cssSelector("#tree a")));
       await("#hits summary span", titles -> titles.size() == 3 && titles.contains(MARKUP));
       assertThat(browser.findElements(By.id("planted"))).isEmpty();
       var _ = browser.manage().logs().get(LogType.BROWSER);
@@ -103,6 +110,8 @@ class DashboardIT {
       browser.findElement(By.xpath("//label[span='50 to 200']")).click();
       await("#hits summary span", List.of("Blue glass kettle")::equals);
       await("#hits summary b", List.of("75.50")::equals);
+
+      assertThat(browser.switchTo().activeElement().isSelected()).isTrue();
       await("#sort option", sorts -> sorts.contains("popularity:desc"));
       await("#traffic small", notes -> notes.getFirst().contains("p99"));
       assertThat(browser.manage().logs().get(LogType.BROWSER).getAll())
@@ -115,7 +124,33 @@ class DashboardIT {
 
       cluster.nodes().getLast().kill();
       await("#tree .down .name", List.of(cluster.nodes().getLast().name())::equals);
+      await(
+          "#troubles li",
+          lines ->
+              lines.toString().matches(".*cannot fail over, because.*last heard [23]\\d s ago.*"));
+      await("#tree-note", notes -> notes.getFirst().startsWith("2 of 3"));
+      browser.findElement(By.cssSelector("#troubles button")).click();
+      await("#login-note", notes -> notes.getFirst().contains("admin key"));
+      browser.findElement(By.id("key")).clear();
+      type("key", tessera(0, "secrets", "key", secrets, "admin").strip() + Keys.ENTER);
+      browser.findElement(By.cssSelector("#troubles button")).click();
+      await("#tree-note", notes -> notes.getFirst().startsWith("2 of 2"));
+      assertThat(client.cluster().json().findValuesAsString("up"))
+          .containsExactly("true", "true", "true");
+
+      cluster.nodes().getFirst().pause();
+      Await.until(
+          "a red badge",
+          Duration.ofSeconds(7),
+          () -> browser.findElement(By.id("health")).getText().startsWith("No answer"));
+      cluster.nodes().getFirst().resume();
     }
+  }
+
+  private void assertKeepsFocusAsItRedraws(WebElement element) throws InterruptedException {
+    browser.executeScript("arguments[0].focus()", element);
+    Thread.sleep(2500);
+    assertThat(browser.switchTo().activeElement()).isEqualTo(element);
   }
 
   private static String moreKettlesThanAreCounted() {
@@ -129,7 +164,21 @@ class DashboardIT {
     return browser.findElement(By.id("facets")).getText().contains("+");
   }
 
-  private static void assertAlertsUseOnly(String metrics) throws Exception {
+  private static void assertAlertsUseOnlyWhatThePrimaryReports(
+      LocalCluster cluster, Security security) throws Exception {
+    var scraped = new StringBuilder();
+    for (var node : cluster.addresses()) {
+      try (var client = new NodeClient(node.http(), security.credentials())) {
+        if (client.status().json().path("role").asString().equals("primary")) {
+          Await.until(
+              "the primary's survey",
+              PATIENCE,
+              () -> client.metrics().text().contains("tessera_can_fail_over"));
+          scraped.append(client.metrics().text());
+        }
+      }
+    }
+    String metrics = scraped.toString();
     String alerts = Files.readString(Path.of("../deploy/alerts.yml"));
     assertThat(Pattern.compile("tessera_\\w+").matcher(alerts).results())
         .isNotEmpty()

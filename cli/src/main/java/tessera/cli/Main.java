@@ -43,6 +43,7 @@ import tessera.cluster.net.Address;
       SchemaCommand.class,
       SynonymsCommand.class,
       HandoverCommand.class,
+      RemoveCommand.class,
       RecoverCommand.class
     })
 public final class Main {

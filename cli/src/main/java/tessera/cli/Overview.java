@@ -50,6 +50,9 @@ final class Overview {
             : "no primary",
         cluster.path("can_fail_over").asBoolean() ? "can fail over" : "cannot fail over",
         awaited.isEmpty() ? "" : ", waiting for " + awaited);
+    if (cluster.path("primary").isString() && cluster.path("cannot_fail_over_because").isString()) {
+      out.println("  because " + cluster.path("cannot_fail_over_because").asString());
+    }
     List<List<String>> rows = new ArrayList<>();
     for (JsonNode node : cluster.path("nodes")) {
       rows.add(
@@ -58,12 +61,33 @@ final class Overview {
               node.path("role").asString(),
               node.path("http").asString(),
               serving(node),
-              node.path("trouble").asString("")));
+              trouble(node)));
     }
     // So that node-10 comes after node-9.
     rows.sort(
         comparing(List::getFirst, comparingInt(String::length).thenComparing(naturalOrder())));
     Columns.align(rows).forEach(line -> out.println("  " + line));
+    for (JsonNode server : cluster.path("coordinators")) {
+      if (!server.path("up").asBoolean()) {
+        out.println(
+            "The coordinator at "
+                + server.path("address").asString()
+                + " is down, or outside a quorum.");
+      }
+    }
+  }
+
+  private static String trouble(JsonNode node) {
+    String trouble = node.path("trouble").asString("");
+    if (!node.path("missing").asBoolean(false) || !node.path("last_heard_ms").isNumber()) {
+      return trouble;
+    }
+    long seconds = node.path("last_heard_ms").asLong() / 1000;
+    String age =
+        seconds < 120
+            ? seconds + " s"
+            : seconds < 7200 ? seconds / 60 + " min" : seconds / 3600 + " h";
+    return trouble + "; last heard " + age + " ago";
   }
 
   private static String serving(JsonNode node) {

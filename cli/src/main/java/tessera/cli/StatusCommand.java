@@ -62,10 +62,15 @@ final class StatusCommand implements Callable<Integer> {
       try {
         if (!target.ask(NodeClient::status).path("serving").asBoolean()) {
           complaint = target.address + " is not serving";
-        } else if (!target.ask(NodeClient::cluster).path("can_fail_over").asBoolean()) {
-          complaint = "the cluster cannot fail over";
         } else {
-          return;
+          JsonNode cluster = target.ask(NodeClient::cluster);
+          if (cluster.path("can_fail_over").asBoolean()) {
+            return;
+          }
+          JsonNode reason = cluster.path("cannot_fail_over_because");
+          complaint =
+              "the cluster cannot fail over"
+                  + (reason.isString() ? ", because " + reason.asString() : "");
         }
       } catch (IOException silence) {
         complaint = Failure.describe(silence);

@@ -93,6 +93,13 @@ public final class NodeClient implements AutoCloseable {
     return call(Request.json("POST", "/v1/cluster/handover", Reply.JSON.writeValueAsString(body)));
   }
 
+  /** Stops the cluster from listing a node that has gone for good. */
+  public Reply remove(String name) throws IOException {
+    return call(
+        Request.json(
+            "POST", "/v1/cluster/remove", Reply.JSON.writeValueAsString(Map.of("name", name))));
+  }
+
   /** Forces a takeover, giving up for good any writes that only absent nodes hold. */
   public Reply recover() throws IOException {
     return call(Request.json("POST", "/v1/cluster/recover", "{\"accept_data_loss\":true}"));

@@ -15,6 +15,9 @@ import tools.jackson.databind.JsonNode;
 
 /** The nodes that the client knows of, and its choice among them. */
 final class Nodes {
+  /** The cluster lists a dead node until it is removed, but it is not worth checking for ever. */
+  private static final long LONG_GONE_MILLIS = 120_000;
+
   private final Set<String> seeds;
   private volatile List<Node> all;
 
@@ -37,7 +40,11 @@ final class Nodes {
     Map<String, Node> after = new LinkedHashMap<>();
     for (JsonNode entry : cluster.required("nodes")) {
       String address = entry.path("http").asString("");
-      if (address.isEmpty()) {
+      if (address.isEmpty() || entry.path("last_heard_ms").asLong(0) > LONG_GONE_MILLIS) {
+        continue;
+      }
+      if (after.containsKey(address) && entry.path("missing").asBoolean(false)) {
+        // Another node has taken over its address.
         continue;
       }
       Node node = before.get(address);

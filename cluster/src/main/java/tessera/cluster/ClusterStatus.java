@@ -1,7 +1,9 @@
 package tessera.cluster;
 
+import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import tessera.cluster.env.Coordinator;
 import tessera.store.Formats;
 import tessera.store.log.Epoch;
 
@@ -9,10 +11,20 @@ import tessera.store.log.Epoch;
 public record ClusterStatus(
     Epoch epoch,
     @Nullable String primary,
-    boolean canFailOver,
+    @Nullable String cannotFailOverBecause,
     List<String> waitingFor,
     @Nullable Formats formats,
-    List<Entry> nodes) {
+    List<Entry> nodes,
+    List<Missing> missing,
+    List<Coordinator.Server> coordinators) {
+  /** Whether the primary could be lost right now. */
+  public boolean canFailOver() {
+    return cannotFailOverBecause == null;
+  }
+
+  /** One of the {@code nodes} that did not answer, and how long ago it was last heard, if known. */
+  public record Missing(String name, @Nullable Duration lastHeard) {}
+
   /**
    * One node. {@code parent} is the node that it takes the log from, and {@code trouble} is why it
    * stands aside, or that it is leaving or short of disk. {@code reads} is null if it did not

@@ -62,6 +62,11 @@ record NodeService(
   }
 
   @Override
+  public CompletableFuture<String> remove(String name) {
+    return onLoop(result -> operator.remove(name, result));
+  }
+
+  @Override
   public CompletableFuture<String> forceRecovery() {
     return onLoop(operator::forceRecovery);
   }

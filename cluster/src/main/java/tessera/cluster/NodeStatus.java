@@ -13,4 +13,5 @@ public record NodeStatus(
     boolean serving,
     OptionalLong lagMillis,
     StoreStats store,
-    Inventory inventory) {}
+    Inventory inventory,
+    boolean reachesCoordinators) {}

@@ -5,14 +5,15 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.TreeMap;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import tessera.cluster.env.Coordinator;
+import tessera.cluster.env.Coordinator.Sighting;
 import tessera.cluster.env.Message.HandOver;
 import tessera.cluster.env.Message.LogEnd;
 import tessera.cluster.env.Message.Opinion;
@@ -24,33 +25,27 @@ import tessera.cluster.post.Aside;
 import tessera.cluster.post.Parts;
 import tessera.cluster.post.Post;
 import tessera.cluster.replica.Mender;
+import tessera.index.Refusal;
 import tessera.index.Refusal.Code;
-import tessera.store.Config;
 import tessera.store.log.Epoch;
 import tessera.store.log.Jump;
 
 /**
- * What an operator asks of a node: how things stand, a handover, or a recovery by force. On the
- * loop.
+ * What an operator asks of a node: how things stand, a handover, a removal, or a recovery by force.
+ * On the loop.
  */
 final class Operator {
-  private static final Duration POLL = Duration.ofMillis(400);
+
   private static final Duration PATIENCE = Duration.ofSeconds(15);
   private static final Duration RECHECK = Duration.ofMillis(25);
 
-  /** A primary that has vouched for anyone within this time is at work. */
-  private static final Duration AT_WORK = Duration.ofSeconds(1);
-
-  /** The group and the top of the tree. Any others are reached through them. */
-  private static final int MOST_POLLED = 24;
-
   private final Parts parts;
-  private final Census census;
+  private final Survey survey;
   private final Self self;
   private final Supplier<Post> post;
 
   Operator(Parts parts, Census census, Supplier<Post> post) {
-    this.census = census;
+    this.survey = new Survey(parts, census);
     this.parts = parts;
     this.self = parts.self();
     this.post = post;
@@ -67,23 +62,67 @@ final class Operator {
         parts.freshness().isServing(),
         lagMillis,
         self.store().stats(),
-        self.store().inventory());
+        self.store().inventory(),
+        parts.coordination().isInTouch());
   }
 
   void cluster(CompletableFuture<ClusterStatus> result) {
-    Consumer<List<ClusterStatus.Entry>> finish =
-        counted -> pollTop(opinions -> result.complete(summarize(counted, opinions)));
-    if (self.others().count() > MOST_POLLED) {
-      census.take(top(), finish);
-    } else {
-      finish.accept(List.of());
+    survey.take(result::complete);
+  }
+
+  /** Stops listing a node that has gone for good. The result is its name. */
+  void remove(String name, CompletableFuture<String> result) {
+    Coordinator coordinator = parts.coordination().coordinator();
+    Refusal unanswered = Code.UNAVAILABLE.because("the coordinators did not answer");
+    coordinator.members(
+        registered ->
+            coordinator.sightings(
+                Set.of(),
+                known -> {
+                  Optional<Refusal> objection =
+                      registered.isEmpty() || known.isEmpty()
+                          ? Optional.of(unanswered)
+                          : objectionToRemoving(name, registered.get(), known.get());
+                  objection.ifPresentOrElse(
+                      result::completeExceptionally,
+                      () ->
+                          coordinator.forget(
+                              name,
+                              forgotten -> {
+                                if (forgotten) {
+                                  result.complete(name);
+                                } else {
+                                  result.completeExceptionally(unanswered);
+                                }
+                              }));
+                }));
+  }
+
+  private Optional<Refusal> objectionToRemoving(
+      String name, List<Member> registered, List<Sighting> known) {
+    if (registered.stream().anyMatch(node -> node.name().equals(name))) {
+      return Optional.of(
+          Code.INVALID_REQUEST.because(
+              "name: " + name + " is running, or was in the last 15 s; stop it first"));
     }
+    if (self.roster().lists(name)) {
+      return Optional.of(
+          Code.INVALID_REQUEST.because(
+              "name: "
+                  + name
+                  + " is still in the group, and may hold writes that no other node has"));
+    }
+    if (known.stream().noneMatch(sighting -> sighting.member().name().equals(name))) {
+      return Optional.of(Code.NOT_FOUND.because("no node is named " + name));
+    }
+    return Optional.empty();
   }
 
   void handOver(@Nullable String name, CompletableFuture<String> result) {
-    pollTop(
+    survey.pollTop(
         opinions ->
-            workingPrimary(opinions)
+            survey
+                .workingPrimary(opinions)
                 .ifPresentOrElse(
                     primary -> handOverFrom(primary, name, result),
                     () ->
@@ -154,7 +193,7 @@ final class Operator {
     if (opinions.size() < 2) {
       return Optional.of("recovery needs a second node, to be the standby");
     }
-    if (workingPrimary(opinions).isPresent()
+    if (survey.workingPrimary(opinions).isPresent()
         || new Evidence(self.roster(), Opinion.witnesses(opinions)).suffices()) {
       return Optional.of("the cluster is not waiting for any node, so nothing need be given up");
     }
@@ -196,23 +235,8 @@ final class Operator {
     }
   }
 
-  private List<Member> top() {
-    return self.others().limit(MOST_POLLED).toList();
-  }
-
-  private void pollTop(Consumer<Map<Member, Opinion>> done) {
-    parts.polls().ask(top(), POLL, done);
-  }
-
   private void pollAll(Consumer<Map<Member, Opinion>> done) {
-    parts.polls().ask(self.others().toList(), POLL, done);
-  }
-
-  /** The roster goes on naming a primary that has died, until another takes over. */
-  private Optional<Member> workingPrimary(Map<Member, Opinion> opinions) {
-    boolean heard =
-        opinions.values().stream().anyMatch(opinion -> opinion.silentNanos() < AT_WORK.toNanos());
-    return heard ? self.primary() : Optional.empty();
+    parts.polls().ask(self.others().toList(), Survey.POLL, done);
   }
 
   static ClusterStatus.Entry entry(Member node, Opinion opinion) {
@@ -225,48 +249,5 @@ final class Operator {
         opinion.parent(),
         opinion.trouble() == null && opinion.shortOfDisk() ? "is short of disk" : opinion.trouble(),
         opinion.reads());
-  }
-
-  private ClusterStatus summarize(
-      List<ClusterStatus.Entry> counted, Map<Member, Opinion> opinions) {
-    Map<String, ClusterStatus.Entry> nodes = new TreeMap<>();
-    self.others()
-        .forEach(
-            node ->
-                nodes.put(
-                    node.name(),
-                    new ClusterStatus.Entry(
-                        node.name(),
-                        Role.REPLICA,
-                        node.http(),
-                        false,
-                        Long.MAX_VALUE,
-                        null,
-                        null,
-                        null)));
-    counted.forEach(entry -> nodes.put(entry.name(), entry));
-    opinions.forEach((node, opinion) -> nodes.put(node.name(), entry(node, opinion)));
-    Optional<Member> primary = workingPrimary(opinions);
-    List<Member> survivors =
-        Opinion.witnesses(opinions).stream()
-            .filter(node -> !primary.equals(Optional.of(node)))
-            .toList();
-    Evidence evidence = new Evidence(self.roster(), survivors);
-    boolean canFailOver =
-        primary.isPresent()
-            && evidence.suffices()
-            && survivors.stream()
-                    .filter(node -> Objects.requireNonNull(opinions.get(node)).serving())
-                    .count()
-                >= 2
-            && parts.coordination().isInTouch();
-    List<String> waitingFor = primary.isPresent() ? List.of() : evidence.waitingFor();
-    return new ClusterStatus(
-        self.epoch(),
-        primary.map(Member::name).orElse(null),
-        canFailOver,
-        waitingFor,
-        self.store().config().map(Config::formats).orElse(null),
-        List.copyOf(nodes.values()));
   }
 }

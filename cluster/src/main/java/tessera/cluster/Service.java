@@ -33,6 +33,9 @@ public interface Service {
 
   CompletableFuture<ClusterStatus> cluster();
 
+  /** Stops listing a node that no longer runs, until it starts again; gives its name. */
+  CompletableFuture<String> remove(String name);
+
   Backups backups();
 
   /**

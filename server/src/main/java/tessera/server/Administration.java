@@ -1,10 +1,14 @@
 package tessera.server;
 
+import static java.util.stream.Collectors.toMap;
 import static tessera.index.Refusal.Code.INVALID_REQUEST;
 import static tessera.index.Refusal.Code.LAGGING;
 
+import java.time.Duration;
 import java.util.Locale;
+import java.util.Map;
 import tessera.cluster.ClusterStatus;
+import tessera.cluster.ClusterStatus.Missing;
 import tessera.cluster.NodeStatus;
 import tessera.cluster.Role;
 import tessera.cluster.Service;
@@ -23,12 +27,14 @@ final class Administration {
   private final Service service;
   private final Warming warming;
   private final Metrics metrics;
+  private final ClusterMetrics clusterMetrics;
   private volatile boolean draining;
 
   Administration(Service service, Warming warming, Metrics metrics) {
     this.warming = warming;
     this.service = service;
     this.metrics = metrics;
+    this.clusterMetrics = new ClusterMetrics(service);
   }
 
   void live(Exchange exchange) {
@@ -54,7 +60,8 @@ final class Administration {
   }
 
   void metrics(Exchange exchange) {
-    exchange.respondWhen(service.status(), metrics::scrape);
+    exchange.respondWhen(
+        service.status(), node -> metrics.scrape(node, clusterMetrics.collect(node)));
   }
 
   void status(Exchange exchange) {
@@ -77,6 +84,18 @@ final class Administration {
     String successor = arguments.takeText("successor");
     arguments.refuseRest();
     exchange.respondWhen(service.handOver(successor), Administration::namePrimary);
+  }
+
+  void remove(Exchange exchange) {
+    Arguments arguments = Arguments.of(exchange);
+    String name = arguments.takeText("name");
+    arguments.refuseRest();
+    if (name == null) {
+      throw INVALID_REQUEST.because("name: which node to remove is required");
+    }
+    exchange.respondWhen(
+        service.remove(name),
+        removed -> Response.json(Json.MAPPER.createObjectNode().put("removed", removed)));
   }
 
   void recover(Exchange exchange) {
@@ -142,11 +161,17 @@ final class Administration {
             .createObjectNode()
             .put("epoch", cluster.epoch().value())
             .put("primary", cluster.primary())
-            .put("can_fail_over", cluster.canFailOver());
+            .put("can_fail_over", cluster.canFailOver())
+            .put("cannot_fail_over_because", cluster.cannotFailOverBecause());
     cluster.waitingFor().forEach(json.putArray("waiting_for")::add);
     json.set("formats", Json.MAPPER.valueToTree(cluster.formats()));
+    json.putPOJO("coordinators", cluster.coordinators());
+    Map<String, Missing> missing =
+        cluster.missing().stream().collect(toMap(Missing::name, node -> node));
     ArrayNode nodes = json.putArray("nodes");
     for (ClusterStatus.Entry node : cluster.nodes()) {
+      Missing absence = missing.get(node.name());
+      Duration lastHeard = absence == null ? Duration.ZERO : absence.lastHeard();
       nodes
           .addObject()
           .put("name", node.name())
@@ -156,6 +181,8 @@ final class Administration {
           .put("lag_ms", node.lagNanos() == Long.MAX_VALUE ? null : node.lagNanos() / 1_000_000)
           .put("parent", node.parent())
           .put("trouble", node.trouble())
+          .put("missing", absence != null)
+          .put("last_heard_ms", lastHeard == null ? null : lastHeard.toMillis())
           .set("reads", Json.MAPPER.valueToTree(node.reads()));
     }
     return Response.json(json);

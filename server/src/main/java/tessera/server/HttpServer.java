@@ -42,7 +42,14 @@ public final class HttpServer implements AutoCloseable {
     this.exports = new Exports(service, reads, share);
     this.service = service;
     this.warming = new Warming(service);
-    this.routes = new Routes(service, searches, exports, warming, new Metrics(io), entrance.gate());
+    this.routes =
+        new Routes(
+            service,
+            searches,
+            exports,
+            warming,
+            new Metrics(io, entrance.certificateExpiry()),
+            entrance.gate());
     this.listener = new Listener(entrance.address(), entrance.encryption(), routes, http);
   }
 

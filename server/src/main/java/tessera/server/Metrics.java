@@ -1,5 +1,7 @@
 package tessera.server;
 
+import static java.util.stream.Collectors.toMap;
+
 import com.sun.management.OperatingSystemMXBean;
 import io.prometheus.metrics.core.datapoints.CounterDataPoint;
 import io.prometheus.metrics.core.datapoints.DistributionDataPoint;
@@ -17,9 +19,15 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import tessera.cluster.IoTotals;
 import tessera.cluster.NodeStatus;
 import tessera.cluster.Role;
@@ -54,7 +62,10 @@ final class Metrics {
   private final Map<String, Route> routes = new ConcurrentHashMap<>();
   private final Supplier<IoTotals> io;
 
-  Metrics(Supplier<IoTotals> io) {
+  private final Supplier<Optional<Instant>> certificateExpiry;
+
+  Metrics(Supplier<IoTotals> io, Supplier<Optional<Instant>> certificateExpiry) {
+    this.certificateExpiry = certificateExpiry;
     this.io = io;
   }
 
@@ -73,7 +84,7 @@ final class Metrics {
     return new Route(latency.labelValues(route), new ConcurrentHashMap<>());
   }
 
-  Response scrape(NodeStatus node) {
+  Response scrape(NodeStatus node, List<MetricSnapshot> ofCluster) {
     StoreStats store = node.store();
     Inventory inventory = node.inventory();
     IoTotals moved = io.get();
@@ -81,46 +92,59 @@ final class Metrics {
         node.lagMillis().isPresent()
             ? node.lagMillis().getAsLong() / 1e3
             : Double.POSITIVE_INFINITY;
-    MetricSnapshots all =
-        MetricSnapshots.of(
-            requests.collect(),
-            latency.collect(),
-            role(node.role()),
-            gauge("epoch", "The newest epoch that the node knows", node.epoch().value()),
-            gauge("serving", "1 while the node serves reads", node.serving() ? 1 : 0),
-            gauge("lag_seconds", "The most that the node may be behind", lagSeconds),
-            gauge("snapshot", "The newest snapshot", store.snapshot()),
-            gauge("oldest_snapshot", "The oldest snapshot kept", store.oldestSnapshot()),
-            gauge("listings", "Listings in the newest snapshot", store.listings()),
-            gauge("segments", "Segments in the newest snapshot", store.segments()),
-            gauge(
-                "segment_bytes",
-                "The size of those segments",
-                inventory.segments().stream().mapToLong(Inventory.Segment::bytes).sum()),
-            gauge("disk_bytes", "Segments and log on disk", store.diskBytes()),
-            gauge("pinned_bytes", "What only older snapshots need", store.pinnedBytes()),
-            gauge("free_disk_bytes", "What the node could still write", store.freeBytes()),
-            gauge(
-                "short_of_disk",
-                "1 while, as primary, it would take only deletes",
-                store.shortOfDisk() ? 1 : 0),
-            gauge("index_memory_bytes", "Taken by verified copies", inventory.indexMemoryBytes()),
-            gauge(
-                "unloaded_segments",
-                "Segments that are not held whole in memory",
-                inventory.segments().stream().filter(segment -> !segment.loaded()).count()),
-            counter("merges", "Merges installed since the process started", store.merges()),
-            counter("written_bytes", "Bytes written to the node's files", moved.writtenBytes()),
-            counter(
-                "peer_received_bytes", "Bytes received from other nodes", moved.receivedBytes()),
-            gauge(
-                "heap_bytes",
-                "The memory that the JVM has taken for its heap",
-                Runtime.getRuntime().totalMemory()),
-            processCpu());
+    List<MetricSnapshot> all = new ArrayList<>(ofCluster);
+    Collections.addAll(
+        all,
+        requests.collect(),
+        latency.collect(),
+        role(node.role()),
+        gauge("epoch", "The newest epoch that the node knows", node.epoch().value()),
+        gauge("serving", "1 while the node serves reads", node.serving() ? 1 : 0),
+        gauge("lag_seconds", "The most that the node may be behind", lagSeconds),
+        gauge("snapshot", "The newest snapshot", store.snapshot()),
+        gauge("oldest_snapshot", "The oldest snapshot kept", store.oldestSnapshot()),
+        gauge("listings", "Listings in the newest snapshot", store.listings()),
+        gauge("segments", "Segments in the newest snapshot", store.segments()),
+        gauge(
+            "segment_bytes",
+            "The size of those segments",
+            inventory.segments().stream().mapToLong(Inventory.Segment::bytes).sum()),
+        gauge("disk_bytes", "Segments and log on disk", store.diskBytes()),
+        gauge("pinned_bytes", "What only older snapshots need", store.pinnedBytes()),
+        gauge("free_disk_bytes", "What the node could still write", store.freeBytes()),
+        gauge(
+            "short_of_disk",
+            "1 while, as primary, it would take only deletes",
+            store.shortOfDisk() ? 1 : 0),
+        gauge("index_memory_bytes", "Taken by verified copies", inventory.indexMemoryBytes()),
+        gauge(
+            "unloaded_segments",
+            "Segments that are not held whole in memory",
+            inventory.segments().stream().filter(segment -> !segment.loaded()).count()),
+        counter("merges", "Merges installed since the process started", store.merges()),
+        counter("written_bytes", "Bytes written to the node's files", moved.writtenBytes()),
+        counter("peer_received_bytes", "Bytes received from other nodes", moved.receivedBytes()),
+        gauge(
+            "heap_bytes",
+            "The memory that the JVM has taken for its heap",
+            Runtime.getRuntime().totalMemory()),
+        gauge(
+            "coordinators_reachable",
+            "1 while a quorum of the coordinators answers this node",
+            node.reachesCoordinators() ? 1 : 0),
+        processCpu());
+    certificateExpiry
+        .get()
+        .ifPresent(
+            expiry ->
+                all.add(
+                    gauge(
+                        "certificate_expiry_seconds",
+                        "When the certificate that clients are shown expires, in Unix time",
+                        expiry.getEpochSecond())));
     var text = new ByteArrayOutputStream();
     try {
-      PrometheusTextFormatWriter.create().write(text, all);
+      PrometheusTextFormatWriter.create().write(text, new MetricSnapshots(all));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -138,18 +162,27 @@ final class Metrics {
   }
 
   private static MetricSnapshot role(Role held) {
-    var gauge = GaugeSnapshot.builder().name("tessera_role").help("1 for the node's role");
-    for (Role role : Role.values()) {
-      gauge.dataPoint(
-          GaugeDataPointSnapshot.builder()
-              .labels(Labels.of("role", Administration.nameOf(role)))
-              .value(role == held ? 1 : 0)
-              .build());
-    }
+    return flags(
+        "role",
+        "1 for the node's role",
+        "role",
+        Stream.of(Role.values()).collect(toMap(Administration::nameOf, role -> role == held)));
+  }
+
+  /** A gauge of 0 or 1 for each value of a label. */
+  static MetricSnapshot flags(String name, String help, String label, Map<String, Boolean> values) {
+    var gauge = GaugeSnapshot.builder().name("tessera_" + name).help(help);
+    values.forEach(
+        (value, holds) ->
+            gauge.dataPoint(
+                GaugeDataPointSnapshot.builder()
+                    .labels(Labels.of(label, value))
+                    .value(holds ? 1 : 0)
+                    .build()));
     return gauge.build();
   }
 
-  private static MetricSnapshot gauge(String name, String help, Number value) {
+  static MetricSnapshot gauge(String name, String help, Number value) {
     var point = GaugeDataPointSnapshot.builder().value(value.doubleValue()).build();
     return GaugeSnapshot.builder().name("tessera_" + name).help(help).dataPoint(point).build();
   }

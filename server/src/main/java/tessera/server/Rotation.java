@@ -5,8 +5,10 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import org.slf4j.Logger;
@@ -40,6 +42,7 @@ public final class Rotation implements AutoCloseable {
 
   private Secrets secrets;
   private Object certificateVersion;
+  private volatile Instant expiry;
 
   /** Fails unless both can be used now. */
   public Rotation(Path file, ServerCertificate certificate) throws IOException {
@@ -48,7 +51,9 @@ public final class Rotation implements AutoCloseable {
     secrets = SecretsFile.read(file);
     keys = new Keys(secrets.keys());
     certificateVersion = certificate.version();
-    https = new Https(certificate.load());
+    ServerCertificate.Loaded loaded = certificate.load();
+    https = new Https(loaded.context());
+    expiry = loaded.expiry();
     var _ =
         thread.scheduleWithFixedDelay(
             () -> {
@@ -61,7 +66,7 @@ public final class Rotation implements AutoCloseable {
   }
 
   public Entrance entrance(InetSocketAddress address) {
-    return new Entrance(address, https, keys);
+    return new Entrance(address, https, keys, () -> Optional.of(expiry));
   }
 
   private void refreshKeys() throws IOException {
@@ -79,7 +84,9 @@ public final class Rotation implements AutoCloseable {
   private void refreshCertificate() throws IOException {
     Object version = certificate.version();
     if (!version.equals(certificateVersion)) {
-      https.replace(certificate.load());
+      ServerCertificate.Loaded loaded = certificate.load();
+      https.replace(loaded.context());
+      expiry = loaded.expiry();
       certificateVersion = version;
       LOG.info("Showing clients a renewed certificate");
     }

@@ -84,6 +84,7 @@ final class Routes implements Application {
     add(SEARCH, "GET", "/metrics", "metrics", admin::metrics);
     add(ADMIN, "POST", "/v1/cluster/handover", "handover", admin::handOver);
     add(ADMIN, "POST", "/v1/cluster/recover", "recover", admin::recover);
+    add(ADMIN, "POST", "/v1/cluster/remove", "remove", admin::remove);
 
     var changes = new Reconfigurations(service);
     var configs = new Configs(service);

@@ -9,11 +9,15 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.cert.CertificateException;
+import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import javax.net.ssl.SSLException;
+import org.apache.zookeeper.util.PemReader;
 import tessera.cluster.secrets.Authority;
 import tessera.cluster.secrets.Certificates;
 
@@ -22,7 +26,10 @@ public sealed interface ServerCertificate {
   /** A value that changes when {@link #load} would give a newer certificate. */
   Object version() throws IOException;
 
-  SslContext load() throws IOException;
+  Loaded load() throws IOException;
+
+  /** A certificate that is ready to be shown, and when the first of its chain to expire does. */
+  record Loaded(SslContext context, Instant expiry) {}
 
   /** One that the node makes itself each day, for the names and addresses that it goes by. */
   record Own(Authority authority, Set<String> hosts) implements ServerCertificate {
@@ -32,9 +39,11 @@ public sealed interface ServerCertificate {
     }
 
     @Override
-    public SslContext load() throws SSLException {
+    public Loaded load() throws SSLException {
       Certificates.Issued issued = Certificates.issue(authority, hosts);
-      return build(SslContextBuilder.forServer(issued.key(), issued.certificate()));
+      return new Loaded(
+          build(SslContextBuilder.forServer(issued.key(), issued.certificate())),
+          issued.certificate().getNotAfter().toInstant());
     }
   }
 
@@ -46,12 +55,21 @@ public sealed interface ServerCertificate {
     }
 
     @Override
-    public SslContext load() throws IOException {
+    public Loaded load() throws IOException {
       try {
-        SslContext context = build(SslContextBuilder.forServer(contentOf(chain), contentOf(key)));
+        String pem = Files.readString(chain, ISO_8859_1);
+        SslContext context =
+            build(
+                SslContextBuilder.forServer(
+                    new ByteArrayInputStream(pem.getBytes(ISO_8859_1)), contentOf(key)));
         Handshakes.rehearse(context);
-        return context;
-      } catch (IllegalArgumentException | SSLException e) {
+        return new Loaded(
+            context,
+            PemReader.readCertificateChain(pem).stream()
+                .map(link -> link.getNotAfter().toInstant())
+                .min(Comparator.naturalOrder())
+                .orElseThrow(CertificateException::new));
+      } catch (IllegalArgumentException | SSLException | CertificateException e) {
         throw new IOException(
             chain + " and " + key + " are not a PEM certificate and its unencrypted key");
       }

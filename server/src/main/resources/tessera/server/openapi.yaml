@@ -368,6 +368,32 @@ paths:
         "200": {$ref: "#/components/responses/Primary"}
         default: {$ref: "#/components/responses/Problem"}
 
+  /v1/cluster/remove:
+    post:
+      operationId: removeNode
+      tags: [operations]
+      summary: Stop listing a node that has gone for good
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [name]
+              properties:
+                name: {type: string, description: It must be neither running nor in the group.}
+      responses:
+        "200":
+          description: It is no longer listed, unless it starts again.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [removed]
+                properties:
+                  removed: {type: string}
+        default: {$ref: "#/components/responses/Problem"}
+
   /v1/cluster/recover:
     post:
       operationId: recover
@@ -954,6 +980,15 @@ components:
         epoch: {type: integer, format: int64}
         primary: {type: [string, "null"]}
         can_fail_over: {type: boolean}
+        cannot_fail_over_because: {type: [string, "null"], description: "In words, and null while it can."}
+        coordinators:
+          type: array
+          items:
+            type: object
+            required: [address, up]
+            properties:
+              address: {type: string, description: "HOST:PORT"}
+              up: {type: boolean, description: "Whether it answers, and is part of a quorum."}
         waiting_for:
           type: array
           items: {type: string}
@@ -971,7 +1006,12 @@ components:
               serving: {type: boolean}
               lag_ms: {$ref: "#/components/schemas/Lag"}
               parent: {type: [string, "null"], description: The node from which it takes the log.}
-              trouble: {type: [string, "null"], description: "Why it stands aside, or that it is stopping or short of disk."}
+              trouble: {type: [string, "null"], description: "Why it stands aside, or that it does not answer, is stopping or is short of disk."}
+              missing: {type: boolean, description: It did not answer. It stays listed until it is removed.}
+              last_heard_ms:
+                type: [integer, "null"]
+                format: int64
+                description: 0 if it answered; else how long ago the coordinators last heard from it, if that is known.
               reads:
                 type: [object, "null"]
                 properties:

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
+import tessera.cluster.Role;
 
 class AdministrationTest extends ServerFixture {
   @Test
@@ -25,11 +26,15 @@ class AdministrationTest extends ServerFixture {
     String expected =
         """
         {"epoch":3,"primary":"n0","can_fail_over":false,"waiting_for":["n2"],
+         "cannot_fail_over_because":"of reasons",
+         "coordinators":[{"address":"c:1","up":true},{"address":"c:2","up":false}],
          "formats":{"wire":1,"log":2,"segment":3,"analysis":4},"nodes":[
           {"name":"n0","role":"primary","http":"127.0.0.1:1","serving":true,"parent":null,
+           "missing":false,"last_heard_ms":0,
            "lag_ms":3,"trouble":null,"reads":{"oldest":{"wire":1,"log":1,"segment":1,"analysis":1},
                                    "newest":{"wire":1,"log":2,"segment":3,"analysis":5}}},
           {"name":"n1","role":"replica","http":"127.0.0.1:2","serving":false,"parent":"n0",
+           "missing":true,"last_heard_ms":90000,
            "lag_ms":null,"trouble":"needs a sound copy of keys-3-9","reads":null}]}
         """;
     assertThat(ok(client.cluster())).isEqualTo(json(expected));
@@ -60,6 +65,27 @@ class AdministrationTest extends ServerFixture {
     assertThat(ok(client.handOver("n2"))).isEqualTo(json("{\"primary\":\"n2\"}"));
     assertThat(ok(client.handOver(null))).isEqualTo(json("{\"primary\":\"either\"}"));
     assertInvalid(call("POST /v1/cluster/handover", "{\"to\":\"n2\"}"), "to");
+  }
+
+  @Test
+  void aRemovalNamesItsNode() throws IOException {
+    assertThat(ok(client.remove("n2"))).isEqualTo(json("{\"removed\":\"n2\"}"));
+    assertInvalid(call("POST /v1/cluster/remove", ""), "name");
+  }
+
+  @Test
+  void onlyThePrimaryReportsOnTheWholeCluster() throws IOException {
+    assertThat(client.metrics().text())
+        .contains("tessera_coordinators_reachable 1.0")
+        .doesNotContain("tessera_node_missing");
+    service.role = Role.PRIMARY;
+    assertThat(client.metrics().text().lines())
+        .contains(
+            "tessera_can_fail_over 0.0",
+            "tessera_node_missing{node=\"n0\"} 0.0",
+            "tessera_node_missing{node=\"n1\"} 1.0",
+            "tessera_coordinator_up{coordinator=\"c:1\"} 1.0",
+            "tessera_coordinator_up{coordinator=\"c:2\"} 0.0");
   }
 
   @Test

@@ -30,6 +30,7 @@ import tessera.cluster.NodeStatus;
 import tessera.cluster.ReadTerms;
 import tessera.cluster.Role;
 import tessera.cluster.Service;
+import tessera.cluster.env.Coordinator;
 import tessera.index.Refusal;
 import tessera.index.io.CorruptDataException;
 import tessera.index.listing.Listing;
@@ -66,6 +67,7 @@ final class FakeService implements Service {
   final List<ReadTerms> reads = new CopyOnWriteArrayList<>();
   final List<CorruptDataException> damage = new CopyOnWriteArrayList<>();
 
+  volatile Role role = Role.STANDBY;
   volatile boolean serving = true;
   volatile boolean loading;
   volatile OptionalLong lagMillis = OptionalLong.of(12);
@@ -212,7 +214,12 @@ final class FakeService implements Service {
             List.of(new Inventory.Pin(1000, Duration.ofSeconds(2), 900, 1)),
             4096);
     return completedFuture(
-        new NodeStatus("n1", Role.STANDBY, EPOCH, serving, lagMillis, store, inventory));
+        new NodeStatus("n1", role, EPOCH, serving, lagMillis, store, inventory, true));
+  }
+
+  @Override
+  public CompletableFuture<String> remove(String name) {
+    return completedFuture(name);
   }
 
   @Override
@@ -243,7 +250,15 @@ final class FakeService implements Service {
                 "needs a sound copy of keys-3-9",
                 null));
     return completedFuture(
-        new ClusterStatus(EPOCH, "n0", false, List.of("n2"), new Formats(1, 2, 3, 4), nodes));
+        new ClusterStatus(
+            EPOCH,
+            "n0",
+            "of reasons",
+            List.of("n2"),
+            new Formats(1, 2, 3, 4),
+            nodes,
+            List.of(new ClusterStatus.Missing("n1", Duration.ofSeconds(90))),
+            List.of(new Coordinator.Server("c:1", true), new Coordinator.Server("c:2", false))));
   }
 
   @Override

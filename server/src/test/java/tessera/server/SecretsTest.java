@@ -78,6 +78,7 @@ class SecretsTest extends ServerFixture {
     "WRITE, PATCH /v1/listings/a",
     "WRITE, DELETE /v1/listings/a",
     "ADMIN, POST /v1/cluster/handover",
+    "ADMIN, POST /v1/cluster/remove",
     "ADMIN, POST /v1/cluster/recover"
   })
   void eachRouteNeedsItsRole(Access needed, String line) {

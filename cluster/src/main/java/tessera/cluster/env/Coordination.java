@@ -58,6 +58,11 @@ public final class Coordination {
     return hasRegistry && !self.passed(OUT_OF_TOUCH, reachedAt);
   }
 
+  /** For what only operators ask. The record is to be read and changed through this class. */
+  public Coordinator coordinator() {
+    return coordinator;
+  }
+
   /** Registers the node's present incarnation. */
   public void register() {
     if (joined) {

@@ -1,7 +1,9 @@
 package tessera.cluster.env;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import tessera.cluster.group.ClusterRecord;
 import tessera.cluster.group.Member;
@@ -13,6 +15,12 @@ import tessera.cluster.group.Member;
 public interface Coordinator {
   /** A record, and the version by which the coordinator knows it. */
   record Versioned(ClusterRecord record, int version) {}
+
+  /** The latest run of a node, and how long ago the coordinators last heard from it. */
+  record Sighting(Member member, Duration age) {}
+
+  /** One server of the ensemble. It is {@code up} if it answers, and is part of a quorum. */
+  record Server(String address, boolean up) {}
 
   /**
    * Reads the record as of some moment during the call. Empty if that failed, or before {@code
@@ -38,4 +46,16 @@ public interface Coordinator {
    * The registered nodes, sorted by name; a dead one lingers for some seconds. Empty on failure.
    */
   void members(Consumer<Optional<List<Member>>> done);
+
+  /**
+   * Every node that has ever registered and has not been forgotten, but for those with these names.
+   * Empty on failure.
+   */
+  void sightings(Set<String> except, Consumer<Optional<List<Sighting>>> done);
+
+  /** Leaves a node out of the sightings until it registers again. False if that may have failed. */
+  void forget(String name, Consumer<Boolean> done);
+
+  /** The ensemble's servers, as they were some seconds ago at most. */
+  void servers(Consumer<List<Server>> done);
 }

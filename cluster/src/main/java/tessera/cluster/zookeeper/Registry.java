@@ -10,15 +10,10 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.concurrent.ArrayBlockingQueue;
-import java.util.concurrent.BlockingQueue;
-import java.util.stream.Gatherers;
 import org.apache.curator.framework.CuratorFramework;
 import org.apache.curator.framework.CuratorFrameworkFactory;
 import org.apache.curator.retry.RetryNTimes;
 import org.apache.zookeeper.CreateMode;
-import org.apache.zookeeper.KeeperException;
-import org.apache.zookeeper.KeeperException.Code;
 import org.apache.zookeeper.ZooKeeper;
 import org.apache.zookeeper.data.ACL;
 import org.apache.zookeeper.data.Stat;
@@ -40,16 +35,14 @@ final class Registry implements AutoCloseable {
   private static final String PATH = RecordKeeper.ROOT + "/nodes";
   private static final Codec<Member> CODEC = new Codec<>(Member.class);
   private static final int CONNECT_MILLIS = 1000;
-  private static final int ENTRIES_PER_FETCH = 256;
+
   private static final int REFRESHES_PER_COMPLAINT = 15;
 
   private record Entry(Member member, long createdZxid, long sessionId) {}
 
-  @SuppressWarnings("ArrayRecordComponent")
-  private record Fetched(String child, Code code, byte[] data, Stat stat) {}
-
   private final CuratorFramework curator;
   private final List<ACL> acl;
+  private final KnownNodes known;
   private final Map<String, Entry> entries = new HashMap<>();
   private SortedMap<String, Entry> newestByName = new TreeMap<>();
   private @Nullable Stat listedAt;
@@ -69,6 +62,7 @@ final class Registry implements AutoCloseable {
             .ensembleTracker(false)
             .build();
     curator.start();
+    known = new KnownNodes(curator, acl);
   }
 
   /** Takes effect at the next {@link #refresh} that succeeds. */
@@ -89,6 +83,18 @@ final class Registry implements AutoCloseable {
     return newestByName.values().stream().map(Entry::member).toList();
   }
 
+  KnownNodes known() {
+    return known;
+  }
+
+  /** Tells the {@link KnownNodes} that this node still runs, if it holds its name. */
+  void showLife() throws Exception {
+    Entry holder = self == null ? null : newestByName.get(self.name());
+    if (holder != null && holder.member.equals(self)) {
+      known.renew(holder.member, newestByName.size());
+    }
+  }
+
   /** The session that lasts, and holds this node's entry. */
   ZooKeeper session() throws Exception {
     return curator.getZookeeperClient().getZooKeeper();
@@ -107,35 +113,14 @@ final class Registry implements AutoCloseable {
       entries.remove(childName(self));
     }
     List<String> unknown = children.stream().filter(child -> !entries.containsKey(child)).toList();
-    for (List<String> some :
-        unknown.stream().gather(Gatherers.windowFixed(ENTRIES_PER_FETCH)).toList()) {
-      fetch(session, some);
+    for (Znode found : Znode.readAll(session, PATH, unknown)) {
+      Stat stat = found.stat();
+      entries.put(
+          found.name(),
+          new Entry(CODEC.decode(found.data()), stat.getCzxid(), stat.getEphemeralOwner()));
     }
     newestByName = newestByName(entries.values());
     listedAt = now;
-  }
-
-  /** The reads are sent together, but not as a {@code multi}, which ZooKeeper 3.5 does not take. */
-  private void fetch(ZooKeeper session, List<String> children) throws Exception {
-    BlockingQueue<Fetched> answers = new ArrayBlockingQueue<>(children.size());
-    for (String child : children) {
-      session.getData(
-          PATH + "/" + child,
-          false,
-          (code, _, _, data, stat) -> answers.add(new Fetched(child, Code.get(code), data, stat)),
-          null);
-    }
-    for (int i = 0; i < children.size(); i++) {
-      Fetched found = answers.take();
-      if (found.code == Code.OK) {
-        Stat stat = found.stat;
-        entries.put(
-            found.child,
-            new Entry(CODEC.decode(found.data), stat.getCzxid(), stat.getEphemeralOwner()));
-      } else if (found.code != Code.NONODE) {
-        throw KeeperException.create(found.code, PATH + "/" + found.child);
-      }
-    }
   }
 
   private static SortedMap<String, Entry> newestByName(Collection<Entry> entries) {

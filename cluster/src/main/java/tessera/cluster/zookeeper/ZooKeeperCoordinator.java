@@ -8,10 +8,13 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.cluster.env.Coordinator;
@@ -36,6 +39,7 @@ public final class ZooKeeperCoordinator implements Coordinator, AutoCloseable {
   private final Executor loop;
   private final RecordKeeper record;
   private final Registry registry;
+  private final ServerChecks checks;
   private final ScheduledThreadPoolExecutor registryThread =
       new ScheduledThreadPoolExecutor(
           1, Thread.ofPlatform().name("registry").daemon().factory(), (_, _) -> {});
@@ -60,6 +64,7 @@ public final class ZooKeeperCoordinator implements Coordinator, AutoCloseable {
       List<Address> coordinators, CoordinatorTls tls, Executor loop, Duration session) {
     this.loop = loop;
     this.record = new RecordKeeper(coordinators, tls);
+    this.checks = new ServerChecks(coordinators, tls);
     RecordKeeper.warmUp();
     this.registry = new Registry(coordinators, tls, session);
     var _ = registryThread.scheduleWithFixedDelay(this::keepUp, 500, 500, MILLISECONDS);
@@ -119,6 +124,7 @@ public final class ZooKeeperCoordinator implements Coordinator, AutoCloseable {
         () -> {
           registry.register(self);
           refresh();
+          showLife();
         });
   }
 
@@ -128,6 +134,44 @@ public final class ZooKeeperCoordinator implements Coordinator, AutoCloseable {
       listing = CompletableFuture.supplyAsync(this::refresh, registryThread);
     }
     answerSoon(listing, done);
+  }
+
+  @Override
+  public void sightings(Set<String> except, Consumer<Optional<List<Sighting>>> done) {
+    askSoon("Could not list the known nodes", () -> registry.known().sightings(except), done);
+  }
+
+  @Override
+  public void forget(String name, Consumer<Boolean> done) {
+    askSoon(
+        "Could not remove a node",
+        () -> {
+          registry.known().forget(name);
+          return name;
+        },
+        forgotten -> done.accept(forgotten.isPresent()));
+  }
+
+  @Override
+  public void servers(Consumer<List<Server>> done) {
+    var _ = checks.servers().thenAccept(found -> loop.execute(() -> done.accept(found)));
+  }
+
+  /** A call whose time runs out before its turn is skipped, so none pile up at a frozen server. */
+  private <T> void askSoon(String failure, Callable<T> call, Consumer<Optional<T>> done) {
+    long deadlineNanos = System.nanoTime() + PATIENCE.toNanos();
+    Supplier<Optional<T>> attempt =
+        () -> {
+          try {
+            return System.nanoTime() - deadlineNanos < 0
+                ? Optional.of(call.call())
+                : Optional.empty();
+          } catch (Exception e) {
+            report(failure, e);
+            return Optional.empty();
+          }
+        };
+    answerSoon(CompletableFuture.supplyAsync(attempt, registryThread), done);
   }
 
   private <T> void answerSoon(CompletableFuture<Optional<T>> request, Consumer<Optional<T>> done) {
@@ -141,6 +185,15 @@ public final class ZooKeeperCoordinator implements Coordinator, AutoCloseable {
   private void keepUp() {
     if (System.nanoTime() - upkeepDueNanos >= 0) {
       refresh();
+    }
+    showLife();
+  }
+
+  private void showLife() {
+    try {
+      registry.showLife();
+    } catch (Exception e) {
+      report("Could not note that this node runs", e);
     }
   }
 

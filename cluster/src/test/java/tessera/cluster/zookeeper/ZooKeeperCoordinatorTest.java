@@ -9,12 +9,15 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import tessera.cluster.env.Coordinator.Server;
+import tessera.cluster.env.Coordinator.Sighting;
 import tessera.cluster.env.Coordinator.Versioned;
 import tessera.cluster.group.ClusterRecord;
 import tessera.cluster.group.Member;
@@ -80,6 +83,54 @@ class ZooKeeperCoordinatorTest {
     awaitMembers(member("a", 2), member("b", 3));
     a.close();
     awaitMembers(member("b", 3));
+  }
+
+  @Test
+  void aNodeThatHasGoneIsKnownUntilItIsForgotten() throws Exception {
+    registered(member("a", 1));
+    ZooKeeperCoordinator b = registered(member("b", 2));
+    eventually("both are known", () -> sightings(Set.of()).size() == 2);
+    b.close();
+    awaitMembers(member("a", 1));
+    eventually(
+        "b's silence grows",
+        () ->
+            sightings(Set.of("a")).stream()
+                .anyMatch(
+                    seen -> seen.member().equals(member("b", 2)) && seen.age().toSeconds() >= 8));
+    eventually(
+        "a is still heard",
+        () -> sightings(Set.of("b")).stream().anyMatch(seen -> seen.age().toSeconds() < 6));
+
+    var forgotten = new CompletableFuture<Boolean>();
+    observer.forget("b", forgotten::complete);
+    assertThat(forgotten.get(3, SECONDS)).isTrue();
+    assertThat(sightings(Set.of())).extracting(Sighting::member).containsExactly(member("a", 1));
+  }
+
+  private List<Sighting> sightings(Set<String> except) throws Exception {
+    var answer = new CompletableFuture<Optional<List<Sighting>>>();
+    observer.sightings(except, answer::complete);
+    return answer.get(3, SECONDS).orElse(List.of());
+  }
+
+  @Test
+  void aServerIsUpOnlyWhileItIsPartOfAQuorum() throws Exception {
+    awaitServers(true, true, true);
+    ensemble.stop(2);
+    awaitServers(true, false, true);
+    ensemble.stop(3);
+    awaitServers(false, false, false);
+  }
+
+  private void awaitServers(Boolean... up) throws Exception {
+    eventually(
+        "servers " + List.of(up),
+        () -> {
+          var answer = new CompletableFuture<List<Server>>();
+          observer.servers(answer::complete);
+          return answer.get(3, SECONDS).stream().map(Server::up).toList().equals(List.of(up));
+        });
   }
 
   @Test

@@ -1,6 +1,8 @@
 // Calls to the node that served the page. The key lasts as long as the tab.
 
-const PATIENCE_MILLIS = 10_000;
+// A node that takes longer than this to describe itself must not be shown as well meanwhile.
+const PATIENCE_MILLIS = 3_000;
+const POST_PATIENCE_MILLIS = 10_000;
 
 export class Refusal extends Error {
   constructor(problem) {
@@ -9,15 +11,22 @@ export class Refusal extends Error {
   }
 }
 
-export const useKey = (key) => sessionStorage.setItem("key", key);
+/** Returns false for what cannot be a key. A browser would refuse to send it, and so never learn that. */
+export function useKey(key) {
+  const usable = /^[!-~]+$/.test(key);
+  if (usable) {
+    sessionStorage.setItem("api-key", key);
+  }
+  return usable;
+}
 
 export async function text(path, body) {
-  const key = sessionStorage.getItem("key");
+  const key = sessionStorage.getItem("api-key");
   const response = await fetch(path, {
     method: body ? "POST" : "GET",
     body: body && JSON.stringify(body),
     headers: key ? { Authorization: `Bearer ${key}` } : {},
-    signal: AbortSignal.timeout(PATIENCE_MILLIS),
+    signal: AbortSignal.timeout(body ? POST_PATIENCE_MILLIS : PATIENCE_MILLIS),
   });
   if (!response.ok) {
     throw new Refusal(await response.json());

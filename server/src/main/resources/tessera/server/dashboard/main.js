@@ -1,11 +1,12 @@
 // Polls the node, and hands what it says to the panels.
 
 import * as api from "./api.js";
-import { byId, count } from "./dom.js";
+import { byId, count, setText } from "./dom.js";
 import { startSearch } from "./search.js";
 import { showStorage } from "./storage.js";
 import { showTraffic } from "./traffic.js";
 import { showTree } from "./tree.js";
+import { allowRemoval, showTrouble } from "./trouble.js";
 
 const POLL_MILLIS = 1000;
 
@@ -13,10 +14,12 @@ const POLL_MILLIS = 1000;
 const CLUSTER_MILLIS_PER_NODE = 20;
 
 let cluster;
+let troubles = 0;
 let clusterDueAt = 0;
+let polling = false;
 
 function showHealth(text, level) {
-  byId("health").textContent = text;
+  setText("health", text);
   byId("health").className = `badge ${level}`;
 }
 
@@ -28,7 +31,10 @@ function judge(status) {
   if (!status.serving) {
     return ["This node is catching up", "bad"];
   }
-  return cluster.can_fail_over ? ["Serving, and can fail over", ""] : ["Serving, but cannot fail over", "warn"];
+  if (!cluster.can_fail_over) {
+    return ["Serving, but cannot fail over", "warn"];
+  }
+  return troubles ? ["Serving, but needs attention", "warn"] : ["Serving, and can fail over", ""];
 }
 
 async function refresh() {
@@ -43,17 +49,24 @@ async function refresh() {
     cluster = await api.json("/v1/cluster");
     clusterDueAt = performance.now() + CLUSTER_MILLIS_PER_NODE * cluster.nodes.length;
     showTree(cluster, status.name);
+    troubles = showTrouble(cluster);
   }
   document.title = `${status.name} · Tessera`;
-  byId("identity").textContent =
-    `${status.name} · ${status.role} · ${count(status.listings)} listings · snapshot ${status.snapshot}`;
+  setText("identity", `${status.name} · ${status.role} · ${count(status.listings)} listings · snapshot ${status.snapshot}`);
   showHealth(...judge(status));
   if (status.serving) {
     await startSearch();
   }
 }
 
+function askForKey(why) {
+  setText("login-note", why);
+  byId("login").hidden = false;
+  byId("key").select();
+}
+
 async function poll() {
+  polling = true;
   let failure;
   try {
     if (!document.hidden) {
@@ -64,19 +77,28 @@ async function poll() {
     showHealth(failure instanceof api.Refusal ? failure.message : "No answer from this node", "bad");
   }
   const needsKey = failure?.status === 401;
-  byId("login").hidden = !needsKey;
   byId("panels").hidden = needsKey;
   byId("panels").classList.toggle("stale", failure !== undefined);
-  if (!needsKey) {
+  if (needsKey) {
+    polling = false;
+    askForKey("");
+  } else {
     setTimeout(poll, POLL_MILLIS);
   }
 }
 
 byId("login").addEventListener("submit", (event) => {
   event.preventDefault();
-  api.useKey(byId("key").value.trim());
+  if (!api.useKey(byId("key").value.trim())) {
+    askForKey("That is not a key: it has a space, a curly quote or another character that no key has.");
+    return;
+  }
   byId("login").hidden = true;
-  poll();
+  if (!polling) {
+    poll();
+  }
 });
+
+allowRemoval(() => (clusterDueAt = 0), () => askForKey("Removing a node takes the admin key."));
 
 poll();

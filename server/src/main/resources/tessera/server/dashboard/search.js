@@ -1,7 +1,7 @@
 // The search box: as you type, forgiving typos, with a sidebar of whatever facets the schema allows.
 
 import * as api from "./api.js";
-import { byId, count, duration, html } from "./dom.js";
+import { byId, count, duration, html, redraw } from "./dom.js";
 
 const HITS = 10;
 const FACET_FIELDS = 2;
@@ -49,13 +49,14 @@ function label(value) {
 }
 
 function choice(field, { value, count: matches }, exact) {
+  // A box is kept through redraws only for the same field and value, so its first listener stays right.
   const box = html("input", { type: "checkbox" });
   box.checked = same(filter[field], value);
   box.addEventListener("change", () => {
     filter = { ...filter, [field]: box.checked ? value : undefined };
     search();
   });
-  return html("label", {}, box, html("span", {}, label(value)), html("small", {}, `${count(matches)}${exact ? "" : "+"}`));
+  return html("label", { "data-key": JSON.stringify(value) }, box, html("span", {}, label(value)), html("small", {}, `${count(matches)}${exact ? "" : "+"}`));
 }
 
 function facet(field, values, total) {
@@ -63,7 +64,7 @@ function facet(field, values, total) {
   const chosen = filter[field];
   const absent = chosen === undefined || values.some(({ value }) => same(value, chosen)) ? [] : [{ value: chosen, count: 0 }];
   const note = total.exact ? [] : [html("small", {}, `in the first ${count(total.value)}`)];
-  return html("div", {}, html("h2", {}, field, ...note), ...[...values, ...absent].map((each) => choice(field, each, total.exact)));
+  return html("div", { "data-key": field }, html("h2", {}, field, ...note), ...[...values, ...absent].map((each) => choice(field, each, total.exact)));
 }
 
 function hit(listing) {
@@ -90,7 +91,7 @@ async function search() {
     byId("found").textContent = answer.failure?.message ?? summary(answer, performance.now() - started);
     byId("hits").replaceChildren(...(answer.hits ?? []).map(hit));
     if (answer.facets) {
-      byId("facets").replaceChildren(
+      redraw(byId("facets"),
         ...Object.entries(answer.facets).map(([field, values]) => facet(field, values, answer.facet_totals[field])));
     }
   }

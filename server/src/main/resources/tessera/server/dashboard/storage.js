@@ -1,6 +1,6 @@
 // This node's segments, and what keeps old snapshots on its disk.
 
-import { byId, bytes, count, duration, html } from "./dom.js";
+import { byId, bytes, count, duration, html, redraw } from "./dom.js";
 
 const percent = (part, whole) => `${(100 * part) / Math.max(1, whole)}%`;
 
@@ -19,11 +19,11 @@ const describe = (pin) =>
 
 export function showStorage(status, storage) {
   const largest = Math.max(1, ...storage.segments.map((segment) => segment.listings + segment.deleted));
-  byId("segments").replaceChildren(...storage.segments.map((segment) => bar(segment, largest)));
+  redraw(byId("segments"), ...storage.segments.map((segment) => bar(segment, largest)));
   byId("segments-note").textContent = `${storage.segments.length} · ${bytes(storage.index_memory_bytes)} in memory`;
 
   byId("pins-note").textContent = `hold ${bytes(status.pinned_bytes)} of ${bytes(status.disk_bytes)} on disk`;
   byId("disk").firstChild.style.width = percent(status.pinned_bytes, status.disk_bytes);
   const lines = storage.pins.length ? storage.pins.slice(0, 4).map(describe) : ["Only the newest snapshot is kept."];
-  byId("pins").replaceChildren(...lines.map((line) => html("li", {}, line)));
+  redraw(byId("pins"), ...lines.map((line) => html("li", {}, line)));
 }

@@ -1,6 +1,6 @@
 // Rates and latencies, from the differences between scrapes of /metrics.
 
-import { byId, bytes, count, duration, html, svg } from "./dom.js";
+import { byId, bytes, count, duration, html, redraw, svg } from "./dom.js";
 
 const KEPT_SCRAPES = 61;
 const LATENCY_SCRAPES = 10;
@@ -72,5 +72,5 @@ function tile({ title, picks, note = () => "", format = count, scale = 1, scrape
 export function showTraffic(metrics) {
   scrapes.push({ seconds: performance.now() / 1000, samples: parse(metrics) });
   scrapes.splice(0, scrapes.length - KEPT_SCRAPES);
-  byId("traffic").replaceChildren(...TILES.map(tile));
+  redraw(byId("traffic"), ...TILES.map(tile));
 }

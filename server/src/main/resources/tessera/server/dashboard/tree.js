@@ -1,6 +1,7 @@
 // The relay tree, drawn from left to right. Each node links to its own dashboard.
 
-import { byId, count, duration, svg } from "./dom.js";
+import { byId, count, duration, redraw, setText, svg } from "./dom.js";
+import { lastHeard } from "./trouble.js";
 
 const WIDTH = 164;
 const HEIGHT = 46;
@@ -19,7 +20,7 @@ function place(nodes) {
     node.row = below.length ? below[0].row : rows++;
   };
   // Nodes that follow nobody are drawn as roots, and so is one of any that follow each other.
-  const rank = (node) => (node.role === "primary" ? 0 : node.parent === null ? 1 : 2);
+  const rank = (node) => (node.role === "primary" ? 0 : node.missing ? 3 : node.parent === null ? 1 : 2);
   for (const node of nodes.toSorted((a, b) => rank(a) - rank(b))) {
     if (node.column === undefined) {
       visit(node, 0);
@@ -35,15 +36,16 @@ function link(parent, child) {
 }
 
 function box(node, here) {
-  const lag = node.lag_ms === null ? "no answer" : `lag ${duration(node.lag_ms)}`;
+  const lag = node.missing ? lastHeard(node) : node.lag_ms === null ? "catching up" : `lag ${duration(node.lag_ms)}`;
+  const state = !node.serving ? "down" : node.trouble !== null ? "troubled" : "";
   const name = node.name.length > NAME_LETTERS ? `${node.name.slice(0, NAME_LETTERS - 1)}…` : node.name;
-  return svg("a", { href: `//${node.http}/`, class: `${node.serving ? "" : "down"} ${node.name === here ? "here" : ""}` },
+  return svg("a", { href: `//${node.http}/`, "data-key": node.name, class: `${state} ${node.name === here ? "here" : ""}` },
     svg("g", { transform: `translate(${node.column * COLUMN} ${node.row * ROW})` },
-      svg("title", {}, `${node.name} at ${node.http}${node.serving ? "" : ", not serving"}`),
+      svg("title", {}, `${node.name} at ${node.http}${node.trouble ? ` ${node.trouble}` : node.serving ? "" : " is not serving"}`),
       svg("rect", { width: WIDTH, height: HEIGHT, rx: 6 }),
       svg("circle", { cx: 14, cy: 15, r: 4 }),
       svg("text", { class: "name", x: 24, y: 19 }, name),
-      svg("text", { x: 10, y: 37 }, node.role),
+      svg("text", { x: 10, y: 37 }, node.missing ? "missing" : node.role),
       svg("text", { class: "lag", x: WIDTH - 10, y: 37, "text-anchor": "end" }, lag)));
 }
 
@@ -56,9 +58,9 @@ export function showTree(cluster, here) {
   tree.setAttribute("viewBox", `-2 -2 ${width} ${height}`);
   tree.setAttribute("width", width);
   tree.setAttribute("height", height);
-  tree.replaceChildren(
+  redraw(tree,
     ...nodes.filter((node) => node.column > 0).map((node) => link(byName.get(node.parent), node)),
     ...nodes.map((node) => box(node, here)));
   const serving = nodes.filter((node) => node.serving).length;
-  byId("tree-note").textContent = `${count(serving)} of ${count(nodes.length)} serving · epoch ${cluster.epoch}`;
+  setText("tree-note", `${count(serving)} of ${count(nodes.length)} serving · epoch ${cluster.epoch}`);
 }

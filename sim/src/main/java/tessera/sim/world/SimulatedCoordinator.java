@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -12,6 +13,7 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tessera.cluster.env.Coordinator;
+import tessera.cluster.env.Coordinator.Sighting;
 import tessera.cluster.env.Coordinator.Versioned;
 import tessera.cluster.group.ClusterRecord;
 import tessera.cluster.group.Member;
@@ -32,6 +34,8 @@ public final class SimulatedCoordinator {
     READ,
     COMPARE_AND_SET,
     MEMBERS,
+    /** Reads or changes the list of all the nodes that have ever registered. */
+    KNOWN,
     /** Keeps the node in the registry. */
     HEARTBEAT
   }
@@ -137,6 +141,16 @@ public final class SimulatedCoordinator {
         .toList();
   }
 
+  private List<Sighting> sighted(Set<String> except) {
+    return registry.values().stream()
+        .filter(entry -> !except.contains(entry.member().name()))
+        .map(
+            entry ->
+                new Sighting(
+                    entry.member(), SESSION.plusNanos(world.nanos() - entry.expiresNanos())))
+        .toList();
+  }
+
   private void travel(Runnable arrival) {
     world.afterNanos(dice.latencyNanos(LATENCY_NANOS), arrival);
   }
@@ -224,6 +238,25 @@ public final class SimulatedCoordinator {
     @Override
     public void members(Consumer<Optional<List<Member>>> done) {
       call(new Call(node, Kind.MEMBERS, null), () -> Optional.of(registered()), done);
+    }
+
+    @Override
+    public void sightings(Set<String> except, Consumer<Optional<List<Sighting>>> done) {
+      call(new Call(node, Kind.KNOWN, null), () -> Optional.of(sighted(except)), done);
+    }
+
+    @Override
+    public void forget(String name, Consumer<Boolean> done) {
+      call(
+          new Call(node, Kind.KNOWN, null),
+          () -> Optional.of(registry.keySet().remove(name)),
+          answer -> done.accept(answer.isPresent()));
+    }
+
+    /** The simulated ensemble has no servers of its own. */
+    @Override
+    public void servers(Consumer<List<Server>> done) {
+      loop.execute(() -> done.accept(List.of()));
     }
 
     private void keepSession() {

@@ -206,7 +206,7 @@ public final class KeptStates implements Snapshots {
     List<Inventory.Pin> pins = new ArrayList<>();
     State older = null;
     for (State state : byPosition.values()) {
-      if (older != null && (pins.isEmpty() || older.isPinned())) {
+      if (older != null && (pins.isEmpty() || older.isPinned()) && !passesForNewest(older)) {
         pins.add(
             new Inventory.Pin(
                 older.manifest().seq(),
@@ -217,6 +217,14 @@ public final class KeptStates implements Snapshots {
       older = state;
     }
     return pins;
+  }
+
+  /** A record that only moves the reclaim point makes a new state, but replaces nothing. */
+  private boolean passesForNewest(State older) {
+    State state = newest;
+    return state != null
+        && state.manifest().seq() == older.manifest().seq()
+        && bytesSince(older) == 0;
   }
 
   private long bytesSince(State older) {

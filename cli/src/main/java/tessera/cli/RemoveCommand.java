@@ -1,0 +1,31 @@
+package tessera.cli;
+
+import java.io.IOException;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+@Command(
+    name = "remove",
+    sortOptions = false,
+    description = "Stop listing a node that has gone for good.")
+final class RemoveCommand implements Callable<Integer> {
+  @Mixin Target target;
+
+  @Parameters(paramLabel = "NAME", description = "The node, which must have been stopped.")
+  String name;
+
+  @Spec CommandSpec spec;
+
+  @Override
+  public Integer call() throws IOException {
+    String removed = target.ask(client -> client.remove(name)).path("removed").asString();
+    spec.commandLine()
+        .getOut()
+        .println(removed + " is no longer listed. It joins again if it is started.");
+    return 0;
+  }
+}

@@ -1,0 +1,181 @@
+package tessera.cluster;
+
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import tessera.cluster.ClusterStatus.Entry;
+import tessera.cluster.ClusterStatus.Missing;
+import tessera.cluster.env.Coordinator.Server;
+import tessera.cluster.env.Coordinator.Sighting;
+import tessera.cluster.env.Message.Opinion;
+import tessera.cluster.env.Self;
+import tessera.cluster.group.Evidence;
+import tessera.cluster.group.Member;
+import tessera.cluster.post.Parts;
+import tessera.store.Config;
+
+/**
+ * Finds out how the cluster stands. It asks the nodes, and then asks the coordinators about those
+ * that did not answer, so that a dead node stays in view until an operator removes it.
+ */
+final class Survey {
+  static final Duration POLL = Duration.ofMillis(400);
+
+  /** A primary that has vouched for anyone within this time is at work. */
+  private static final Duration AT_WORK = Duration.ofSeconds(1);
+
+  /** The group and the top of the tree. Any others are reached through them. */
+  private static final int MOST_POLLED = 24;
+
+  private final Parts parts;
+  private final Self self;
+  private final Census census;
+
+  /** The coordinators' last word on the missing nodes, which must do while they do not answer. */
+  private List<Sighting> sightings = List.of();
+
+  private long sightedNanos;
+
+  Survey(Parts parts, Census census) {
+    this.parts = parts;
+    this.self = parts.self();
+    this.census = census;
+  }
+
+  void take(Consumer<ClusterStatus> done) {
+    var servers = new CompletableFuture<List<Server>>();
+    parts.coordination().coordinator().servers(servers::complete);
+    Consumer<List<Entry>> finish =
+        counted ->
+            pollTop(
+                opinions -> {
+                  Map<String, Entry> answered = new TreeMap<>();
+                  counted.forEach(entry -> answered.put(entry.name(), entry));
+                  opinions.forEach(
+                      (node, opinion) -> answered.put(node.name(), Operator.entry(node, opinion)));
+                  var _ =
+                      lookForOthersThan(answered.keySet())
+                          .thenAcceptBoth(
+                              servers,
+                              (_, found) -> done.accept(summarize(answered, opinions, found)));
+                });
+    if (self.others().count() > MOST_POLLED) {
+      census.take(top(), finish);
+    } else {
+      finish.accept(List.of());
+    }
+  }
+
+  void pollTop(Consumer<Map<Member, Opinion>> done) {
+    parts.polls().ask(top(), POLL, done);
+  }
+
+  /** The roster goes on naming a primary that has died, until another takes over. */
+  Optional<Member> workingPrimary(Map<Member, Opinion> opinions) {
+    boolean heard =
+        opinions.values().stream().anyMatch(opinion -> opinion.silentNanos() < AT_WORK.toNanos());
+    return heard ? self.primary() : Optional.empty();
+  }
+
+  private List<Member> top() {
+    return self.others().limit(MOST_POLLED).toList();
+  }
+
+  /** Completes on the loop, with whether the sightings have been brought up to date. */
+  private CompletableFuture<Boolean> lookForOthersThan(Set<String> answered) {
+    if (!parts.coordination().isInTouch()) {
+      return CompletableFuture.completedFuture(false);
+    }
+    var looked = new CompletableFuture<Boolean>();
+    parts
+        .coordination()
+        .coordinator()
+        .sightings(
+            Set.copyOf(answered),
+            found -> {
+              if (found.isPresent()) {
+                sightings = found.get();
+                sightedNanos = self.loop().elapsedNanos();
+              }
+              looked.complete(found.isPresent());
+            });
+    self.loop().schedule(POLL, () -> looked.complete(false));
+    return looked;
+  }
+
+  private ClusterStatus summarize(
+      Map<String, Entry> answered, Map<Member, Opinion> opinions, List<Server> servers) {
+    Map<String, Entry> nodes = new TreeMap<>();
+    Map<String, Duration> lastHeard = new HashMap<>();
+    for (Sighting sighting : sightings) {
+      nodes.put(sighting.member().name(), silent(sighting.member()));
+      lastHeard.put(
+          sighting.member().name(),
+          sighting.age().plusNanos(self.loop().elapsedNanos() - sightedNanos));
+    }
+    self.others().forEach(node -> nodes.put(node.name(), silent(node)));
+    nodes.putAll(answered);
+    Optional<Member> primary = workingPrimary(opinions);
+    List<Member> survivors =
+        Opinion.witnesses(opinions).stream()
+            .filter(node -> !primary.equals(Optional.of(node)))
+            .toList();
+    Evidence evidence = new Evidence(self.roster(), survivors);
+    long serving =
+        survivors.stream()
+            .filter(node -> Objects.requireNonNull(opinions.get(node)).serving())
+            .count();
+    return new ClusterStatus(
+        self.epoch(),
+        primary.map(Member::name).orElse(null),
+        primary.isEmpty() ? "there is no primary" : obstacle(primary.get(), evidence, serving),
+        primary.isPresent() ? List.of() : evidence.waitingFor(),
+        self.store().config().map(Config::formats).orElse(null),
+        List.copyOf(nodes.values()),
+        nodes.keySet().stream()
+            .filter(name -> !answered.containsKey(name))
+            .map(name -> new Missing(name, lastHeard.get(name)))
+            .toList(),
+        servers);
+  }
+
+  /** What would keep the other nodes, of which so many serve, from replacing this primary. */
+  private @Nullable String obstacle(Member primary, Evidence evidence, long serving) {
+    if (!parts.coordination().isInTouch()) {
+      return "no quorum of the coordinators answers " + self.name();
+    }
+    if (serving < 2) {
+      return "a new primary needs a standby, and "
+          + (serving == 0 ? "no node" : "only one node")
+          + " serves beside "
+          + primary.name();
+    }
+    if (!evidence.suffices()) {
+      List<String> absent =
+          evidence.waitingFor().stream().filter(name -> !name.equals(primary.name())).toList();
+      return "a standby is away, in trouble or has just restarted, and has not been replaced yet"
+          + (absent.isEmpty() ? "" : ": " + String.join(", ", absent));
+    }
+    return null;
+  }
+
+  private static Entry silent(Member node) {
+    return new Entry(
+        node.name(),
+        Role.REPLICA,
+        node.http(),
+        false,
+        Long.MAX_VALUE,
+        null,
+        "does not answer",
+        null);
+  }
+}

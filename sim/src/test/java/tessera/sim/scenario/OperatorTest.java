@@ -1,0 +1,88 @@
+package tessera.sim.scenario;
+
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import tessera.cluster.ClusterStatus;
+import tessera.cluster.ClusterStatus.Missing;
+import tessera.cluster.Service;
+import tessera.sim.cluster.Machine;
+
+/** What is wrong with a cluster stays in an operator's view. */
+class OperatorTest extends Scenario {
+  @Test
+  void aDeadNodeStaysListedThroughRestartsOfAllTheOthersUntilItIsRemoved() {
+    start(4);
+    r.kill();
+    cluster.runFor(ofSeconds(30));
+    List.of(p, s1, s2).forEach(Machine::restart);
+    cluster.runFor(ofSeconds(30));
+
+    ClusterStatus status = statusAt(s1);
+    assertThat(status.nodes()).hasSize(4);
+    assertThat(status.missing()).extracting(Missing::name).containsExactly(r.name());
+    assertThat(status.missing().getFirst().lastHeard()).isBetween(ofSeconds(60), ofSeconds(63));
+
+    assertThat(remove(r.name())).isEqualTo(r.name());
+    assertThat(statusAt(s2).nodes()).hasSize(3);
+    boot(r);
+    cluster.runFor(ofSeconds(3));
+    assertThat(statusAt(s2).nodes()).hasSize(4).allMatch(ClusterStatus.Entry::serving);
+  }
+
+  @Test
+  void aPausedNodeIsMissingAtOnceAndStaysSoWhileTheCoordinatorsAreDown() {
+    start(4);
+    r.pause();
+    assertThat(statusAt(p).missing()).extracting(Missing::name).containsExactly(r.name());
+    cluster.runFor(ofSeconds(30));
+    assertThat(statusAt(p).missing()).hasSize(1);
+
+    cutFromCoordinator(p);
+    cluster.runFor(ofSeconds(30));
+    ClusterStatus status = statusAt(p);
+    assertThat(status.missing().getFirst().lastHeard()).isBetween(ofSeconds(60), ofSeconds(63));
+    assertThat(status.cannotFailOverBecause()).contains("coordinators");
+  }
+
+  @Test
+  void theStatusSaysWhyThePrimaryCouldNotBeLost() {
+    start(4);
+    assertThat(statusAt(p).cannotFailOverBecause()).isNull();
+    s1.pause();
+    assertThat(statusAt(p).cannotFailOverBecause()).contains("a standby is away", s1.name());
+    r.kill();
+    cluster.runFor(ofSeconds(20));
+    assertThat(statusAt(p).cannotFailOverBecause()).contains("only one node serves");
+  }
+
+  @Test
+  void onlyANodeThatHasStoppedAndLeftTheGroupCanBeRemoved() {
+    start(4);
+    assertThatThrownBy(() -> remove(r.name())).hasMessageContaining("stop it first");
+    assertThatThrownBy(() -> remove("nobody")).hasMessageContaining("no node is named");
+    p.kill();
+    s1.kill();
+    cluster.runFor(ofSeconds(20));
+    assertThatThrownBy(() -> remove(s1.name())).hasMessageContaining("still in the group");
+  }
+
+  @Test
+  void anIdleNodeShowsNoPin() {
+    start(3);
+    cluster.save(W);
+    cluster.runFor(ofSeconds(10));
+    assertThat(cluster.await(p.call(Service::status)).inventory().pins()).isEmpty();
+  }
+
+  private ClusterStatus statusAt(Machine node) {
+    return cluster.await(node.call(Service::cluster));
+  }
+
+  private String remove(String name) {
+    return cluster.await(s2.call(node -> node.remove(name)));
+  }
+}
