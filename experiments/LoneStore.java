@@ -141,7 +141,7 @@ public final class LoneStore implements Service {
 
   @Override
   public CompletableFuture<ClusterStatus> cluster() {
-    var self = new ClusterStatus.Entry("lone", Role.PRIMARY, http, serving, 0, null, null, null);
+    var self = new ClusterStatus.Entry("lone", Role.PRIMARY, http, serving, 0, null, null, null, false);
     return completedFuture(
         new ClusterStatus(new Epoch(1), "lone", "it is alone", List.of(), null, List.of(self), List.of(), List.of()));
   }
@@ -159,6 +159,14 @@ public final class LoneStore implements Service {
   @Override
   public CompletableFuture<String> remove(String name) {
     throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public void watch(Front front) {}
+
+  @Override
+  public Optional<String> unready() {
+    return Optional.empty();
   }
 
   @Override

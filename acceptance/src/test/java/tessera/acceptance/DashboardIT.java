@@ -7,6 +7,8 @@ import static tessera.acceptance.Launcher.tessera;
 import static tessera.acceptance.Testbed.PATIENCE;
 
 import java.io.File;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -170,10 +172,7 @@ class DashboardIT {
     for (var node : cluster.addresses()) {
       try (var client = new NodeClient(node.http(), security.credentials())) {
         if (client.status().json().path("role").asString().equals("primary")) {
-          Await.until(
-              "the primary's survey",
-              PATIENCE,
-              () -> client.metrics().text().contains("tessera_can_fail_over"));
+          Await.until("the primary's survey", PATIENCE, () -> hasSurveyed(client));
           scraped.append(client.metrics().text());
         }
       }
@@ -183,6 +182,14 @@ class DashboardIT {
     assertThat(Pattern.compile("tessera_\\w+").matcher(alerts).results())
         .isNotEmpty()
         .allSatisfy(name -> assertThat(metrics).containsPattern("\n" + name.group() + "[ {]"));
+  }
+
+  private static boolean hasSurveyed(NodeClient primary) {
+    try {
+      return primary.metrics().text().contains("tessera_can_fail_over");
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   private void type(String id, String keys) {

@@ -22,7 +22,9 @@ import org.jspecify.annotations.Nullable;
  * Sends one request to node after node, until one settles it or time runs out.
  *
  * <p>A try that hangs is not given up, since it may be a heavy one: another is started beside it.
- * That is done soon if its node answers nothing at all, and late if the node is merely busy.
+ * That is done soon if its node answers nothing at all, and late if the node is merely busy. A read
+ * that is much slower than usual is also sent to a second node once, if the budget of {@link
+ * Hedges} allows.
  */
 final class Call {
   private static final Duration WRITE_PATIENCE = Duration.ofSeconds(2);
@@ -50,6 +52,7 @@ final class Call {
   private final Backoff backoff = new Backoff();
   private int failures;
   private boolean shed;
+  private long hedgeAfterNanos = Long.MAX_VALUE;
   private @Nullable Exception lastFailure;
   private boolean mayHaveTakenEffect;
 
@@ -98,7 +101,11 @@ final class Call {
   }
 
   private Reply tryUntil(long deadlineNanos) throws InterruptedException {
-    long dueNanos = System.nanoTime();
+    long startNanos = System.nanoTime();
+    long dueNanos = startNanos;
+    if (kind == Kind.READ) {
+      hedgeAfterNanos = cluster.hedges.delayNanos();
+    }
     for (long now = dueNanos; now - deadlineNanos < 0; now = System.nanoTime()) {
       if (now - dueNanos >= 0) {
         if (open.stream().allMatch(this::isHung)) {
@@ -106,10 +113,19 @@ final class Call {
         }
         dueNanos = now + patienceNanos;
       }
-      Try done = ended.poll(Math.min(dueNanos - now, deadlineNanos - now), NANOSECONDS);
+      if (now - startNanos >= hedgeAfterNanos) {
+        hedge();
+      }
+      long waitNanos =
+          Math.min(
+              Math.min(dueNanos - now, deadlineNanos - now), hedgeAfterNanos - (now - startNanos));
+      Try done = ended.poll(waitNanos, NANOSECONDS);
       if (done != null) {
         Reply reply = settle(done);
         if (reply != null) {
+          if (kind == Kind.READ) {
+            cluster.hedges.readTook(System.nanoTime() - startNanos);
+          }
           return reply;
         }
         dueNanos = System.nanoTime() + pauseNanos();
@@ -117,6 +133,17 @@ final class Call {
     }
     open.forEach(unanswered -> cluster.suspect(unanswered.node));
     throw UnavailableException.after(timeout, lastFailure);
+  }
+
+  private void hedge() {
+    hedgeAfterNanos = Long.MAX_VALUE;
+    // A read that some node has refused or failed is being repeated anyway.
+    if (open.size() == 1 && failures == 0 && ended.isEmpty()) {
+      open.get(0).node.faltered = true;
+      choose(tried)
+          .filter(node -> !node.suspect && cluster.hedges.trySpend())
+          .ifPresent(this::send);
+    }
   }
 
   private boolean isHung(Try pending) {

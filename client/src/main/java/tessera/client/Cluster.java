@@ -1,6 +1,7 @@
 package tessera.client;
 
 import static java.net.HttpURLConnection.HTTP_GONE;
+import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.time.Duration;
@@ -25,6 +26,7 @@ final class Cluster implements AutoCloseable {
   final Nodes nodes;
   final Transport transport;
   final Timeouts timeouts;
+  final Hedges hedges = new Hedges();
   private final ScheduledThreadPoolExecutor timer =
       new ScheduledThreadPoolExecutor(1, daemons("tessera-client"));
   private volatile boolean doubted;
@@ -123,12 +125,21 @@ final class Cluster implements AutoCloseable {
     for (Node node : nodes.all()) {
       if (node.suspect) {
         check(node, Request.READY, reply -> reinstate(node, reply));
+      } else if (node.faltered) {
+        node.faltered = false;
+        check(node, Request.READY, reply -> suspectIfUnready(node, reply));
       }
     }
     if (++ticks % TICKS_PER_REFRESH == 0 || doubted) {
       // The doubt stands until an answer names a primary.
       doubted = true;
       nodes.forRead(Set.of()).ifPresent(node -> check(node, Request.CLUSTER, this::refresh));
+    }
+  }
+
+  private void suspectIfUnready(Node node, Reply ready) {
+    if (ready.status() == HTTP_UNAVAILABLE) {
+      node.suspect = true;
     }
   }
 

@@ -31,6 +31,11 @@ final class Node {
   /** Whether it has failed, and not passed a health check since. */
   volatile boolean suspect;
 
+  /**
+   * Whether it has shed a read or been slow with one, so that it is worth asking if it is ready.
+   */
+  volatile boolean faltered;
+
   private volatile long answeredNanos = System.nanoTime();
   private double latencyNanos;
   private long sampledNanos = answeredNanos;
@@ -59,6 +64,7 @@ final class Node {
   }
 
   void refusedRead() {
+    faltered = true;
     readTook(REFUSAL_NANOS);
   }
 

@@ -52,6 +52,9 @@ final class Nodes {
         node = new Node(address);
         node.suspect = !entry.path("serving").asBoolean(false);
       }
+      if (entry.path("serving").asBoolean(false) && !entry.path("ready").asBoolean(true)) {
+        node.suspect = true;
+      }
       node.listed = true;
       node.primary = entry.path("name").equals(cluster.path("primary"));
       after.put(address, node);

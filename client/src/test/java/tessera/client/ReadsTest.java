@@ -12,6 +12,8 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -67,6 +69,47 @@ class ReadsTest {
     searchUntilSeenBy(1, 1);
     search(100);
     assertThat(cluster.seenBy(1)).isLessThan(5);
+  }
+
+  @Test
+  void aReadThatIsSlowOnANodeWhichAnswersOthersIsAnsweredByASecondNode() {
+    tessera.close();
+    tessera = cluster.client().hedgeAfter(Duration.ofDays(1)).connect();
+    search(64);
+    var first = new AtomicBoolean(true);
+    cluster.script =
+        request -> {
+          new CountDownLatch(first.getAndSet(false) ? 1 : 0).await();
+          return page(1);
+        };
+    search(1);
+  }
+
+  @Test
+  void whenEveryNodeIsSlowFewReadsAreSentTwice() {
+    tessera.close();
+    tessera = cluster.client().hedgeAfter(Duration.ofDays(1)).connect();
+    var reads = new AtomicInteger();
+    cluster.script =
+        request -> {
+          Thread.sleep(reads.get() % 3 == 0 ? 60 : 0);
+          return page(1);
+        };
+    while (reads.incrementAndGet() <= 200) {
+      search(1);
+    }
+    assertThat(cluster.seen).hasSizeBetween(201, 210);
+  }
+
+  @Test
+  void aNodeThatShedsAndSaysThatItIsNotReadyIsLeftAlone() {
+    cluster.unready = 1;
+    cluster.script = request -> request.node() == 1 ? problem(429, "overloaded") : page(1);
+    Instant deadline = Instant.now().plusSeconds(20);
+    while (tessera.replicas().contains(cluster.address(1))) {
+      assertThat(Instant.now()).isBefore(deadline);
+      search(1);
+    }
   }
 
   @Test

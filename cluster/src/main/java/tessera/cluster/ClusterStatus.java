@@ -27,8 +27,9 @@ public record ClusterStatus(
 
   /**
    * One node. {@code parent} is the node that it takes the log from, and {@code trouble} is why it
-   * stands aside, or that it is leaving or short of disk. {@code reads} is null if it did not
-   * answer. {@code lagNanos} is {@link Long#MAX_VALUE} if it is not known.
+   * stands aside, why it is out of the rotation, or that it is missing, leaving or short of disk.
+   * {@code reads} is null if it did not answer. {@code lagNanos} is {@link Long#MAX_VALUE} if it is
+   * not known.
    */
   public record Entry(
       String name,
@@ -38,5 +39,11 @@ public record ClusterStatus(
       long lagNanos,
       @Nullable String parent,
       @Nullable String trouble,
-      Formats.@Nullable Range reads) {}
+      Formats.@Nullable Range reads,
+      @Nullable Boolean outOfRotation) {
+    /** Whether shoppers should be sent to it. In wire format 1 a node says only if it serves. */
+    public boolean ready() {
+      return serving && !Boolean.TRUE.equals(outOfRotation);
+    }
+  }
 }

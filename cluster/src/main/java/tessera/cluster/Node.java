@@ -54,6 +54,7 @@ import tessera.cluster.post.Post;
 import tessera.cluster.primary.Claimant;
 import tessera.cluster.primary.Primary;
 import tessera.cluster.replica.Bystander;
+import tessera.cluster.replica.Fitness;
 import tessera.cluster.replica.Mender;
 import tessera.cluster.replica.Replica;
 import tessera.cluster.ship.Children;
@@ -81,6 +82,7 @@ public final class Node implements Network.Listener, AutoCloseable {
   private final Intake intake;
   private final Writes writes;
   private final Census census;
+  private final Fitness fitness;
   private final Service service;
   private Post post;
   private boolean closed;
@@ -93,15 +95,17 @@ public final class Node implements Network.Listener, AutoCloseable {
     self = new Self(settings, environment, store, new News());
     Freshness freshness = new Freshness(self);
     LatestQueries latest = new LatestQueries(self, id -> post().askLatest(id));
+    Polls polls = new Polls(self, this::opinion);
+    fitness = new Fitness(self, freshness, polls, TICK);
     parts =
         new Parts(
             new Transitions(),
             self,
             new Coordination(self, environment.coordinator()),
-            new Polls(self, this::opinion),
+            polls,
             freshness,
             latest,
-            new Children(self, freshness, this::post, this::onDamage),
+            new Children(self, freshness, this::post, fitness::condition, this::onDamage),
             new Fetcher(self, store.blobs(), this::post));
     files = new FileService(self);
     reads = new Reads(self, freshness, latest);
@@ -110,7 +114,7 @@ public final class Node implements Network.Listener, AutoCloseable {
             self,
             () -> post() instanceof Primary primary ? Optional.of(primary) : Optional.empty());
     writes = new Writes(self, freshness, intake);
-    census = new Census(self, parts.children(), () -> Operator.entry(member(), opinion(0)));
+    census = new Census(self, parts.children(), () -> Survey.entry(member(), opinion(0)));
     Operator operator = new Operator(parts, census, this::post);
     service =
         new NodeService(
@@ -118,6 +122,7 @@ public final class Node implements Network.Listener, AutoCloseable {
             this::post,
             reads,
             writes,
+            fitness,
             operator,
             new HeldBackups(self, reads),
             this::onDamage);
@@ -232,6 +237,10 @@ public final class Node implements Network.Listener, AutoCloseable {
         self.learn(fence.claim());
         self.send(from, new Fenced(Claimant.fencedLog(store)));
       }
+      case Succeed _ -> {
+        writes.onHandover();
+        post.onMessage(from, message);
+      }
       default -> post.onMessage(from, message);
     }
   }
@@ -262,6 +271,7 @@ public final class Node implements Network.Listener, AutoCloseable {
     if (store.clusterId() != 0) {
       store.config().ifPresent(config -> self.canRead(config.formats()));
       parts.freshness().update();
+      fitness.tick(post.leads() || post instanceof Aside ? 0 : post.path().size() - 1);
       parts.children().tick();
       parts.latest().tick();
       post.tick();
@@ -289,7 +299,8 @@ public final class Node implements Network.Listener, AutoCloseable {
         parts.freshness().lagNanos(),
         post.parent().map(Member::name).orElse(null),
         trouble,
-        self.reads());
+        self.reads(),
+        fitness.health());
   }
 
   /** Any thread. */

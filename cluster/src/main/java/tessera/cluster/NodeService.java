@@ -1,11 +1,14 @@
 package tessera.cluster;
 
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import tessera.cluster.env.Front;
 import tessera.cluster.post.Parts;
 import tessera.cluster.post.Post;
+import tessera.cluster.replica.Fitness;
 import tessera.index.io.CorruptDataException;
 import tessera.store.ConfigChange;
 import tessera.store.read.Snapshot;
@@ -17,6 +20,7 @@ record NodeService(
     Supplier<Post> post,
     Reads reads,
     Writes writes,
+    Fitness fitness,
     Operator operator,
     Backups backups,
     Consumer<CorruptDataException> onDamage)
@@ -39,6 +43,16 @@ record NodeService(
   @Override
   public boolean isServing() {
     return parts.freshness().isServing();
+  }
+
+  @Override
+  public void watch(Front front) {
+    fitness.watch(front);
+  }
+
+  @Override
+  public Optional<String> unready() {
+    return fitness.unready();
   }
 
   @Override

@@ -238,16 +238,4 @@ final class Operator {
   private void pollAll(Consumer<Map<Member, Opinion>> done) {
     parts.polls().ask(self.others().toList(), Survey.POLL, done);
   }
-
-  static ClusterStatus.Entry entry(Member node, Opinion opinion) {
-    return new ClusterStatus.Entry(
-        node.name(),
-        opinion.role(),
-        node.http(),
-        opinion.serving(),
-        opinion.lagNanos(),
-        opinion.parent(),
-        opinion.trouble() == null && opinion.shortOfDisk() ? "is short of disk" : opinion.trouble(),
-        opinion.reads());
-  }
 }

@@ -1,7 +1,9 @@
 package tessera.cluster;
 
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+import tessera.cluster.env.Front;
 import tessera.index.io.CorruptDataException;
 import tessera.store.ConfigChange;
 import tessera.store.read.Snapshot;
@@ -25,6 +27,12 @@ public interface Service {
   CompletableFuture<WriteOutcome> reconfigure(ConfigChange change);
 
   boolean isServing();
+
+  /** Lets the node judge its fitness by what its server sees, too. */
+  void watch(Front front);
+
+  /** Why shoppers should go elsewhere though the node serves, in words that follow its name. */
+  Optional<String> unready();
 
   /** Whether segments that the node started with, or copied, are still being read into memory. */
   boolean isLoading();

@@ -15,6 +15,7 @@ import tessera.cluster.ClusterStatus.Entry;
 import tessera.cluster.ClusterStatus.Missing;
 import tessera.cluster.env.Coordinator.Server;
 import tessera.cluster.env.Coordinator.Sighting;
+import tessera.cluster.env.Message.Health;
 import tessera.cluster.env.Message.Opinion;
 import tessera.cluster.env.Self;
 import tessera.cluster.group.Evidence;
@@ -60,7 +61,7 @@ final class Survey {
                   Map<String, Entry> answered = new TreeMap<>();
                   counted.forEach(entry -> answered.put(entry.name(), entry));
                   opinions.forEach(
-                      (node, opinion) -> answered.put(node.name(), Operator.entry(node, opinion)));
+                      (node, opinion) -> answered.put(node.name(), entry(node, opinion)));
                   var _ =
                       lookForOthersThan(answered.keySet())
                           .thenAcceptBoth(
@@ -167,6 +168,22 @@ final class Survey {
     return null;
   }
 
+  static Entry entry(Member node, Opinion opinion) {
+    Health health = opinion.health();
+    String unready = health == null ? null : health.unready();
+    String hardship = opinion.shortOfDisk() ? "is short of disk" : unready;
+    return new Entry(
+        node.name(),
+        opinion.role(),
+        node.http(),
+        opinion.serving(),
+        opinion.lagNanos(),
+        opinion.parent(),
+        opinion.trouble() != null ? opinion.trouble() : hardship,
+        opinion.reads(),
+        unready != null);
+  }
+
   private static Entry silent(Member node) {
     return new Entry(
         node.name(),
@@ -176,6 +193,7 @@ final class Survey {
         Long.MAX_VALUE,
         null,
         "does not answer",
-        null);
+        null,
+        false);
   }
 }

@@ -7,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
@@ -23,18 +24,30 @@ import tessera.cluster.fresh.Freshness;
 import tessera.cluster.group.Member;
 import tessera.index.Refusal.Code;
 import tessera.store.ConfigChange;
+import tessera.store.log.Epoch;
 import tessera.store.write.WriteOutcome;
 
 /**
  * Takes this node's clients' batches to the primary. While there is none it holds them briefly, so
- * a quick takeover costs them only time. A batch is sent again only when it surely was not taken.
+ * a quick takeover costs them only time. Through a handover it holds them for longer. A batch is
+ * sent again only when it surely was not taken.
  */
 final class Writes {
   private static final Duration HOLD = Duration.ofSeconds(1);
+
+  /** How long a write is held through a handover, which takes seconds when the cores are busy. */
+  private static final Duration HANDOVER_HOLD = Duration.ofSeconds(8);
+
+  /** A primary that has bounced one batch is spared the others for this long. */
+  private static final Duration AFTER_BOUNCE = Duration.ofMillis(100);
+
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
 
   /** How long an answer may still come from a primary that has been deposed or has hung up. */
   private static final Duration LAST_WORDS = Duration.ofMillis(200);
+
+  /** The same for one that has handed over. It is sure to answer, but may be busy. */
+  private static final Duration LAST_WORDS_AFTER_HANDOVER = Duration.ofSeconds(3);
 
   /** A primary that has not vouched for this long is sent nothing, which keeps outcomes certain. */
   private static final Duration DOUBTED = Duration.ofSeconds(1);
@@ -62,6 +75,13 @@ final class Writes {
   private final WriteBudget budget = new WriteBudget();
   private final Map<Long, Sent> sent = new LinkedHashMap<>();
   private List<Write> held = new ArrayList<>();
+  private @Nullable Member bouncedBy;
+  private long bouncedAt;
+
+  // The primary that was at work at the last tick, and the epoch then.
+  private Optional<Member> working = Optional.empty();
+  private Epoch workingIn = Epoch.NONE;
+  private OptionalLong handedOverAt = OptionalLong.empty();
 
   Writes(Self self, Freshness freshness, Intake intake) {
     this.self = self;
@@ -96,19 +116,32 @@ final class Writes {
     if (reply instanceof Forwarded forwarded) {
       takeSent(forwarded.id()).ifPresent(write -> finish(write, forwarded.outcome()));
     } else if (reply instanceof Bounced bounced) {
-      takeSent(bounced.id()).ifPresent(this::hold);
+      Sent one = sent.remove(bounced.id());
+      if (one != null) {
+        bouncedBy = one.to;
+        bouncedAt = self.now();
+        hold(one.write);
+      }
     }
+  }
+
+  /** A handover is under way. The successor must be told, since it stops hearing the primary. */
+  void onHandover() {
+    handedOverAt = OptionalLong.of(self.now());
   }
 
   void tick() {
     knock();
+    watchForHandover();
     long now = self.now();
     Optional<Member> primary = primary();
     List<Write> inDoubt = new ArrayList<>();
     for (Iterator<Sent> all = sent.values().iterator(); all.hasNext(); ) {
       Sent one = all.next();
       if (!primary.equals(Optional.of(one.to))) {
-        one.deadline = Math.min(one.deadline, now + LAST_WORDS.toNanos());
+        Duration grace =
+            wasHandedOver() && !self.isUnreachable(one.to) ? LAST_WORDS_AFTER_HANDOVER : LAST_WORDS;
+        one.deadline = Math.min(one.deadline, now + grace.toNanos());
       }
       if (now >= one.deadline) {
         all.remove();
@@ -133,6 +166,24 @@ final class Writes {
         .ifPresent(primary -> self.send(primary, new Ask(self.nextId())));
   }
 
+  /** An epoch that ends while its primary is at work has been handed over, and not taken over. */
+  private void watchForHandover() {
+    if (self.epoch().isAfter(workingIn)
+        && working.filter(node -> !self.isUnreachable(node)).isPresent()) {
+      onHandover();
+    }
+    working = workingPrimary();
+    workingIn = self.epoch();
+  }
+
+  private boolean wasHandedOver() {
+    return handedOverAt.isPresent() && !self.passed(HANDOVER_HOLD, handedOverAt.getAsLong());
+  }
+
+  private Optional<Member> workingPrimary() {
+    return primary().filter(_ -> freshness.silentNanos() < DOUBTED.toNanos());
+  }
+
   private Optional<Member> primary() {
     return self.primary().filter(primary -> !self.isUnreachable(primary));
   }
@@ -142,8 +193,9 @@ final class Writes {
   }
 
   private void route(Write write) {
-    Optional<Member> primary = primary();
-    if (primary.isEmpty() || freshness.silentNanos() >= DOUBTED.toNanos()) {
+    Optional<Member> primary = workingPrimary();
+    if (primary.isEmpty()
+        || (primary.get().equals(bouncedBy) && !self.passed(AFTER_BOUNCE, bouncedAt))) {
       hold(write);
       return;
     }
@@ -160,7 +212,9 @@ final class Writes {
   }
 
   private void hold(Write write) {
-    if (self.passed(HOLD, write.arrivedAt())) {
+    // A primary that is at work takes no writes only while it is handing over.
+    boolean planned = working.isPresent() || wasHandedOver();
+    if (self.passed(planned ? HANDOVER_HOLD : HOLD, write.arrivedAt())) {
       finish(
           write,
           new WriteOutcome.Refused(

@@ -7,6 +7,7 @@ import static tessera.index.Refusal.Code.LAGGING;
 import java.time.Duration;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import tessera.cluster.ClusterStatus;
 import tessera.cluster.ClusterStatus.Missing;
 import tessera.cluster.NodeStatus;
@@ -16,7 +17,6 @@ import tessera.index.Json;
 import tessera.server.http.Arguments;
 import tessera.server.http.Exchange;
 import tessera.server.http.Response;
-import tessera.server.read.Warming;
 import tessera.store.Inventory;
 import tessera.store.StoreStats;
 import tools.jackson.databind.node.ArrayNode;
@@ -25,13 +25,13 @@ import tools.jackson.databind.node.ObjectNode;
 /** Answers operators, load balancers and monitors. */
 final class Administration {
   private final Service service;
-  private final Warming warming;
+
   private final Metrics metrics;
   private final ClusterMetrics clusterMetrics;
   private volatile boolean draining;
 
-  Administration(Service service, Warming warming, Metrics metrics) {
-    this.warming = warming;
+  Administration(Service service, Metrics metrics) {
+
     this.service = service;
     this.metrics = metrics;
     this.clusterMetrics = new ClusterMetrics(service);
@@ -53,8 +53,9 @@ final class Administration {
     if (!service.isServing()) {
       throw LAGGING.because("this node is not serving reads");
     }
-    if (!warming.isDone()) {
-      throw LAGGING.because("this node is warming, and answers reads slowly");
+    Optional<String> unready = service.unready();
+    if (unready.isPresent()) {
+      throw LAGGING.because("this node " + unready.get());
     }
     exchange.respond(Response.json(Json.MAPPER.createObjectNode().put("ready", true)));
   }
@@ -178,6 +179,7 @@ final class Administration {
           .put("role", nameOf(node.role()))
           .put("http", node.http())
           .put("serving", node.serving())
+          .put("ready", node.ready())
           .put("lag_ms", node.lagNanos() == Long.MAX_VALUE ? null : node.lagNanos() / 1_000_000)
           .put("parent", node.parent())
           .put("trouble", node.trouble())

@@ -53,12 +53,15 @@ final class ClusterMetrics {
     Map<String, Boolean> missing = new TreeMap<>();
     cluster.nodes().forEach(node -> missing.put(node.name(), false));
     cluster.missing().forEach(node -> missing.put(node.name(), true));
+    Map<String, Boolean> ready = new TreeMap<>();
+    cluster.nodes().forEach(node -> ready.put(node.name(), node.ready()));
     Map<String, Boolean> up = new TreeMap<>();
     cluster.coordinators().forEach(server -> up.put(server.address(), server.up()));
     return List.of(
         Metrics.gauge(
             "can_fail_over", "1 while the primary could be lost", cluster.canFailOver() ? 1 : 0),
         Metrics.flags("node_missing", "1 for a known node that does not answer", "node", missing),
+        Metrics.flags("node_ready", "1 for a node that is in the rotation", "node", ready),
         Metrics.flags(
             "coordinator_up", "1 for a coordinator that is part of a quorum", "coordinator", up));
   }

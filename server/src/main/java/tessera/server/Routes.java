@@ -37,6 +37,7 @@ final class Routes implements Application {
   private final Metrics metrics;
   private final Administration admin;
   private final Gate gate;
+  private final ServerFront front;
 
   Routes(
       Service service,
@@ -47,6 +48,8 @@ final class Routes implements Application {
       Gate gate) {
     this.metrics = metrics;
     this.gate = gate;
+    this.front = new ServerFront(warming);
+    service.watch(front);
     var gets = new Gets(service);
     var writes = new Writes(service);
     // The prefix stands for every path that goes on from it with an id.
@@ -73,7 +76,7 @@ final class Routes implements Application {
     Response openApi = Resources.read("openapi.yaml", "application/yaml");
     add(PUBLIC, "GET", "/openapi.yaml", "openapi", exchange -> exchange.respond(openApi));
 
-    admin = new Administration(service, warming, metrics);
+    admin = new Administration(service, metrics);
     add(PUBLIC, "GET", "/health/live", "live", admin::live);
     add(PUBLIC, "GET", "/health/ready", "ready", admin::ready);
     // This is what HAProxy's health check asks, unless it is told otherwise.
@@ -127,6 +130,7 @@ final class Routes implements Application {
   @Override
   public void answered(String route, String code, long elapsedNanos) {
     metrics.record(route, code, elapsedNanos);
+    front.record(route, code);
   }
 
   private void add(

@@ -1005,8 +1005,9 @@ components:
               http: {type: string, description: "HOST:PORT"}
               serving: {type: boolean}
               lag_ms: {$ref: "#/components/schemas/Lag"}
+              ready: {type: boolean, description: "Whether shoppers should be sent to it, as /health/ready says."}
               parent: {type: [string, "null"], description: The node from which it takes the log.}
-              trouble: {type: [string, "null"], description: "Why it stands aside, or that it does not answer, is stopping or is short of disk."}
+              trouble: {type: [string, "null"], description: "Why it stands aside or is not ready, or that it does not answer, is stopping or is short of disk."}
               missing: {type: boolean, description: It did not answer. It stays listed until it is removed.}
               last_heard_ms:
                 type: [integer, "null"]

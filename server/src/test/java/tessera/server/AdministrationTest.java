@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
 import tessera.cluster.Role;
+import tessera.cluster.env.Front;
 
 class AdministrationTest extends ServerFixture {
   @Test
@@ -30,11 +31,11 @@ class AdministrationTest extends ServerFixture {
          "coordinators":[{"address":"c:1","up":true},{"address":"c:2","up":false}],
          "formats":{"wire":1,"log":2,"segment":3,"analysis":4},"nodes":[
           {"name":"n0","role":"primary","http":"127.0.0.1:1","serving":true,"parent":null,
-           "missing":false,"last_heard_ms":0,
+           "ready":true,"missing":false,"last_heard_ms":0,
            "lag_ms":3,"trouble":null,"reads":{"oldest":{"wire":1,"log":1,"segment":1,"analysis":1},
                                    "newest":{"wire":1,"log":2,"segment":3,"analysis":5}}},
           {"name":"n1","role":"replica","http":"127.0.0.1:2","serving":false,"parent":"n0",
-           "missing":true,"last_heard_ms":90000,
+           "ready":false,"missing":true,"last_heard_ms":90000,
            "lag_ms":null,"trouble":"needs a sound copy of keys-3-9","reads":null}]}
         """;
     assertThat(ok(client.cluster())).isEqualTo(json(expected));
@@ -58,6 +59,14 @@ class AdministrationTest extends ServerFixture {
     service.serving = false;
     assertProblem(client.ready(), 503, "lagging", "");
     ok(call("GET /health/live", ""));
+  }
+
+  @Test
+  void aNodeThatHasLeftTheRotationIsNotReadyButAnswers() throws IOException {
+    service.unready = "is falling behind";
+    assertProblem(client.ready(), 503, "lagging", "falling behind");
+    ok(client.search(""));
+    assertThat(service.front.reads()).isEqualTo(new Front.Reads(1, 0));
   }
 
   @Test

@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -24,6 +25,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import tessera.cluster.Backups;
 import tessera.cluster.ClusterStatus;
 import tessera.cluster.NodeStatus;
@@ -31,6 +33,7 @@ import tessera.cluster.ReadTerms;
 import tessera.cluster.Role;
 import tessera.cluster.Service;
 import tessera.cluster.env.Coordinator;
+import tessera.cluster.env.Front;
 import tessera.index.Refusal;
 import tessera.index.io.CorruptDataException;
 import tessera.index.listing.Listing;
@@ -67,6 +70,8 @@ final class FakeService implements Service {
   final List<ReadTerms> reads = new CopyOnWriteArrayList<>();
   final List<CorruptDataException> damage = new CopyOnWriteArrayList<>();
 
+  volatile Front front = Front.NONE;
+  volatile @Nullable String unready;
   volatile Role role = Role.STANDBY;
   volatile boolean serving = true;
   volatile boolean loading;
@@ -223,6 +228,16 @@ final class FakeService implements Service {
   }
 
   @Override
+  public void watch(Front front) {
+    this.front = front;
+  }
+
+  @Override
+  public Optional<String> unready() {
+    return front.isWarm() ? Optional.ofNullable(unready) : Optional.of("is warming");
+  }
+
+  @Override
   public Backups backups() {
     throw UNAVAILABLE.because("there are no files");
   }
@@ -239,7 +254,8 @@ final class FakeService implements Service {
                 3_000_000,
                 null,
                 null,
-                new Formats.Range(new Formats(1, 1, 1, 1), new Formats(1, 2, 3, 5))),
+                new Formats.Range(new Formats(1, 1, 1, 1), new Formats(1, 2, 3, 5)),
+                false),
             new ClusterStatus.Entry(
                 "n1",
                 Role.REPLICA,
@@ -248,7 +264,8 @@ final class FakeService implements Service {
                 Long.MAX_VALUE,
                 "n0",
                 "needs a sound copy of keys-3-9",
-                null));
+                null,
+                false));
     return completedFuture(
         new ClusterStatus(
             EPOCH,

@@ -65,6 +65,7 @@ public sealed interface Message {
    * @param room whether it would take the prober as a child
    * @param retainedAfter a child that is behind this must be copied
    * @param offers merge outputs to copy ahead
+   * @param standing absent in wire format 1
    */
   record Pulse(
       long id,
@@ -75,8 +76,24 @@ public sealed interface Message {
       long session,
       boolean room,
       Position retainedAfter,
-      List<Blob> offers)
+      List<Blob> offers,
+      @Nullable Standing standing)
       implements Message {}
+
+  /** How good a parent a node would be, and the primary's word on which zones are far. */
+  record Standing(Condition condition, int children, List<String> farZones) {}
+
+  /** Whether a node can take on more work, from the worst to the best. */
+  enum Condition {
+    /** It is stopping, or has left the rotation because it is doing worse than the others. */
+    WITHDRAWN,
+    /** It is cold, behind or busy. */
+    STRAINED,
+    FIT
+  }
+
+  /** A node's condition, and why it is not ready for shoppers, if so. */
+  record Health(Condition condition, @Nullable String unready) {}
 
   /** The token names every write that was acknowledged more than this long ago. */
   record Vouch(Token token, long ageNanos) {}
@@ -161,6 +178,7 @@ public sealed interface Message {
    * @param coordinated whether it reaches the coordinator, and so could take over
    * @param trouble why it stands aside or is leaving, if so
    * @param reads the formats that it reads
+   * @param health absent in wire format 1
    */
   record Opinion(
       long id,
@@ -174,7 +192,8 @@ public sealed interface Message {
       long lagNanos,
       @Nullable String parent,
       @Nullable String trouble,
-      Formats.Range reads)
+      Formats.Range reads,
+      @Nullable Health health)
       implements Message {
     /** Those of the nodes that can be counted on to answer a fence. */
     public static List<Member> witnesses(Map<Member, Opinion> opinions) {

@@ -14,6 +14,14 @@ public interface Network {
    */
   void send(String peerAddress, Envelope envelope);
 
+  /**
+   * As {@link #send}, for messages whose order does not matter. They may be spread over several
+   * connections, since over a long distance the kernel's buffers limit what one can carry.
+   */
+  default void sendUnordered(String peerAddress, Envelope envelope) {
+    send(peerAddress, envelope);
+  }
+
   /** A message with its sender, and the epoch that the sender had promised. */
   record Envelope(long clusterId, Member from, Epoch epoch, Message message) {}
 

@@ -46,6 +46,7 @@ public final class Self {
   private Member member;
   private Roster roster;
   private List<Member> registry = List.of();
+  private List<String> farZones = List.of();
   private long lastId;
   private long readAtNanos;
   private long now;
@@ -176,6 +177,24 @@ public final class Self {
     registry = members;
   }
 
+  /** The zones that the primary has found to be far from its own, as last heard. */
+  public List<String> farZones() {
+    return farZones;
+  }
+
+  public void setFarZones(List<String> zones) {
+    farZones = zones;
+  }
+
+  public boolean isFar(Member node) {
+    return farZones.contains(node.zone());
+  }
+
+  /** Whether the way between this node and another leads into or out of a far zone. */
+  public boolean isFarFrom(Member other) {
+    return !other.zone().equals(member.zone()) && (isFar(member) || isFar(other));
+  }
+
   /** The run that now goes by a listed member's name, which may be at another address. */
   public Member locate(Member listed) {
     return registry.stream()
@@ -192,9 +211,12 @@ public final class Self {
   }
 
   public void send(Member to, Message message) {
-    environment
-        .network()
-        .send(to.peer(), new Envelope(store.clusterId(), member, epoch(), message));
+    var envelope = new Envelope(store.clusterId(), member, epoch(), message);
+    if (message instanceof Message.Chunk && isFarFrom(to)) {
+      environment.network().sendUnordered(to.peer(), envelope);
+    } else {
+      environment.network().send(to.peer(), envelope);
+    }
   }
 
   /**

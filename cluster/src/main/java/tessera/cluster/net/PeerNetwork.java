@@ -24,6 +24,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -44,7 +45,10 @@ public final class PeerNetwork implements Network, AutoCloseable {
 
   private static final Codec<Envelope> CODEC = new Codec<>(Envelope.class);
 
-  private record Route(String peer, Message.Channel channel) {}
+  /** With Linux's usual 4 MiB of send buffer, each carries about 40 MB/s at 70 ms. */
+  private static final int STRIPES = 4;
+
+  private record Route(String peer, Message.Channel channel, int stripe) {}
 
   private final PeerTls tls;
   private final Executor loop;
@@ -62,6 +66,7 @@ public final class PeerNetwork implements Network, AutoCloseable {
   /** Routes that failed a moment ago. What is sent on one waits a little for its connection. */
   private final Set<Route> justFailed = ConcurrentHashMap.newKeySet();
 
+  private final AtomicInteger unordered = new AtomicInteger();
   private volatile @Nullable Listener listener;
 
   private PeerNetwork(PeerTls tls, Executor loop, Duration idleLimit) {
@@ -128,8 +133,17 @@ public final class PeerNetwork implements Network, AutoCloseable {
 
   @Override
   public void send(String peerAddress, Envelope envelope) {
+    send(peerAddress, envelope, 0);
+  }
+
+  @Override
+  public void sendUnordered(String peerAddress, Envelope envelope) {
+    send(peerAddress, envelope, Math.floorMod(unordered.getAndIncrement(), STRIPES));
+  }
+
+  private void send(String peerAddress, Envelope envelope, int stripe) {
     links
-        .computeIfAbsent(new Route(peerAddress, envelope.message().channel()), this::open)
+        .computeIfAbsent(new Route(peerAddress, envelope.message().channel(), stripe), this::open)
         .send(envelope);
   }
 

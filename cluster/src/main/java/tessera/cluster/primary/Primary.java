@@ -45,7 +45,8 @@ public final class Primary implements Post {
   /** With no word from a standby for this long, writes are refused rather than left in doubt. */
   private static final Duration UNCONFIRMED = Duration.ofSeconds(1);
 
-  private static final Duration HANDOVER = Duration.ofSeconds(2);
+  /** Taking writes again while the successor is about to claim would leave those in doubt. */
+  private static final Duration HANDOVER = Duration.ofSeconds(5);
 
   /** With its own sync this far behind a standby's, the primary's disk is taken to hang. */
   private static final Duration HUNG = Duration.ofSeconds(5);
@@ -62,6 +63,7 @@ public final class Primary implements Post {
   private final MergeGate merges;
   private final PinLeases pins;
   private final FormatChoice formats;
+  private final Distances distances;
   private final SentTimes confirmations;
   private final Pace confirming;
   private final Pace inviting;
@@ -80,6 +82,7 @@ public final class Primary implements Post {
     Roster roster = claim.record().roster();
     this.choice = new StandbyChoice(self, parts.children(), recruits);
     this.pins = new PinLeases(self);
+    this.distances = new Distances(self, parts.polls());
     this.confirmations = new SentTimes(self.loop());
     this.confirming = new Pace(self, Duration.ofMillis(50));
     this.inviting = new Pace(self, Duration.ofMillis(200));
@@ -168,7 +171,7 @@ public final class Primary implements Post {
     }
     commit();
     stragglers.judge(
-        hasSpareStandby() ? List.of() : countedStandbys().toList(),
+        mindsStandbys() ? countedStandbys().toList() : List.of(),
         merges.waitsOvertime() && writer.areMergesBehind());
     logCopiedMerges();
     if (reclaiming.isDue()) {
@@ -180,6 +183,7 @@ public final class Primary implements Post {
       advance(handover);
     }
     formats.tick();
+    distances.tick();
     watchOwnDisk();
   }
 
@@ -213,6 +217,7 @@ public final class Primary implements Post {
   public void close() {
     closed = true;
     standbys.close();
+    distances.close();
     writer.close();
   }
 
@@ -296,8 +301,13 @@ public final class Primary implements Post {
   private void logCopiedMerges() {
     parts.children().announceOffers();
     merges
-        .passing(writer.offers(), !hasSpareStandby(), stragglers.hasPatience())
+        .passing(writer.offers(), mindsStandbys(), stragglers.hasPatience())
         .forEach(writer::logMerge);
+  }
+
+  /** Whether writes and merges wait for the slower standby. They never do for a far one. */
+  private boolean mindsStandbys() {
+    return !hasSpareStandby() && standbys.listed().stream().noneMatch(self::isFar);
   }
 
   /** A standby that falls behind can then be replaced, which costs less than waiting for it. */
@@ -316,7 +326,8 @@ public final class Primary implements Post {
   }
 
   private void advance(Handover underWay) {
-    if (self.passed(HANDOVER, underWay.since())) {
+    if (self.passed(HANDOVER, underWay.since())
+        || !standbys.listed().contains(underWay.successor())) {
       LOG.warn("{} did not take over; taking writes again", underWay.successor().name());
       handover = null;
     } else if (writer.isDrained() && underWay.repeat().isDue()) {

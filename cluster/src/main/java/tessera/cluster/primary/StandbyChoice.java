@@ -2,6 +2,8 @@ package tessera.cluster.primary;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -40,9 +42,9 @@ final class StandbyChoice {
   }
 
   /**
-   * Up to two healthy children, in as many zones as can be had, changing as few as possible. One
-   * healthy listed standby always stays, or nothing could commit until the coordinator had
-   * answered. One that is leaving is chosen only for want of any other.
+   * Up to two healthy children, near ones first, in as many zones as can be had, changing as few as
+   * possible. One healthy listed standby always stays, or nothing could commit until the
+   * coordinator had answered. One that is leaving is chosen only for want of any other.
    */
   List<Member> choose(List<Member> listed, List<Member> proposed) {
     List<Member> present = Stream.concat(listed.stream(), proposed.stream()).distinct().toList();
@@ -70,7 +72,9 @@ final class StandbyChoice {
     while (chosen.size() < WANTED && !pool.isEmpty()) {
       List<Member> from = chosen.isEmpty() && !staying.isEmpty() ? staying : pool;
       Member next =
-          from.stream().filter(node -> addsZone(node, chosen)).findFirst().orElse(from.getFirst());
+          Collections.min(
+              from,
+              Comparator.comparing(self::isFar).thenComparing(node -> !addsZone(node, chosen)));
       chosen.add(next);
       pool.removeIf(node -> node.name().equals(next.name()));
     }
@@ -83,6 +87,7 @@ final class StandbyChoice {
       recruitedAt = self.now();
       boolean spread =
           chosen.size() == WANTED
+              && chosen.stream().noneMatch(self::isFar)
               && addsZone(chosen.getFirst(), List.of())
               && addsZone(chosen.getLast(), List.of(chosen.getFirst()));
       List<Member> useful =
@@ -103,7 +108,9 @@ final class StandbyChoice {
     return !node.name().equals(self.name())
         && !chosen.contains(node)
         && !self.isLeaving(node)
-        && (chosen.size() < WANTED || addsZone(node, chosen));
+        && (chosen.size() < WANTED
+            || (!self.isFar(node)
+                && (addsZone(node, chosen) || chosen.stream().anyMatch(self::isFar))));
   }
 
   private boolean addsZone(Member node, List<Member> chosen) {

@@ -4,10 +4,13 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
+import tessera.cluster.env.Message.Condition;
 import tessera.cluster.env.Message.Pulse;
+import tessera.cluster.env.Message.Standing;
 import tessera.cluster.env.Pace;
 import tessera.cluster.env.Self;
 import tessera.cluster.group.Member;
@@ -34,7 +37,19 @@ final class ParentSearch {
   /** When a thousand nodes start at once, reading the registry takes seconds. */
   private static final Duration REGISTRY_PATIENCE = Duration.ofSeconds(10);
 
+  /** How long an orphan looks for a fit parent, before taking any that is well. */
+  private static final Duration BEFORE_SETTLING = Duration.ofMillis(300);
+
+  /** How long a parent's surplus children look for one as fit, before taking a strained one. */
+  private static final Duration CROWDED = Duration.ofSeconds(3);
+
+  /** What is assumed of a node whose release does not say. */
+  private static final Standing UNSTATED = new Standing(Condition.FIT, RelayTree.DEGREE, List.of());
+
   private final Self self;
+  private RelayTree tree;
+  private Standing ofParent = UNSTATED;
+  private long uncrowdedAt;
   private final Pace idleLook;
   private final Pace blindLook;
   private final Map<Member, Long> shunnedAt = new HashMap<>();
@@ -46,6 +61,7 @@ final class ParentSearch {
 
   ParentSearch(Self self) {
     this.self = self;
+    this.tree = new RelayTree(self);
     this.settledAt = self.now();
     this.idleLook = new Pace(self, Duration.ofSeconds(1));
     this.blindLook = new Pace(self, Duration.ofSeconds(1));
@@ -59,6 +75,18 @@ final class ParentSearch {
 
   private static Duration travelTime(List<String> path) {
     return PER_LEVEL.multipliedBy(Math.max(0, path.size() - 2));
+  }
+
+  /** Takes in the pulse of the node that is, or is about to be, the parent. */
+  void heardFromParent(Pulse pulse) {
+    Standing standing = pulse.standing();
+    if (ofParent.children() <= RelayTree.DEGREE) {
+      uncrowdedAt = self.now();
+    }
+    ofParent = standingIn(pulse);
+    if (standing != null) {
+      self.setFarZones(standing.farZones());
+    }
   }
 
   void invited(Member primary) {
@@ -79,7 +107,7 @@ final class ParentSearch {
 
   /**
    * Whom to probe now: every candidate if the node has no {@code wellParent}, else at times the one
-   * under which it belongs.
+   * under which it belongs, or all again if it is a burden where it is.
    */
   List<Member> worthProbing(Optional<Member> wellParent) {
     if (wellParent.isPresent()) {
@@ -93,10 +121,13 @@ final class ParentSearch {
     if (self.registry().isEmpty() && !blindLook.isDue()) {
       return List.of();
     }
-    List<Member> parents = new RelayTree(self.name(), self.roster(), self.registry()).parents();
+    tree = new RelayTree(self);
+    List<Member> parents =
+        tree.parents(
+            wellParent.isPresent() ? Duration.ZERO : Duration.ofNanos(self.now() - settledAt));
     rightful = parents.isEmpty() ? null : parents.getFirst();
     return parents.stream()
-        .filter(node -> isBetter(node, wellParent))
+        .filter(node -> mayBeBetter(node, wellParent))
         .map(self::locate)
         .distinct()
         .toList();
@@ -112,7 +143,8 @@ final class ParentSearch {
     return well
         && pulse.room()
         && !isShunned(to)
-        && isBetter(to, wellParent)
+        && mayBeBetter(to, wellParent)
+        && isBetter(to, pulse, wellParent)
         && (continues || self.passed(BEFORE_COPYING, settledAt));
   }
 
@@ -127,11 +159,41 @@ final class ParentSearch {
     return self.passed(travelTime(path), othersWellSince.getAsLong());
   }
 
-  private boolean isBetter(Member node, Optional<Member> wellParent) {
+  private boolean mayBeBetter(Member node, Optional<Member> wellParent) {
     if (inviter != null && !self.passed(INVITATION, invitedAt)) {
       return false;
     }
-    return wellParent.isEmpty() || (isRightful(node) && !isRightful(wellParent.get()));
+    return wellParent
+        .map(parent -> shouldLeave(parent) || (isRightful(node) && !isRightful(parent)))
+        .orElse(true);
+  }
+
+  private boolean shouldLeave(Member parent) {
+    return ofParent.condition() == Condition.WITHDRAWN
+        || (!isRightful(parent)
+            && (ofParent.children() > RelayTree.DEGREE || tree.isDetour(parent)));
+  }
+
+  /** Conditions are compared, so that nodes which are all cold or all busy still form the tree. */
+  private boolean isBetter(Member node, Pulse pulse, Optional<Member> wellParent) {
+    Standing offered = standingIn(pulse);
+    if (wellParent.isEmpty()) {
+      return offered.condition() == Condition.FIT || self.passed(BEFORE_SETTLING, settledAt);
+    }
+    boolean worse = offered.condition().compareTo(ofParent.condition()) < 0;
+    if (offered.condition() == Condition.WITHDRAWN
+        || (worse && !self.passed(CROWDED, uncrowdedAt) && !tree.isDetour(wellParent.get()))) {
+      return false;
+    }
+    boolean stillBelow =
+        ofParent.condition() == Condition.WITHDRAWN
+            && pulse.path().contains(wellParent.get().name());
+    return isRightful(node)
+        || (offered.children() < RelayTree.DEGREE && !stillBelow && !tree.isDetour(node));
+  }
+
+  private static Standing standingIn(Pulse pulse) {
+    return Objects.requireNonNullElse(pulse.standing(), UNSTATED);
   }
 
   private boolean isRightful(Member node) {

@@ -238,9 +238,11 @@ public final class Replica implements Post {
       if (pulse.path().contains(self.name())) {
         leaveParent();
       } else {
+        search.heardFromParent(pulse);
         uplink.onPulse(pulse, ageNanos);
       }
     } else if (search.shouldMove(from, pulse, ageNanos, wellParent()) && mayLeave()) {
+      search.heardFromParent(pulse);
       follow(from);
     }
     advance();

@@ -100,8 +100,7 @@ final class Vigil {
   }
 
   private boolean hasHeldBack() {
-    return self.passed(
-        new RelayTree(self.name(), self.roster(), self.registry()).reticence(), quietSince);
+    return self.passed(new RelayTree(self).reticence(), quietSince);
   }
 
   /** The group, and a few others that are not known to be down. */

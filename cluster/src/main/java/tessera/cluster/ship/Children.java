@@ -12,12 +12,14 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tessera.cluster.env.Message.Ack;
+import tessera.cluster.env.Message.Condition;
 import tessera.cluster.env.Message.Decline;
 import tessera.cluster.env.Message.Follow;
 import tessera.cluster.env.Message.Leave;
 import tessera.cluster.env.Message.Probe;
 import tessera.cluster.env.Message.Pulse;
 import tessera.cluster.env.Message.Report;
+import tessera.cluster.env.Message.Standing;
 import tessera.cluster.env.Self;
 import tessera.cluster.fresh.Freshness;
 import tessera.cluster.group.Member;
@@ -42,6 +44,7 @@ public final class Children {
   private final Self self;
   private final Freshness freshness;
   private final Supplier<Source> source;
+  private final Supplier<Condition> condition;
   private final Consumer<CorruptDataException> onDamage;
   private final Map<Member, Child> children = new LinkedHashMap<>();
   private @Nullable Position oldestReported;
@@ -51,10 +54,12 @@ public final class Children {
       Self self,
       Freshness freshness,
       Supplier<Source> source,
+      Supplier<Condition> condition,
       Consumer<CorruptDataException> onDamage) {
     this.self = self;
     this.freshness = freshness;
     this.source = source;
+    this.condition = condition;
     this.onDamage = onDamage;
   }
 
@@ -140,6 +145,10 @@ public final class Children {
     Source above = source.get();
     long session = child == null ? 0 : child.session();
     boolean room = child != null || children.size() < MOST;
+    // However busy the primary is, the top of the tree has nowhere else to go.
+    var standing =
+        new Standing(
+            above.leads() ? Condition.FIT : condition.get(), children.size(), self.farZones());
     self.send(
         from,
         new Pulse(
@@ -151,7 +160,8 @@ public final class Children {
             session,
             room,
             self.store().retainedAfter(),
-            above.offers()));
+            above.offers(),
+            standing));
   }
 
   /** Call it when the log or its commit point has moved. */

@@ -2,6 +2,7 @@ package tessera.cluster.replica;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -32,7 +33,11 @@ class RelayTreeTest {
         .filter(node -> !node.equals(primary))
         .forEach(
             node ->
-                parents.put(node, new RelayTree(node.name(), roster, nodes).parents().getFirst()));
+                parents.put(
+                    node,
+                    new RelayTree(node.name(), roster, nodes, List.of())
+                        .parents(Duration.ZERO)
+                        .getFirst()));
 
     assertThat(standbys).allMatch(standby -> parents.get(standby).equals(primary));
     assertThat(

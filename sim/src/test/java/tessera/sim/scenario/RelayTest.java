@@ -2,6 +2,7 @@ package tessera.sim.scenario;
 
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
+import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tessera.sim.cluster.Cluster.around;
 import static tessera.sim.cluster.Cluster.carrying;
@@ -13,6 +14,8 @@ import org.junit.jupiter.api.Test;
 import tessera.cluster.env.Message.AskChunk;
 import tessera.cluster.env.Message.Chunk;
 import tessera.cluster.env.Message.Pulse;
+import tessera.sim.cluster.Cluster;
+import tessera.sim.cluster.Layout;
 import tessera.sim.cluster.Machine;
 import tessera.sim.world.SimulatedNetwork.Packet;
 import tessera.store.write.WriteOutcome.Saved;
@@ -55,6 +58,67 @@ class RelayTest extends Scenario {
 
     assertThat(asked).extracting(Packet::to).contains(parent.name());
     cluster.await(r + " serves the write", () -> r.isServing() && cluster.holds(r, W));
+  }
+
+  @Test
+  void theChildrenOfALostRelayAreSpreadOut() {
+    start(13);
+    cluster.runFor(ofSeconds(5));
+    relay().pause();
+    cluster.runFor(ofSeconds(5));
+    assertThat(parents()).hasSize(11);
+    assertThat(parents().values().stream().collect(groupingBy(name -> name)).values())
+        .allMatch(children -> children.size() <= 4);
+  }
+
+  @Test
+  void aRelayThatRestartsGetsItsChildrenBackOnlyOnceItIsWarm() {
+    start(13);
+    cluster.runFor(ofSeconds(5));
+    Machine relay = relay();
+    relay.restart();
+    var front = new FakeFront();
+    front.warm = false;
+    relay.service().watch(front);
+    cluster.runFor(ofSeconds(8));
+    assertThat(relay.isServing()).isTrue();
+    assertThat(parents()).doesNotContainValue(relay.name());
+
+    front.warm = true;
+    cluster.runFor(ofSeconds(3));
+    assertThat(parents()).containsValue(relay.name());
+  }
+
+  @Test
+  void aRelayThatShedsReadsLosesItsChildren() {
+    start(13);
+    cluster.runFor(ofSeconds(5));
+    Machine relay = relay();
+    relay.service().watch(FakeFront.shedding());
+    cluster.runFor(ofSeconds(4));
+    assertThat(parents()).hasSize(12).doesNotContainValue(relay.name());
+  }
+
+  @Test
+  void nodesThatAreAllColdStillFormATree() {
+    cluster = new Cluster(world, Layout.of(30));
+    var front = new FakeFront();
+    front.warm = false;
+    for (Machine each : cluster.machines()) {
+      each.start();
+      each.service().watch(front);
+    }
+    cluster.awaitHealthy();
+    cluster.runFor(ofSeconds(8));
+    assertThat(parents().values().stream().collect(groupingBy(name -> name)).values())
+        .allMatch(children -> children.size() <= 4);
+  }
+
+  private Machine relay() {
+    return cluster.replicas().stream()
+        .filter(each -> parents().containsValue(each.name()))
+        .findFirst()
+        .orElseThrow();
   }
 
   @Test

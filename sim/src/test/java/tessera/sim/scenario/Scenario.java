@@ -11,6 +11,7 @@ import static tessera.sim.cluster.Cluster.sentTo;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
@@ -20,6 +21,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
+import tessera.cluster.ClusterStatus;
 import tessera.cluster.ReadTerms;
 import tessera.cluster.Service;
 import tessera.cluster.env.Message.Ack;
@@ -166,6 +168,13 @@ abstract class Scenario implements AutoCloseable {
 
   static boolean isHeartbeat(Packet packet) {
     return packet.message() instanceof Probe probe && probe.report() != null;
+  }
+
+  /** The name of each node's parent by its own name, for the nodes that have one and answer. */
+  Map<String, String> parents() {
+    return cluster.await(cluster.primary().call(Service::cluster)).nodes().stream()
+        .filter(node -> node.parent() != null)
+        .collect(Collectors.toMap(ClusterStatus.Entry::name, ClusterStatus.Entry::parent));
   }
 
   /** A replica that takes the log through a relay. There is one among six nodes. */

@@ -1,0 +1,28 @@
+package tessera.cluster.env;
+
+/**
+ * What a node's HTTP server knows of how fit the node is. The loop asks it, many times a second.
+ */
+public interface Front {
+  /** For a node that has no server. */
+  Front NONE =
+      new Front() {
+        @Override
+        public boolean isWarm() {
+          return true;
+        }
+
+        @Override
+        public Reads reads() {
+          return new Reads(0, 0);
+        }
+      };
+
+  /** The reads that the server has dealt with since it started, and how many of them it shed. */
+  record Reads(long all, long shed) {}
+
+  /** Whether searches run at full speed, as they do not just after a start. */
+  boolean isWarm();
+
+  Reads reads();
+}

@@ -1,0 +1,29 @@
+package tessera.sim.scenario;
+
+import tessera.cluster.env.Front;
+
+/** The HTTP server that a simulated node lacks. */
+final class FakeFront implements Front {
+  boolean warm = true;
+  boolean sheds;
+  private long reads;
+  private long shed;
+
+  static FakeFront shedding() {
+    var front = new FakeFront();
+    front.sheds = true;
+    return front;
+  }
+
+  @Override
+  public boolean isWarm() {
+    return warm;
+  }
+
+  @Override
+  public Reads reads() {
+    reads += 100;
+    shed += sheds ? 30 : 0;
+    return new Reads(reads, shed);
+  }
+}

@@ -1,0 +1,96 @@
+package tessera.sim.scenario;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+import static tessera.sim.cluster.Cluster.carrying;
+import static tessera.sim.cluster.Cluster.sentBy;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import tessera.cluster.env.Message.Append;
+import tessera.cluster.env.Message.Bounced;
+import tessera.cluster.env.Message.Succeed;
+import tessera.index.Refusal.Code;
+import tessera.sim.cluster.Machine;
+import tessera.sim.world.SimulatedCoordinator.Fate;
+import tessera.sim.world.SimulatedCoordinator.Kind;
+import tessera.store.write.WriteOutcome;
+import tessera.store.write.WriteOutcome.Saved;
+
+/** A handover on busy machines takes seconds, and must still cost writes nothing but time. */
+class HandoverTest extends Scenario {
+  private final List<CompletableFuture<WriteOutcome>> outcomes = new ArrayList<>();
+
+  @Test
+  void theSuccessorIsSlowToFormItsGroup() {
+    start(5);
+    var records = hold(sentBy(s1).and(carrying(Append.class)));
+    var _ = p.call(node -> node.handOver(s1.name()));
+    writeEverywhereFor(ofMillis(2500));
+    assertThat(roster().claimant()).isNotNull();
+    records.lift();
+    assertAllAreSavedUnder(s1);
+  }
+
+  @Test
+  void theOldPrimarysAnswersAreLate() {
+    start(5);
+    var answers = hold(sentBy(p).and(carrying(Bounced.class)));
+    var _ = p.call(node -> node.handOver(s1.name()));
+    writeEverywhereFor(ofMillis(1500));
+    assertThat(answers.caught()).isPositive();
+    answers.lift();
+    assertAllAreSavedUnder(s1);
+  }
+
+  @Test
+  void theSuccessorIsSlowToClaim() {
+    start(5);
+    var claims = impose(Fate.HELD, Kind.COMPARE_AND_SET, s1);
+    var _ = p.call(node -> node.handOver(s1.name()));
+    writeEverywhereFor(ofMillis(1800));
+    claims.lift();
+    assertAllAreSavedUnder(s1);
+  }
+
+  @Test
+  void theSuccessorNeverTakesOver() {
+    start(5);
+    drop(carrying(Succeed.class));
+    var _ = p.call(node -> node.handOver(s1.name()));
+    assertAllAreSavedUnder(p);
+  }
+
+  @Test
+  void aWriteIsStillRefusedSoonWhenThePrimaryIsLost() {
+    start(5);
+    p.kill();
+    s1.kill();
+    cluster.runFor(ofMillis(100));
+    CompletableFuture<WriteOutcome> outcome = cluster.put(r, W);
+    cluster.runFor(ofMillis(1200));
+    assertThat(refusalOf(outcome.getNow(null))).isEqualTo(Code.UNAVAILABLE);
+  }
+
+  private void writeEverywhereFor(Duration time) {
+    for (long end = world.nanos() + time.toNanos(); world.nanos() < end; ) {
+      cluster.machines().forEach(each -> outcomes.add(cluster.put(each, "w" + outcomes.size())));
+      cluster.runFor(ofMillis(40));
+    }
+  }
+
+  private void assertAllAreSavedUnder(Machine primary) {
+    writeEverywhereFor(ofSeconds(3));
+    assertThat(
+            outcomes.stream()
+                .map(cluster::await)
+                .filter(outcome -> !(outcome instanceof Saved))
+                .distinct())
+        .isEmpty();
+    assertThat(cluster.primary()).isEqualTo(primary);
+  }
+}

@@ -1,0 +1,112 @@
+package tessera.sim.scenario;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tessera.sim.cluster.Layout;
+import tessera.sim.cluster.Machine;
+
+/** One zone of three is 70 ms away. It held a standby until the distance showed. */
+class ZonesTest extends Scenario {
+  private List<String> far;
+
+  @ParameterizedTest
+  @ValueSource(ints = {13, 90})
+  void theLogCrossesOnceAndNeverComesBack(int nodes) {
+    startWithAFarZone(nodes);
+    assertOneCrossing();
+    assertThat(parents().values().stream().collect(Collectors.groupingBy(name -> name)).values())
+        .allMatch(children -> children.size() <= 4);
+  }
+
+  @Test
+  void theStandbysAreNearSoThatLosingOneDoesNotSlowWrites() {
+    startWithAFarZone(13);
+    assertThat(cluster.standbys()).hasSize(2).noneMatch(this::isFar);
+    cluster.standbys().getFirst().pause();
+    for (int i = 0; i < 40; i++) {
+      long sentNanos = world.nanos();
+      cluster.save(W + i);
+      assertThat(Duration.ofNanos(world.nanos() - sentNanos)).isLessThan(ofMillis(60));
+      cluster.runFor(ofMillis(200));
+    }
+    assertThat(cluster.standbys()).hasSize(2).noneMatch(this::isFar);
+  }
+
+  @Test
+  void theZoneServesThroughTheLossOfTheNodeThatBringsItTheLog() {
+    startWithAFarZone(13);
+    Machine gateway = cluster.machine(crossings().getFirst().getKey());
+    gateway.cutPower();
+    for (int i = 0; i < 30; i++) {
+      writeFor(ofSeconds(1));
+      assertThat(cluster.running()).allMatch(Machine::isServing);
+    }
+    assertOneCrossing();
+  }
+
+  @Test
+  void aNewPrimaryKeepsTheTreeAndTheStandbysNear() {
+    startWithAFarZone(13);
+    p.kill();
+    cluster.awaitPrimaryOtherThan(p);
+    p.start();
+    cluster.runFor(ofSeconds(1));
+    assertThat(cluster.standbys()).noneMatch(this::isFar);
+    cluster.runFor(ofSeconds(8));
+    assertOneCrossing();
+  }
+
+  @Test
+  void aFarNodeIsAStandbyWhenTooFewAreNear() {
+    startWithAFarZone(3);
+    assertThat(cluster.standbys()).hasSize(2);
+    s2.kill();
+    cluster.runFor(ofSeconds(4));
+    cluster.save(W);
+  }
+
+  private void startWithAFarZone(int nodes) {
+    Layout usual = Layout.of(nodes);
+    start(new Layout(nodes, 3, usual.limits(), usual.tuning(), usual.schema()));
+    cluster.runFor(ofSeconds(6));
+    cast();
+    far =
+        cluster.machines().stream()
+            .filter(each -> zoneOf(each).equals(zoneOf(s1)))
+            .map(Machine::name)
+            .toList();
+    assertThat(isFar(p)).isFalse();
+    cluster
+        .network()
+        .slow(packet -> far.contains(packet.from()) != far.contains(packet.to()), ofMillis(35));
+    writeFor(ofSeconds(25));
+  }
+
+  private static String zoneOf(Machine machine) {
+    return machine.self().orElseThrow().zone();
+  }
+
+  private boolean isFar(Machine machine) {
+    return far.contains(machine.name());
+  }
+
+  /** The links of the tree that span the distance, from child to parent. */
+  private List<Map.Entry<String, String>> crossings() {
+    return parents().entrySet().stream()
+        .filter(link -> far.contains(link.getKey()) != far.contains(link.getValue()))
+        .toList();
+  }
+
+  private void assertOneCrossing() {
+    assertThat(crossings()).hasSize(1).allMatch(link -> far.contains(link.getKey()));
+  }
+}
