@@ -102,6 +102,7 @@ class DashboardIT {
       type("key", key + Keys.ENTER);
       await("#tree .lag", lags -> lags.stream().filter(lag -> lag.startsWith("lag ")).count() == 3);
       await("#segments div", bars -> !bars.isEmpty());
+      Await.until("the panels", PATIENCE, browser.findElement(By.id("panels"))::isDisplayed);
       assertKeepsFocusAsItRedraws(browser.findElement(By.cssSelector("#tree a")));
       await("#hits summary span", titles -> titles.size() == 3 && titles.contains(MARKUP));
       assertThat(browser.findElements(By.id("planted"))).isEmpty();
