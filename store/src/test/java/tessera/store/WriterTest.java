@@ -86,12 +86,27 @@ class WriterTest {
     assertThat(saved(rig.write(delete("a"), "key")).token().seq()).isEqualTo(4);
   }
 
+  /** The look-ups take every line to apply, and their later outcomes must then be thrown away. */
+  @Test
+  void aRepeatAmongOtherChangesLeavesNoTraceInThem() {
+    String retitle = "{\"patch\":{\"id\":\"a\",\"title\":\"urn\"}}\n";
+    saved(rig.write(put("a", 1) + put("b", 1), "key"));
+    var _ = rig.submit(put("c", 1), null);
+    var _ = rig.submit(patch("a", 2) + delete("b"), null);
+    var _ = rig.submit(put("a", 1) + put("b", 1), "key");
+    var last = rig.submit(retitle + patch("b", 3) + puts(0, 2000, 7), null);
+    rig.loop.pass(Duration.ofMillis(50));
+
+    assertThat(saved(last.resultNow()).missing()).containsExactly("b");
+    assertThat(rig.stock()).containsEntry("a", 2L).doesNotContainKey("b").hasSize(2002);
+  }
+
   @Test
   void aLargeFlushIsSplitAndStillOneSnapshot() {
     rig.loop.holdUp(Lane.MERGE);
     rig.save(puts(0, 3000, 1).replace("kettle", "kettle ".repeat(220)));
 
-    assertThat(rig.store.stats().segments()).isEqualTo(3);
+    assertThat(rig.store.stats().segments()).isEqualTo(4);
     assertThat(rig.stockAt(1)).hasSize(3000);
   }
 

@@ -53,6 +53,7 @@ public final class Document {
   private final long[] numbers;
 
   private final BytesRefBuilder terms = new BytesRefBuilder();
+  private final long buildBytes;
   private int termCount;
 
   private Document(Listing listing, Schema schema) {
@@ -77,6 +78,10 @@ public final class Document {
           }
         });
     rank = number(schema.rank()).orElseThrow();
+    buildBytes =
+        (long) BUILD_COPIES * listing.stored().length
+            + (long) OCCURRENCE_BYTES * termCount
+            + 3L * terms.length();
   }
 
   public static Document of(Listing listing, Schema schema) {
@@ -89,9 +94,7 @@ public final class Document {
 
   /** About the most heap that it takes while its segment is built. */
   public long buildBytes() {
-    return (long) BUILD_COPIES * listing.stored().length
-        + (long) OCCURRENCE_BYTES * termCount
-        + 3L * terms.length();
+    return buildBytes;
   }
 
   /** Whether its terms are so much larger than it that they are better made again than kept. */

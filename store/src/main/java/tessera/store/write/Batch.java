@@ -1,6 +1,7 @@
 package tessera.store.write;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tessera.index.Refusal;
@@ -14,6 +15,10 @@ import tessera.store.keys.RequestKey;
 /** One write request, analysed, or with the reason why it could not be. */
 public final class Batch {
   final List<Line> lines;
+
+  /** By line. A flush shares its lines out by them, without a cache miss on each. */
+  final int[] idHashes;
+
   final @Nullable RequestKey key;
   final long digest;
   final int sizeBytes;
@@ -43,6 +48,8 @@ public final class Batch {
       invalid = why;
     }
     this.lines = read;
+    this.idHashes = new int[read.size()];
+    Arrays.setAll(idHashes, line -> lines.get(line).id.hashCode());
     this.refusal = invalid;
     this.ndjson = ndjson;
     this.key = key;

@@ -2,6 +2,7 @@ package tessera.store.write;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.nio.IntBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -23,7 +24,6 @@ import tessera.store.log.Edit;
 import tessera.store.manifest.Manifest;
 import tessera.store.part.Part;
 import tessera.store.part.PartId;
-import tessera.store.write.ListingChanges.InBase;
 
 /**
  * Turns batches into one commit on top of a manifest. Several jobs look up their ids and keys, one
@@ -44,9 +44,10 @@ final class Flush {
   /** The most bytes of listings for one of its segments, unless there would be too many. */
   private static final long SEGMENT_BYTES = 2 << 20;
 
-  private static final int LINES_PER_LOOK_UP = 1024;
+  private static final int USUAL_BUILDERS = 4;
+  private static final int LINES_PER_LOOK_UP = 512;
   private static final int KEYS_PER_LOOK_UP = 1024;
-  private static final int MAX_JOBS = 8;
+  static final int MAX_JOBS = 8;
 
   /** What became of a batch. */
   sealed interface Verdict {
@@ -56,14 +57,11 @@ final class Flush {
     record Refused(Refusal refusal) implements Verdict {}
   }
 
-  /**
-   * What one job found in the base: a share of the lines' listings or versions, or of the keys'
-   * receipts.
-   */
-  record Found(
-      List<InBase> listings,
-      Map<Id, VersionTable.Entry> versions,
-      Map<RequestKey, Receipt> receipts) {}
+  /** What one job found in the base: a share of the lines' versions, or of the keys' receipts. */
+  record Found(Map<Id, VersionTable.Entry> versions, Map<RequestKey, Receipt> receipts) {
+    /** Of a job that has given its results to {@link ListingChanges}. */
+    static final Found NOTHING = new Found(Map.of(), Map.of());
+  }
 
   /** What one job made for the commit. */
   sealed interface Made {}
@@ -96,20 +94,28 @@ final class Flush {
     this.batches = batches;
     this.seq = base.seq();
     batches.forEach(batch -> lines.addAll(batch.lines));
-    listings = new ListingChanges(base, lines.size());
+    listings = new ListingChanges(base, lines, idHashes());
   }
 
   /** The jobs that find where each line's id is live and which keys are known. They may overlap. */
   List<Callable<Found>> lookUps() {
     List<Callable<Found>> jobs = new ArrayList<>();
-    for (List<Batch.Line> share : shares(lines, Math.ceilDiv(lines.size(), LINES_PER_LOOK_UP))) {
-      jobs.add(() -> new Found(listings.lookUp(share), Map.of(), Map.of()));
-      if (!base.versions().isEmpty()) {
-        jobs.add(() -> new Found(List.of(), versioning.lookUp(share), Map.of()));
+    int count = Math.min(MAX_JOBS, Math.ceilDiv(lines.size(), LINES_PER_LOOK_UP));
+    for (int i = 0; i < count; i++) {
+      int share = i;
+      jobs.add(
+          () -> {
+            listings.lookUp(share, count);
+            return Found.NOTHING;
+          });
+    }
+    if (!base.versions().isEmpty()) {
+      for (List<Batch.Line> share : shares(lines, count)) {
+        jobs.add(() -> new Found(versioning.lookUp(share), Map.of()));
       }
     }
     for (List<Batch> share : shares(batches, Math.ceilDiv(batches.size(), KEYS_PER_LOOK_UP))) {
-      jobs.add(() -> new Found(List.of(), Map.of(), lookUpKeys(share)));
+      jobs.add(() -> new Found(Map.of(), lookUpKeys(share)));
     }
     return jobs;
   }
@@ -124,16 +130,21 @@ final class Flush {
   }
 
   private Flush applyBatches(List<Found> found) {
-    List<InBase> inBase = found.stream().flatMap(share -> share.listings.stream()).toList();
     found.forEach(share -> receiptsInBase.putAll(share.receipts));
     versioning.begin(found.stream().map(Found::versions));
     for (int i = 0, from = 0; i < batches.size() && !isFull(); i++) {
       Batch batch = batches.get(i);
-      verdicts.add(judge(batch, inBase.subList(from, from + batch.lines.size())));
+      verdicts.add(judge(batch, from));
       from += batch.lines.size();
     }
     live = listings.toIndex();
     return this;
+  }
+
+  private int[] idHashes() {
+    IntBuffer all = IntBuffer.allocate(lines.size());
+    batches.forEach(batch -> all.put(batch.idHashes));
+    return all.array();
   }
 
   private boolean isFull() {
@@ -200,12 +211,14 @@ final class Flush {
   }
 
   /**
-   * A large flush means a long queue, and then fewer segments to merge save more time than more
-   * threads would.
+   * The next flush waits for the builders, so a large one has several. Beyond those, fewer segments
+   * to merge save more time than more threads would.
    */
   private int segmentCount() {
     long sizeBytes = listings.sizeBytes();
-    return (int) Math.max(sizeBytes > SPLIT_BYTES ? 2 : 1, Math.ceilDiv(sizeBytes, SEGMENT_BYTES));
+    long forSpeed =
+        sizeBytes <= SPLIT_BYTES ? 1 : Math.clamp(sizeBytes / (2 * SPLIT_BYTES), 2, USUAL_BUILDERS);
+    return (int) Math.max(forSpeed, Math.ceilDiv(sizeBytes, SEGMENT_BYTES));
   }
 
   /** So many even shares, unless that is too many. */
@@ -227,7 +240,7 @@ final class Flush {
     return known;
   }
 
-  private Verdict judge(Batch batch, List<InBase> inBase) {
+  private Verdict judge(Batch batch, int firstLine) {
     RequestKey key = batch.key;
     if (key != null) {
       Receipt first = receipts.getOrDefault(key, receiptsInBase.get(key));
@@ -235,10 +248,10 @@ final class Flush {
         return new Verdict.Logged(first);
       }
     }
-    Draft draft = new Draft(batch);
+    Draft draft = new Draft();
     try {
       for (int i = 0; i < batch.lines.size(); i++) {
-        draft.apply(batch.lines.get(i), inBase.get(i));
+        draft.apply(firstLine + i);
       }
       draft.changes.accept();
     } catch (Refusal refusal) {
@@ -259,19 +272,16 @@ final class Flush {
 
   /** One batch as it is applied: its pending changes, and what its answer will list. */
   private final class Draft {
-    final ListingChanges.Pending changes;
+    final ListingChanges.Pending changes = listings.new Pending();
     final List<String> missing = new ArrayList<>();
     final List<String> stale = new ArrayList<>();
     final Versioning.Pending versions = versioning.new Pending();
     boolean hasVersions;
 
-    Draft(Batch batch) {
-      changes = listings.new Pending(batch.lines.size());
-    }
-
-    void apply(Batch.Line line, InBase inBase) {
+    void apply(int index) {
+      Batch.Line line = lines.get(index);
       Operation sent = line.operation();
-      Change now = changes.find(line.id(), inBase);
+      Change now = changes.find(index);
       Operation admitted =
           versions.admit(line, now.exists() ? () -> listings.listingOf(now) : null);
       hasVersions |= sent.version() != Operation.UNVERSIONED;
@@ -281,8 +291,7 @@ final class Flush {
       if (!now.exists() && !(sent instanceof Operation.Put)) {
         missing.add(new String(sent.id(), UTF_8));
       } else if (admitted != null) {
-        boolean asSent = admitted.equals(sent);
-        changes.apply(asSent ? line : Batch.line(admitted, base.schema()), now, inBase, asSent);
+        changes.apply(index, admitted);
       }
       if (changes.sizeBytes() + versions.sizeBytes() > MAX_BATCH_RESULT_BYTES) {
         throw Refusal.Code.TOO_LARGE.because(

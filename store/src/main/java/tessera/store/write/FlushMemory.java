@@ -2,7 +2,7 @@ package tessera.store.write;
 
 import static tessera.index.Refusal.Code.TOO_LARGE;
 
-import java.util.Map;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tessera.index.listing.Listing;
 import tessera.index.memory.HeapBudget;
@@ -20,6 +20,9 @@ final class FlushMemory {
 
   /** So little is safe whatever it holds, and is left for the builders to analyse in parallel. */
   private static final long UNSEEN_BYTES = BATCH_BYTES / 2 / WORST_GROWTH;
+
+  /** A look-up analyses no more than this ahead. Those of a flush come to what fills it. */
+  static final long LOOK_UP_BYTES = BATCH_BYTES / 2 / Flush.MAX_JOBS;
 
   private long takenBytes;
   private long unseenBytes;
@@ -39,21 +42,21 @@ final class FlushMemory {
   }
 
   /**
-   * Counts one batch's changes, analysing those that it must, or throws {@code too_large}. With a
-   * {@code next} schema each is indexed twice.
+   * Counts one batch's pending changes, analysing those that it must, or throws {@code too_large}.
+   * With a {@code next} schema each is indexed twice.
    */
-  void take(Map<Id, Change> changes, Schema schema, @Nullable Schema next) {
+  void take(List<Slot> changes, Schema schema, @Nullable Schema next) {
     long buildBytes = 0;
     long unseen = unseenBytes;
-    for (Map.Entry<Id, Change> entry : changes.entrySet()) {
-      Listing listing = entry.getValue().listing();
-      Document document = entry.getValue().document();
+    for (Slot slot : changes) {
+      Listing listing = slot.pending.listing();
+      Document document = slot.pending.document();
       if (listing != null && document == null) {
         if (unseen + listing.stored().length <= UNSEEN_BYTES) {
           unseen += listing.stored().length;
         } else {
           document = Document.of(listing, schema);
-          entry.setValue(entry.getValue().rewritten(listing, document));
+          slot.pending = slot.pending.rewritten(listing, document);
         }
       }
       buildBytes += document == null ? 0 : document.buildBytes();

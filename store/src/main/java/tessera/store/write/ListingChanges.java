@@ -3,19 +3,15 @@ package tessera.store.write;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
-import tessera.index.Refusal;
 import tessera.index.listing.Listing;
+import tessera.index.listing.Operation;
 import tessera.index.schema.Schema;
-import tessera.index.segment.IdFinder;
-import tessera.index.segment.ListingReader;
 import tessera.index.segment.LiveSegment;
 import tessera.index.segment.Reading;
 import tessera.index.updates.PatchSet;
@@ -25,78 +21,51 @@ import tessera.store.log.Edit;
 import tessera.store.manifest.Manifest;
 import tessera.store.part.Editions;
 import tessera.store.part.StoredSegment;
+import tessera.store.write.LookUp.Forecast;
 
 /**
  * The listings of one flush: what each id has come to, and the deletes, patches and segments that
  * result. {@link Versioning} does the same for versions.
  */
 final class ListingChanges {
-  /**
-   * What the base has for one line.
-   *
-   * @param outcome what the line makes of that, if it is known. Most lines are the first of their
-   *     id in a flush, so the look-ups work this out side by side, and spare the serial step.
-   */
-  record InBase(Change untouched, @Nullable Change outcome) {}
-
-  /** One look-up works out no more outcomes than this, since the flush may not take them all. */
-  private static final long MAX_OUTCOME_BYTES = 4 << 20;
-
   private final Manifest base;
-  private final Map<Id, Change> changes;
+  private final List<Batch.Line> lines;
+  private final int[] idHashes;
+
+  /** By line. Each look-up fills in its own. */
+  private final Forecast[] forecasts;
+
+  /** The ids that accepted batches have named, in order. */
+  private final List<Slot> changed = new ArrayList<>();
 
   private final FlushMemory memory = new FlushMemory();
   private Updater updater;
   private long sizeBytes;
 
-  ListingChanges(Manifest base, int lineCount) {
+  ListingChanges(Manifest base, List<Batch.Line> lines, int[] idHashes) {
     this.base = base;
-    this.changes = LinkedHashMap.newLinkedHashMap(lineCount);
+    this.lines = lines;
+    this.idHashes = idHashes;
+    this.forecasts = new Forecast[lines.size()];
     this.updater = new Updater(base, List.of());
   }
 
-  /** Where each line's id is live in the base. Calls may overlap. */
-  List<InBase> lookUp(List<Batch.Line> share) {
-    return Reading.briefly(liveSegments(), readers -> lookUp(share, readers));
+  /** Runs the {@link LookUp} of one of so many shares of the ids. Calls may overlap. */
+  void lookUp(int share, int shares) {
+    int[] own =
+        IntStream.range(0, idHashes.length)
+            .filter(line -> shareOf(idHashes[line], shares) == share)
+            .toArray();
+    List<Batch.Line> ownLines = IntStream.of(own).mapToObj(lines::get).toList();
+    Forecast[] made =
+        Reading.briefly(liveSegments(), readers -> new LookUp(base, ownLines, readers).run());
+    for (int i = 0; i < own.length; i++) {
+      forecasts[own[i]] = made[i];
+    }
   }
 
-  private List<InBase> lookUp(List<Batch.Line> share, List<LiveSegment> readers) {
-    IdFinder found = new IdFinder(readers, share.stream().map(line -> line.id().bytes()).toList());
-    Updater ahead = new Updater(base, readers);
-    List<InBase> inBase = new ArrayList<>(share.size());
-    long outcomeBytes = 0;
-    for (int i = 0; i < share.size(); i++) {
-      if (i % ListingReader.GROUP == 0 && outcomeBytes < MAX_OUTCOME_BYTES) {
-        fetchGroup(share, found, i, ahead);
-      }
-      Change untouched = Change.untouched(found.segment(i), found.doc(i));
-      Change outcome =
-          untouched.exists() && outcomeBytes < MAX_OUTCOME_BYTES
-              ? unlessRefused(ahead, share.get(i), untouched)
-              : null;
-      outcomeBytes += outcome == null || outcome.document() != null ? 0 : outcome.sizeBytes();
-      inBase.add(new InBase(untouched, outcome));
-    }
-    return inBase;
-  }
-
-  private static void fetchGroup(
-      List<Batch.Line> share, IdFinder found, int first, Updater updater) {
-    for (int i = first; i < Math.min(first + ListingReader.GROUP, share.size()); i++) {
-      if (found.segment(i) != IdFinder.NOWHERE) {
-        updater.expect(share.get(i), found.segment(i), found.doc(i));
-      }
-    }
-    updater.fetchExpected();
-  }
-
-  /** A refusal is left to the serial step, where earlier lines may have changed the listing. */
-  private static @Nullable Change unlessRefused(Updater updater, Batch.Line line, Change now) {
-    try {
-      return updater.apply(line, now);
-    } catch (Refusal refusal) {
-      return null;
-    }
+  private static int shareOf(int hash, int shares) {
+    return (int) ((Integer.toUnsignedLong(hash * 0x9E3779B9) * shares) >>> Integer.SIZE);
   }
 
   /** Runs what may read the base's listings: {@link Pending} and {@link #listingOf}. */
@@ -121,13 +90,13 @@ final class ListingChanges {
 
   /** Those that have a listing to be indexed. */
   List<Change> toIndex() {
-    return changes.values().stream().filter(change -> change.listing() != null).toList();
+    return changes().stream().filter(change -> change.listing() != null).toList();
   }
 
   /** The base's listings that are replaced or deleted. */
   Removals removals() {
     Removals removals = new Removals(base.segments());
-    for (Change change : changes.values()) {
+    for (Change change : changes()) {
       if (change.removesOriginal()) {
         removals.add(change.segment(), change.doc());
       }
@@ -137,7 +106,7 @@ final class ListingChanges {
 
   List<Edit.Patching> patchings() {
     Map<Integer, PatchSet.Builder> bySegment = new TreeMap<>();
-    for (Change change : changes.values()) {
+    for (Change change : changes()) {
       if (!change.overlay().isEmpty()) {
         bySegment
             .computeIfAbsent(change.segment(), _ -> new PatchSet.Builder())
@@ -173,6 +142,10 @@ final class ListingChanges {
     return part.toByteArray();
   }
 
+  private List<Change> changes() {
+    return changed.stream().map(slot -> slot.accepted).toList();
+  }
+
   private Document documentOf(Change change) {
     return change.document() != null
         ? change.document()
@@ -190,26 +163,34 @@ final class ListingChanges {
 
   /** One batch's changes, kept apart until all its lines have succeeded. */
   final class Pending {
-    private final Map<Id, Change> own;
+    private final List<Slot> own = new ArrayList<>();
     private long ownBytes;
 
-    Pending(int lineCount) {
-      own = LinkedHashMap.newLinkedHashMap(lineCount);
+    /** What a line's id has come to, after the lines so far. Lines are numbered in the flush. */
+    Change find(int line) {
+      Slot slot = forecasts[line].slot();
+      return this.equals(slot.owner) ? slot.pending : slot.accepted;
     }
 
-    /** What the id has come to, after the lines so far. */
-    Change find(Id id, InBase inBase) {
-      return own.getOrDefault(id, changes.getOrDefault(id, inBase.untouched));
-    }
-
-    /** The outcome is that of the line as it was sent, which is not so if it lost stale fields. */
-    void apply(Batch.Line line, Change now, InBase inBase, boolean asSent) {
-      Change next =
-          asSent && inBase.outcome != null && now.equals(inBase.untouched)
-              ? inBase.outcome
-              : updater.apply(line, now);
-      Change before = own.put(line.id(), next);
-      ownBytes += next.sizeBytes() - (before == null ? 0 : before.sizeBytes());
+    /** The forecast is for the line as it was sent, which is not so if it lost stale fields. */
+    void apply(int line, Operation admitted) {
+      Forecast forecast = forecasts[line];
+      Change now = find(line);
+      Change next = forecast.outcome();
+      if (!admitted.equals(lines.get(line).operation())) {
+        next = updater.apply(Batch.line(admitted, base.schema()), now);
+      } else if (next == null || !now.equals(forecast.assumed())) {
+        next = updater.apply(lines.get(line), now);
+      }
+      Slot slot = forecast.slot();
+      if (this.equals(slot.owner)) {
+        ownBytes -= now.sizeBytes();
+      } else {
+        slot.owner = this;
+        own.add(slot);
+      }
+      slot.pending = next;
+      ownBytes += next.sizeBytes();
     }
 
     long sizeBytes() {
@@ -219,7 +200,13 @@ final class ListingChanges {
     /** Throws {@code too_large}, and accepts nothing, if indexing them would not fit the heap. */
     void accept() {
       memory.take(own, base.schema(), base.nextSchema());
-      changes.putAll(own);
+      for (Slot slot : own) {
+        slot.accepted = slot.pending;
+        if (!slot.changed) {
+          slot.changed = true;
+          changed.add(slot);
+        }
+      }
       sizeBytes += ownBytes;
     }
   }
