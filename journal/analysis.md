@@ -60,6 +60,7 @@ The short cut is worth four times on plain words, and nothing on real titles, wh
 punctuation are everywhere. Their profile is flat, so I left it. A cache of words was not tried: the
 rules look across words, and a look-up would cost about what a plain word does. Spellings add 33% to
 the distinct words of a real title, and under 0.1% to the workload's.
+The short cut has since been [widened to all text that has no digit near](primary-cpu.md#real-text-costs-five-times-what-the-workloads-does).
 
 ## Evidence
 

@@ -92,6 +92,7 @@ radix, seven key bytes at a time, and drops repeats as it reads them out.
 | radix sort | 3.8 | 4.6 | 6.3 | 3.1 |
 
 It also leaves no table that a seller's choice of words could flood. It needs 32 bytes of heap an occurrence while it runs.
+A table with a secret seed has since [replaced it, by a small margin](primary-cpu.md).
 
 ## Sorted prefixes
 

@@ -187,3 +187,5 @@ A commit needs only the faster standby. Flat out on separate machines, the other
 Since `5ce75d3`, writes are shed for a standby that works steadily and is nearly keeping up, for at most half of the time. On one machine at `34aa2a7`,
 offered 480,000 a second, the worse of two standbys had every accepted write within 388 ms. The primary took 168,000 a second there, where flat out with one standby it took 224,000.
 We did not apportion that between reading the refused requests, the second standby, and the merges left over from the load.
+
+The work goes on, for the market workload, in [the primary's cost of an update](primary-cpu.md).
