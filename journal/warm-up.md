@@ -32,4 +32,5 @@ ready. Two runs of each, alternately. The driver started cold each time and was 
 
 The rehearsal calls the parser and the searcher directly, so Netty and the routes are compiled under the first real traffic. That, with the driver's
 opening burst, is the likely cause of the misses that remain. Rehearsing through the node's own socket would mend it, but it needs a key and
-would show in the metrics. Prefixes, typos and exports are not rehearsed either.
+would show in the metrics. Exports are not rehearsed either. Prefixes and typos are, in one search of six each, since a
+node learns its words for typos only when asked; what that buys was not measured.

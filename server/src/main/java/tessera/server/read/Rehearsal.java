@@ -60,6 +60,8 @@ final class Rehearsal {
     ObjectNode search = Json.MAPPER.createObjectNode();
     if (random.nextInt(10) > 0) {
       search.put("q", words(wanted));
+      search.put("prefix", random.nextInt(6) == 0);
+      search.put("typos", random.nextInt(6) == 0);
     }
     ObjectNode conditions = search.putObject(random.nextInt(10) > 0 ? "filter" : "exclude");
     for (Field field : someFields(6, f -> f.type() == FieldType.KEYWORD || f.type().isNumeric())) {
