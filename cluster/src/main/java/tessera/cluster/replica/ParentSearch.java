@@ -47,6 +47,7 @@ final class ParentSearch {
   private static final Standing UNSTATED = new Standing(Condition.FIT, RelayTree.DEGREE, List.of());
 
   private final Self self;
+  private final Restlessness restlessness;
   private RelayTree tree;
   private Standing ofParent = UNSTATED;
   private long uncrowdedAt;
@@ -61,6 +62,7 @@ final class ParentSearch {
 
   ParentSearch(Self self) {
     this.self = self;
+    this.restlessness = new Restlessness(self);
     this.tree = new RelayTree(self);
     this.settledAt = self.now();
     this.idleLook = new Pace(self, Duration.ofSeconds(1));
@@ -84,9 +86,22 @@ final class ParentSearch {
       uncrowdedAt = self.now();
     }
     ofParent = standingIn(pulse);
+    restlessness.heardFromParent(
+        !isStale(pulse.lagNanos(), pulse.path()) && ofParent.condition() != Condition.WITHDRAWN);
     if (standing != null) {
       self.setFarZones(standing.farZones());
     }
+  }
+
+  /** Whether the node may leave this parent now. If so, it is taken to do so. */
+  boolean letsGo(Member parent, boolean seemsWell) {
+    if (restlessness.mustStayWith(parent)) {
+      return false;
+    }
+    if (!seemsWell) {
+      restlessness.flees(parent);
+    }
+    return true;
   }
 
   void invited(Member primary) {

@@ -241,7 +241,9 @@ public final class Replica implements Post {
         search.heardFromParent(pulse);
         uplink.onPulse(pulse, ageNanos);
       }
-    } else if (search.shouldMove(from, pulse, ageNanos, wellParent()) && mayLeave()) {
+    } else if (search.shouldMove(from, pulse, ageNanos, wellParent())
+        && mayLeave()
+        && (uplink == null || search.letsGo(uplink.parent(), wellParent().isPresent()))) {
       search.heardFromParent(pulse);
       follow(from);
     }

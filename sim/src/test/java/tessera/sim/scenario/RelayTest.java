@@ -10,9 +10,11 @@ import static tessera.sim.cluster.Cluster.sentBy;
 import static tessera.sim.cluster.Cluster.sentTo;
 
 import java.util.List;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import tessera.cluster.env.Message.AskChunk;
 import tessera.cluster.env.Message.Chunk;
+import tessera.cluster.env.Message.Follow;
 import tessera.cluster.env.Message.Pulse;
 import tessera.sim.cluster.Cluster;
 import tessera.sim.cluster.Layout;
@@ -112,6 +114,26 @@ class RelayTest extends Scenario {
     cluster.runFor(ofSeconds(8));
     assertThat(parents().values().stream().collect(groupingBy(name -> name)).values())
         .allMatch(children -> children.size() <= 4);
+  }
+
+  @Test
+  void aNodeWhoseOwnLinkIsFullSoonStopsChangingParentsButStillLeavesADeadOne() {
+    start(13);
+    Machine leaf = leaf();
+    List<Packet> moves = watch(sentBy(leaf).and(carrying(Follow.class)));
+    String first = parentOf(leaf).name();
+    Supplier<String> parent = () -> moves.isEmpty() ? first : moves.getLast().to();
+    // Whoever sends it the log has its answers queued behind that.
+    cluster
+        .network()
+        .slow(sentTo(leaf).and(packet -> packet.from().equals(parent.get())), ofMillis(700));
+    cluster.runFor(ofSeconds(60));
+    assertThat(moves).hasSizeLessThan(10);
+
+    String last = parent.get();
+    cluster.machine(last).cutPower();
+    cluster.runFor(ofSeconds(5));
+    assertThat(parent.get()).isNotEqualTo(last);
   }
 
   private Machine relay() {
