@@ -13,7 +13,7 @@ public final class MergeModel {
   private static final int FLUSH_MILLIS = 20;
   private static final int UPDATES_PER_FLUSH = 1_200;
   private static final int FLUSHES = 60_000;
-  private static final double LISTING_BYTES = 600;
+  private static final double LISTING_BYTES = 650;
   private static final double FLOOR_BYTES = 16 << 10;
   private static final double INLINE_BYTES = 1 << 20;
   private static final double MAX_INPUT_BYTES = 6L << 30;
@@ -31,9 +31,9 @@ public final class MergeModel {
       return size * Math.max(215, 365 * Math.pow(size / 350.0, -0.1));
     }
 
-    /** What it adds to a search, as measured from 350 listings to ten million. */
+    /** What it adds to a search, as measured by {@code SegmentTax} up to 150,000 listings. */
     double searchMicros() {
-      return Math.min(5, 0.5 * Math.cbrt(size / 350.0));
+      return Math.max(1, 1 + 0.62 * Math.log(size / 350.0));
     }
   }
 
@@ -199,7 +199,7 @@ public final class MergeModel {
     boolean file = size(inputs) * LISTING_BYTES > INLINE_BYTES;
     output.readyMillis = now + (long) (file ? 50 + output.size * 0.0075 : 10 + output.size * 0.006);
     rewritten += output.size;
-    shippedBytes += output.indexBytes();
+    shippedBytes += output.indexBytes() + (file ? 20 : 360) * output.size;
     outputs.add(output);
   }
 

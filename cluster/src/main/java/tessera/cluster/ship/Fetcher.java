@@ -33,6 +33,15 @@ public final class Fetcher {
   /** With this many files waiting, copies are falling behind, and can no longer give way. */
   private static final int BACKLOG = 3 * AT_ONCE;
 
+  /**
+   * A file that gives way comes at 256 MiB a second at most. Flat out it takes over a core from
+   * searches, for seconds on end.
+   */
+  private static final long NANOS_PER_CHUNK = Duration.ofSeconds(1).toNanos() / 512;
+
+  /** A transfer may be looked at only once a tick, and then makes up for this much time. */
+  private static final long MOST_CREDIT_NANOS = Duration.ofMillis(30).toNanos();
+
   private static final Duration FIRST_TIMEOUT = Duration.ofMillis(500);
 
   private static final Duration LAST_TIMEOUT = Duration.ofSeconds(8);
@@ -215,6 +224,7 @@ public final class Fetcher {
     private long askedUpTo;
     private long movedAt = self.now();
     private long askedAt = movedAt;
+    private long nextAskAt = movedAt - MOST_CREDIT_NANOS;
     private Duration timeout = doubled(latestWait);
 
     Transfer(Member peer, Blob blob) {
@@ -267,7 +277,10 @@ public final class Fetcher {
       }
       askedUpTo = Math.max(askedUpTo, received);
       long chunks = givesWay ? window.chunks() : Window.MOST_CHUNKS;
-      while (askedUpTo < Math.min(blob.lengthBytes(), received + chunks * Blobs.CHUNK_BYTES)) {
+      long limit = Math.min(blob.lengthBytes(), received + chunks * Blobs.CHUNK_BYTES);
+      nextAskAt = Math.max(nextAskAt, self.now() - MOST_CREDIT_NANOS);
+      while (askedUpTo < limit && !(givesWay && nextAskAt > self.now())) {
+        nextAskAt += givesWay ? NANOS_PER_CHUNK : 0;
         firstAskedAt.putIfAbsent(askedUpTo, self.now());
         self.send(peer, new AskChunk(blob, askedUpTo, byRecipe));
         askedUpTo += Blobs.CHUNK_BYTES;

@@ -11,6 +11,8 @@ import static tessera.sim.cluster.Cluster.onChannel;
 import static tessera.sim.cluster.Cluster.sentBy;
 import static tessera.sim.cluster.Cluster.sentTo;
 
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
@@ -93,6 +95,32 @@ class FilesTest extends Scenario {
     assertThat(isLogged.getAsBoolean()).isFalse();
     cluster.runFor(ofSeconds(5));
     assertThat(isLogged.getAsBoolean()).isTrue();
+  }
+
+  @Test
+  void aLargeFileIsCopiedAheadAtAPaceThatLeavesTheProcessorsToSearches() {
+    start(Layout.of(3).with(Limits.DEFAULT));
+    s1.setJobTime(Duration.ofNanos(20_000));
+    List<Long> askedNanos = new ArrayList<>();
+    cluster
+        .network()
+        .observe(
+            packet -> {
+              if (sentBy(s1).test(packet)
+                  && packet.message() instanceof AskChunk ask
+                  && ask.blob().lengthBytes() > 16 << 20) {
+                askedNanos.add(world.nanos());
+              }
+            });
+    for (int batch = 0; askedNanos.isEmpty(); batch++) {
+      saveLongListings(batch);
+    }
+    cluster.runFor(ofSeconds(1));
+
+    // Two chunks are a MiB, and the first 8 MiB may come at once.
+    Duration atMostPace = ofSeconds(1).multipliedBy(askedNanos.size() - 17).dividedBy(2 * 256);
+    assertThat(Duration.ofNanos(askedNanos.getLast() - askedNanos.getFirst()))
+        .isBetween(atMostPace, atMostPace.multipliedBy(3));
   }
 
   @Test

@@ -39,7 +39,7 @@ record MergePolicy(
     long floorBytes,
     long maxInputBytes,
     long roomBytes) {
-  private static final double USUAL_DEAD_SHARE = 0.15;
+  private static final double USUAL_DEAD_SHARE = 0.2;
   private static final double DEAD_SHARE_UNDER_STRAIN = 0.3;
 
   /** The share of a part that makes its rewrite worth while when writes wait for room. */
@@ -47,7 +47,7 @@ record MergePolicy(
 
   private static final int MAX_WIDTHS_AT_ONCE = 4;
 
-  private static final int LEAST_WIDTH_FOR_SEARCHES = 3;
+  private static final double LEAST_WIDTH_FOR_SEARCHES = 2.5;
 
   /** From this size on the width halves each time that a part grows sixteenfold. */
   private static final double NARROWING_BYTES = 256 << 10;
