@@ -73,10 +73,11 @@ final class MergeGate {
   }
 
   private boolean isAwaitedByStandby(Blob offer, boolean patient) {
-    // One that trails the log lacks the merge's inputs, so waiting would not bring it the file.
+    // One that trails the log, unless for lack of files, would gain nothing by the wait.
     List<Child> lacking =
         counted()
-            .filter(child -> child.isCopying(offer) && child.keepsUpWithin(Stragglers.MOST_BEHIND))
+            .filter(child -> child.keepsUpWithin(Stragglers.MOST_BEHIND) || child.isAtAMerge())
+            .filter(child -> child.isCopying(offer))
             .toList();
     if (!self.passed(STANDBY_GRACE, firstHeldAt(offer))) {
       return !lacking.isEmpty();

@@ -1,5 +1,6 @@
 package tessera.cluster.ship;
 
+import tessera.store.log.LogRecord;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -39,6 +40,11 @@ public final class Child {
   private final Member member;
   private final Follow follow;
   private final Deque<InFlight> inFlight = new ArrayDeque<>();
+
+  /** The records that it has been sent and has not matched, of those that need a file. */
+  private final Deque<Position> needingFiles = new ArrayDeque<>();
+
+  private Position matched = Position.START;
   private final Uptake uptake;
   private long inFlightBytes;
   private Position sent;
@@ -99,6 +105,11 @@ public final class Child {
     return !hasSettled(offer) && !report.held().contains(offer);
   }
 
+  /** Whether the next record that it must take needs a file. */
+  public boolean isAtAMerge() {
+    return matched.next().equals(needingFiles.peekFirst());
+  }
+
   /** Whether it has recently taken too long over an offer. */
   public boolean isLate() {
     return lateAt.isPresent() && !self.passed(LATE_FOR, lateAt.getAsLong());
@@ -143,6 +154,8 @@ public final class Child {
   void onAck(Ack ack) {
     heardAt = self.now();
     durable = durable.max(ack.durable());
+    matched = matched.max(ack.matched());
+    needingFiles.removeIf(position -> !position.isAfter(matched));
     while (!inFlight.isEmpty() && !inFlight.getFirst().upTo().isAfter(ack.matched())) {
       uptake.add(inFlight.getFirst().bytes());
       inFlightBytes -= inFlight.removeFirst().bytes();
@@ -198,8 +211,10 @@ public final class Child {
     List<byte[]> records = new ArrayList<>();
     long bytes = 0;
     while (limit.isAfter(sent) && bytes < SizeLimits.APPEND_BYTES && inFlightBytes < WINDOW_BYTES) {
-      records.add(self.store().read(sent.next()).bytes());
+      LogRecord record = self.store().read(sent.next());
+      records.add(record.bytes());
       sent = sent.next();
+      record.needs().ifPresent(_ -> needingFiles.add(sent));
       bytes += records.getLast().length;
     }
     if (bytes > 0) {
