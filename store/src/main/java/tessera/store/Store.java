@@ -22,6 +22,7 @@ import tessera.store.file.Jobs;
 import tessera.store.file.Lease;
 import tessera.store.file.Room;
 import tessera.store.file.UnknownFormatException;
+import tessera.store.log.Edit;
 import tessera.store.log.Epoch;
 import tessera.store.log.Log;
 import tessera.store.log.LogId;
@@ -201,6 +202,18 @@ public final class Store implements AutoCloseable {
   public void append(LogRecord record) {
     requireNoWriter();
     ledger().append(record);
+  }
+
+  /**
+   * Starts, off the loop, the slow part of applying a record that has been appended. It may be
+   * committed at any time, but that is quicker once {@code done} has run.
+   *
+   * @return false if there is no such part, and {@code done} will not run
+   */
+  public boolean prepare(LogRecord record, Runnable done) {
+    return record.edit() instanceof Edit.Merge merge
+        && record.needs().isPresent()
+        && blobs.applyAhead(record.needs().get(), merge.changes(), done);
   }
 
   /** Durably drops the records after this position, none of which may be committed. */

@@ -1,6 +1,5 @@
 package tessera.cluster.ship;
 
-import tessera.store.log.LogRecord;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -19,6 +18,7 @@ import tessera.store.Blob;
 import tessera.store.SizeLimits;
 import tessera.store.Store;
 import tessera.store.log.LogId;
+import tessera.store.log.LogRecord;
 import tessera.store.log.Position;
 
 /** A parent's end of one stream of records, and what it knows of the child at the other. */

@@ -2,7 +2,9 @@ package tessera.cluster.ship;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.NavigableSet;
 import java.util.Optional;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,6 +39,9 @@ public final class Subscription {
 
   /** Records that wait for a file or for room. The parent's window bounds them. */
   private final Deque<LogRecord> waiting = new ArrayDeque<>();
+
+  /** Records that the store is preparing. They are acknowledged, but not yet applied. */
+  private final NavigableSet<Position> preparing = new TreeSet<>();
 
   private LogId received;
   private Position matched;
@@ -164,7 +169,8 @@ public final class Subscription {
     } else {
       acknowledge();
     }
-    Position committed = committedAbove.min(matched);
+    Position ready = preparing.isEmpty() ? matched : new Position(preparing.first().value() - 1);
+    Position committed = committedAbove.min(ready);
     if (committed.isAfter(store.committed().position())) {
       store.commit(committed);
       onCommit.run();
@@ -189,9 +195,20 @@ public final class Subscription {
         store.truncateAfter(matched);
       }
       store.append(record);
+      Position position = record.id().position();
+      if (store.prepare(record, () -> prepared(position))) {
+        preparing.add(position);
+      }
       return true;
     } catch (DiskFullException full) {
       return false;
+    }
+  }
+
+  private void prepared(Position position) {
+    preparing.remove(position);
+    if (open) {
+      advance();
     }
   }
 

@@ -3,6 +3,7 @@ package tessera.index.updates;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.IntConsumer;
 import org.apache.lucene.store.ByteArrayDataInput;
 import org.apache.lucene.store.DataInput;
@@ -66,6 +67,20 @@ public record PatchSet(byte[] bytes) {
     byte[] both = Arrays.copyOf(bytes, bytes.length + later.bytes.length - 1);
     System.arraycopy(later.bytes, 1, both, bytes.length, later.bytes.length - 1);
     return new PatchSet(both);
+  }
+
+  /** The inverse of {@link #then}, or nothing if these patches do not start with those. */
+  public Optional<PatchSet> after(PatchSet first) {
+    int length = first.bytes.length;
+    if (length > bytes.length || !Arrays.equals(bytes, 0, length, first.bytes, 0, length)) {
+      return Optional.empty();
+    }
+    if (length == 0 || length == bytes.length) {
+      return Optional.of(length == 0 ? this : EMPTY);
+    }
+    byte[] rest = Arrays.copyOfRange(bytes, length - 1, bytes.length);
+    rest[0] = MARK;
+    return Optional.of(new PatchSet(rest));
   }
 
   void forEach(Visitor visitor) {

@@ -124,6 +124,30 @@ class FilesTest extends Scenario {
   }
 
   @Test
+  void aStandbyAcknowledgesWritesWhileItAppliesWhatAMergeGathered() {
+    start(2);
+    var copies = hold(onChannel(Channel.BULK));
+    while (copies.caught() == 0) {
+      saveBatch();
+    }
+    String patches =
+        IntStream.range(0, 100)
+            .mapToObj("{\"patch\":{\"id\":\"batch1-%d\",\"price\":7}}"::formatted)
+            .collect(joining("\n"));
+    cluster.await(p.call(node -> node.write(patches.getBytes(UTF_8), null)));
+    s1.loop().stall(Lane.FLUSH);
+    Position before = p.store().last().position();
+
+    copies.lift();
+    cluster.await("the merge", () -> hasLoggedAfter(s1, before, Edit.Merge.class));
+    cluster.save(W);
+    cluster.runFor(ofMillis(200));
+
+    assertThat(s1.store().committed().position()).isLessThan(p.store().committed().position());
+    assertRecoversWith(W);
+  }
+
+  @Test
   void aLoggedFileOutlivesAPowerCutOfEveryNode() {
     start(2);
     writeUntilAFileIsLogged();

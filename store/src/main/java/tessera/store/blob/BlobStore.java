@@ -23,6 +23,7 @@ import tessera.store.file.DataFile;
 import tessera.store.file.Extent;
 import tessera.store.file.Host;
 import tessera.store.log.LogId;
+import tessera.store.part.Changes;
 import tessera.store.part.Journals;
 import tessera.store.part.PartId;
 import tessera.store.part.Piece;
@@ -37,6 +38,9 @@ import tessera.store.part.Stored;
 public final class BlobStore implements Blobs {
   private static final Logger LOG = LoggerFactory.getLogger(BlobStore.class);
   private static final Duration SPARE_LIFETIME = Duration.ofMinutes(10);
+
+  /** Changes of up to this fraction of an inline merge take the loop a millisecond or two. */
+  private static final int SMALL_CHANGES_DIVISOR = 16;
 
   private final Host host;
   private final Recipes recipes;
@@ -161,6 +165,35 @@ public final class BlobStore implements Blobs {
     Journals journals = own.journals;
     own.journals = null;
     return journals;
+  }
+
+  /**
+   * Applies to a held segment, off the loop, changes that its merge's record has or will start
+   * with. A large file gathers seconds of them while it is copied, which would stall the loop.
+   *
+   * @return false if that is not worth a job, and {@code done} will not run
+   */
+  public boolean applyAhead(Blob blob, Changes changes, Runnable done) {
+    Held own = find(blob);
+    Journals loaded = own == null ? null : own.journals;
+    if (own == null
+        || loaded == null
+        || !loaded.canTake(changes)
+        || changes.sizeBytes() <= host.tuning().inlineMergeBytes() / SMALL_CHANGES_DIVISOR) {
+      return false;
+    }
+    // Whoever wants them meanwhile reads the file's.
+    own.journals = null;
+    host.jobs()
+        .runOrDie(
+            Lane.FLUSH,
+            List.of(own.extent.file()),
+            () -> loaded.with(changes),
+            ready -> {
+              own.journals = ready;
+              done.run();
+            });
+    return true;
   }
 
   /** Whether {@link #read} would find it. */

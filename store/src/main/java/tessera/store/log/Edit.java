@@ -6,6 +6,7 @@ import java.util.stream.Stream;
 import tessera.index.updates.PatchSet;
 import tessera.store.Config;
 import tessera.store.Formats;
+import tessera.store.part.Changes;
 import tessera.store.part.Part;
 import tessera.store.part.PartId;
 
@@ -73,6 +74,10 @@ public sealed interface Edit {
     @Override
     public int logFormat() {
       return patches.hasOverlays() ? Formats.LOG : Formats.FIRST_LOG;
+    }
+
+    public Changes changes() {
+      return new Changes(deleted, patches);
     }
 
     public PartId.Kind kind() {

@@ -14,6 +14,7 @@ import tessera.store.file.Extent;
 import tessera.store.keys.KeyRun;
 import tessera.store.log.Edit;
 import tessera.store.log.LogRecord;
+import tessera.store.part.Changes;
 import tessera.store.part.Journals;
 import tessera.store.part.Part;
 import tessera.store.part.PartId;
@@ -99,7 +100,7 @@ final class Replay {
 
   private void commit(Edit.Commit commit) {
     require(commit.firstSeq() == seq + 1, "leaves a gap in the seqs");
-    commit.segments().forEach(part -> segmentsOf(part.id().kind()).add(openSegment(part)));
+    commit.segments().forEach(part -> segmentsOf(part.id().kind()).add(openSegment(part, null)));
     commit.keys().ifPresent(part -> keyRuns.add(openKeys(part)));
     List<Edit.Patching> patchings = commit.patchings().stream().map(this::upgraded).toList();
     for (Edit.Removal removal : commit.removals()) {
@@ -120,10 +121,7 @@ final class Replay {
       List<StoredSegment> family = segmentsOf(merge.kind());
       long liveCount = Manifest.liveCount(family);
       require(retire(family, isInput) == merge.inputs().size(), "merges an unknown segment");
-      merge
-          .output()
-          .ifPresent(
-              part -> family.add(openSegment(part).delete(merge.deleted()).patch(merge.patches())));
+      merge.output().ifPresent(part -> family.add(openMerged(part, merge.changes())));
       require(Manifest.liveCount(family) == liveCount, "changes the number of listings");
     } else {
       require(retire(keyRuns, isInput) == merge.inputs().size(), "merges unknown keys");
@@ -161,13 +159,20 @@ final class Replay {
     return gone.size();
   }
 
-  private StoredSegment openSegment(Part part) {
+  /** Journals that were made ready for some other record are left for those in the file. */
+  private StoredSegment openMerged(Part part, Changes changes) {
+    Journals loaded = parts.loadedJournals(part);
+    Optional<Changes> rest = loaded == null ? Optional.empty() : changes.after(loaded.ahead());
+    Changes due = rest.orElse(changes);
+    return openSegment(part, rest.isPresent() ? loaded : null)
+        .delete(due.deleted())
+        .patch(due.patches());
+  }
+
+  private StoredSegment openSegment(Part part, @Nullable Journals loaded) {
     StoredSegment opened =
         StoredSegment.open(
-            part,
-            parts.locate(record, part),
-            parts.loadedJournals(part),
-            Objects.requireNonNull(settings).schema());
+            part, parts.locate(record, part), loaded, Objects.requireNonNull(settings).schema());
     return part.inline() ? opened.load() : opened;
   }
 

@@ -93,18 +93,22 @@ final class Merge {
    * A large file takes many seconds to copy, and so many seconds of changes would stall the loop.
    * The record waits for this as a commit does for its flush, so it does not queue behind merges.
    */
-  void approve(Runnable done, Consumer<Exception> failed) {
+  void approve(BlobStore blobs, Runnable done, Consumer<Exception> failed) {
+    Blob blob = output.orElseThrow().blob();
     stage = Stage.CATCHING_UP;
+    Runnable ready =
+        () -> {
+          stage = Stage.READY;
+          done.run();
+        };
     run(
         Lane.FLUSH,
         List.of(),
-        () -> {
-          rewrite.catchUp();
-          return true;
-        },
-        _ -> {
-          stage = Stage.READY;
-          done.run();
+        rewrite::catchUp,
+        changes -> {
+          if (!blobs.applyAhead(blob, changes, ready)) {
+            ready.run();
+          }
         },
         failed);
   }

@@ -132,7 +132,7 @@ public final class Merges {
       if (isOutdated(merge)) {
         end(merge);
       } else {
-        merge.approve(() -> finished(merge), failure -> failed(merge, failure));
+        merge.approve(blobs, () -> finished(merge), failure -> failed(merge, failure));
       }
     }
   }

@@ -12,6 +12,7 @@ import tessera.store.file.DataFile;
 import tessera.store.keys.KeyRun;
 import tessera.store.keys.KeyRuns;
 import tessera.store.manifest.Manifest;
+import tessera.store.part.Changes;
 import tessera.store.part.Stored;
 
 /** The work of one merge, of segments or of keys. */
@@ -40,7 +41,9 @@ sealed interface Rewrite permits SegmentRewrite, Rewrite.OfKeys {
   default void leaveScratch() {}
 
   /** Does ahead, for the committed state, the work of the next two methods. For a job. */
-  default void catchUp() {}
+  default Changes catchUp() {
+    return Changes.NONE;
+  }
 
   /** The output's positions that this state has deleted and the output has not, ascending. */
   default int[] deletedSince(Manifest staged) {

@@ -8,7 +8,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntBinaryOperator;
-import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +25,7 @@ import tessera.store.blob.Recipes;
 import tessera.store.blob.SealedFile;
 import tessera.store.file.DataFile;
 import tessera.store.manifest.Manifest;
+import tessera.store.part.Changes;
 import tessera.store.part.Editions;
 import tessera.store.part.Journals;
 import tessera.store.part.PartId;
@@ -140,11 +140,12 @@ final class SegmentRewrite implements Rewrite {
   }
 
   @Override
-  public void catchUp() {
+  public Changes catchUp() {
     Manifest now = committed.get();
     laterDeletes = deletedSince(now);
     laterPatches = patchedSince(now);
     accounted = inputsIn(now);
+    return new Changes(laterDeletes, laterPatches);
   }
 
   @Override
@@ -191,14 +192,16 @@ final class SegmentRewrite implements Rewrite {
       int input = i;
       LiveSegment before = accounted.get(input);
       LiveSegment live = now.get(input);
-      IntConsumer carry =
-          doc -> {
-            if (live.isLive(doc)) {
-              patches.add(
-                  moved.applyAsInt(input, doc), live.overlay(doc).since(before.overlay(doc)));
-            }
-          };
-      live.patches().forEachDoc(before.patched(), live.patched(), carry);
+      IntStream.Builder docs = IntStream.builder();
+      live.patches().forEachDoc(before.patched(), live.patched(), docs);
+      // In order, so that every node applies them with fewer cache misses.
+      docs.build()
+          .sorted()
+          .filter(live::isLive)
+          .forEach(
+              doc ->
+                  patches.add(
+                      moved.applyAsInt(input, doc), live.overlay(doc).since(before.overlay(doc))));
     }
     return patches.build();
   }

@@ -83,7 +83,8 @@ public record StoredSegment(Part part, Extent extent, LiveSegment live, @Nullabl
         editions,
         deletes,
         patches,
-        set.isLegacy() ? set : PatchSet.EMPTY);
+        set.isLegacy() ? set : PatchSet.EMPTY,
+        Changes.NONE);
   }
 
   /** Opens a part, with what {@link #loadJournals} gave if that was done ahead. */

@@ -1,0 +1,36 @@
+package tessera.store.part;
+
+import java.util.Arrays;
+import java.util.Optional;
+import tessera.index.updates.PatchSet;
+
+/**
+ * What reached a merge's inputs after its file was finished, as changes to its output.
+ *
+ * @param deleted ascending
+ */
+public record Changes(int[] deleted, PatchSet patches) {
+  public static final Changes NONE = new Changes(new int[0], PatchSet.EMPTY);
+
+  public long sizeBytes() {
+    return (long) deleted.length * Integer.BYTES + patches.bytes().length;
+  }
+
+  /** What is left to do after some of these, or nothing if those are not where these start. */
+  public Optional<Changes> after(Changes done) {
+    int[] rest = new int[deleted.length];
+    int left = 0;
+    int matched = 0;
+    for (int doc : deleted) {
+      if (matched < done.deleted.length && done.deleted[matched] == doc) {
+        matched++;
+      } else {
+        rest[left++] = doc;
+      }
+    }
+    int[] restDeleted = Arrays.copyOf(rest, left);
+    return matched < done.deleted.length
+        ? Optional.empty()
+        : patches.after(done.patches).map(later -> new Changes(restDeleted, later));
+  }
+}
