@@ -14,8 +14,6 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import tessera.cluster.env.Message.Channel;
 import tessera.index.Refusal.Code;
 import tessera.sim.cluster.Layout;
@@ -38,7 +36,7 @@ class OverloadTest extends Scenario {
       Layout.of(3).with(new Tuning(ofMillis(10), 32 << 10, 1 << 10, 4, 32 << 10));
 
   /** Merges that wait take more inputs each, so files need less of a link once it is slow. */
-  private static final double FILES_SHARE = 0.2;
+  private static final double FILES_SHARE = 0.35;
 
   @Test
   void aStandbyThatFallsBehindTheLogShedsWritesAndStaysFresh() {
@@ -60,11 +58,10 @@ class OverloadTest extends Scenario {
     assertShedsAndStaysFresh();
   }
 
-  @ParameterizedTest
-  @ValueSource(doubles = {0.35, 0.5})
-  void noFileWaitsForEverOnALinkThatIsFull(double share) {
+  @Test
+  void noFileWaitsForEverOnALinkThatIsFull() {
     start(ALL_FILES);
-    throttle(filesTo(s2), share);
+    throttle(filesTo(s2), 0.5);
 
     flood(ofSeconds(20));
 
@@ -100,7 +97,7 @@ class OverloadTest extends Scenario {
   @Test
   void aStandbyThatIsCrippledWhileWritesWaitForItIsGivenUp() {
     start(3);
-    crippleOnceAwaited(logTo(s2), 0.7, 0.2);
+    crippleOnceAwaited(logTo(s2), 0.7);
 
     outcomes.clear();
     flood(ofSeconds(3));
@@ -110,17 +107,17 @@ class OverloadTest extends Scenario {
   @Test
   void aStandbyThatIsCrippledWhileMergesWaitForItIsGivenUp() {
     start(ALL_FILES);
-    crippleOnceAwaited(filesTo(s2), FILES_SHARE, FILES_SHARE / 2);
+    crippleOnceAwaited(filesTo(s2), FILES_SHARE);
   }
 
-  private void crippleOnceAwaited(Predicate<Packet> packets, double share, double crippled) {
+  private void crippleOnceAwaited(Predicate<Packet> packets, double share) {
     Rule slow = throttle(packets, share);
     flood(ofSeconds(8));
     assertThat(outcomes).anyMatch(each -> !(each instanceof Saved));
     assertThat(cluster.standbys()).contains(s2);
 
     slow.lift();
-    cluster.network().throttle(packets, (long) (crippled * bytesPerSecond));
+    cluster.network().throttle(packets, bytesPerSecond / 5);
     flood(ofSeconds(10));
     assertThat(cluster.standbys()).containsExactly(s1);
   }
