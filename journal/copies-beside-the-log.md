@@ -90,7 +90,7 @@ then took 20 s to catch up, and 8% of all searches were refused. Their disks syn
 The record was a `MERGE` of 600 MB. The gate gave replicas eight times as long as the first standby had taken, but that standby had a link five
 times as fast, and a slow link has only its spare fifth for the file. Now the three largest offers also get the time that they take at 8 MiB/s. Only three do, so that
 one replica cannot pile up enough merges to shed writes. In the next run one replica still stalled, and 1.5% were refused. It lacked nearly the whole file, which fits the starvation of large
-files by small ones that was fixed afterwards (`cee2702`). We moved the servers to the near machines, and have not run both changes on the slow links.
+files by small ones that was fixed afterwards (`cee2702`). We moved the servers to the near machines, and have not run both changes on the slow links. These graces later proved to cost everyone segments, and [were cut](shipping-merges.md#slow-replicas).
 
 On the near machines the earlier 124 and 229 ms became 35 and 91 ms, over ten minutes and with 75 times the searches. Code and machines both differ, so
 that does not say which did it.

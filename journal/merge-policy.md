@@ -131,3 +131,69 @@ would save 76 bytes, and add 25 bytes a listing to a size that also misses its a
 
 We had thought the aim for size met, with 530 bytes a listing against OpenSearch's 563. That 563 came from an older way of counting its files. Counted alike, as the newest segments, OpenSearch
 has 526 and Tessera 533 when loaded, in 99 segments against 17. Under the stream Tessera has 609 to 636, with its share of the dead.
+
+## By ratio, and narrowing
+
+Fixed tiers of eight are gone. Under the `market` workload a search met 34 to 83 segments, and the executor was about to get several times quicker, which makes
+each segment count for more. So we first measured the two taxes (`experiments/SegmentTax.java`): the same 600,000 live listings laid out in six ways, one thread taking turns, thread
+CPU time on a busy machine.
+
+| beside one segment, on which a search takes 46 µs | adds, µs a search |
+| --- | --- |
+| Each segment of 350 listings | 1.0 |
+| of 2,800 | 2.3 |
+| of 20,000 | 3.3 |
+| of 150,000 | 5.1 |
+| A fifth of the docs dead | 5.4 |
+
+We had expected the dead to matter more: a fifth of them costs what one large segment does. Twenty segments cost more than the search itself.
+
+`experiments/MergeModel.java` then tried the policies at 4M listings and 60,000 updates a second, with these taxes and with [recipes](shipping-merges.md).
+
+| policy | widths, bottom to top | dead allowed | rewrites of a listing | segments | µs a search for segments | dead | bytes an update |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Tiers | 8 | 15% | 6.3 | 23.4 | 69 | 14% | 701 |
+| Ratio | 8 to 3 | 15% | 8.0 | 17.8 | 48 | 15% | 818 |
+| Ratio | 8 to 3 | 25% | 6.3 | 17.7 | 47 | 20% | 698 |
+| Ratio | 8 to 2.5 | 25% | 6.4 | 17.1 | 45 | 20% | 709 |
+| Ratio | 8 to 2 | 25% | 7.3 | 16.6 | 43 | 20% | 771 |
+| Ratio | 6 to 2 | 30% | 8.3 | 15.3 | 41 | 21% | 843 |
+| Ratio | 4 to 3 | 30% | 6.4 | 14.3 | 45 | 23% | 788 |
+
+**We chose 8 to 2.5, with 20% dead allowed.** Searches alone would take 25%, but dead listings also take memory. A narrower bottom has fewer segments and saves
+searches little: the segments that it removes are the cheap ones, and its merges are small enough to ride in the log, stored listings and all.
+
+*By ratio* means that a part is merged with the smaller ones once they add up to the width in parts like it. It differs from tiers in three ways:
+
+- A merge whose output would be due at once joins the larger merge, which saves a rewrite.
+- There are no boundaries for parts of one size to straddle.
+- A segment that sheds its dead takes along those near its size, which are the very listings that replaced them.
+
+Only parts down to a twelfth of the largest join. Taking all of them left three more segments on average, since tiny ones then linger for the half minute of a large merge.
+
+At 40M an earlier form of the model, with lower taxes, gave 24 segments for 7.5 rewrites, where tiers gave 28 for 8.4. The [limit of 6 GiB](large-merges.md) decides the count from there on, and we did not run 400M.
+
+### A heavy stream
+
+A rewrite costs in proportion to the stream, and saves searches the same whatever the stream is. So past 16 MiB of new segments a second the top width and the dead share rise in proportion
+(`Strain`). By the model, a width of 8 throughout with 30% dead rewrites a listing 4.6 times. That is for long descriptions, and for a primary at its top rate.
+
+We thought of going the whole way, and merging whenever the tax that some segments have paid equals the price of merging them. That needs the rate of searches on the replicas, and makes the
+policy depend on time. It was not built.
+
+### The end of a first load
+
+A load still merged 32 at a time at every size, so it ended with about 90 segments. Thirty of them then stayed for a minute, as the inputs of one merge on one thread. A load's merges now narrow too, from 32 to 8.
+By arithmetic that rewrites a listing 1.9 times during a load of 4M, where it was 1.5. Splitting the last merge into four at once was the other way: it frees the inputs as soon, but then merges the whole index again.
+
+### Real runs
+
+One run each of `market` at 4M, for 240 s, on a shared machine at a load of 30 to 160.
+
+| | updates a second | segments when the load ends | segments, mean | dead | bytes written an update |
+| --- | --- | --- | --- | --- | --- |
+| `3657139` | 24,500 | 99 | 33 | 27% | 2,570 |
+| 8 to 3, 15% dead, a load merged 32 at a time | 59,800 | 92 | 24 | 18% | 1,910 |
+| **As chosen** | 57,200 | 31 | 25; 21 late in the run, when the machine was quieter | 22% | 1,710 |
+
+The model says 17. It takes a merge for 6 µs a listing, and here merges took about twice that, so their inputs stayed twice as long. Quicker merges are what would now cut both the segments and the dead. We could not time what the narrower merges cost a first load.
