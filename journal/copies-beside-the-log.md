@@ -108,3 +108,10 @@ In that run search p99.9 was 85 ms against a p99 of 9. The slow seconds came 30 
 
 We were sure enough of the last to write it before the trial above it had finished. It gained nothing, and was dropped. What is left is the hosts' own write-back of
 the virtual disks, which we cannot see. Real disks would settle it.
+
+## A crippled standby that nearly kept up
+
+Once merges were shipped as recipes, a standby with a fifth of the file link that it needs was no longer given up within the scenario's 10 s, but
+after 12 to 19. We first crippled it further in the test, which hid the cost. A trace showed it: writes were shed for 45 to 49% of the time, just inside
+the limit of a half, and patience came back the moment that it had run out. Making patience return only at 20% was not enough alone, since the limit
+was reached too late. With that and a limit of 40%, the scenario passes in its first form. The price is that a standby at 50 to 60% of the other's pace now leaves the group.

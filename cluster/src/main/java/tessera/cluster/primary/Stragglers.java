@@ -12,8 +12,8 @@ import tessera.store.env.FadingSum;
  * Decides when writes are shed for a standby. A commit needs only the faster one, so at overload
  * the other would fall ever further behind, with nothing to spare for catching up.
  *
- * <p>One that works steadily, at half the other's pace or more, is waited for, but for no more than
- * half of the time. One that is paused, stuck or crippled is not, and soon leaves the group.
+ * <p>One that works steadily, at 60% of the other's pace or more, is waited for, but for no more
+ * than 40% of the time. One that is paused, stuck or crippled is not, and soon leaves the group.
  */
 final class Stragglers {
   static final Duration MOST_BEHIND = Duration.ofMillis(500);
@@ -22,13 +22,20 @@ final class Stragglers {
   private static final Duration STEADY = Duration.ofSeconds(1);
 
   private static final Duration MEMORY = Duration.ofSeconds(4);
-  private static final double LEAST_PACE = 0.5;
+  private static final double LEAST_PACE = 0.6;
+
+  /**
+   * Patience returns only when the share of time shed has faded to this. If it returned at once, a
+   * standby that needs a little more would be kept, and writes shed for it without end.
+   */
+  private static final double FORGIVEN_SHARE = 0.2;
 
   private final Self self;
   private final Set<Child> awaited = new HashSet<>();
   private final FadingSum shedNanos = new FadingSum(MEMORY);
   private long judgedAt;
   private boolean shedding;
+  private boolean patient = true;
 
   Stragglers(Self self) {
     this.self = self;
@@ -40,7 +47,7 @@ final class Stragglers {
 
   /** While writes are shed the other standby slows too, so pace alone would set no bound. */
   boolean hasPatience() {
-    return shedNanos.at(judgedAt) < (1 - LEAST_PACE) * (double) MEMORY.toNanos();
+    return patient;
   }
 
   /**
@@ -51,6 +58,8 @@ final class Stragglers {
   void judge(List<Child> standbys, boolean shedForCopies) {
     shedNanos.add(shedding || shedForCopies ? self.now() - judgedAt : 0, self.now());
     judgedAt = self.now();
+    double shedShare = shedNanos.at(judgedAt) / (double) MEMORY.toNanos();
+    patient = shedShare < (patient ? 1 - LEAST_PACE : FORGIVEN_SHARE);
 
     List<Child> behind =
         standbys.stream()

@@ -97,7 +97,7 @@ class OverloadTest extends Scenario {
   @Test
   void aStandbyThatIsCrippledWhileWritesWaitForItIsGivenUp() {
     start(3);
-    crippleOnceAwaited(logTo(s2), 0.7, 0.2);
+    crippleOnceAwaited(logTo(s2), 0.7);
 
     outcomes.clear();
     flood(ofSeconds(3));
@@ -107,17 +107,17 @@ class OverloadTest extends Scenario {
   @Test
   void aStandbyThatIsCrippledWhileMergesWaitForItIsGivenUp() {
     start(ALL_FILES);
-    crippleOnceAwaited(filesTo(s2), FILES_SHARE, 0.1);
+    crippleOnceAwaited(filesTo(s2), FILES_SHARE);
   }
 
-  private void crippleOnceAwaited(Predicate<Packet> packets, double share, double crippled) {
+  private void crippleOnceAwaited(Predicate<Packet> packets, double share) {
     Rule slow = throttle(packets, share);
     flood(ofSeconds(8));
     assertThat(outcomes).anyMatch(each -> !(each instanceof Saved));
     assertThat(cluster.standbys()).contains(s2);
 
     slow.lift();
-    cluster.network().throttle(packets, (long) (crippled * bytesPerSecond));
+    cluster.network().throttle(packets, bytesPerSecond / 5);
     flood(ofSeconds(10));
     assertThat(cluster.standbys()).containsExactly(s1);
   }
