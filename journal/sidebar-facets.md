@@ -38,4 +38,4 @@ batch are read once, through the same patched column as a filter, and compared w
 
 At 4M listings, measured as for [prefixes](prefix-lists.md), one to three words with five price ranges took 87 µs (p99 374). With two
 filters ticked, a facet ignoring each and a third for brands, it took 303 µs (p99 1,594). A quarter of that is merging the segments'
-matches to find where the first 1,000 end. Both were already over ten times OpenSearch's rate, so we left them.
+matches to find where the first 1,000 end. Both were already over ten times OpenSearch's rate, so we left them. The counting has [since been rebuilt](facet-ids.md).

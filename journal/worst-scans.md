@@ -22,7 +22,7 @@ causes were four:
 | **An index of the patches by value**, which searches build from the journal | `6ca2dee`, `f2387f3` | Widening the range by the drift, which remains for sorts. |
 | A facet of up to 32 values keeps its counts by ordinal | `bf9fe14` | The second pass over the matches, which one value of 8 bytes ("refurbished") was enough to cause. |
 
-The other ways in the first three rows were reasoned about, not built.
+The other ways in the first three rows were reasoned about, not built. The codes have since [given way to ids](facet-ids.md).
 
 ## Figures
 

@@ -118,7 +118,7 @@ public final class KeywordColumn {
     fetch(offsets, count, Loads.LINE_BYTES - 1);
   }
 
-  public int termNumber(int ordinal) {
+  private int termNumber(int ordinal) {
     return firstTerm + Objects.checkIndex(ordinal, valueCount);
   }
 

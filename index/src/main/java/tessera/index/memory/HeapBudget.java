@@ -60,13 +60,18 @@ public record HeapBudget(long heapBytes) {
     return Math.min(256 << 20, heapBytes / 32);
   }
 
-  /** The distinct values that one facet may count. Several searches count at once. */
+  /** The distinct values in a facets' table. A node shares one, and a search may need its own. */
   public long facetValues() {
     return Math.min(2_000_000, heapBytes / 1024);
   }
 
   /** The bytes of those values. */
   public long facetBytes() {
+    return Math.min(64 << 20, heapBytes / 32);
+  }
+
+  /** The exact counts that are kept for later searches. */
+  public long keptCountsBytes() {
     return Math.min(64 << 20, heapBytes / 32);
   }
 

@@ -1,11 +1,9 @@
 package tessera.index.segment;
 
 import java.util.List;
-import tessera.index.columns.KeywordColumn;
 import tessera.index.io.HashIndex;
 import tessera.index.io.Loads;
 import tessera.index.postings.Postings;
-import tessera.index.terms.TermDictionary;
 
 /**
  * Brings into the cache what several look-ups are about to read.
@@ -14,9 +12,6 @@ import tessera.index.terms.TermDictionary;
  * link of every chain at a time lets those misses overlap. {@link TermFinder} does so for terms.
  */
 public final class Prefetcher {
-  // The most cache lines that are loaded of a dictionary block.
-  private static final int BLOCK_LINES = 3;
-
   private Prefetcher() {}
 
   /** For the first read or probe of each list. */
@@ -26,16 +21,6 @@ public final class Prefetcher {
       sum += lists.get(i).loadHead();
     }
     Loads.keep(sum);
-  }
-
-  /** For {@link KeywordColumn#key} of each ordinal. */
-  public static void values(Segment segment, KeywordColumn column, int[] ordinals, int count) {
-    Loads loads = new Loads();
-    for (int i = 0; i < count; i++) {
-      int block = column.termNumber(ordinals[i]) >>> TermDictionary.BLOCK_SHIFT;
-      segment.dictionary().addBlock(block, BLOCK_LINES, loads);
-    }
-    loads.fetch();
   }
 
   /** For {@link Segment#findFrom} of each slot. */

@@ -7,7 +7,6 @@ import org.apache.lucene.util.IntsRefBuilder;
 import org.jspecify.annotations.Nullable;
 import tessera.index.io.CheckedBytes;
 import tessera.index.io.HashIndex;
-import tessera.index.io.Loads;
 import tessera.index.io.Packed;
 import tessera.index.io.Varints;
 import tessera.index.postings.InlinePostings;
@@ -71,11 +70,6 @@ public final class TermDictionary {
   /** Where {@link #blockOffset} reads. */
   public long blockStartOffset(int block) {
     return blockStarts.offsetOf(block);
-  }
-
-  public void addBlock(int block, int maxLines, Loads loads) {
-    long start = blocksOffset + blockStarts.get(block);
-    loads.add(context.bytes(), start, blocksOffset + blockStarts.get(block + 1), maxLines);
   }
 
   /** A cursor before the first term. */

@@ -129,7 +129,7 @@ final class SegmentModel {
     StartFinder.blocksBefore(List.of(live), Term.start(new BytesRef("b")));
     KeywordColumn tags = segment.keywords(SCHEMA.field("tags").orElseThrow());
     int[] ordinals = IntStream.range(0, tags.valueCount()).toArray();
-    Prefetcher.values(segment, tags, ordinals, ordinals.length);
+    tags.prefetchKeys(ordinals, ordinals.length, new long[ordinals.length]);
   }
 
   private void checkIds(Segment segment) {

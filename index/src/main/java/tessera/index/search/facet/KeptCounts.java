@@ -38,7 +38,7 @@ final class KeptCounts {
   }
 
   static KeptCounts of(IndexView view, HeapBudget budget) {
-    return view.derived().get(KEY, () -> new KeptCounts(budget.facetBytes()));
+    return view.derived().get(KEY, () -> new KeptCounts(budget.keptCountsBytes()));
   }
 
   @Nullable Entry get(LiveSegment live, Question question) {
