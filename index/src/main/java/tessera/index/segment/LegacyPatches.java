@@ -5,6 +5,7 @@ import java.io.UncheckedIOException;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import org.apache.lucene.store.ByteArrayDataInput;
 import org.apache.lucene.store.ByteBuffersDataOutput;
@@ -59,7 +60,7 @@ public final class LegacyPatches {
         int count = in.readVInt();
         skipDrift(in);
         for (int doc = 0; count > 0; count--) {
-          doc += in.readVInt();
+          doc = Objects.checkIndex(doc + in.readVInt(), segment.size());
           int cell = in.readZInt();
           long value = segment.numbers(field).get(doc) + (cell >> MOVE_SHIFT);
           BigDecimal number =

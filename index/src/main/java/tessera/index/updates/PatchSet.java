@@ -87,17 +87,24 @@ public record PatchSet(byte[] bytes) {
     ByteArrayDataInput in = entries();
     while (!in.eof()) {
       int doc = in.readVInt();
-      int length = in.readVInt();
-      int start = Objects.checkFromIndexSize(in.getPosition(), length, bytes.length);
+      int length = overlayLength(in);
+      int start = in.getPosition();
       in.skipBytes(length);
       visitor.visit(doc, new Overlay(Arrays.copyOfRange(bytes, start, start + length)));
     }
   }
 
   void forEachDoc(IntConsumer visitor) {
-    for (ByteArrayDataInput in = entries(); !in.eof(); in.skipBytes(in.readVInt())) {
+    for (ByteArrayDataInput in = entries(); !in.eof(); in.skipBytes(overlayLength(in))) {
       visitor.accept(in.readVInt());
     }
+  }
+
+  /** A negative length would lead back to an earlier entry, for ever. */
+  private int overlayLength(ByteArrayDataInput in) {
+    int length = in.readVInt();
+    Objects.checkFromIndexSize(in.getPosition(), length, bytes.length);
+    return length;
   }
 
   private ByteArrayDataInput entries() {
