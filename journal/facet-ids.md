@@ -91,3 +91,4 @@ be sound. It needs an identity that outlasts one reader, and is the thing to bui
 `FacetsTest` counts snapshots in a random order, replaces a small table under four threads, outruns a map's tags and cancels at every
 checkpoint. It failed for each of three planted faults: rows that hide a doc's extra values, rows read for the wrong table, and a
 doc that was both patched and deleted being recounted twice.
+The oracle's tests failed for two planted in the filters: a list read one doc short, and two ordinals that share a slot.

@@ -54,14 +54,6 @@ public final class Loads {
     add(bytes.memory(), offset);
   }
 
-  /** Adds the lines of a range, or its first so many. */
-  public void add(CheckedBytes bytes, long offset, long endOffset, int maxLines) {
-    long end = Math.min(endOffset, offset + (long) maxLines * LINE_BYTES);
-    for (long at = offset; at < end; at = (at | (LINE_BYTES - 1)) + 1) {
-      add(bytes, at);
-    }
-  }
-
   public void fetch() {
     int sum = 0;
     for (int i = 0; i < count; i++) {
