@@ -57,21 +57,23 @@ One flush runs at a time. Flat out, the primary used 3.5 of its six cores, and a
 - Look-ups analyse what patches made, fetch stored listings and overlays 32 at a time, and seek ids in order of hash.
 - A large flush has up to four builders, where it had two. At 60,000 a second the market's flush has about 200 KB to index and makes one segment, as before.
 
-With parsing as the yardstick, resolving fell from 0.54 of it to 0.22, in one profile each. What remains of it is cache misses on objects that other threads made.
-The machine was at a load of over 100 by then, so **the effect of these changes on the rate was not measured**.
+A flush of about 15,000 lines then took 26 ms to look up, 12 to resolve, 22 to build and 11 to log, against 25, 18, 36 and 12 in the next run, of the build before.
+What remains of resolving is cache misses on objects that other threads made. The price is more segments when flat out: 43 against 26, and still rising at the end of so short a run.
 
 ## Against `3657139`
 
-Real processes, flat out, files in memory, one run each. The primary was allowed six cores and got two to four.
+Real processes, flat out, files in memory, 15 s after 15 s of warming. One run each, one after another. The primary was allowed six cores.
 
-| | listings | load on the machine | first load a second | updates a second | per CPU-second |
-| --- | --- | --- | --- | --- | --- |
-| Market, before the changes to the chain | 1.5M | about 45 | 69,800 | 137,000 | 39,000 |
-| Market, `3657139` | 1.5M | 45 to 100 | 41,800 | 38,400 | 12,600 |
-| Reference, at the end | 700,000 | 90 to 130 | 30,800 | 124,000 | 58,300 |
-| Reference, `3657139` | 700,000 | 90 to 130 | 30,300 | 91,800 | 34,700 |
+| | listings | load on the machine | first load a second | updates a second | per CPU-second | cores |
+| --- | --- | --- | --- | --- | --- | --- |
+| Market, at the end | 1.5M | 27 to 38 | 89,600 | 207,000 | 45,700 | 4.5 |
+| Market, before the changes to the chain | 1.5M | 27 to 38 | 87,900 | 158,000 | 38,000 | 4.2 |
+| Market, `3657139` | 1.5M | 27 to 38 | 77,900 | 82,900 | 17,400 | 4.8 |
+| Reference, at the end | 700,000 | 90 to 130 | 30,800 | 124,000 | 58,300 | 2.1 |
+| Reference, `3657139` | 700,000 | 90 to 130 | 30,300 | 91,800 | 34,700 | 2.7 |
 
-Much of the gain in updates is from overlays and the merge policy. A load so short is mostly the JIT's, and these runs do not show that the first load has doubled.
+The top rate is 2.5 times what it was, much of that from overlays and the merge policy. **The first load is only 1.15 times, and misses its aim.** So short a load is largely the JIT's, but
+its best 3 s took only 132,000 a second. In some spells the flusher was idle for 40% of the time, waiting for the driver or the parsers; we did not find out which.
 
 ## Not built
 
