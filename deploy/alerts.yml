@@ -39,6 +39,13 @@ groups:
         annotations:
           summary: "{{ $labels.node }} does not answer the primary. Start it, or if it has gone for good, 'tessera remove' it."
 
+      - alert: TesseraNodeOutOfRotation
+        expr: max by (node) (avg_over_time(tessera_node_ready[10m])) < 0.5 unless max by (node) (tessera_node_missing) == 1
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.node }} is mostly not ready. 'tessera status' says why."
+
       - alert: TesseraCannotFailOver
         expr: max(tessera_can_fail_over) == 0
         for: 5m

@@ -113,8 +113,12 @@ public sealed interface Message {
 
   // The log.
 
-  /** Subscribes to the records after one. Only a claimant asks for the uncommitted {@code tail}. */
-  record Follow(long session, LogId after, boolean tail) implements Message {}
+  /**
+   * Subscribes to the records after one. Only a claimant asks for the uncommitted {@code tail}.
+   * With {@code anyOrder}, which wire format 1 lacks, the child puts appends back in order.
+   */
+  record Follow(long session, LogId after, boolean tail, @Nullable Boolean anyOrder)
+      implements Message {}
 
   /** Ends a subscription from the parent's side. */
   record Decline(long session, Reason reason) implements Message {

@@ -8,6 +8,9 @@ import tessera.store.log.Epoch;
  * those on one {@linkplain Message#channel() channel} to one peer usually keep their order.
  */
 public interface Network {
+  /** How many connections unordered messages take turns on. One carries about 37 MB/s at 70 ms. */
+  int STRIPES = 4;
+
   /**
    * Sends without blocking, or drops the message if too much already waits for that peer and
    * channel.
@@ -18,9 +21,7 @@ public interface Network {
    * As {@link #send}, for messages whose order does not matter. They may be spread over several
    * connections, since over a long distance the kernel's buffers limit what one can carry.
    */
-  default void sendUnordered(String peerAddress, Envelope envelope) {
-    send(peerAddress, envelope);
-  }
+  void sendUnordered(String peerAddress, Envelope envelope);
 
   /** A message with its sender, and the epoch that the sender had promised. */
   record Envelope(long clusterId, Member from, Epoch epoch, Message message) {}

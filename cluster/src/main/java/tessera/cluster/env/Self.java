@@ -211,12 +211,20 @@ public final class Self {
   }
 
   public void send(Member to, Message message) {
-    var envelope = new Envelope(store.clusterId(), member, epoch(), message);
-    if (message instanceof Message.Chunk && isFarFrom(to)) {
-      environment.network().sendUnordered(to.peer(), envelope);
+    environment.network().send(to.peer(), envelope(message));
+  }
+
+  /** Sends bulk whose order does not matter, on several connections if it has far to go. */
+  public void sendInAnyOrder(Member to, Message message) {
+    if (isFarFrom(to)) {
+      environment.network().sendUnordered(to.peer(), envelope(message));
     } else {
-      environment.network().send(to.peer(), envelope);
+      send(to, message);
     }
+  }
+
+  private Envelope envelope(Message message) {
+    return new Envelope(store.clusterId(), member, epoch(), message);
   }
 
   /**

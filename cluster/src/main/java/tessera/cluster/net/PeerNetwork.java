@@ -45,9 +45,6 @@ public final class PeerNetwork implements Network, AutoCloseable {
 
   private static final Codec<Envelope> CODEC = new Codec<>(Envelope.class);
 
-  /** With Linux's usual 4 MiB of send buffer, each carries about 40 MB/s at 70 ms. */
-  private static final int STRIPES = 4;
-
   private record Route(String peer, Message.Channel channel, int stripe) {}
 
   private final PeerTls tls;

@@ -189,7 +189,7 @@ final class Uplink {
           parent.name());
     }
     Optional<Image> image = underWay.advance();
-    parts.fetcher().want(parent, underWay.wanted());
+    parts.fetcher().wantCopy(parent, underWay.wanted());
     if (image.isEmpty()) {
       return;
     }

@@ -223,6 +223,11 @@ public final class Child {
     }
     toldCommitted = self.store().committed().position();
     toldStandby = standby;
-    self.send(member, new Append(follow.session(), after, records, toldCommitted, standby));
+    var append = new Append(follow.session(), after, records, toldCommitted, standby);
+    if (bytes > 0 && Boolean.TRUE.equals(follow.anyOrder())) {
+      self.sendInAnyOrder(member, append);
+    } else {
+      self.send(member, append);
+    }
   }
 }

@@ -42,6 +42,9 @@ public final class Fetcher {
   /** A transfer may be looked at only once a tick, and then makes up for this much time. */
   private static final long MOST_CREDIT_NANOS = Duration.ofMillis(30).toNanos();
 
+  /** The chunks of a file that are on their way from a far zone: 120 MB/s at 70 ms. */
+  private static final int FAR_CHUNKS = 16;
+
   private static final Duration FIRST_TIMEOUT = Duration.ofMillis(500);
 
   private static final Duration LAST_TIMEOUT = Duration.ofSeconds(8);
@@ -83,7 +86,12 @@ public final class Fetcher {
    * Works on the first few of these that are not yet held, and on no others. Call it every tick.
    */
   public void want(Member peer, List<Blob> wanted) {
-    want(peer, wanted, List.of(), false);
+    want(peer, wanted, List.of(), false, false);
+  }
+
+  /** The same, for a copy of the whole index, which gives way to the peer's answers to shoppers. */
+  public void wantCopy(Member peer, List<Blob> wanted) {
+    want(peer, wanted, List.of(), false, true);
   }
 
   /**
@@ -92,10 +100,11 @@ public final class Fetcher {
    */
   public void wantMerged(Member peer, List<Blob> needed, List<Blob> ahead) {
     boolean byRecipe = self.store().config().filter(now -> now.formats().hasRecipes()).isPresent();
-    want(peer, needed, ahead, byRecipe);
+    want(peer, needed, ahead, byRecipe, false);
   }
 
-  private void want(Member peer, List<Blob> needed, List<Blob> ahead, boolean byRecipe) {
+  private void want(
+      Member peer, List<Blob> needed, List<Blob> ahead, boolean byRecipe, boolean allGiveWay) {
     List<Blob> lacking =
         Stream.concat(needed.stream(), byUrgency(ahead))
             .filter(blob -> !blobs.holds(blob))
@@ -110,7 +119,7 @@ public final class Fetcher {
     for (Blob blob : active) {
       Transfer transfer = transfers.computeIfAbsent(blob, _ -> new Transfer(peer, blob));
       transfer.isNeeded = needed.contains(blob);
-      transfer.givesWay = !transfer.isNeeded && lacking.size() < BACKLOG;
+      transfer.givesWay = allGiveWay || (!transfer.isNeeded && lacking.size() < BACKLOG);
       transfer.byRecipe = byRecipe && !withoutRecipes.contains(blob);
       transfer.advance();
     }
@@ -276,7 +285,8 @@ public final class Fetcher {
         askedUpTo = received;
       }
       askedUpTo = Math.max(askedUpTo, received);
-      long chunks = givesWay ? window.chunks() : Window.MOST_CHUNKS;
+      long chunks =
+          self.isFarFrom(peer) ? FAR_CHUNKS : givesWay ? window.chunks() : Window.MOST_CHUNKS;
       long limit = Math.min(blob.lengthBytes(), received + chunks * Blobs.CHUNK_BYTES);
       nextAskAt = Math.max(nextAskAt, self.now() - MOST_CREDIT_NANOS);
       while (askedUpTo < limit && !(givesWay && nextAskAt > self.now())) {

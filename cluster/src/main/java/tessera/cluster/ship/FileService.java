@@ -37,7 +37,9 @@ public final class FileService {
         recipe,
         read ->
             read.ifPresentOrElse(
-                literals -> self.send(from, new Chunk(ask.blob(), ask.offset(), literals, recipe)),
+                literals ->
+                    self.sendInAnyOrder(
+                        from, new Chunk(ask.blob(), ask.offset(), literals, recipe)),
                 () -> sendWhole(from, ask)));
   }
 
@@ -60,7 +62,7 @@ public final class FileService {
             ask.offset(),
             Blobs.chunkBytes(ask.blob(), ask.offset()),
             bytes ->
-                self.send(
+                self.sendInAnyOrder(
                     to, new Chunk(ask.blob(), ask.offset(), bytes.orElse(new byte[0]), null)));
   }
 

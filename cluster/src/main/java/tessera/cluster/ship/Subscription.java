@@ -1,9 +1,13 @@
 package tessera.cluster.ship;
 
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -32,6 +36,11 @@ import tessera.store.log.Position;
 public final class Subscription {
   private static final Logger LOG = LoggerFactory.getLogger(Subscription.class);
 
+  /**
+   * How long appends wait for an earlier one, on another connection, before it is taken as lost.
+   */
+  private static final Duration OVERTAKEN = Duration.ofMillis(500);
+
   private final Self self;
   private final Member parent;
   private final Runnable onCommit;
@@ -43,6 +52,13 @@ public final class Subscription {
   /** Records that the store is preparing. They are acknowledged, but not yet applied. */
   private final NavigableSet<Position> preparing = new TreeSet<>();
 
+  /** Whether the parent is far, and may spread the stream over several connections. */
+  private final boolean anyOrder;
+
+  /** Appends that have overtaken another, by the position that they follow. Bounded likewise. */
+  private final Map<Position, Append> early = new HashMap<>();
+
+  private OptionalLong gapSince = OptionalLong.empty();
   private LogId received;
   private Position matched;
   private Position committedAbove = Position.START;
@@ -61,7 +77,8 @@ public final class Subscription {
     LogId start = self.store().committed();
     this.received = start;
     this.matched = start.position();
-    self.send(parent, new Follow(session, start, tail));
+    this.anyOrder = self.isFarFrom(parent);
+    self.send(parent, new Follow(session, start, tail, anyOrder));
   }
 
   public long session() {
@@ -104,7 +121,7 @@ public final class Subscription {
       return;
     }
     if (append.after().isAfter(received.position())) {
-      close();
+      onGap(append);
       return;
     }
     accepted = true;
@@ -112,7 +129,7 @@ public final class Subscription {
     standby = append.standby();
     committedAbove = committedAbove.max(append.committed());
     if (append.after().equals(received.position())) {
-      append.records().forEach(this::receive);
+      receiveFrom(append);
     }
     advance();
   }
@@ -129,7 +146,32 @@ public final class Subscription {
     if (open) {
       open = false;
       waiting.clear();
+      early.clear();
       self.send(parent, new Leave(session));
+    }
+  }
+
+  private void onGap(Append append) {
+    if (!anyOrder) {
+      close();
+      return;
+    }
+    if (!append.records().isEmpty()) {
+      early.put(append.after(), append);
+    }
+    if (gapSince.isEmpty()) {
+      gapSince = OptionalLong.of(self.now());
+    } else if (self.passed(OVERTAKEN, gapSince.getAsLong())) {
+      close();
+    }
+  }
+
+  /** Takes the records of the append that was due, and of those that waited for it. */
+  private void receiveFrom(Append due) {
+    gapSince = OptionalLong.empty();
+    for (Append next = due; next != null; next = early.remove(received.position())) {
+      committedAbove = committedAbove.max(next.committed());
+      next.records().forEach(this::receive);
     }
   }
 

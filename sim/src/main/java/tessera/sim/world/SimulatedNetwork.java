@@ -21,8 +21,8 @@ public final class SimulatedNetwork {
   /** What a rule holds beyond this is dropped, as a sender's full queue would drop it. */
   private static final int MAX_HELD = 2_000;
 
-  /** A message on its way. */
-  public record Packet(String from, String to, Envelope envelope) {
+  /** A message on its way, on one of the connections of its channel. */
+  public record Packet(String from, String to, Envelope envelope, int stripe) {
     public Message message() {
       return envelope.message();
     }
@@ -38,7 +38,7 @@ public final class SimulatedNetwork {
     }
   }
 
-  private record Link(String from, String to, Message.Channel channel) {}
+  private record Link(String from, String to, Message.Channel channel, int stripe) {}
 
   private record Endpoint(Loop loop, Network.Listener listener) {}
 
@@ -58,7 +58,19 @@ public final class SimulatedNetwork {
 
   /** The network as the process at this address sees it. */
   public Network from(String address) {
-    return (to, envelope) -> send(new Packet(address, to, envelope));
+    return new Network() {
+      private int unordered;
+
+      @Override
+      public void send(String to, Envelope envelope) {
+        SimulatedNetwork.this.send(new Packet(address, to, envelope, 0));
+      }
+
+      @Override
+      public void sendUnordered(String to, Envelope envelope) {
+        SimulatedNetwork.this.send(new Packet(address, to, envelope, unordered++ % STRIPES));
+      }
+    };
   }
 
   public void listen(String address, Loop loop, Network.Listener listener) {
@@ -154,7 +166,7 @@ public final class SimulatedNetwork {
   private void transmit(Packet packet, long extraNanos) {
     long dueNanos =
         lastArrivalNanos.merge(
-            new Link(packet.from(), packet.to(), packet.message().channel()),
+            new Link(packet.from(), packet.to(), packet.message().channel(), packet.stripe()),
             world.nanos() + dice.latencyNanos(latencyNanos) + extraNanos,
             Math::max);
     world.afterNanos(dueNanos - world.nanos(), () -> arrive(packet));

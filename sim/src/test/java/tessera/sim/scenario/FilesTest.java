@@ -14,11 +14,9 @@ import static tessera.sim.cluster.Cluster.sentTo;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Random;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -38,8 +36,6 @@ import tessera.store.log.Edit;
 import tessera.store.log.LogId;
 import tessera.store.log.LogRecord;
 import tessera.store.log.Position;
-import tessera.store.write.WriteOutcome;
-import tessera.store.write.WriteOutcome.Saved;
 
 /** A merge's file travels ahead of its record, and no log names a file that its node lacks. */
 class FilesTest extends Scenario {
@@ -268,26 +264,5 @@ class FilesTest extends Scenario {
       }
     }
     throw cluster.stuck("no merge with a file was logged");
-  }
-
-  /** About 7 MB, once compressed. */
-  private void saveLongListings(int batch) {
-    var random = new Random(batch);
-    String body =
-        IntStream.range(0, 500)
-            .mapToObj(
-                i ->
-                    "{\"put\":{\"id\":\"long%d-%d\",\"picture\":\"%s\"}}"
-                        .formatted(batch, i, HexFormat.of().formatHex(noise(random))))
-            .collect(joining("\n"));
-    WriteOutcome outcome = cluster.await(p.call(node -> node.write(body.getBytes(UTF_8), null)));
-    assertThat(outcome).isInstanceOf(Saved.class);
-    cluster.runFor(ofMillis(200));
-  }
-
-  private static byte[] noise(Random random) {
-    byte[] bytes = new byte[14_000];
-    random.nextBytes(bytes);
-    return bytes;
   }
 }

@@ -10,10 +10,12 @@ import static tessera.sim.cluster.Cluster.sentTo;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -335,6 +337,27 @@ abstract class Scenario implements AutoCloseable {
     WriteOutcome outcome = cluster.await(cluster.primary().call(node -> node.write(body, null)));
     assertThat(outcome).as("the outcome of a batch").isInstanceOf(Saved.class);
     return ((Saved) outcome).token();
+  }
+
+  /** Saves about 7 MB, once compressed. */
+  void saveLongListings(int batch) {
+    var random = new Random(batch);
+    String body =
+        IntStream.range(0, 500)
+            .mapToObj(
+                i ->
+                    "{\"put\":{\"id\":\"long%d-%d\",\"picture\":\"%s\"}}"
+                        .formatted(batch, i, HexFormat.of().formatHex(noise(random))))
+            .collect(Collectors.joining("\n"));
+    WriteOutcome outcome = cluster.await(p.call(node -> node.write(body.getBytes(UTF_8), null)));
+    assertThat(outcome).isInstanceOf(Saved.class);
+    cluster.runFor(ofMillis(200));
+  }
+
+  private static byte[] noise(Random random) {
+    byte[] bytes = new byte[14_000];
+    random.nextBytes(bytes);
+    return bytes;
   }
 
   /** Saves five batches a second. */

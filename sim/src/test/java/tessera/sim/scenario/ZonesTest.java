@@ -3,20 +3,28 @@ package tessera.sim.scenario;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
+import static tessera.sim.cluster.Cluster.carrying;
 
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import tessera.cluster.env.Message.Append;
+import tessera.cluster.env.Message.Follow;
+import tessera.cluster.env.Network;
 import tessera.sim.cluster.Layout;
 import tessera.sim.cluster.Machine;
+import tessera.sim.world.SimulatedNetwork;
+import tessera.sim.world.SimulatedNetwork.Packet;
 
 /** One zone of three is 70 ms away. It held a standby until the distance showed. */
 class ZonesTest extends Scenario {
   private List<String> far;
+  private SimulatedNetwork.Rule distance;
 
   @ParameterizedTest
   @ValueSource(ints = {13, 90})
@@ -74,6 +82,53 @@ class ZonesTest extends Scenario {
     cluster.save(W);
   }
 
+  @Test
+  void theZoneKeepsUpWithALogThatOneConnectionCouldNotCarry() {
+    startWithAFarZone(13);
+    Predicate<Packet> crossing =
+        carrying(Append.class)
+            .and(packet -> far.contains(packet.to()) && !far.contains(packet.from()));
+    List<Packet> log = watch(crossing);
+    writeFor(ofSeconds(5));
+    long bytesPerSecond = log.stream().mapToLong(Packet::payloadBytes).sum() / 5;
+    distance.lift();
+    for (int i = 0; i < Network.STRIPES; i++) {
+      int stripe = i;
+      cluster
+          .network()
+          .throttle(crossing.and(packet -> packet.stripe() == stripe), bytesPerSecond * 3 / 4);
+    }
+    separate();
+    List<Packet> subscriptions = watch(carrying(Follow.class));
+    for (int i = 0; i < 20; i++) {
+      writeFor(ofSeconds(1));
+      assertThat(cluster.machines())
+          .allMatch(each -> each.isServing() && each.service().unready().isEmpty());
+    }
+    assertThat(subscriptions).isEmpty();
+  }
+
+  @Test
+  void aRecordThatIsLostOnTheWayIsAskedForAgain() {
+    startWithAFarZone(13);
+    Machine gateway = cluster.machine(crossings().getFirst().getKey());
+    distance.lift();
+    var loss = drop(logTo(gateway));
+    separate();
+    cluster.save(W);
+    cluster.runFor(ofMillis(50));
+    loss.lift();
+    writeFor(ofMillis(1200));
+    assertThat(cluster.holds(gateway, W)).isTrue();
+  }
+
+  private void separate() {
+    distance =
+        cluster
+            .network()
+            .slow(packet -> far.contains(packet.from()) != far.contains(packet.to()), ofMillis(35));
+  }
+
   private void startWithAFarZone(int nodes) {
     Layout usual = Layout.of(nodes);
     start(new Layout(nodes, 3, usual.limits(), usual.tuning(), usual.schema()));
@@ -85,9 +140,7 @@ class ZonesTest extends Scenario {
             .map(Machine::name)
             .toList();
     assertThat(isFar(p)).isFalse();
-    cluster
-        .network()
-        .slow(packet -> far.contains(packet.from()) != far.contains(packet.to()), ofMillis(35));
+    separate();
     writeFor(ofSeconds(25));
   }
 

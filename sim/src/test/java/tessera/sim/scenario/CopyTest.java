@@ -1,0 +1,50 @@
+package tessera.sim.scenario;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+import static tessera.sim.cluster.Cluster.carrying;
+import static tessera.sim.cluster.Cluster.sentBy;
+import static tessera.sim.cluster.Cluster.sentTo;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import tessera.cluster.Service;
+import tessera.cluster.env.Message.Chunk;
+import tessera.sim.cluster.Machine;
+import tessera.sim.world.SimulatedNetwork.Packet;
+import tessera.store.Inventory;
+
+/** A copy shares its source's link with all else that the source sends, such as its answers. */
+class CopyTest extends Scenario {
+  private static final long LINK_BYTES_PER_SECOND = 40_000_000;
+
+  @Test
+  void aCopyFillsItsSourcesLinkButKeepsTheQueueShort() {
+    start(4);
+    r.wipe();
+    IntStream.range(0, 6).forEach(this::saveLongListings);
+    cluster.runFor(ofSeconds(10));
+    long indexBytes =
+        p.store().inventory().segments().stream().mapToLong(Inventory.Segment::bytes).sum();
+    Duration atFullSpeed = ofMillis(1000 * indexBytes / LINK_BYTES_PER_SECOND);
+    List<Packet> chunks = watch(sentTo(r).and(carrying(Chunk.class)));
+    r.start();
+    cluster.await("the copy begins", () -> !chunks.isEmpty());
+    Machine source = cluster.machine(chunks.getFirst().from());
+    cluster.network().throttle(sentBy(source), LINK_BYTES_PER_SECOND);
+
+    long beganNanos = world.nanos();
+    long longestNanos = 0;
+    while (!r.isServing()) {
+      long askedNanos = world.nanos();
+      cluster.await(source.call(Service::cluster));
+      longestNanos = Math.max(longestNanos, world.nanos() - askedNanos);
+    }
+    Duration took = Duration.ofNanos(world.nanos() - beganNanos);
+    assertThat(Duration.ofNanos(longestNanos)).isLessThan(ofMillis(50));
+    assertThat(took).isLessThan(atFullSpeed.multipliedBy(3).dividedBy(2));
+  }
+}
