@@ -139,6 +139,8 @@ class SecretsTest extends ServerFixture {
     assertThat(trusts(first)).isTrue();
     writeKey(given.key(), renewed);
     await("the renewal", () -> trusts(second));
+    assertThat(rotation.entrance(new InetSocketAddress(0)).certificateExpiry().get())
+        .contains(renewed.certificate().getNotAfter().toInstant());
   }
 
   private static void writeKey(Path file, Certificates.Issued issued) throws IOException {
