@@ -26,6 +26,9 @@ a relay was paused. Now none has over four.
 The first rule was never to move to a parent in worse condition. With all nodes cold, the surplus then stayed on the primary, which always counts as fit. At peak, when all
 replicas are busy and the primary is not, that would have lasted. So after 3 s on a crowded parent a node takes a strained one too.
 
+On the 13 machines, replicas on slow links changed parents as often as every 3 s. To a node whose own link is full every parent seems slow, and any other node answers sooner. With its
+parent's messages 700 ms late, a simulated node subscribed anew 122 times in a minute. It now stays longer after each flight from a parent that calls itself sound, and moves fewer than 10 times.
+
 ## A copy
 
 A joining node asked for eight chunks of each of three files at once, and those queue in front of everything else that its source sends. Copies now use the window
