@@ -8,7 +8,9 @@ import ballast
 from catalogue import Catalogue
 from clients import LAST_EXPORT
 from history import History, Read, Verdict, operations
-from workload import ADDED_FIELDS
+from workload import ADDED_FIELDS, RECEIPT
+
+IN_DOUBT = "in doubt "  # Starts the id that stands for a receipt which was applied without an answer.
 
 
 def _difference(got, wanted) -> str:
@@ -47,6 +49,8 @@ class Replay:
             if judge_writes:
                 got = {name: value for name, value in change.batch.json().items() if name not in ("seq", "token")}
                 self._same("missing and stale are exact", got, wanted, change.batch)
+        if not change.sent:  # A facet that ignores a search's only filter counts it.
+            self.catalogue.apply([{"put": {"id": f"{IN_DOUBT}{seq}", "seller": RECEIPT}}])
         if change.synonyms:
             self.catalogue.synonyms, self.catalogue.synonyms_since = change.synonyms, seq
         if change.fields:
@@ -90,6 +94,7 @@ class Replay:
         self.verdict.expect("an export has cursors, and looks whole only if it is", framed, exchange, lines[-1])
         if done and request == LAST_EXPORT:
             got = self._without_doubtful_receipts(got, exchange)
+            listings = [listing for listing in listings if not listing["id"].startswith(IN_DOUBT)]
         wanted = [answers.chosen(listing, request.get("fields")) for listing in (listings if done else listings[: len(got)])]
         if done or request != LAST_EXPORT:
             self._same("an export is exact", got, wanted, exchange)

@@ -9,7 +9,7 @@ import time
 import ballast
 
 RECEIPT = "receipt"
-UNCHECKED = {"seller": [RECEIPT, ballast.SELLER]}  # No other query can find these.
+UNCHECKED = {"seller": [RECEIPT, ballast.SELLER]}  # No other query has these among its hits.
 ADDED_FIELDS = [f"extra{n}" for n in range(8)]
 HOT_IDS = 400  # Of each kind: plain, versioned, and mixed.
 
