@@ -75,6 +75,9 @@ class UpgradeIT {
   @ValueSource(strings = {"market", "reference"})
   void itsDirectoriesAndItsBackupOpenWhole(String workload) throws Exception {
     startOnThePreviousRelease(workload);
+    assertThat(THIS.run("status", "--to", http(primary())))
+        .contains("pinned")
+        .doesNotContain("free");
     Path shelf = directory.resolve("backups");
     previous.run("backup", "take", "--to", http(primary()), "--dir", shelf);
     List<Object> backedUp = contents(shop.driver, primary());

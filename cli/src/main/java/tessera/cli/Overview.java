@@ -22,7 +22,7 @@ final class Overview {
         %s: %s, %s%s
           snapshot %d (oldest kept: %d)
           %,d listings in %d segments; %d merges since it started
-          %s on disk, of which %s pinned; %s free%s
+          %s on disk, of which %s pinned%s%s
         """,
         node.path("name").asString(),
         node.path("role").asString(),
@@ -35,7 +35,10 @@ final class Overview {
         node.path("merges").asLong(),
         Units.roughly(node.path("disk_bytes").asLong()),
         Units.roughly(node.path("pinned_bytes").asLong()),
-        Units.roughly(node.path("free_disk_bytes").asLong()),
+        // A node of the last release does not say.
+        node.has("free_disk_bytes")
+            ? "; " + Units.roughly(node.path("free_disk_bytes").asLong()) + " free"
+            : "",
         node.path("short_of_disk").asBoolean() ? ", which is too little" : "");
   }
 
