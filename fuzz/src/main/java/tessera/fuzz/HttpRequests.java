@@ -14,6 +14,7 @@ import java.net.Socket;
 import java.net.SocketException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import tessera.cluster.IoTotals;
@@ -65,6 +66,8 @@ final class HttpRequests implements Target {
             switch (method.getName()) {
               case "read" -> completedFuture(snapshot);
               case "isServing" -> true;
+              case "watch" -> null;
+              case "unready" -> Optional.empty();
               default -> {
                 if (method.getReturnType() != boolean.class) {
                   throw UNAVAILABLE.because("there is no cluster");

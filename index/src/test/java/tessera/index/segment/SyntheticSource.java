@@ -4,10 +4,12 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.IntFunction;
 import org.apache.lucene.util.BytesRef;
+import tessera.index.io.ShortBytes;
 import tessera.index.postings.PostingList;
 import tessera.index.schema.Field;
 import tessera.index.terms.Term;
@@ -83,6 +85,7 @@ final class SyntheticSource implements SegmentSource {
     postings.clear();
     model.members().stream()
         .forEach(at -> postings.add(PostingList.posting(at, model.headline().get(at) ? 1 : 0)));
-    return new BytesRef(word(wordsRead++).key());
+    byte[] key = word(wordsRead++).key();
+    return new BytesRef(Arrays.copyOf(key, key.length + ShortBytes.SLACK), 0, key.length);
   }
 }
