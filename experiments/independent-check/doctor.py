@@ -55,7 +55,7 @@ def plants(history: History):
     facets["tags"][0]["count"] += 1
     yield "a facet one too high", "a search is exact", true, answering(true, facets=facets)
 
-    true = next(each for each in history.exchanges if each.path == "/v1/searches" and each.ok)
+    true = next(each for each in history.exchanges if each.path == "/v1/searches" and each.ok and b'"next"' not in each.answer)
     *results, last = true.json()["results"]
     yield "one of several searches left out", "several searches get a result each", true, answering(true, results=results)
     yield "one of several searches wrong", "a search is exact", true, answering(true, results=[*results, last | {"total": {"value": -1}}])
