@@ -55,3 +55,51 @@ That is one run on shared cores, so a cost of 7% in CPU is neither shown nor rul
 | `EvidenceTest`, `RecoveryTest`, `FaultModel`, `ClusterSimulation` | Yes, by reading. They follow the change from giving up a damaged log to mending it. |
 | `Handles`, on `fresh` beside a cursor | Yes. The cursor's snapshot is still demanded exactly. |
 | The long pause, judged by disk less live segments | Tighter on pins, but blind to dead listings that pile up inside live segments, until `e2ff2f2` bounded live bytes per listing too. |
+
+## A spared node's memory, disk and handles
+
+`--spare` names a node that is paused, damaged and made primary, but never restarted. These are its peaks, from samples every 10 s.
+
+| run | minutes | anonymous memory, MiB | threads | open files | mappings | disk, MiB |
+| --- | --- | --- | --- | --- | --- | --- |
+| `0a43afb`, default arenas | 0 to 15 | 5,663 | 155 | 303 | 1,413 | 1,849 |
+|  | 15 to 30 | 6,982 | 121 | 317 | 1,342 | 1,784 |
+|  | 30 to 45 | 8,240 | 186 | 355 | 1,502 | 1,917 |
+|  | 45 to 62 | 10,164 | 158 | 377 | 1,531 | 1,981 |
+| `afc37ad`, 8 arenas | 0 to 6 | 2,760 | 106 | 326 | 891 | 1,820 |
+|  | 6 to 12 | 2,959 | 112 | 301 | 907 | 1,960 |
+|  | 12 to 18 | 2,943 | 184 | 310 | 976 | 1,917 |
+|  | 18 to 23 | 3,009 | 204 | 416 | 982 | 1,807 |
+
+The first node's free memory was trimmed three times in its 16th minute, as a diagnosis. The hour was not repeated in full with the fix.
+
+## The second release: upgrading from the first
+
+The simulator's "old" node runs today's code and only claims to read less, so it cannot show that the first release reads what this one
+writes. Three checks cover each other:
+
+| check | what it sees | what it cannot |
+| --- | --- | --- |
+| `UpgradeIT`, with the real old build | Every order of old and new, the old data and backups, the refusal afterwards | Faults |
+| `faults.py --previous` | Kills, cuts and damage while both real builds run | It is too slow for CI |
+| One seed in ten of the simulator | A storm at the moment that the formats rise | The old decoder |
+
+Since a simulated old node would read a too-new record without complaint, two invariants stand in for it. With overlays forced on, 3 of 40 seeds
+failed; with merges forced to write segment format 5, 3 of 40.
+
+No upgrade failed. The test found two other faults. Every restore had stopped working, because the deletes had begun to use the vector module,
+which the launcher gave only to nodes. And `status` said "0 B free" of an old node.
+
+A put that changes nothing became free, so each workload was looked at again. Per seed, the cluster simulation went from 134 merges replayed to
+189, and from 6 commits with patches to 18 (300 old seeds, 600 new, a tenth of them longer). The store simulation fell from 5.7 merges to 3.5, with the same share of
+runs that have any. Neither ever sent a listing again, so both now do. The overload flood cycled through 500 batches, whose puts now vary their titles.
+
+| changed test | as strict as before? |
+| --- | --- |
+| `OverloadTest` | Its flood, yes. The crippled link went from 20% to 10% twice. At 20% the standby was kept for about 15 s while half the writes were shed, so `Stragglers` was fixed and 20% is back. |
+| `PatchesTest` | No: the index of patches and a set of 70,000 had lost their tests. Both are back. |
+| `LargeCataloguesTest` | No: it no longer showed that its patches were in place. It does again. |
+| `InPlaceTest` | No: it looked at one listing of 400, and allowed twice the journal that the code keeps. Both are tightened. A change of stock does take 11 bytes of log now, not 4. |
+| `ImporterTest` | Yes, but the refusal that replaced one default had no case. It has one. |
+| `MergePolicyTest`, `RoomTest` | They follow a new rule: a lone segment may be rewritten whatever it retires. Their bounds are as tight. |
+| `RolloutTest`, `Rig`, `OneHistory`, `ExportIT`, `SmallDiskTest`, the weakenings | Yes, by reading. |
