@@ -22,7 +22,9 @@ public final class MappedReads {
   public static void update(CRC32C crc, MemorySegment bytes) {
     for (long at = 0; at < bytes.byteSize(); at += STEP_BYTES) {
       int length = (int) Math.min(STEP_BYTES, bytes.byteSize() - at);
-      if (bytes.isMapped()) {
+      // A checksum of native memory holds its arena open meanwhile. The late error of an earlier
+      // read could cut that short, and the arena could then never be closed.
+      if (bytes.isNative()) {
         byte[] buffer = BUFFER.get();
         MemorySegment.copy(bytes, at, MemorySegment.ofArray(buffer), 0, length);
         crc.update(buffer, 0, length);
