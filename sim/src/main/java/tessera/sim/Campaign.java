@@ -19,6 +19,9 @@ public final class Campaign {
   /** Fewer seeds than this may miss a required event by chance. */
   public static final int MIN_SEEDS_FOR_COVERAGE = 500;
 
+  /** Simulated disks are on the heap. Seeds with large listings are slow, and so run together. */
+  private static final long HEAP_BYTES_PER_THREAD = 250 << 20;
+
   private static final int MAX_FAILURES = 50;
   private static final int TRACE_TAIL_LINES = 150;
 
@@ -29,6 +32,12 @@ public final class Campaign {
 
   private Campaign(Simulation simulation) {
     this.simulation = simulation;
+  }
+
+  /** One for each core, as far as the heap allows. */
+  public static int usualThreads() {
+    Runtime jvm = Runtime.getRuntime();
+    return Math.clamp(jvm.maxMemory() / HEAP_BYTES_PER_THREAD, 1, jvm.availableProcessors());
   }
 
   /** Stops early once many seeds have failed. {@code onFailure} hears of each at once. */

@@ -36,8 +36,11 @@ public final class Main implements Callable<Integer> {
   @Option(names = "--from", paramLabel = "N", description = "The first of them (0).")
   private long firstSeed;
 
-  @Option(names = "--threads", paramLabel = "N", description = "How many at once (one a core).")
-  private int threads = Runtime.getRuntime().availableProcessors();
+  @Option(
+      names = "--threads",
+      paramLabel = "N",
+      description = "How many at once (one a core, if the heap allows).")
+  private int threads = Campaign.usualThreads();
 
   @Option(
       names = {"-h", "--help"},

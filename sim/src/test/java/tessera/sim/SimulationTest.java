@@ -17,7 +17,7 @@ class SimulationTest {
   @CsvSource({"CLUSTER, 300", "STORE, 100"})
   void everySeedPasses(Simulation simulation, int seedsPerCore) {
     int count = Math.max(Campaign.MIN_SEEDS_FOR_COVERAGE, seedsPerCore * CORES);
-    Campaign campaign = Campaign.run(simulation, 0, count, CORES, _ -> {});
+    Campaign campaign = Campaign.run(simulation, 0, count, Campaign.usualThreads(), _ -> {});
     System.out.printf("%s, %,d seeds:%n%s%n", simulation, count, campaign.coverage());
     assertThat(campaign.problems()).as(campaign::firstFailureTrace).isEmpty();
   }
