@@ -23,6 +23,12 @@ was built.
 Undoing uncommitted patches appends entries that restore the old state. Putting the old pointer back would have let a reader take a value from a
 column, and then find no sign that it was too new.
 
+## What it bought
+
+Ten minutes of `market` at 60,000 updates a second, on separate 8-core machines, with overlays and the [new merges](merge-policy.md) together: the primary used
+1.9 and 2.8 cores where 0.1.0 used 3.9 to 4.3, and 14 to 16% of the positions were dead where 24 to 27% had been. It wrote 1,800 bytes an update against 3,000. We did not
+measure the two changes apart. A replica's replay did not get cheaper: 0.43 and 0.64 cores, against 0.55.
+
 ## A change of rank still re-indexes
 
 We wanted it in place too: it is 12% of `market`'s updates, and over a third of those that are still indexed. Docs lie in rank order, and a search stops

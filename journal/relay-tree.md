@@ -94,3 +94,13 @@ The price is that a node that restarts while all coordinators are down looks for
 
 While waiting for machines we ran 1,000 nodes on the 286, nearly four to a core. It did not work: most nodes passed the lag limit, and the driver died while opening connections. It did give a fright. At the end the
 nodes' hashes of one snapshot differed in over a hundred ways. Our script had hashed refusals as if they were answers: every one of the 776 odd nodes had fenced itself since its restart, and all 223 that had not agreed. The script now repeats a refused read.
+
+## A link that is only just too slow
+
+On 13 machines under `market`, two replicas were 12 to 19 s behind and refused every search for a whole run, with their cores idle. We had timed three links of
+each machine beforehand and dropped the slow machines, believing that slowness belongs to a machine. It belongs to a pair, and to a direction: from their parent
+we afterwards measured 41 and 49 MB/s, and back to it 150 and 212. The stream was 42.
+
+Neither changed its parent in those six minutes, though their links to each other carried over 210. The [stay after a flight](leaving-the-rotation.md) is too short to explain
+that. Our guess, untested, is that the parent's pulses came on time and only the merges' files were late, so that the parent seemed well. This is open. The likely cure is to
+leave a parent after some seconds in which the lag has not fallen, whatever its pulses say.
