@@ -30,6 +30,7 @@ final class Rollout {
   Rollout(Cluster cluster, Dice dice) {
     this.cluster = cluster;
     this.dice = dice;
+    cluster.coordinator().initialiseWith(OLDEST);
     cluster.machines().forEach(machine -> machine.install(LAST_RELEASE));
     changeOneSoon();
   }

@@ -18,6 +18,8 @@ import tessera.cluster.env.Coordinator.Versioned;
 import tessera.cluster.group.ClusterRecord;
 import tessera.cluster.group.Member;
 import tessera.cluster.group.Roster;
+import tessera.store.Config;
+import tessera.store.Formats;
 
 /**
  * The cluster's record and registry. Every fault is a {@link Rule} that gives chosen calls a {@link
@@ -76,6 +78,13 @@ public final class SimulatedCoordinator {
   /** The coordinator as one process sees it. */
   public Coordinator connect(String node, SimulatedLoop loop) {
     return new Connection(node, loop);
+  }
+
+  /** Leaves the record as the {@code init} of a release with these formats writes it. */
+  public void initialiseWith(Formats formats) {
+    ClusterRecord record = current.record();
+    Config config = record.config().withFormats(formats);
+    current = new Versioned(new ClusterRecord(record.clusterId(), config, record.roster()), 0);
   }
 
   public Versioned current() {
