@@ -34,6 +34,7 @@ public final class KeyRun implements Stored {
 
   static final Stamp FOOTER = new Stamp(0x594b5354, 1, 3); // "TSKY"
   static final int ENTRY_BYTES = 40;
+  static final int LIST_HEADER_BYTES = 2 * Integer.BYTES;
   static final int NO_LIST = -1;
 
   /** Hashes are even, so guessing ends in a few probes. Halving bounds the rare case. */
@@ -174,8 +175,7 @@ public final class KeyRun implements Stored {
     return extent.lengthBytes() - FOOTER.sizeBytes() - listsOffset();
   }
 
-  /** A range of those lists. */
-  byte[] readLists(long from, int length) {
+  private byte[] readLists(long from, int length) {
     return extent.read(listsOffset() + from, length).toArray(JAVA_BYTE);
   }
 
@@ -183,12 +183,10 @@ public final class KeyRun implements Stored {
     return size * ENTRY_BYTES + KeyFilter.sizeBytes(size);
   }
 
-  private List<String> listAt(int offset) {
-    if (offset == NO_LIST) {
-      return List.of();
-    }
-    ByteBuffer header = Layouts.wrap(readLists(offset, 2 * Integer.BYTES));
-    long start = (long) offset + header.capacity();
+  /** The encoded ids of the list at this offset, checked. */
+  byte[] checkedList(long offset) {
+    ByteBuffer header = Layouts.wrap(readLists(offset, LIST_HEADER_BYTES));
+    long start = offset + LIST_HEADER_BYTES;
     int length = header.getInt();
     if (length <= 0 || length > listsBytes() - start) {
       throw damaged("the length of a list of ids has changed");
@@ -197,7 +195,14 @@ public final class KeyRun implements Stored {
     if (Checksums.of(list, length) != header.getInt()) {
       throw damaged("a list of ids has changed");
     }
-    ByteArrayDataInput in = new ByteArrayDataInput(list);
+    return list;
+  }
+
+  private List<String> listAt(int offset) {
+    if (offset == NO_LIST) {
+      return List.of();
+    }
+    ByteArrayDataInput in = new ByteArrayDataInput(checkedList(offset));
     List<String> ids = new ArrayList<>();
     try {
       while (!in.eof()) {

@@ -56,7 +56,10 @@ public final class KeyRuns {
     return out.toByteArray();
   }
 
-  /** Merges runs of under 2 GiB in all. Their lists are copied whole, checksums included. */
+  /**
+   * Merges runs of under 2 GiB in all. Each list is checked as it is copied: damage that reached
+   * the output would be shipped to every node under a good checksum, and none could mend it.
+   */
   public static void merge(List<KeyRun> runs, OutputStream out, Arena scratch) throws IOException {
     long keys = runs.stream().mapToLong(KeyRun::size).sum();
     KeyFilter filter = new KeyFilter(scratch.allocate(KeyFilter.sizeBytes(keys), Long.BYTES));
@@ -81,8 +84,10 @@ public final class KeyRuns {
     }
     copy(filter.finish(), out);
     for (KeyRun run : runs) {
-      for (long at = 0; at < run.listsBytes(); at += COPY_BYTES) {
-        out.write(run.readLists(at, (int) Math.min(COPY_BYTES, run.listsBytes() - at)));
+      for (long at = 0; at < run.listsBytes(); ) {
+        byte[] list = run.checkedList(at);
+        writeList(out, list);
+        at += KeyRun.LIST_HEADER_BYTES + list.length;
       }
     }
     long oldest = runs.stream().mapToLong(KeyRun::oldestMillis).min().orElseThrow();
@@ -99,13 +104,16 @@ public final class KeyRuns {
   private static int add(ByteArrayOutputStream lists, List<String> ids) throws IOException {
     ByteBuffersDataOutput encoded = new ByteBuffersDataOutput();
     ids.forEach(encoded::writeString);
-    byte[] bytes = encoded.toArrayCopy();
     int offset = lists.size();
-    byte[] header = new byte[2 * Integer.BYTES];
-    Layouts.wrap(header).putInt(bytes.length).putInt(Checksums.of(bytes, bytes.length));
-    lists.write(header);
-    lists.write(bytes);
+    writeList(lists, encoded.toArrayCopy());
     return offset;
+  }
+
+  private static void writeList(OutputStream out, byte[] ids) throws IOException {
+    byte[] header = new byte[KeyRun.LIST_HEADER_BYTES];
+    Layouts.wrap(header).putInt(ids.length).putInt(Checksums.of(ids, ids.length));
+    out.write(header);
+    out.write(ids);
   }
 
   private static void write(OutputStream out, long index, Entry entry) throws IOException {

@@ -319,7 +319,11 @@ public final class Merges {
     return next == null
         ? null
         : new Reindexing(
-            committed.schema(), next, host.directory().createScratch(), this::isCancelled);
+            committed.schema(),
+            next,
+            committed.config().formats().segment(),
+            host.directory().createScratch(),
+            this::isCancelled);
   }
 
   /** While a merge waits to be copied, its keys can expire and the schema can change. */

@@ -29,15 +29,17 @@ final class Reindexing {
 
   private final Schema from;
   private final Schema to;
+  private final int format;
   private final DataFile spill;
   private final FileOutput out;
   private final List<Long> runEnds = new ArrayList<>();
   private final List<Document> run = new ArrayList<>();
   private long runBytes;
 
-  Reindexing(Schema from, Schema to, DataFile spill, BooleanSupplier cancelled) {
+  Reindexing(Schema from, Schema to, int format, DataFile spill, BooleanSupplier cancelled) {
     this.from = from;
     this.to = to;
+    this.format = format;
     this.spill = spill;
     this.out = new FileOutput(spill, cancelled);
   }
@@ -95,7 +97,7 @@ final class Reindexing {
 
   private void endRun() {
     if (!run.isEmpty()) {
-      byte[] segment = SegmentBuilder.build(run, to, Segment.FORMAT);
+      byte[] segment = SegmentBuilder.build(run, to, format);
       out.write(segment, 0, segment.length);
       runEnds.add(out.written().lengthBytes());
       run.clear();
