@@ -51,3 +51,10 @@ because it was too far behind. It now names a sound node and keeps its log.
 
 The scrub used to read records that the checkpoint had passed, and recovery verified them on its way through the file. Peers may have
 let those go, so they could never be mended. Nothing needs them either, and both now leave them unread.
+
+## Damage that a merge passed on
+
+A merge of idempotency keys checked each entry, but copied the lists of missing ids whole. We had thought that safe, since each list carries its checksum along. That keeps a
+wrong answer away, but the output gets a good checksum of its own, and so every node holds the same damage and none can mend it. In cluster seed 4714 a client
+retried that batch, and each primary in turn stood aside, found its file sound and came back: 190 epochs in a minute. It took 9,600 seeds to meet it once. Each list is now
+checked from the same bytes that are copied.

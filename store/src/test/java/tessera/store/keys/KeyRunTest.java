@@ -88,6 +88,21 @@ class KeyRunTest {
     }
   }
 
+  @Test
+  void aMergeDoesNotPassOnAFlippedBitOfAList() throws IOException {
+    byte[] sound = KeyRuns.build(receipts(0, 4), 0);
+    int end = sound.length - KeyRun.FOOTER.sizeBytes();
+    long listsBytes = run(sound).listsBytes();
+    assertThat(listsBytes).isPositive();
+    for (int at = end - (int) listsBytes; at < end; at++) {
+      byte[] bytes = sound.clone();
+      bytes[at] ^= (byte) (1 << (at % 8));
+      List<KeyRun> damaged = List.of(run(bytes));
+      assertThatThrownBy(() -> KeyRuns.merge(damaged, new ByteArrayOutputStream(), Arena.ofAuto()))
+          .isInstanceOf(CorruptDataException.class);
+    }
+  }
+
   private static SortedMap<RequestKey, Receipt> receipts(int from, int to) {
     SortedMap<RequestKey, Receipt> receipts = new TreeMap<>();
     for (int i = from; i < to; i++) {
