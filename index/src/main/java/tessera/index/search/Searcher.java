@@ -127,7 +127,8 @@ public final class Searcher {
     if (GradedPage.holds(after)) {
       return new GradedPage(limit, batch).collect(strata.near(), after);
     }
-    List<Hit> hits = new RankedPage(ranked, strata.exact(), limit, batch).headlineFirst(after);
+    List<Hit> hits =
+        new RankedPage(ranked, strata.exact(), limit, batch).headlineFirst(after, false);
     if (hits.size() < limit && !strata.near().isEmpty()) {
       hits.addAll(new GradedPage(limit - hits.size(), batch).collect(strata.near(), null));
     }

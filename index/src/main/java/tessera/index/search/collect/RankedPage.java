@@ -32,8 +32,11 @@ public final class RankedPage {
     return hits;
   }
 
-  public List<Hit> headlineFirst(@Nullable SearchAfter after) {
-    if (after == null && limit > 1 && hasOneMatchAtMost()) {
+  /**
+   * @param needsTiers whether each hit must say its tier, even if it is the only one
+   */
+  public List<Hit> headlineFirst(@Nullable SearchAfter after, boolean needsTiers) {
+    if (!needsTiers && after == null && limit > 1 && hasOneMatchAtMost()) {
       // Its tier would matter only to its order, or to the place after a full page.
       return inOneTier(null);
     }

@@ -17,7 +17,7 @@ public sealed interface Condition {
   void addTo(Fingerprint fingerprint);
 
   record Ids(Field field, Set<BytesRef> ids, List<byte[]> arrays) implements Condition {
-    Ids(Field field, Set<BytesRef> ids) {
+    public Ids(Field field, Set<BytesRef> ids) {
       this(field, ids, ids.stream().map(id -> BytesRef.deepCopyOf(id).bytes).toList());
     }
 
@@ -33,7 +33,7 @@ public sealed interface Condition {
   }
 
   record Keywords(Field field, Set<BytesRef> values, List<Term> terms) implements Condition {
-    Keywords(Field field, Set<BytesRef> values) {
+    public Keywords(Field field, Set<BytesRef> values) {
       List<Term> terms = new ArrayList<>(values.size());
       for (BytesRef value : values) {
         terms.add(Term.keyword(field, value));

@@ -3,6 +3,7 @@ package tessera.index.search.request;
 import static tessera.index.Refusal.Code.TOO_LARGE;
 
 import java.util.List;
+import java.util.stream.Stream;
 import org.apache.lucene.util.BytesRef;
 import tessera.index.schema.Field;
 import tessera.index.schema.Schema;
@@ -90,6 +91,16 @@ public final class Query {
   public Query withoutFilterOn(Field field) {
     return new Query(
         this, filter.stream().filter(entry -> !entry.field().equals(field)).toList(), exclude);
+  }
+
+  /** Those of its matches for which a further condition holds. */
+  public Query and(Condition condition) {
+    return new Query(this, Stream.concat(filter.stream(), Stream.of(condition)).toList(), exclude);
+  }
+
+  /** Those for which it does not. */
+  public Query andNot(Condition condition) {
+    return new Query(this, filter, Stream.concat(exclude.stream(), Stream.of(condition)).toList());
   }
 
   /** Whether {@code filter} or {@code exclude} has an entry. */
