@@ -14,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import tessera.bench.cluster.Await;
@@ -289,15 +290,28 @@ public final class Run {
             .limit(READS_AT_REST);
     Stream<Query> gets = sample.recentIds(READS_AT_REST).stream().map(Query::get);
     List<Optional<String>> checks = new ArrayList<>(sample.checkKeptReads());
-    for (Query query : Stream.concat(searches, gets).toList()) {
-      Server server = engine.readers().get(checks.size() % engine.readers().size());
-      Answer answer = engine.read(server, query).orTimeout(1, MINUTES).join();
-      checks.add(sample.fault(query, answer));
-      Pages.second(query, answer)
-          .map(next -> sample.fault(next, engine.read(server, next).orTimeout(1, MINUTES).join()))
-          .ifPresent(checks::add);
-    }
+    List<Query> atRest = Stream.concat(searches, gets).toList();
+    IntStream.range(0, atRest.size())
+        .boxed()
+        .gather(
+            Gatherers.mapConcurrent(
+                Runtime.getRuntime().availableProcessors(),
+                n -> check(engine.readers().get(n % engine.readers().size()), atRest.get(n))))
+        .forEach(checks::addAll);
     checks.addAll(tour.check());
     return checks;
+  }
+
+  /** Checks an answer, and its second page if it has one. */
+  private List<Optional<String>> check(Server server, Query query) {
+    Answer answer = read(server, query);
+    List<Optional<String>> checks = new ArrayList<>(List.of(sample.fault(query, answer)));
+    Pages.second(query, answer)
+        .ifPresent(next -> checks.add(sample.fault(next, read(server, next))));
+    return checks;
+  }
+
+  private Answer read(Server server, Query query) {
+    return engine.read(server, query).orTimeout(1, MINUTES).join();
   }
 }

@@ -14,6 +14,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import tessera.bench.engine.Engine;
 import tessera.bench.engine.Engine.Ack;
@@ -37,6 +38,7 @@ import tools.jackson.databind.node.ObjectNode;
 final class Sample {
   private static final int MAX_READS = 5_000;
   private static final int MAX_EXPORTS = 6;
+  private static final int BATCHES_PREPARED_AT_ONCE = 4_096;
 
   /** The watched part of a batch, with the moments, by count of events, that it was in flight. */
   private record Written(List<Update> updates, Ack ack, long sentAt, long answeredAt) {}
@@ -128,12 +130,11 @@ final class Sample {
     written.sort(Comparator.comparingLong(batch -> batch.ack.seq()));
     Map<String, Long> lastAnsweredAt = new HashMap<>();
     Set<String> doubtful = new HashSet<>();
+    written.stream()
+        .filter(batch -> batch.ack.saved())
+        .gather(Gatherers.windowFixed(BATCHES_PREPARED_AT_ONCE))
+        .forEach(this::apply);
     for (Written batch : written) {
-      if (batch.ack.saved()) {
-        String lines = batch.updates.stream().map(Update::line).collect(joining("\n"));
-        long seq = engine.hasSnapshots() ? batch.ack.seq() : oracle.seq() + 1;
-        oracle.apply(oracle.prepare(lines.getBytes(UTF_8)), seq);
-      }
       for (String id : batch.updates.stream().map(Update::id).distinct().toList()) {
         Long previous = lastAnsweredAt.put(id, batch.answeredAt);
         if (!batch.ack.saved() || (previous != null && previous > batch.sentAt)) {
@@ -142,6 +143,18 @@ final class Sample {
       }
     }
     return engine.hasSnapshots() ? List.of() : doubtful.stream().map(this::settling).toList();
+  }
+
+  private void apply(List<Written> batches) {
+    List<Oracle.Prepared> prepared =
+        batches.parallelStream()
+            .map(batch -> batch.updates.stream().map(Update::line).collect(joining("\n")))
+            .map(lines -> oracle.prepare(lines.getBytes(UTF_8)))
+            .toList();
+    for (int i = 0; i < batches.size(); i++) {
+      long seq = engine.hasSnapshots() ? batches.get(i).ack.seq() : oracle.seq() + 1;
+      oracle.apply(prepared.get(i), seq);
+    }
   }
 
   /** The listings that were written last. */
@@ -155,9 +168,8 @@ final class Sample {
 
   synchronized List<Optional<String>> checkKeptReads() {
     return Stream.concat(
-            reads.stream().map(read -> fault(read.query, read.answer)),
-            exports.stream().map(this::fault))
-        .parallel()
+            reads.stream().toList().parallelStream().map(read -> fault(read.query, read.answer)),
+            exports.stream().toList().parallelStream().map(this::fault))
         .toList();
   }
 

@@ -12,16 +12,7 @@ record Chance(long seed) {
 
   /** A rank in [0, size), drawn from a power law. */
   static long zipf(SplittableRandom random, long size, double skew) {
-    return zipf(random.nextDouble(), size, skew);
-  }
-
-  /** The rank at a quantile, by the inverse of the continuous power law. */
-  static long zipf(double quantile, long size, double skew) {
-    double x =
-        skew == 1.0
-            ? Math.pow(size + 1.0, quantile)
-            : Math.pow(1 + quantile * (Math.pow(size + 1.0, 1 - skew) - 1), 1 / (1 - skew));
-    return Math.min(size - 1, (long) x - 1);
+    return new PowerLaw(size, skew).draw(random);
   }
 
   /** A permutation of [0, size) that puts neighbours far apart. */

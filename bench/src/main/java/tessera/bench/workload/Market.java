@@ -89,7 +89,9 @@ public final class Market {
    * over their distribution, so that even a short run has the mean.
    */
   public int batchSize(long n) {
-    return 1 + (int) Chance.zipf((double) n * GOLDEN_RATIO % 1, MAX_BATCH_SIZE, traits.batchSkew);
+    return 1
+        + (int)
+            new PowerLaw(MAX_BATCH_SIZE, traits.batchSkew).rankAt((double) n * GOLDEN_RATIO % 1);
   }
 
   /** Gives one batch after another as NDJSON, from the first update on. For one thread. */

@@ -208,10 +208,12 @@ final class MarketListings {
         variants.contains(Variant.LONG) ? traits.longDescriptionWords : traits.descriptionWords;
     // This log-normal has a mean of one.
     double length = mean * Math.min(10, Math.exp(0.6 * r.nextGaussian() - 0.18));
-    json.append(word(r, product, 0));
-    for (int i = 1; i < length; i++) {
-      json.append(' ').append(word(r, product, traits.topicalWords / 2));
+    // All are drawn before any is read, so that their cache misses overlap.
+    String[] words = new String[(int) Math.ceil(length)];
+    for (int i = 0; i < words.length; i++) {
+      words[i] = word(r, product, i == 0 ? 0 : traits.topicalWords / 2);
     }
+    json.append(String.join(" ", words));
   }
 
   private String word(SplittableRandom r, Product product, double topicalShare) {

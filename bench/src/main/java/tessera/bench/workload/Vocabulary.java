@@ -27,13 +27,15 @@ final class Vocabulary {
   /** The commonest word is about as common as "for" is in titles, where "the" would be in prose. */
   private static final int FLATTENED_RANKS = 3;
 
-  private final Traits traits;
+  private static final PowerLaw TOPICAL_RANKS = new PowerLaw(WORDS_PER_TOPIC, 1.3);
+
+  private final PowerLaw sharedRanks;
   private final String[] shared;
   private final String[] watched;
   private final String[] brands;
 
   Vocabulary(Chance chance, Traits traits) {
-    this.traits = traits;
+    sharedRanks = new PowerLaw(traits.words / FLATTENED_RANKS, traits.wordSkew);
     shared = spellAll(chance, 1, traits.words, "");
     watched = spellAll(chance, 2, WATCHED_WORDS, "qaz");
     brands = spellAll(chance, 3, BRANDS, "");
@@ -46,13 +48,12 @@ final class Vocabulary {
 
   String anyShared(SplittableRandom random) {
     return shared[
-        (int) zipf(random, shared.length / FLATTENED_RANKS, traits.wordSkew) * FLATTENED_RANKS
-            + random.nextInt(FLATTENED_RANKS)];
+        (int) sharedRanks.draw(random) * FLATTENED_RANKS + random.nextInt(FLATTENED_RANKS)];
   }
 
   /** Every category uses every word, but each favours a few hundred. */
   String topical(SplittableRandom random, int category) {
-    long place = (long) category * WORDS_PER_TOPIC + zipf(random, WORDS_PER_TOPIC, 1.3);
+    long place = (long) category * WORDS_PER_TOPIC + TOPICAL_RANKS.draw(random);
     return shared[
         COMMONEST_TOPICAL_RANK + (int) Chance.scatter(place * 7 + category, WORDS_IN_TOPICS)];
   }
