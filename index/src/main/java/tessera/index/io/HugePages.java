@@ -64,6 +64,11 @@ public final class HugePages {
     return allocate(sizeForHotTable(sizeBytes), arena).asSlice(0, sizeBytes);
   }
 
+  /** Zeroed memory that, where Linux allows, comes straight from the system however small it is. */
+  static MemorySegment allocateSmallPages(long sizeBytes, Arena arena) {
+    return IS_LINUX ? Linux.map(sizeBytes, arena) : arena.allocate(sizeBytes, Long.BYTES);
+  }
+
   /** Whether such memory can be filled and {@linkplain #discard emptied} in pieces of this size. */
   static boolean canBeSparse(long sizeBytes, long pieceBytes) {
     return isLazy(sizeBytes) && pieceBytes % Linux.PAGE_BYTES == 0;
@@ -81,7 +86,7 @@ public final class HugePages {
     Linux.advise(piece, Linux.NOT_NEEDED);
   }
 
-  /** Linked on first use, which a small index never comes to. */
+  /** Linked on first use. */
   private static final class Linux {
     private static final int READ_AND_WRITE = 0x1 | 0x2;
     private static final int PRIVATE_ANONYMOUS_UNRESERVED = 0x2 | 0x20 | 0x4000;
@@ -111,7 +116,11 @@ public final class HugePages {
       if (start.address() == FAILED) {
         throw new OutOfMemoryError("cannot map " + sizeBytes + " bytes");
       }
-      return start.reinterpret(sizeBytes, arena, _ -> call(MUNMAP, start, sizeBytes));
+      return start.reinterpret(sizeBytes, arena, _ -> unmap(start, sizeBytes));
+    }
+
+    private static void unmap(MemorySegment start, long sizeBytes) {
+      Unmapping.inSteps(start.reinterpret(sizeBytes), step -> call(MUNMAP, step, step.byteSize()));
     }
 
     /** A kernel may refuse advice, and the memory is then as good. */

@@ -4,6 +4,7 @@ import java.lang.foreign.Arena;
 import java.time.Duration;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
+import tessera.index.io.SlabArena;
 
 /**
  * The one thread that owns a node's mutable state, with its clocks and the workers that it hands
@@ -51,7 +52,7 @@ public interface Loop {
 
   /** Off-heap memory that the loop, its workers and readers may all use. Any thread. */
   default Arena newArena() {
-    return Arena.ofShared();
+    return new SlabArena();
   }
 
   /** The most memory that loaded segments may take. Any others are read in place, more slowly. */

@@ -8,6 +8,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tessera.index.io.CheckedBytes;
 import tessera.index.io.HugePages;
+import tessera.index.io.Unmapping;
 import tessera.store.env.Disk;
 import tessera.store.env.DiskFullException;
 
@@ -161,6 +162,9 @@ public final class DataFile {
       return;
     }
     closed = true;
+    if (mapping != null) {
+      Unmapping.prepare(mapping);
+    }
     file.close();
     if (arena != null) {
       budget.cache().forget(arena);
