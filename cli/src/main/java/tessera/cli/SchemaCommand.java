@@ -61,7 +61,7 @@ final class SchemaCommand {
         names = "--type",
         required = true,
         paramLabel = "TYPE",
-        description = "text, keyword, decimal, integer, time or number.")
+        description = "text, keyword, decimal, integer, time, number, boolean or attributes.")
     String type;
 
     @Option(names = "--places", paramLabel = "N", description = "The decimal places of a decimal.")

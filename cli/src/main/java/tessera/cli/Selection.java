@@ -6,16 +6,19 @@ import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 import tessera.client.Query;
 import tessera.index.Json;
+import tessera.index.schema.Attributes;
 import tessera.index.schema.Field;
 import tessera.index.schema.Schema;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.BooleanNode;
 import tools.jackson.databind.node.DecimalNode;
 import tools.jackson.databind.node.ObjectNode;
 import tools.jackson.databind.node.StringNode;
@@ -96,6 +99,7 @@ final class Selection {
   private static Field field(String name, Schema schema) {
     return schema
         .field(name)
+        .or(() -> Attributes.resolve(name, schema))
         .orElseThrow(
             () ->
                 new Failure(
@@ -108,7 +112,11 @@ final class Selection {
   private static JsonNode value(String text, Field field) {
     try {
       return switch (field.type()) {
-        case ID, TEXT, KEYWORD, TIME -> StringNode.valueOf(text);
+        case ID, TEXT, KEYWORD, TIME, ATTRIBUTES -> StringNode.valueOf(text);
+        case BOOLEAN ->
+            Set.of("true", "false").contains(text)
+                ? BooleanNode.valueOf(text.equals("true"))
+                : StringNode.valueOf(text);
         case DECIMAL, INTEGER, NUMBER -> DecimalNode.valueOf(new BigDecimal(text));
       };
     } catch (NumberFormatException e) {

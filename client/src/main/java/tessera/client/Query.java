@@ -42,6 +42,17 @@ public final class Query {
     return withEntry("filter", field, anyOf);
   }
 
+  /**
+   * Keeps the listings that pass the filter, and those of earlier calls. No {@link #sidebarFacet}
+   * ignores it.
+   */
+  public Query where(Filter filter) {
+    ObjectNode entries = entriesOf("filter");
+    Stream<JsonNode> earlier = entries.path("$and").valueStream();
+    entries.set("$and", Reply.JSON.valueToTree(Stream.concat(earlier, Stream.of(filter)).toList()));
+    return with("filter", entries);
+  }
+
   /** Drops the listings whose field has any of the values. Each field may be named once. */
   public Query exclude(String field, Object... anyOf) {
     return exclude(field, Arrays.asList(anyOf));
@@ -83,7 +94,7 @@ public final class Query {
     return withMore("fields", List.of(names));
   }
 
-  /** Adds facets of keyword fields. */
+  /** Adds facets of keyword fields, booleans or attributes. */
   public Query facets(String... fields) {
     return withMore("facets", List.of(fields));
   }
@@ -193,11 +204,13 @@ public final class Query {
     return with(member, Stream.concat(members.path(member).valueStream(), more.stream()).toList());
   }
 
-  private Query withEntry(String member, String field, Collection<?> values) {
+  private ObjectNode entriesOf(String member) {
     ObjectNode entries = Reply.JSON.createObjectNode();
-    if (members.get(member) instanceof ObjectNode earlier) {
-      entries.setAll(earlier);
-    }
+    return members.get(member) instanceof ObjectNode earlier ? entries.setAll(earlier) : entries;
+  }
+
+  private Query withEntry(String member, String field, Collection<?> values) {
+    ObjectNode entries = entriesOf(member);
     if (entries.replace(field, Reply.JSON.valueToTree(values)) != null) {
       throw new IllegalArgumentException("the " + member + " already names " + field);
     }

@@ -37,6 +37,19 @@ class RequestsTest {
   }
 
   @Test
+  void nestedFiltersAddUp() {
+    Query query =
+        Query.all()
+            .where(Filter.or(Filter.where("gift", true), Filter.not(Filter.exists("brand"))))
+            .where("seller", "s1")
+            .where(Filter.and(Filter.hasAll("tags", "a", "b")));
+    assertThat(query.toString().replace('"', '\''))
+        .isEqualTo(
+            "{'filter':{'$and':[{'$or':[{'gift':[true]},{'$not':{'brand':{'exists':true}}}]},"
+                + "{'$and':[{'tags':{'all':['a','b']}}]}],'seller':['s1']}}");
+  }
+
+  @Test
   void aBatchIsBoundedByItsLinesAndNotByItsOperations() {
     var backlog = new Backlog(1);
     Versions versions = Versions.parse("{\"whole\":1,\"fields\":{\"a\":2,\"b\":3}}");

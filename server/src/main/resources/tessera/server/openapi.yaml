@@ -676,10 +676,11 @@ components:
           description: The ids of the operations that were newer in no field, in line order. Present if any had a version.
 
     Value:
-      type: [string, number]
-      description: A keyword, an id, a number or an RFC 3339 time.
+      type: [string, number, boolean]
+      description: A keyword, an id, a number, a boolean or an RFC 3339 time.
     Range:
       type: object
+      additionalProperties: false
       properties:
         gt: {$ref: "#/components/schemas/Value"}
         gte: {$ref: "#/components/schemas/Value"}
@@ -691,11 +692,22 @@ components:
         - $ref: "#/components/schemas/Range"
     Conditions:
       type: object
-      description: For each field, a condition, or a list of which any must hold.
+      description: >-
+        For each field, or `FIELD.NAME` of attributes, a condition, or a list of which any must
+        hold. Operators nest up to 16 deep.
+      properties:
+        $and: {type: array, items: {$ref: "#/components/schemas/Conditions"}}
+        $or: {type: array, items: {$ref: "#/components/schemas/Conditions"}}
+        $not: {$ref: "#/components/schemas/Conditions"}
       additionalProperties:
         oneOf:
           - $ref: "#/components/schemas/Condition"
           - {type: array, items: {$ref: "#/components/schemas/Condition"}}
+          - type: object
+            required: [all]
+            properties:
+              all: {type: array, items: {$ref: "#/components/schemas/Condition"}}
+          - {type: object, required: [exists], properties: {exists: {type: boolean}}}
     Selection:
       type: object
       description: What a search and an export have in common.
@@ -752,7 +764,7 @@ components:
             facet_limit: {type: integer, minimum: 0, maximum: 1000, description: "Default: 10."}
     Facet:
       oneOf:
-        - {type: string, description: A keyword field.}
+        - {type: string, description: "A keyword field, a boolean, or attributes: `FIELD` for names, `FIELD.NAME` for values."}
         - type: object
           required: [field]
           properties:
@@ -894,7 +906,7 @@ components:
       type: object
       required: [type]
       properties:
-        type: {type: string, enum: [id, text, keyword, decimal, integer, time, number]}
+        type: {type: string, enum: [id, text, keyword, decimal, integer, time, number, boolean, attributes]}
         searched: {type: boolean}
         headline: {type: boolean}
         places: {type: integer, minimum: 0, maximum: 18}

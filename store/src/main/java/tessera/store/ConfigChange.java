@@ -5,6 +5,8 @@ import static tessera.index.Refusal.Code.INVALID_REQUEST;
 import java.time.Duration;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import tessera.index.schema.Field;
+import tessera.index.schema.FieldType;
 import tessera.index.schema.Schema;
 
 /**
@@ -38,7 +40,13 @@ public sealed interface ConfigChange {
     @Override
     public Config applyTo(Config config, long nextSeq) {
       String base = Objects.requireNonNullElse(config.nextSchema(), config.schema());
-      String wider = Schema.parse(base).with(definitions).toJson();
+      Schema schema = Schema.parse(base).with(definitions);
+      for (Field field : schema.fields()) {
+        if (field.type() == FieldType.BOOLEAN || field.type() == FieldType.ATTRIBUTES) {
+          config.formats().requireSecondRelease("a field of type " + field.type().jsonName());
+        }
+      }
+      String wider = schema.toJson();
       return wider.equals(base) ? config : config.withNextSchema(wider);
     }
   }

@@ -1,5 +1,7 @@
 package tessera.store;
 
+import static tessera.index.Refusal.Code.INVALID_REQUEST;
+
 import java.util.Optional;
 import java.util.function.IntBinaryOperator;
 import java.util.function.ToIntFunction;
@@ -57,6 +59,15 @@ public record Formats(int wire, int log, int segment, int analysis) {
   /** Whether patches may be logged as overlays. Until then every change indexes its listing. */
   public boolean hasOverlays() {
     return log > FIRST_LOG;
+  }
+
+  /** Refuses something that a node of the first release could not read, while one may be here. */
+  public void requireSecondRelease(String what) {
+    if (log == FIRST_LOG || wire == FIRST_WIRE) {
+      throw INVALID_REQUEST.because(
+          what
+              + " needs every node to run this release; the cluster allows it a minute after the last is upgraded");
+    }
   }
 
   /** Whether a merge's output may be shipped by {@link Recipe}s. */

@@ -5,7 +5,9 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tessera.cli.feed.Dialect.Apostrophes;
 import tessera.index.Json;
+import tessera.index.schema.Attributes;
 import tessera.index.schema.Field;
+import tessera.index.schema.FieldType;
 import tessera.index.schema.Schema;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.json.JsonReadFeature;
@@ -41,7 +43,20 @@ final class CellReader {
 
   /** Sets the field to what a cell that is not blank holds, or throws {@link BadRow}. */
   void read(String cell, boolean quoted, String name, ObjectNode members) {
-    Field field = schema.field(name).orElse(null);
+    Field attribute = isExport ? null : Attributes.resolve(name, schema).orElse(null);
+    if (attribute == null) {
+      read(cell, quoted, name, schema.field(name).orElse(null), members);
+      return;
+    }
+    String whole = schema.fields().get(attribute.ordinal()).name();
+    if (!members.path(whole).isObject() && members.hasNonNull(whole)) {
+      throw BadRow.value(whole, JsonValues.text(members.path(whole)), "is not a JSON object");
+    }
+    read(cell, quoted, Attributes.nameIn(attribute), attribute, members.withObjectProperty(whole));
+  }
+
+  private void read(
+      String cell, boolean quoted, String name, @Nullable Field field, ObjectNode members) {
     boolean isNumeric = field != null && field.type().isNumeric();
     String text = cell.strip();
     // A database puts the text NULL in quotes, but so does a program that quotes every cell.
@@ -61,9 +76,24 @@ final class CellReader {
       String otherwise = isNumeric ? "" : ", or else --null ''";
       throw BadRow.value(
           name, text, "may stand for no value: if so give --null '" + text + "'" + otherwise);
+    } else if (field != null && field.type() == FieldType.ATTRIBUTES && name.equals(field.name())) {
+      addAttributes(text, name, members);
     } else {
       members.set(name, field == null || isExport ? Cells.read(text) : listOrText(text));
     }
+  }
+
+  /** Columns named {@code FIELD.NAME} may have given some already. */
+  private static void addAttributes(String text, String name, ObjectNode members) {
+    try {
+      if (LISTS.readTree(text) instanceof ObjectNode attributes) {
+        members.withObjectProperty(name).setAll(attributes);
+        return;
+      }
+    } catch (JacksonException prose) {
+      // It is refused as any other text is.
+    }
+    throw BadRow.value(name, text, "is not a JSON object");
   }
 
   /** Whether the apostrophe in front is only there to keep a spreadsheet from converting it. */

@@ -28,6 +28,7 @@ import tessera.index.schema.FieldType;
 import tessera.index.schema.Schema;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.BooleanNode;
 import tools.jackson.databind.node.NullNode;
 import tools.jackson.databind.node.ObjectNode;
 import tools.jackson.databind.node.StringNode;
@@ -66,7 +67,9 @@ final class Listings {
     for (Field field : schema.fields()) {
       JsonNode value = row.path(field.name());
       try {
-        if (value.isString() || value.isPojo()) {
+        if (field.type() == FieldType.ATTRIBUTES && value instanceof ObjectNode attributes) {
+          numbersToText(attributes);
+        } else if (value.isString() || value.isPojo()) {
           row.set(field.name(), typed(field, value));
         } else if (value instanceof ArrayNode list) {
           numbersToText(list);
@@ -126,6 +129,17 @@ final class Listings {
     }
   }
 
+  private static void numbersToText(ObjectNode attributes) {
+    for (Map.Entry<String, JsonNode> attribute : attributes.properties()) {
+      JsonNode value = attribute.getValue();
+      if (value instanceof ArrayNode list) {
+        numbersToText(list);
+      } else if (value.isPojo() || value.isNumber() || value.isBoolean()) {
+        attribute.setValue(StringNode.valueOf(JsonValues.text(value)));
+      }
+    }
+  }
+
   /** A refusal counts the lines of a batch, which are not the file's. */
   static String withoutLine(String refusal) {
     return refusal.replaceFirst("^line \\d+: ", "");
@@ -149,6 +163,16 @@ final class Listings {
           JsonValues.number(
               withoutFloatError(value.isString() ? number(text, of(field)) : text, field));
       case TIME -> StringNode.valueOf(time(text, of(field)));
+      case BOOLEAN -> BooleanNode.valueOf(flag(text));
+      case ATTRIBUTES -> value;
+    };
+  }
+
+  private static boolean flag(String text) {
+    return switch (text.strip().toLowerCase(Locale.ROOT)) {
+      case "true", "t", "yes", "y", "1" -> true;
+      case "false", "f", "no", "n", "0" -> false;
+      default -> throw BadRow.value(text, "is not true or false, yes or no, 1 or 0");
     };
   }
 

@@ -34,6 +34,7 @@ final class ImportRun {
   /** The JSON of the listings that exist, by id. */
   final Map<String, String> existing = new HashMap<>();
 
+  Schema schema = Schema.listings();
   long fromLine = 1;
   Function<Operation, CompletableFuture<Written>> writer =
       operation -> {
@@ -65,7 +66,7 @@ final class ImportRun {
                 .map(existing::get)
                 .map(line -> withVersions ? line : line.replaceFirst(",\"tessera:versions.*", "}"))
                 .forEach(found);
-    try (var importer = new Importer(file, format, dialect, mode, Schema.listings(), progress)) {
+    try (var importer = new Importer(file, format, dialect, mode, schema, progress)) {
       importer.run(fromLine, catalogue, writer, ledger);
     }
   }

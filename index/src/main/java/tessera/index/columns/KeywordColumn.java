@@ -27,6 +27,9 @@ public final class KeywordColumn {
   /** A doc with no more values than this is read without a branch on how many it has. */
   private static final int UNROLLED = 4;
 
+  /** Each value of an attribute may come with a name. */
+  private static final int MAX_PER_DOC = 2 * Operations.MAX_KEYWORD_VALUES;
+
   private final TermDictionary dictionary;
   private final int firstTerm;
   private final int valueCount;
@@ -141,6 +144,11 @@ public final class KeywordColumn {
     return -1;
   }
 
+  /** How many of this field's terms sort before a key of the same field. */
+  public int countBefore(byte[] key) {
+    return dictionary.countBefore(key) - firstTerm;
+  }
+
   private int blockOf(int ordinal) {
     return termNumber(ordinal) >>> TermDictionary.BLOCK_SHIFT;
   }
@@ -200,7 +208,7 @@ public final class KeywordColumn {
   }
 
   private void appendLong(long place, IntsRefBuilder into) {
-    int length = Objects.checkIndex(lengthOf(place), Operations.MAX_KEYWORD_VALUES + 1);
+    int length = Objects.checkIndex(lengthOf(place), MAX_PER_DOC + 1);
     into.grow(into.length() + length);
     entries.read((int) place, into.ints(), into.length(), length);
     into.setLength(into.length() + length);

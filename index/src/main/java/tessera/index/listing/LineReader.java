@@ -13,6 +13,7 @@ import org.apache.lucene.util.UnicodeUtil;
 import org.jspecify.annotations.Nullable;
 import tessera.index.Json;
 import tessera.index.Refusal;
+import tessera.index.schema.Attributes;
 import tessera.index.schema.Field;
 import tessera.index.schema.FieldType;
 import tessera.index.schema.Schema;
@@ -201,35 +202,56 @@ final class LineReader {
 
   private void check(Field field) {
     if (field.type().isNumeric()) {
-      JsonToken token = parser.currentToken();
-      if (field.type() == FieldType.TIME ? token != JsonToken.VALUE_STRING : !token.isNumeric()) {
-        throw field.wrongType();
-      }
+      field.requireKind(parser.currentToken());
       field.sortable(parser.getString());
-    } else if (parser.hasToken(JsonToken.START_ARRAY)) {
-      checkStrings(field);
+    } else if (field.type() == FieldType.ATTRIBUTES) {
+      checkAttributes(field);
     } else {
-      checkString(field);
+      checkStrings(field, 0);
     }
   }
 
-  private void checkStrings(Field field) {
-    for (int count = 1; parser.nextToken() != JsonToken.END_ARRAY; count++) {
-      if (field.type() == FieldType.KEYWORD && count > Operations.MAX_KEYWORD_VALUES) {
-        throw TOO_LARGE
-            .because("a list may hold up to " + Operations.MAX_KEYWORD_VALUES + " keywords")
+  private void checkAttributes(Field field) {
+    if (!parser.hasToken(JsonToken.START_OBJECT)) {
+      throw field.wrongType();
+    }
+    int count = 0;
+    for (String name = parser.nextName(); name != null; name = parser.nextName()) {
+      if (!Attributes.isName(name)) {
+        throw INVALID_REQUEST
+            .because("a name must be 1 to " + Attributes.MAX_NAME_BYTES + " bytes of UTF-8")
             .at(field(field.name()));
       }
-      checkString(field);
+      if (parser.nextToken() != JsonToken.VALUE_NULL) {
+        count = checkStrings(field, count);
+      }
     }
   }
 
-  private void checkString(Field field) {
+  /** Checks a string or a list of them, and returns how many values the field has with these. */
+  private int checkStrings(Field field, int earlier) {
+    int count = earlier;
+    if (!parser.hasToken(JsonToken.START_ARRAY)) {
+      checkString(field, ++count);
+      return count;
+    }
+    while (parser.nextToken() != JsonToken.END_ARRAY) {
+      checkString(field, ++count);
+    }
+    return count;
+  }
+
+  private void checkString(Field field, int number) {
+    if (field.type().hasKeywords() && number > Operations.MAX_KEYWORD_VALUES) {
+      String holder = field.type() == FieldType.KEYWORD ? "a list" : "an object";
+      throw TOO_LARGE
+          .because(holder + " may hold up to " + Operations.MAX_KEYWORD_VALUES + " keywords")
+          .at(field(field.name()));
+    }
     if (!parser.hasToken(JsonToken.VALUE_STRING)) {
       throw field.wrongType();
     }
-    if (passString(field.name()) > Operations.MAX_KEYWORD_BYTES
-        && field.type() == FieldType.KEYWORD) {
+    if (passString(field.name()) > Operations.MAX_KEYWORD_BYTES && field.type().hasKeywords()) {
       throw TOO_LARGE
           .because("a keyword may hold up to " + Operations.MAX_KEYWORD_BYTES + " bytes")
           .at(field(field.name()));

@@ -12,6 +12,7 @@ import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
 import org.jspecify.annotations.Nullable;
 import tessera.index.Json;
+import tessera.index.schema.Attributes;
 import tessera.index.schema.Field;
 import tessera.index.schema.FieldType;
 import tessera.index.schema.Schema;
@@ -27,7 +28,7 @@ import tools.jackson.core.ObjectReadContext;
 public final class Listing {
   /** Receives a listing's values, in the order of the schema. */
   public interface Visitor {
-    /** One value of a text or keyword field, as UTF-8. */
+    /** One value of a text or keyword field, as UTF-8, or a keyword of some {@link Attributes}. */
     void string(Field field, BytesRef value);
 
     void number(Field field, long sortable);
@@ -109,6 +110,8 @@ public final class Listing {
       if (field.type().isNumeric()) {
         visitor.number(field, sortable(field, json));
 
+      } else if (field.type() == FieldType.ATTRIBUTES) {
+        attributeKeywords(json).forEach(keyword -> visitor.string(field, keyword));
       } else if (!hasEscapes(json)) {
         visitQuoted(field, json, visitor);
       } else {
@@ -216,6 +219,32 @@ public final class Listing {
     }
   }
 
+  private static List<BytesRef> attributeKeywords(BytesRef json) {
+    List<BytesRef> keywords = new ArrayList<>();
+    try (JsonParser parser = parserOf(json)) {
+      String name = "";
+      boolean isPresent = false;
+      for (JsonToken token = parser.nextToken(); token != null; token = parser.nextToken()) {
+        if (token == JsonToken.PROPERTY_NAME) {
+          name = parser.getString();
+          isPresent = false;
+        } else if (token == JsonToken.VALUE_STRING) {
+          if (!isPresent) {
+            keywords.add(Attributes.presence(name));
+            isPresent = true;
+          }
+          keywords.add(Attributes.keyword(name, parser.getString()));
+        }
+      }
+    }
+    return keywords;
+  }
+
+  private static JsonParser parserOf(BytesRef json) {
+    return Json.FACTORY.createParser(
+        ObjectReadContext.empty(), json.bytes, json.offset, json.length);
+  }
+
   private static boolean hasEscapes(BytesRef json) {
     int end = json.offset + json.length;
     return ByteSearch.indexOf(json.bytes, json.offset, end, '\\') < end;
@@ -227,9 +256,7 @@ public final class Listing {
       return List.of(new String(json.bytes, json.offset + 1, json.length - 2, UTF_8));
     }
     List<String> strings = new ArrayList<>();
-    try (JsonParser parser =
-        Json.FACTORY.createParser(
-            ObjectReadContext.empty(), json.bytes, json.offset, json.length)) {
+    try (JsonParser parser = parserOf(json)) {
       for (JsonToken token = parser.nextToken(); token != null; token = parser.nextToken()) {
         if (token == JsonToken.VALUE_STRING) {
           strings.add(parser.getString());

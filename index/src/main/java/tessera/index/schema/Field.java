@@ -8,6 +8,7 @@ import java.util.OptionalLong;
 import org.apache.lucene.util.NumericUtils;
 import tessera.index.Json;
 import tessera.index.Refusal;
+import tools.jackson.core.JsonToken;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -35,7 +36,7 @@ public record Field(
     return sortable(literal(value));
   }
 
-  /** As {@link #sortable(JsonNode)}, given a JSON number's text, or a time without its quotes. */
+  /** As {@link #sortable(JsonNode)}, given the value's JSON, but a time without its quotes. */
   public long sortable(String literal) {
     return switch (type) {
       case DECIMAL, INTEGER -> exactUnits(literal);
@@ -47,7 +48,9 @@ public record Field(
         }
         yield sortable(value);
       }
-      case ID, TEXT, KEYWORD -> throw new IllegalStateException(name + " is not numeric");
+      case BOOLEAN -> Boolean.parseBoolean(literal) ? 1 : 0;
+      case ID, TEXT, KEYWORD, ATTRIBUTES ->
+          throw new IllegalStateException(name + " is not numeric");
     };
   }
 
@@ -81,6 +84,10 @@ public record Field(
         : OptionalLong.of(greatest.min(MAX).longValueExact());
   }
 
+  Field named(String other) {
+    return new Field(ordinal, other, type, searched, headline, places);
+  }
+
   /** The refusal of a value that is not of this field's type. */
   public Refusal wrongType() {
     return refusal("must be " + type.expectation());
@@ -92,15 +99,26 @@ public record Field(
     return switch (type) {
       case DECIMAL, INTEGER -> units(literal);
       case NUMBER -> BigDecimal.valueOf(sortable(Double.parseDouble(literal)));
-      case TIME, ID, TEXT, KEYWORD -> BigDecimal.valueOf(sortable(literal));
+      case TIME, BOOLEAN, ID, TEXT, KEYWORD, ATTRIBUTES -> BigDecimal.valueOf(sortable(literal));
     };
   }
 
   private String literal(JsonNode value) {
-    if (type == FieldType.TIME ? !value.isString() : !value.isNumber()) {
+    requireKind(value.asToken());
+    return value.asString();
+  }
+
+  /** Refuses a token that cannot be a value of this numeric field, whatever its text. */
+  public void requireKind(JsonToken token) {
+    boolean suits =
+        switch (type) {
+          case TIME -> token == JsonToken.VALUE_STRING;
+          case BOOLEAN -> token.isBoolean();
+          default -> token.isNumeric();
+        };
+    if (!suits) {
       throw wrongType();
     }
-    return value.asString();
   }
 
   private long exactUnits(String literal) {

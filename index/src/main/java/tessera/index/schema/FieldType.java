@@ -14,14 +14,23 @@ public enum FieldType {
   INTEGER,
   TIME,
   /** A 64-bit float. */
-  NUMBER;
+  NUMBER,
+  /** Held as the number 0 or 1, so that a patch changes it in place. */
+  BOOLEAN,
+  /** An object of keywords. See {@link Attributes}. */
+  ATTRIBUTES;
 
   /** Whether values are held as a {@code long} that sorts as they do. */
   public boolean isNumeric() {
     return switch (this) {
-      case ID, TEXT, KEYWORD -> false;
-      case DECIMAL, INTEGER, TIME, NUMBER -> true;
+      case ID, TEXT, KEYWORD, ATTRIBUTES -> false;
+      case DECIMAL, INTEGER, TIME, NUMBER, BOOLEAN -> true;
     };
+  }
+
+  /** Whether each value is a term, and has an ordinal in a column. */
+  public boolean hasKeywords() {
+    return this == KEYWORD || this == ATTRIBUTES;
   }
 
   /** The name used in a schema file. */
@@ -36,6 +45,8 @@ public enum FieldType {
       case TEXT, KEYWORD -> "a string or a list of strings";
       case DECIMAL, NUMBER -> "a number";
       case INTEGER -> "an integer";
+      case BOOLEAN -> "true or false";
+      case ATTRIBUTES -> "an object whose members are strings or lists of strings";
       case TIME -> "an RFC 3339 time, such as \"2026-01-31T09:30:00Z\"";
     };
   }

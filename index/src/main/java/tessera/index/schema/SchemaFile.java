@@ -37,7 +37,7 @@ final class SchemaFile {
         case TEXT, KEYWORD ->
             definition.put("searched", field.searched()).put("headline", field.headline());
         case DECIMAL -> definition.put("places", field.places());
-        case ID, INTEGER, TIME, NUMBER -> {}
+        case ID, INTEGER, TIME, NUMBER, BOOLEAN, ATTRIBUTES -> {}
       }
     }
     return file.put("rank", rank.name()).toString();
@@ -64,6 +64,7 @@ final class SchemaFile {
     String rank = file.path("rank").stringValue("");
     return fields.stream()
         .filter(field -> field.name().equals(rank) && field.type().isNumeric())
+        .filter(field -> field.type() != FieldType.BOOLEAN)
         .findFirst()
         .map(field -> new Schema(fields, field))
         .orElseThrow(
@@ -103,7 +104,7 @@ final class SchemaFile {
         switch (type) {
           case TEXT, KEYWORD -> List.of("type", "searched", "headline");
           case DECIMAL -> List.of("type", "places");
-          case ID, INTEGER, TIME, NUMBER -> List.of("type");
+          case ID, INTEGER, TIME, NUMBER, BOOLEAN, ATTRIBUTES -> List.of("type");
         });
     boolean headline = flag(definition, "headline", false);
     boolean searched = flag(definition, "searched", headline || type == FieldType.TEXT);

@@ -22,7 +22,6 @@ import tessera.index.listing.Listing;
 import tessera.index.postings.ListContext;
 import tessera.index.postings.Postings;
 import tessera.index.schema.Field;
-import tessera.index.schema.FieldType;
 import tessera.index.schema.Schema;
 import tessera.index.terms.Term;
 import tessera.index.terms.TermDictionary;
@@ -79,7 +78,7 @@ public final class Segment {
     var _ = contents.nextLong(); // Where format 4 has sorted prefixes, which nothing reads.
     List<KeywordColumn.Layout> layouts = new ArrayList<>();
     List<Field> keywordFields =
-        schema.fields().stream().filter(field -> field.type() == FieldType.KEYWORD).toList();
+        schema.fields().stream().filter(field -> field.type().hasKeywords()).toList();
     keywordFields.forEach(_ -> layouts.add(KeywordColumn.Layout.open(contents)));
     dictionary = new TermDictionary(contents, listContext);
     keywords = new KeywordColumn[schema.fields().size()];

@@ -6,7 +6,6 @@ import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 import tessera.index.io.HashIndex;
 import tessera.index.schema.Field;
-import tessera.index.schema.FieldType;
 
 /**
  * A key into the term dictionary, hashed once and then looked up in every segment. Immutable.
@@ -72,7 +71,7 @@ public final class Term {
 
   /** One exact value, as UTF-8, of a keyword field. */
   public static Term keyword(Field field, BytesRef value) {
-    if (field.type() != FieldType.KEYWORD) {
+    if (!field.type().hasKeywords()) {
       throw new IllegalArgumentException(field.name() + " is not a keyword field");
     }
     return new Term(field.ordinal(), value);

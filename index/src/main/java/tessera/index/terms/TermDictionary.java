@@ -2,6 +2,7 @@ package tessera.index.terms;
 
 import java.util.Objects;
 import org.apache.lucene.util.BitUtil;
+import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
 import org.apache.lucene.util.IntsRefBuilder;
 import org.jspecify.annotations.Nullable;
@@ -53,6 +54,27 @@ public final class TermDictionary {
     while (cursor.number < number && cursor.next()) {
       cursor.updateKey(into);
     }
+  }
+
+  /** How many terms sort before a key. */
+  public int countBefore(byte[] key) {
+    int low = 0;
+    for (int high = blockCount(); high - low > 1; ) {
+      int middle = (low + high) >>> 1;
+      if (startsAtOrBefore(middle, key, key.length)) {
+        low = middle;
+      } else {
+        high = middle;
+      }
+    }
+    BytesRefBuilder there = new BytesRefBuilder();
+    for (Cursor cursor = new Cursor(low); cursor.next(); ) {
+      cursor.updateKey(there);
+      if (there.get().compareTo(new BytesRef(key)) >= 0) {
+        return cursor.number;
+      }
+    }
+    return termCount;
   }
 
   public ListContext listContext() {

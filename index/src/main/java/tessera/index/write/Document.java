@@ -11,7 +11,6 @@ import tessera.index.io.Loads;
 import tessera.index.io.ShortBytes;
 import tessera.index.listing.Listing;
 import tessera.index.schema.Field;
-import tessera.index.schema.FieldType;
 import tessera.index.schema.Schema;
 import tessera.index.terms.Term;
 import tessera.index.text.Analysis;
@@ -170,7 +169,7 @@ public final class Document {
   }
 
   private void addTerms(Field field, BytesRef value) {
-    if (field.type() == FieldType.KEYWORD) {
+    if (field.type().hasKeywords()) {
       addTerm(field.ordinal(), value, false);
     }
     if (field.searched()) {

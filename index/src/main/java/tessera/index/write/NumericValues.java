@@ -31,7 +31,7 @@ final class NumericValues {
     this.rows = rows;
     this.column = column;
     size = source.size();
-    integral = field.type() == FieldType.INTEGER;
+    integral = field.type() == FieldType.INTEGER || field.type() == FieldType.BOOLEAN;
     rowLength = (int) (rows.memory().byteSize() / Long.BYTES / size);
     present = Longs.allocateBits(size, scratch);
     for (int doc = 0; doc < size; doc++) {
@@ -92,7 +92,7 @@ final class NumericValues {
    * <pre>
    * section   {@link Packed} code of each doc;
    *           {@link Packed} 1 for each that has no value, and so of no width if all have one;
-   *           {@link Packed} 1 for each value above zero, in an integer field, else of no width;
+   *           {@link Packed} 1 for each value above zero, in an integer or a boolean, else of no width;
    *           the {@link ValueOrder}, unless it is the rank field
    * contents  how many have a value, min, max, step, the four arrays' own
    * </pre>

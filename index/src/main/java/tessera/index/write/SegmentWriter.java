@@ -15,7 +15,6 @@ import tessera.index.io.SegmentOutput;
 import tessera.index.io.Spool;
 import tessera.index.postings.PostingList;
 import tessera.index.schema.Field;
-import tessera.index.schema.FieldType;
 import tessera.index.schema.Schema;
 import tessera.index.segment.Segment;
 import tessera.index.segment.StoredListings;
@@ -144,7 +143,7 @@ public final class SegmentWriter {
     BytesRef key = source.nextTerm(postings);
     for (Field field : schema.fields()) {
       key = writeTermsOf(field, key, dictionary, column);
-      if (field.type() == FieldType.KEYWORD) {
+      if (field.type().hasKeywords()) {
         column.finish(out, dictionary.termCount());
       }
     }
@@ -164,7 +163,7 @@ public final class SegmentWriter {
     BytesRef key = first;
     for (; key != null && Term.kindOf(key) == field.ordinal(); key = source.nextTerm(postings)) {
       dictionary.add(key, postings);
-      if (field.type() == FieldType.KEYWORD) {
+      if (field.type().hasKeywords()) {
         column.add(key, postings);
       }
     }

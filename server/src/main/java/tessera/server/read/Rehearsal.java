@@ -66,7 +66,7 @@ final class Rehearsal {
     ObjectNode conditions = search.putObject(random.nextInt(10) > 0 ? "filter" : "exclude");
     for (Field field : someFields(6, f -> f.type() == FieldType.KEYWORD || f.type().isNumeric())) {
       JsonNode value = wanted.get(field.name());
-      if (value != null && field.type().isNumeric()) {
+      if (value != null && field.type().isNumeric() && field.type() != FieldType.BOOLEAN) {
         conditions.putObject(field.name()).set(random.nextBoolean() ? "gte" : "lte", value);
       } else if (value != null) {
         conditions.set(field.name(), value);

@@ -5,12 +5,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.math.BigDecimal;
 import java.time.OffsetDateTime;
 import java.time.format.DateTimeParseException;
+import java.util.List;
 import tessera.index.schema.Field;
 import tools.jackson.databind.JsonNode;
 
 /** Which values a field takes. Only one that is older than its field can be any other. */
 final class Fit {
   private static final int MAX_KEYWORD_BYTES = 4096;
+  private static final int MAX_NAME_BYTES = 256;
   private static final int MAX_KEYWORDS = 1000;
 
   private Fit() {}
@@ -25,7 +27,21 @@ final class Fit {
           value.isNumber() && isLong(value.decimalValue().movePointRight(field.places()));
       case NUMBER -> value.isNumber() && Double.isFinite(Double.parseDouble(value.toString()));
       case TIME -> value.isString() && isTime(value.stringValue());
+      case BOOLEAN -> value.isBoolean();
+      case ATTRIBUTES -> value.isObject() && areAttributes(value);
     };
+  }
+
+  private static boolean areAttributes(JsonNode object) {
+    List<JsonNode> values =
+        object
+            .valueStream()
+            .flatMap(value -> Vocabulary.valuesOfAttribute(value).stream())
+            .toList();
+    return values.size() <= MAX_KEYWORDS
+        && values.stream().allMatch(Fit::isKeyword)
+        && object.propertyNames().stream()
+            .allMatch(name -> !name.isEmpty() && name.getBytes(UTF_8).length <= MAX_NAME_BYTES);
   }
 
   private static boolean isKeyword(JsonNode value) {

@@ -88,7 +88,6 @@ record Search(
 
   private void addFacet(JsonNode facet, List<Match> matches, ObjectNode answer) {
     String name = (facet.isObject() ? facet.path("field") : facet).stringValue();
-    Field field = schema.field(name).orElseThrow();
     List<Match> covered = matches;
     if (facet.path("ignore_own_filter").asBoolean(false) && request.path("filter").has(name)) {
       ObjectNode wider = request.deepCopy().asObject();
@@ -102,10 +101,10 @@ record Search(
     List<Item> counted = covered.stream().map(Match::item).toList();
     ArrayNode counts = answer.withObjectProperty("facets").putArray(name);
     if (!facet.has("ranges")) {
-      addCommonest(field, counted, counts);
+      addCommonest(name, counted, counts);
     }
     for (JsonNode range : facet.path("ranges")) {
-      long count = counted.stream().filter(selection.entry(field, range)).count();
+      long count = counted.stream().filter(new Filters(schema).entry(name, range)).count();
       counts.addObject().put("count", count).set("value", range);
     }
   }
@@ -130,26 +129,19 @@ record Search(
     return Comparator.comparing(Match::item, byValue).thenComparing(Match.RANK_ORDER);
   }
 
-  private void addCommonest(Field field, List<Item> counted, ArrayNode facet) {
+  private void addCommonest(String name, List<Item> counted, ArrayNode facet) {
     counted.stream()
-        .flatMap(item -> keywords(item, field).distinct())
+        .flatMap(item -> new Filters(schema).values(item, name).stream().distinct())
         .collect(groupingBy(value -> value, counting()))
         .entrySet()
         .stream()
         .sorted(
-            Map.Entry.<String, Long>comparingByValue()
+            Map.Entry.<JsonNode, Long>comparingByValue()
                 .reversed()
-                .thenComparing(Map.Entry::getKey, Item.BY_UTF8))
+                .thenComparing(entry -> entry.getKey().asString(), Item.BY_UTF8))
         .limit(request.path("facet_limit").asInt(DEFAULT_FACET_LIMIT))
         .forEach(
-            entry -> facet.addObject().put("value", entry.getKey()).put("count", entry.getValue()));
-  }
-
-  private static Stream<String> keywords(Item item, Field field) {
-    Cell cell = item.cell(field);
-    return cell == null
-        ? Stream.empty()
-        : Json.values(cell.given()).stream().map(JsonNode::stringValue);
+            entry -> facet.addObject().set("value", entry.getKey()).put("count", entry.getValue()));
   }
 
   /** The same as sorting and then cutting, without sorting a million matches for twenty. */

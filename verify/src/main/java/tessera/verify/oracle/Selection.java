@@ -1,12 +1,10 @@
 package tessera.verify.oracle;
 
-import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import tessera.index.schema.Field;
@@ -46,15 +44,17 @@ final class Selection {
       words.forEach(word -> required.add(word.clues()));
     }
 
+    Filters filters = new Filters(schema);
     for (Map.Entry<String, JsonNode> entry : request.path("filter").properties()) {
-      Field field = schema.field(entry.getKey()).orElseThrow();
-      conditions.add(entry(field, entry.getValue()));
-      if (field.type() == FieldType.KEYWORD && !most) {
-        required.add(keywords(field, entry.getValue()));
-      }
+      conditions.add(filters.entry(entry.getKey(), entry.getValue()));
+      schema
+          .field(entry.getKey())
+          .filter(
+              field -> field.type() == FieldType.KEYWORD && !most && !entry.getValue().isObject())
+          .ifPresent(field -> required.add(keywords(field, entry.getValue())));
     }
     for (Map.Entry<String, JsonNode> entry : request.path("exclude").properties()) {
-      conditions.add(entry(schema.field(entry.getKey()).orElseThrow(), entry.getValue()).negate());
+      conditions.add(filters.entry(entry.getKey(), entry.getValue()).negate());
     }
   }
 
@@ -119,53 +119,7 @@ final class Selection {
     return terms;
   }
 
-  Predicate<Item> entry(Field field, JsonNode wanted) {
-    if (field.type() == FieldType.ID) {
-      List<String> ids = Json.values(wanted).stream().map(JsonNode::asString).toList();
-      return item -> ids.contains(item.id());
-    }
-    if (field.type() == FieldType.KEYWORD) {
-      List<Term> terms = keywords(field, wanted);
-      return item -> terms.stream().anyMatch(term -> item.has(field, term));
-    }
-    Predicate<BigDecimal> holds = anyOf(field, wanted);
-    return item -> {
-      BigDecimal number = item.number(field);
-      return number != null && holds.test(number);
-    };
-  }
-
   private List<Term> keywords(Field field, JsonNode wanted) {
     return Json.values(wanted).stream().map(value -> vocabulary.keyword(field, value)).toList();
-  }
-
-  private static Predicate<BigDecimal> anyOf(Field field, JsonNode wanted) {
-    List<Predicate<BigDecimal>> each =
-        Json.values(wanted).stream()
-            .map(value -> value.isObject() ? range(field, value) : equalTo(field, value))
-            .toList();
-    return number -> each.stream().anyMatch(holds -> holds.test(number));
-  }
-
-  private static Predicate<BigDecimal> equalTo(Field field, JsonNode value) {
-    BigDecimal wanted = Vocabulary.number(field, value);
-    return number -> number.compareTo(wanted) == 0;
-  }
-
-  private static Predicate<BigDecimal> range(Field field, JsonNode bounds) {
-    Predicate<BigDecimal> holds = _ -> true;
-    for (Map.Entry<String, JsonNode> entry : bounds.properties()) {
-      BigDecimal bound = Vocabulary.number(field, entry.getValue());
-      IntPredicate accepts =
-          switch (entry.getKey()) {
-            case "gt" -> sign -> sign > 0;
-            case "gte" -> sign -> sign >= 0;
-            case "lt" -> sign -> sign < 0;
-            case "lte" -> sign -> sign <= 0;
-            default -> throw new IllegalArgumentException("not a bound: " + entry.getKey());
-          };
-      holds = holds.and(number -> accepts.test(number.compareTo(bound)));
-    }
-    return holds;
   }
 }

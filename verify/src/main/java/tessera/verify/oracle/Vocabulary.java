@@ -27,6 +27,9 @@ final class Vocabulary {
     if (field.type().isNumeric()) {
       return new Cell(given, List.of(), number(field, given));
     }
+    if (field.type() == FieldType.ATTRIBUTES) {
+      return new Cell(given, List.of(), null);
+    }
     if (field.type() == FieldType.KEYWORD) {
       return keywordCells.computeIfAbsent(new Keyword(field, given), _ -> textCell(field, given));
     }
@@ -45,6 +48,10 @@ final class Vocabulary {
     return keywords.computeIfAbsent(new Keyword(field, value), _ -> new Term());
   }
 
+  static List<JsonNode> valuesOfAttribute(JsonNode given) {
+    return given.isNull() ? List.of() : Json.values(given);
+  }
+
   /** A value or a bound of a numeric field, with no rounding but of times, to microseconds. */
   static BigDecimal number(Field field, JsonNode value) {
     return switch (field.type()) {
@@ -55,7 +62,9 @@ final class Vocabulary {
         yield BigDecimal.valueOf(time.toEpochSecond())
             .add(BigDecimal.valueOf(time.getNano() / 1000, 6).stripTrailingZeros());
       }
-      case ID, TEXT, KEYWORD -> throw new IllegalArgumentException(field + " is not numeric");
+      case BOOLEAN -> value.booleanValue() ? BigDecimal.ONE : BigDecimal.ZERO;
+      case ID, TEXT, KEYWORD, ATTRIBUTES ->
+          throw new IllegalArgumentException(field + " is not numeric");
     };
   }
 

@@ -56,7 +56,30 @@ public final class RandomRequests {
     if (request.has("q") && values.oneIn(2)) {
       new RandomLeniency(random).loosen(request);
     }
+    addNested(request);
     return request;
+  }
+
+  /** A filter with operators, {@code all} and {@code exists}, nested up to so deep. */
+  public ObjectNode filter(int depth) {
+    return new RandomFilters(
+            random,
+            () -> {
+              ObjectNode entries = Json.object();
+              addEntries(entries);
+              return entries;
+            })
+        .nested(depth);
+  }
+
+  /** It draws on a generator of its own, so that it moves no other choice that a seed makes. */
+  private void addNested(ObjectNode request) {
+    RandomRequests own = new RandomRequests(Json.hash(request), values.idCount());
+    if (own.values.oneIn(3)) {
+      request
+          .withObjectProperty(own.values.oneIn(4) ? "exclude" : "filter")
+          .setAll(own.filter(own.random.nextInt(4)));
+    }
   }
 
   /** The body of a search for a first page. */

@@ -123,11 +123,11 @@ public final class FacetCounter {
     private Result answer(int limit) {
       List<Counted> counted = new ArrayList<>(facets.size());
       for (int i = 0; i < facets.size(); i++) {
-        List<Facet.Range> ranges = facets.get(i).ranges();
+        Facet facet = facets.get(i);
         counted.add(
-            ranges.isEmpty()
-                ? new Counted.Values(valueCounts.take(met.get(i), limit, table))
-                : new Counted.Ranges(ranges, inRanges[i]));
+            facet.ranges().isEmpty()
+                ? Counted.Values.of(facet, valueCounts.take(met.get(i), limit, table))
+                : Counted.Ranges.of(facet, inRanges[i], limit));
       }
       return new Result(counted, matchCount);
     }

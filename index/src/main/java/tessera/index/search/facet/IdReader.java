@@ -47,7 +47,10 @@ final class IdReader {
     ordinals.clear();
     ends = ArrayUtil.growNoCopy(ends, runs.count());
     for (int run = 0; run < runs.count(); run++) {
-      runs.segment(run).keywords(field).ordinals(places, runs.start(run), runs.end(run), ordinals);
+      KeywordColumn column = runs.segment(run).keywords(field);
+      int before = ordinals.length();
+      column.ordinals(places, runs.start(run), runs.end(run), ordinals);
+      OrdinalRange.of(runs.segment(run), field).retain(ordinals, before, column);
       ends[run] = ordinals.length();
     }
     sizeIds();
@@ -60,8 +63,9 @@ final class IdReader {
   void read(Field field, Segment segment, SlotCounts.Slice slice, ValueTable table) {
     ordinals.growNoCopy(slice.length());
     ordinals.setLength(slice.length());
+    int first = OrdinalRange.of(segment, field).first();
     for (int i = 0; i < slice.length(); i++) {
-      ordinals.setIntAt(i, slice.slot(i));
+      ordinals.setIntAt(i, first + slice.slot(i));
     }
     sizeIds();
     findIds(segment, field, 0, slice.length(), table);

@@ -40,32 +40,44 @@ record Question(List<Object> parts, long sizeBytes, boolean readsNumbers) {
     }
     for (List<Condition> conditions : List.of(query.filter(), query.exclude())) {
       for (Condition condition : conditions) {
-        parts.add(condition.field());
-        parts.add(valuesOf(condition));
+        parts.add(meaningOf(condition));
         sizeBytes += sizeBytesOf(condition);
-        readsNumbers |= condition instanceof Condition.Ranges;
+        readsNumbers |= readsNumbers(condition);
       }
     }
     return new Question(parts, sizeBytes, readsNumbers);
   }
 
-  private static Object valuesOf(Condition condition) {
+  /** Something that is equal for equal conditions, which their arrays are not. */
+  private static Object meaningOf(Condition condition) {
     return switch (condition) {
       case Condition.Ids ids -> ids.ids();
-      case Condition.Keywords keywords -> keywords.values();
+      case Condition.Keywords keywords -> List.of(keywords.field(), keywords.values());
       case Condition.Ranges ranges ->
-          List.of(LongBuffer.wrap(ranges.mins()), LongBuffer.wrap(ranges.maxes()));
+          List.of(ranges.field(), LongBuffer.wrap(ranges.mins()), LongBuffer.wrap(ranges.maxes()));
+      case Condition.Exists exists -> exists;
+      case Condition.All _, Condition.Any _, Condition.Not _ ->
+          List.of(
+              condition.getClass(), condition.parts().stream().map(Question::meaningOf).toList());
     };
   }
 
+  private static boolean readsNumbers(Condition condition) {
+    return condition instanceof Condition.Ranges
+        || condition.parts().stream().anyMatch(Question::readsNumbers);
+  }
+
   private static long sizeBytesOf(Condition condition) {
-    Set<BytesRef> strings =
-        switch (condition) {
-          case Condition.Ids ids -> ids.ids();
-          case Condition.Keywords keywords -> keywords.values();
-          case Condition.Ranges _ -> Set.of();
-        };
-    return (long) OVERHEAD_BYTES * condition.valueCount()
-        + strings.stream().mapToLong(value -> value.length).sum();
+    return switch (condition) {
+      case Condition.Ids ids -> sizeBytesOf(ids.ids());
+      case Condition.Keywords keywords -> sizeBytesOf(keywords.values());
+      case Condition.Ranges _, Condition.Exists _ -> (long) OVERHEAD_BYTES * condition.valueCount();
+      case Condition.All _, Condition.Any _, Condition.Not _ ->
+          OVERHEAD_BYTES + condition.parts().stream().mapToLong(Question::sizeBytesOf).sum();
+    };
+  }
+
+  private static long sizeBytesOf(Set<BytesRef> strings) {
+    return strings.stream().mapToLong(value -> OVERHEAD_BYTES + value.length).sum();
   }
 }

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 import tessera.index.schema.Field;
+import tessera.index.schema.FieldType;
 import tessera.index.search.request.Facet;
 import tessera.index.segment.Derived;
 import tessera.index.segment.Segment;
@@ -65,7 +66,7 @@ final class RowDemand {
 
   private void note(Segment segment, List<Facet> facets, int docCount) {
     for (Facet facet : facets) {
-      if (facet.ranges().isEmpty()) {
+      if (facet.field().type() == FieldType.KEYWORD) {
         askedOf(facet.field()).times++;
       }
     }

@@ -40,7 +40,7 @@ final class SegmentCounter {
 
   static int slotCount(Facet facet, Segment segment) {
     return facet.ranges().isEmpty()
-        ? segment.keywords(facet.field()).valueCount()
+        ? OrdinalRange.of(segment, facet.field()).size()
         : facet.ranges().size();
   }
 
@@ -70,7 +70,9 @@ final class SegmentCounter {
         column.locate(docs, 0, count, values);
         ordinals.clear();
         column.ordinals(values, 0, count, ordinals);
-        add(ordinals.ints(), ordinals.length(), bases[i], weight);
+        OrdinalRange range = OrdinalRange.of(live.segment(), facet.field());
+        range.retain(ordinals, 0, column);
+        add(ordinals.ints(), ordinals.length(), bases[i] - range.first(), weight);
       } else {
         RangeCounts.add(facet, live, docs, count, weight, values, bySlot, bases[i]);
       }

@@ -15,7 +15,7 @@ import tessera.index.segment.LiveSegment;
 
 /** The facets of one search, each counted over the matches that it covers. */
 public final class Sidebar {
-  private static final Counted NOTHING = new Counted.Values(new Bucket[0]);
+  private static final Counted NOTHING = new Counted.Values(new Bucket[0], 0);
 
   private record Entry(Facet facet, Counted counted, long total) {}
 

@@ -1,5 +1,7 @@
 package tessera.index.search.plan;
 
+import java.util.ArrayList;
+import java.util.List;
 import org.apache.lucene.util.BytesRefBuilder;
 import org.apache.lucene.util.IntsRefBuilder;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +25,7 @@ public final class DocBatch {
   final IntsRefBuilder ordinals = new IntsRefBuilder();
   final long[] places = new long[CAPACITY];
   final BytesRefBuilder key = new BytesRefBuilder();
+  private final List<int[]> nested = new ArrayList<>(0);
   private final Sweep sweep = new Sweep(this);
 
   private @Nullable UnionScratch aside;
@@ -44,16 +47,15 @@ public final class DocBatch {
 
   /** Keeps, in their order, the docs that the filter would have dropped. */
   public int keepRejected(DocFilter filter, int[] from, int fromCount) {
-    System.arraycopy(from, 0, spare, 0, fromCount);
-    int accepted = filter.keep(spare, fromCount);
-    spare[accepted] = -1;
-    int kept = 0;
-    for (int i = 0; i < fromCount; i++) {
-      int doc = from[i];
-      from[kept] = doc;
-      kept += doc == spare[i - kept] ? 0 : 1;
+    return new Complement(filter, spare).keep(from, fromCount);
+  }
+
+  /** Room for a {@link Complement} that lies within so many others. */
+  int[] nested(int depth) {
+    while (nested.size() <= depth) {
+      nested.add(new int[spare.length]);
     }
-    return kept;
+    return nested.get(depth);
   }
 
   /** The index of the first of some ascending docs, between two indexes, that is at least this. */

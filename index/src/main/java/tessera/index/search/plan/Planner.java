@@ -2,17 +2,15 @@ package tessera.index.search.plan;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.IntPredicate;
-import java.util.stream.IntStream;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 import tessera.index.columns.NumericColumn;
 import tessera.index.columns.ValueIndex;
 import tessera.index.postings.Postings;
 import tessera.index.schema.Field;
+import tessera.index.schema.FieldType;
 import tessera.index.search.request.Condition;
 import tessera.index.search.request.Query;
-import tessera.index.segment.IdFinder;
 import tessera.index.segment.IndexView;
 import tessera.index.segment.LiveSegment;
 import tessera.index.segment.Segment;
@@ -35,6 +33,7 @@ public final class Planner {
   private final Segment segment;
   private final Field rank;
   private final DocBatch batch;
+  private final ConditionFilters conditions;
 
   private final List<Clause> clauses = new ArrayList<>();
   private final List<DocFilter> filters = new ArrayList<>();
@@ -58,6 +57,7 @@ public final class Planner {
     this.segment = live.segment();
     this.rank = view.schema().rank();
     this.batch = batch;
+    conditions = new ConditionFilters(live, keywordLists, batch);
     end = segment.size();
   }
 
@@ -210,13 +210,32 @@ public final class Planner {
   private boolean require(Condition condition) {
     return switch (condition) {
       case Condition.Ids ids -> {
-        Clause chosen = find(ids);
+        Clause chosen = conditions.find(ids);
         addClause(chosen);
         yield chosen.size() > 0;
       }
       case Condition.Keywords keywords -> requireKeywords(keywords);
       case Condition.Ranges ranges -> requireRanges(ranges);
+      case Condition.Any _, Condition.All _, Condition.Not _, Condition.Exists _ ->
+          requireCovered(condition, Cover.of(condition, conditions));
     };
+  }
+
+  private boolean requireCovered(Condition condition, @Nullable Cover cover) {
+    if (cover != null && cover.isFewLists()) {
+      if (!cover.isExact()) {
+        addFilter(condition, true);
+      }
+      return requireAnyOf(cover.lists);
+    }
+    if (cover != null && cover.size() < segment.size()) {
+      addClause(cover.toClause(segment.size(), batch));
+      if (cover.isExact()) {
+        return true;
+      }
+    }
+    addFilter(condition, true);
+    return true;
   }
 
   private boolean requireKeywords(Condition.Keywords keywords) {
@@ -224,11 +243,15 @@ public final class Planner {
       return keywords.valueCount() == 1; // The list of a single value is among those given.
     }
     if (keywords.valueCount() > KeywordLists.MAX_VALUES) {
-      filters.add(new KeywordFilter(keywords, segment.keywords(keywords.field()), true, batch));
+      addFilter(keywords, true);
       shortcuts.add(new Shortcut.Lists(keywords, live, batch));
       return true;
     }
-    AnyOf values = new AnyOf(keywordLists.of(keywords, live), segment.size(), batch);
+    return requireAnyOf(keywordLists.of(keywords, live));
+  }
+
+  private boolean requireAnyOf(List<Postings> lists) {
+    AnyOf values = new AnyOf(lists, segment.size(), batch);
     if (values.size() > segment.size() / MASK_MIN_SHARE) {
       masks.add(new Mask.Inside(values));
     } else {
@@ -239,8 +262,7 @@ public final class Planner {
 
   private void excludeKeywords(Condition.Keywords keywords) {
     if (keywords.valueCount() > KeywordLists.MAX_VALUES) {
-      mildFilters.add(
-          new KeywordFilter(keywords, segment.keywords(keywords.field()), false, batch));
+      mildFilters.add(conditions.of(keywords, false));
       return;
     }
     List<Postings> sparse = new ArrayList<>(keywords.valueCount());
@@ -258,7 +280,7 @@ public final class Planner {
 
   private boolean requireRanges(Condition.Ranges ranges) {
     NumericColumn column = live.numbers(ranges.field());
-    if (!overlap(ranges, column)) {
+    if (!ConditionFilters.overlap(ranges, column)) {
       return false;
     }
     long min = ranges.min();
@@ -267,18 +289,18 @@ public final class Planner {
       addRangeFilter(ranges, column);
     }
     if (ranges.valueCount() > 1) {
-      filters.add(DocFilter.where(inRanges(ranges, column)));
+      addFilter(ranges, true);
     }
     ValueIndex index = column.index();
     if (index != null
-        && !column.hasBitsFor(min, max)
+        && (!column.hasBitsFor(min, max) || ranges.field().type() == FieldType.BOOLEAN)
         && (ranges.valueCount() > 1 || min > column.min() || max < column.max())) {
       shortcuts.add(new Shortcut.Values(ranges, index, batch));
     }
     if (ranges.field().ordinal() == rank.ordinal()) {
       // Docs are in order of this field, so its range is a range of docs.
-      start = segment.firstAfter(max, new BytesRef());
-      end = min > column.min() ? segment.firstAfter(min - 1, new BytesRef()) : end;
+      start = Math.max(start, segment.firstAfter(max, new BytesRef()));
+      end = min > column.min() ? Math.min(end, segment.firstAfter(min - 1, new BytesRef())) : end;
     }
     return start < end;
   }
@@ -296,44 +318,17 @@ public final class Planner {
   }
 
   private void exclude(Condition condition) {
-    switch (condition) {
-      case Condition.Ids ids -> {
-        Clause.Chosen chosen = find(ids);
-        if (chosen.size() > 0) {
-          filters.add(DocFilter.where(chosen.negate()));
-        }
-      }
-      case Condition.Keywords keywords -> excludeKeywords(keywords);
-      case Condition.Ranges ranges -> {
-        NumericColumn column = live.numbers(ranges.field());
-        if (overlap(ranges, column)) {
-          filters.add(
-              ranges.valueCount() > 1
-                  ? DocFilter.where(inRanges(ranges, column).negate())
-                  : (docs, count) -> column.removeInRange(docs, count, ranges.min(), ranges.max()));
-        }
-      }
+    if (condition instanceof Condition.Keywords keywords) {
+      excludeKeywords(keywords);
+    } else {
+      addFilter(condition, false);
     }
   }
 
-  private Clause.Chosen find(Condition.Ids condition) {
-    IdFinder finder = new IdFinder(List.of(live), condition.arrays());
-    return new Clause.Chosen(
-        IntStream.range(0, condition.valueCount())
-            .filter(i -> finder.segment(i) != IdFinder.NOWHERE)
-            .map(finder::doc)
-            .sorted()
-            .toArray());
-  }
-
-  private static boolean overlap(Condition.Ranges ranges, NumericColumn column) {
-    return ranges.valueCount() > 0
-        && !column.isEmpty()
-        && ranges.min() <= column.max()
-        && ranges.max() >= column.min();
-  }
-
-  private static IntPredicate inRanges(Condition.Ranges ranges, NumericColumn column) {
-    return doc -> column.has(doc) && ranges.contains(column.get(doc));
+  private void addFilter(Condition condition, boolean holds) {
+    DocFilter filter = conditions.of(condition, holds);
+    if (!filter.equals(DocFilter.ALL)) {
+      filters.add(filter);
+    }
   }
 }

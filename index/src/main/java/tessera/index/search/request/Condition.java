@@ -5,16 +5,88 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import org.apache.lucene.util.BytesRef;
+import tessera.index.schema.Attributes;
 import tessera.index.schema.Field;
 import tessera.index.terms.Term;
 
-/** One entry of {@code filter} or {@code exclude}. It holds if a listing has any of its values. */
+/** A test of a listing. One that names values holds if the listing has any of them. */
 public sealed interface Condition {
-  Field field();
-
   int valueCount();
 
   void addTo(Fingerprint fingerprint);
+
+  /** The conditions that it is made of. */
+  default List<Condition> parts() {
+    return List.of();
+  }
+
+  /** It holds if every part does, and so if there is none. */
+  record All(List<Condition> parts) implements Condition {
+    @Override
+    public int valueCount() {
+      return valueCountOf(parts);
+    }
+
+    @Override
+    public void addTo(Fingerprint fingerprint) {
+      fingerprint.add(-1);
+      fingerprint.addConditions(parts);
+    }
+  }
+
+  /** It holds if some part does. */
+  record Any(List<Condition> parts) implements Condition {
+    @Override
+    public int valueCount() {
+      return valueCountOf(parts);
+    }
+
+    @Override
+    public void addTo(Fingerprint fingerprint) {
+      fingerprint.add(-2);
+      fingerprint.addConditions(parts);
+    }
+  }
+
+  record Not(Condition part) implements Condition {
+    @Override
+    public List<Condition> parts() {
+      return List.of(part);
+    }
+
+    @Override
+    public int valueCount() {
+      return part.valueCount();
+    }
+
+    @Override
+    public void addTo(Fingerprint fingerprint) {
+      fingerprint.add(-3);
+      part.addTo(fingerprint);
+    }
+  }
+
+  /** It holds if the listing has an id, or a keyword in the field. */
+  record Exists(Field field) implements Condition {
+    @Override
+    public int valueCount() {
+      return 1;
+    }
+
+    @Override
+    public void addTo(Fingerprint fingerprint) {
+      fingerprint.add(-4);
+      fingerprint.add(field.ordinal());
+    }
+  }
+
+  static int valueCountOf(List<Condition> conditions) {
+    int count = 0;
+    for (Condition condition : conditions) {
+      count += condition.valueCount();
+    }
+    return count;
+  }
 
   record Ids(Field field, Set<BytesRef> ids, List<byte[]> arrays) implements Condition {
     public Ids(Field field, Set<BytesRef> ids) {
@@ -28,10 +100,12 @@ public sealed interface Condition {
 
     @Override
     public void addTo(Fingerprint fingerprint) {
+      fingerprint.add(field.ordinal());
       fingerprint.add(ids);
     }
   }
 
+  /** The values of an attribute start with its {@linkplain Attributes#prefix prefix}. */
   record Keywords(Field field, Set<BytesRef> values, List<Term> terms) implements Condition {
     public Keywords(Field field, Set<BytesRef> values) {
       List<Term> terms = new ArrayList<>(values.size());
@@ -48,6 +122,7 @@ public sealed interface Condition {
 
     @Override
     public void addTo(Fingerprint fingerprint) {
+      fingerprint.add(field.ordinal());
       fingerprint.add(values);
     }
   }
@@ -61,6 +136,7 @@ public sealed interface Condition {
 
     @Override
     public void addTo(Fingerprint fingerprint) {
+      fingerprint.add(field.ordinal());
       for (int i = 0; i < mins.length; i++) {
         fingerprint.add(mins[i]);
         fingerprint.add(maxes[i]);

@@ -1,7 +1,5 @@
 package tessera.index.search.request;
 
-import static tessera.index.Refusal.Code.TOO_LARGE;
-
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -14,15 +12,15 @@ import java.util.Set;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.UnicodeUtil;
 import tessera.index.Json;
+import tessera.index.Refusal;
+import tessera.index.schema.Attributes;
 import tessera.index.schema.Field;
 import tessera.index.schema.FieldType;
 import tessera.index.schema.Schema;
 import tools.jackson.databind.JsonNode;
 
-/** Reads {@code filter} and {@code exclude}. */
+/** Reads what a filter asks of one field. */
 final class Conditions {
-  private static final int MAX_VALUES = 10_000;
-
   /** Sortable values from one to another, both included; none if they are the wrong way round. */
   record Range(long min, long max) {
     static final Range ALL = new Range(Long.MIN_VALUE, Long.MAX_VALUE);
@@ -39,26 +37,8 @@ final class Conditions {
 
   private Conditions() {}
 
-  /** The entries in the schema's order, so that their order in the request changes nothing. */
-  static List<Condition> parse(JsonNode entries, Schema schema) {
-    RequestBody.require(entries.isObject(), "must be an object that maps fields to values");
-    List<Condition> conditions = new ArrayList<>(entries.size());
-    int valueCount = 0;
-    for (Map.Entry<String, JsonNode> entry : entries.properties()) {
-      Field field = RequestBody.field(entry.getKey(), schema);
-      JsonNode given = entry.getValue();
-      Collection<JsonNode> values = given.isArray() ? given.values() : List.of(given);
-      valueCount += values.size();
-      if (valueCount > MAX_VALUES) {
-        throw TOO_LARGE.because("may hold up to " + MAX_VALUES + " values");
-      }
-      conditions.add(condition(field, values));
-    }
-    conditions.sort(Comparator.comparingInt(condition -> condition.field().ordinal()));
-    return conditions;
-  }
-
-  private static Condition condition(Field field, Collection<JsonNode> values) {
+  /** The condition that a listing has any of the values. */
+  static Condition anyOf(Field field, Collection<JsonNode> values) {
     for (JsonNode value : values) {
       if (value.isNull()) {
         throw RequestBody.badField(field.name(), "must not be null");
@@ -66,24 +46,54 @@ final class Conditions {
     }
     return switch (field.type()) {
       case ID -> new Condition.Ids(field, strings(field, values));
-      case KEYWORD -> new Condition.Keywords(field, strings(field, values));
-      case DECIMAL, INTEGER, TIME, NUMBER -> ranges(field, values);
-      case TEXT -> throw RequestBody.badField(field.name(), "is text, which only q searches");
+      case KEYWORD, ATTRIBUTES -> new Condition.Keywords(field, strings(field, values));
+      case DECIMAL, INTEGER, TIME, NUMBER, BOOLEAN -> ranges(field, values);
+      case TEXT -> throw isText(field);
     };
   }
 
+  /** The condition that a listing has a value in the field. */
+  static Condition exists(Field field, Schema schema) {
+    String attribute = Attributes.nameIn(field);
+    if (!attribute.isEmpty()) {
+      Field whole = schema.fields().get(field.ordinal());
+      return new Condition.Keywords(whole, Set.of(Attributes.presence(attribute)));
+    }
+    return switch (field.type()) {
+      case ID, KEYWORD, ATTRIBUTES -> new Condition.Exists(field);
+      case DECIMAL, INTEGER, TIME, NUMBER, BOOLEAN ->
+          new Condition.Ranges(field, new long[] {Range.ALL.min}, new long[] {Range.ALL.max});
+      case TEXT -> throw isText(field);
+    };
+  }
+
+  private static Refusal isText(Field field) {
+    return RequestBody.badField(field.name(), "is text, which only q searches");
+  }
+
   private static Set<BytesRef> strings(Field field, Collection<JsonNode> values) {
+    boolean isAttribute = field.type() == FieldType.ATTRIBUTES;
     Set<BytesRef> strings = new HashSet<>();
     for (JsonNode value : values) {
       if (!value.isString() && !(field.type() == FieldType.ID && value.isIntegralNumber())) {
-        throw field.wrongType();
+        throw isAttribute ? notAnAttribute(field) : field.wrongType();
       }
-      if (!UnicodeUtil.validUTF16String(value.asString())) {
+      String text = value.asString();
+      if (!UnicodeUtil.validUTF16String(text)) {
         throw RequestBody.badField(field.name(), "holds half of a surrogate pair");
       }
-      strings.add(new BytesRef(value.asString()));
+      strings.add(
+          isAttribute ? Attributes.keyword(Attributes.nameIn(field), text) : new BytesRef(text));
     }
     return strings;
+  }
+
+  private static Refusal notAnAttribute(Field field) {
+    return RequestBody.badField(
+        field.name(),
+        Attributes.nameIn(field).isEmpty()
+            ? "takes names of attributes; to give values, name one as " + field.name() + ".NAME"
+            : "must be a string or a list of strings");
   }
 
   private static Condition ranges(Field field, Collection<JsonNode> values) {
@@ -108,7 +118,7 @@ final class Conditions {
   }
 
   static Range range(Field field, JsonNode value) {
-    if (!value.isObject()) {
+    if (!value.isObject() || field.type() == FieldType.BOOLEAN) {
       return Range.ALL.above(field.lowerBound(value, true)).below(field.upperBound(value, true));
     }
     Range range = Range.ALL;

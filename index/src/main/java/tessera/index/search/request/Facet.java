@@ -14,13 +14,15 @@ import tools.jackson.databind.JsonNode;
 /**
  * One entry of {@code facets}.
  *
- * @param ranges what to count in a numeric field; empty for a keyword field
+ * @param ranges what to count in a numeric field; empty for keywords and attributes
  * @param ignoresOwnFilter whether to count as if {@code filter} did not name this field
  */
 public record Facet(Field field, List<Range> ranges, boolean ignoresOwnFilter) {
   private static final List<String> MEMBERS = List.of("field", "ranges", "ignore_own_filter");
   private static final int MAX_FACETS = 1_000;
   private static final int MAX_RANGES = 100;
+  private static final List<Range> FALSE_AND_TRUE =
+      List.of(new Range("false", 0, 0), new Range("true", 1, 1));
 
   /** A {@link Conditions.Range}, and how the request gave it. */
   public record Range(String json, long min, long max) {}
@@ -42,12 +44,14 @@ public record Facet(Field field, List<Range> ranges, boolean ignoresOwnFilter) {
 
   private static Facet parse(JsonNode entry, Schema schema) {
     if (entry.isString()) {
-      return checked(RequestBody.field(RequestBody.string(entry), schema), List.of(), false);
+      return checked(
+          RequestBody.fieldOrAttribute(RequestBody.string(entry), schema), List.of(), false);
     }
     RequestBody.require(entry.isObject(), "must be a list of field names or objects");
     RequestBody body = new RequestBody(entry, MEMBERS);
     RequestBody.require(entry.hasNonNull("field"), "an object must name a field");
-    Field field = RequestBody.field(body.read("field", RequestBody::string).orElseThrow(), schema);
+    Field field =
+        RequestBody.fieldOrAttribute(body.read("field", RequestBody::string).orElseThrow(), schema);
     return checked(
         field,
         body.read("ranges", ranges -> ranges(field, ranges)).orElse(List.of()),
@@ -55,7 +59,10 @@ public record Facet(Field field, List<Range> ranges, boolean ignoresOwnFilter) {
   }
 
   private static Facet checked(Field field, List<Range> ranges, boolean ignoresOwnFilter) {
-    if (ranges.isEmpty() && field.type() != FieldType.KEYWORD) {
+    if (field.type() == FieldType.BOOLEAN) {
+      return new Facet(field, FALSE_AND_TRUE, ignoresOwnFilter);
+    }
+    if (ranges.isEmpty() && !field.type().hasKeywords()) {
       String advice = field.type().isNumeric() ? ", so it needs ranges" : "";
       throw RequestBody.badField(field.name(), "is not a keyword field" + advice);
     }
@@ -63,7 +70,7 @@ public record Facet(Field field, List<Range> ranges, boolean ignoresOwnFilter) {
   }
 
   private static List<Range> ranges(Field field, JsonNode list) {
-    if (!field.type().isNumeric()) {
+    if (!field.type().isNumeric() || field.type() == FieldType.BOOLEAN) {
       throw RequestBody.badField(field.name(), "is not a number or a time");
     }
     RequestBody.require(list.isArray() && !list.isEmpty(), "must be a list of at least one range");

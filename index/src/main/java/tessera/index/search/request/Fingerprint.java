@@ -1,6 +1,7 @@
 package tessera.index.search.request;
 
 import java.util.Collection;
+import java.util.List;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.StringHelper;
 
@@ -19,6 +20,11 @@ final class Fingerprint {
       inAnyOrder += StringHelper.murmurhash3_x64_128(value)[0];
     }
     add(inAnyOrder);
+  }
+
+  void addConditions(List<Condition> conditions) {
+    add(conditions.size());
+    conditions.forEach(condition -> condition.addTo(this));
   }
 
   long value() {

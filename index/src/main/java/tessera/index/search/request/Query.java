@@ -3,7 +3,6 @@ package tessera.index.search.request;
 import static tessera.index.Refusal.Code.TOO_LARGE;
 
 import java.util.List;
-import java.util.stream.Stream;
 import org.apache.lucene.util.BytesRef;
 import tessera.index.schema.Field;
 import tessera.index.schema.Schema;
@@ -21,8 +20,7 @@ public final class Query {
   private final List<BytesRef> words;
   private final List<Term> terms;
   private final boolean wordless;
-  private final List<Condition> filter;
-  private final List<Condition> exclude;
+  private final Filter filter;
   private final Slice part;
 
   Query(RequestBody body, Schema schema, Slice part) {
@@ -31,20 +29,21 @@ public final class Query {
     words = text.isBlank() ? List.of() : Analysis.queryWords(text);
     terms = words.stream().map(Term::word).toList();
     wordless = words.isEmpty() && !text.isBlank();
-    filter = body.read("filter", entries -> Conditions.parse(entries, schema)).orElse(List.of());
-    exclude = body.read("exclude", entries -> Conditions.parse(entries, schema)).orElse(List.of());
+    filter =
+        new Filter(
+            body.read("filter", entries -> FilterReader.read(entries, schema)).orElse(List.of()),
+            body.read("exclude", entries -> FilterReader.read(entries, schema)).orElse(List.of()));
     this.part = part;
     leniency.requireFewEnough(text, words.size());
   }
 
-  private Query(Query other, List<Condition> filter, List<Condition> exclude) {
+  private Query(Query other, Filter filter) {
     text = other.text;
     leniency = other.leniency;
     words = other.words;
     terms = other.terms;
     wordless = other.wordless;
     this.filter = filter;
-    this.exclude = exclude;
     part = other.part;
   }
 
@@ -80,40 +79,41 @@ public final class Query {
     return wordless;
   }
 
+  /** What must hold. None of it is an {@code All} or a {@code Not}. */
   public List<Condition> filter() {
-    return filter;
+    return filter.required;
   }
 
   public boolean filters(Field field) {
-    return filter.stream().anyMatch(condition -> condition.field().equals(field));
+    return filter.names(field);
   }
 
   public Query withoutFilterOn(Field field) {
-    return new Query(
-        this, filter.stream().filter(entry -> !entry.field().equals(field)).toList(), exclude);
+    return new Query(this, filter.without(field));
   }
 
   /** Those of its matches for which a further condition holds. */
   public Query and(Condition condition) {
-    return new Query(this, Stream.concat(filter.stream(), Stream.of(condition)).toList(), exclude);
+    return new Query(this, filter.and(condition));
   }
 
   /** Those for which it does not. */
   public Query andNot(Condition condition) {
-    return new Query(this, filter, Stream.concat(exclude.stream(), Stream.of(condition)).toList());
+    return new Query(this, filter.and(new Condition.Not(condition)));
   }
 
   /** Whether {@code filter} or {@code exclude} has an entry. */
   public boolean isFiltered() {
-    return !filter.isEmpty() || !exclude.isEmpty();
+    return !filter.required.isEmpty() || !filter.excluded.isEmpty();
   }
 
   public Query unfiltered() {
-    return new Query(this, List.of(), List.of());
+    return new Query(this, Filter.NONE);
   }
 
+  /** What must not hold. None of it is an {@code Any} or a {@code Not}. */
   public List<Condition> exclude() {
-    return exclude;
+    return filter.excluded;
   }
 
   public Slice part() {
@@ -122,13 +122,7 @@ public final class Query {
 
   /** How many words and values each segment is asked about. */
   int valueCount() {
-    int count = words.size();
-    for (List<Condition> conditions : List.of(filter, exclude)) {
-      for (Condition condition : conditions) {
-        count += condition.valueCount();
-      }
-    }
-    return count;
+    return words.size() + Condition.valueCountOf(filter()) + Condition.valueCountOf(exclude());
   }
 
   /** Identifies the sequence of this query's matches in this order. */
@@ -136,13 +130,8 @@ public final class Query {
     Fingerprint fingerprint = new Fingerprint();
     fingerprint.add(words);
     fingerprint.add(wordless ? 1 : 0);
-    for (List<Condition> conditions : List.of(filter, exclude)) {
-      fingerprint.add(conditions.size());
-      for (Condition condition : conditions) {
-        fingerprint.add(condition.field().ordinal());
-        condition.addTo(fingerprint);
-      }
-    }
+    fingerprint.addConditions(filter());
+    fingerprint.addConditions(exclude());
     fingerprint.add(part.index());
     fingerprint.add(part.count());
     fingerprint.add(order.code());

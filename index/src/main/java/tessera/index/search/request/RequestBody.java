@@ -11,6 +11,7 @@ import org.apache.lucene.util.UnicodeUtil;
 import tessera.index.Json;
 import tessera.index.Refusal;
 import tessera.index.listing.Projection;
+import tessera.index.schema.Attributes;
 import tessera.index.schema.Field;
 import tessera.index.schema.Schema;
 import tools.jackson.databind.JsonNode;
@@ -89,6 +90,11 @@ final class RequestBody {
 
   static Field field(String name, Schema schema) {
     return schema.field(name).orElseThrow(() -> badField(name, "is not in the schema"));
+  }
+
+  /** As {@link #field}, but it may also be one attribute, named as {@code FIELD.NAME}. */
+  static Field fieldOrAttribute(String name, Schema schema) {
+    return Attributes.resolve(name, schema).orElseGet(() -> field(name, schema));
   }
 
   static Refusal badField(String name, String cause) {

@@ -1,0 +1,61 @@
+package tessera.client;
+
+import com.fasterxml.jackson.annotation.JsonValue;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Map;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * A test of a listing, for a {@link Query} or an {@link Operation}. Immutable.
+ *
+ * <p>A field is one of the schema, or one attribute as {@code "specs.colour"}.
+ */
+public final class Filter {
+  @JsonValue private final ObjectNode entry;
+
+  private Filter(String name, Object operand) {
+    entry = Reply.JSON.createObjectNode().set(name, Reply.JSON.valueToTree(operand));
+  }
+
+  /** The field has any of the values: strings, numbers, booleans, times or {@link Range}s. */
+  public static Filter where(String field, Object... anyOf) {
+    return where(field, Arrays.asList(anyOf));
+  }
+
+  public static Filter where(String field, Collection<?> anyOf) {
+    return new Filter(field, anyOf);
+  }
+
+  /** The field has each of the values, of which there must be at least one. */
+  public static Filter hasAll(String field, Object... values) {
+    return hasAll(field, Arrays.asList(values));
+  }
+
+  public static Filter hasAll(String field, Collection<?> values) {
+    return new Filter(field, Map.of("all", values));
+  }
+
+  /** The field has a value. */
+  public static Filter exists(String field) {
+    return new Filter(field, Map.of("exists", true));
+  }
+
+  public static Filter and(Filter... filters) {
+    return new Filter("$and", filters);
+  }
+
+  public static Filter or(Filter... filters) {
+    return new Filter("$or", filters);
+  }
+
+  public static Filter not(Filter filter) {
+    return new Filter("$not", filter);
+  }
+
+  /** Its JSON. */
+  @Override
+  public String toString() {
+    return entry.toString();
+  }
+}

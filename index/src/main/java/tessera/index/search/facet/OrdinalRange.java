@@ -1,0 +1,67 @@
+package tessera.index.search.facet;
+
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.IntsRefBuilder;
+import tessera.index.columns.KeywordColumn;
+import tessera.index.schema.Attributes;
+import tessera.index.schema.Field;
+import tessera.index.schema.FieldType;
+import tessera.index.segment.Derived;
+import tessera.index.segment.Segment;
+import tessera.index.terms.Term;
+
+/**
+ * The ordinals of a segment's column that one facet counts, from the first up to the end. That is
+ * all of them for a keyword field, and a run of them for one of many {@link Attributes}.
+ */
+record OrdinalRange(int first, int end) {
+  private static final Derived.Key<Map<Field, OrdinalRange>> KEY = new Derived.Key<>();
+
+  /** A segment remembers the ranges of no more attributes than this. */
+  private static final int MAX_KEPT = 256;
+
+  static OrdinalRange of(Segment segment, Field field) {
+    KeywordColumn column = segment.keywords(field);
+    if (field.type() != FieldType.ATTRIBUTES) {
+      return new OrdinalRange(0, column.valueCount());
+    }
+    Map<Field, OrdinalRange> kept = segment.derived().get(KEY, ConcurrentHashMap::new);
+    OrdinalRange range = kept.get(field);
+    if (range == null) {
+      range = find(column, field);
+      if (kept.size() >= MAX_KEPT) {
+        kept.clear();
+      }
+      kept.put(field, range);
+    }
+    return range;
+  }
+
+  int size() {
+    return end - first;
+  }
+
+  /** Drops, from an index on, the ordinals of the column that are not in this range. */
+  void retain(IntsRefBuilder ordinals, int from, KeywordColumn column) {
+    if (size() == column.valueCount()) {
+      return;
+    }
+    int[] each = ordinals.ints();
+    int kept = from;
+    for (int i = from, count = ordinals.length(); i < count; i++) {
+      int ordinal = each[i];
+      each[kept] = ordinal;
+      kept += (~(ordinal - first) & (ordinal - end)) >>> (Integer.SIZE - 1);
+    }
+    ordinals.setLength(kept);
+  }
+
+  private static OrdinalRange find(KeywordColumn column, Field field) {
+    byte[] least = Term.keyword(field, new BytesRef(Attributes.prefix(field))).key();
+    byte[] beyond = least.clone();
+    beyond[beyond.length - 1]++;
+    return new OrdinalRange(column.countBefore(least), column.countBefore(beyond));
+  }
+}

@@ -1,0 +1,145 @@
+package tessera.index.search.plan;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import tessera.index.columns.KeywordColumn;
+import tessera.index.columns.NumericColumn;
+import tessera.index.postings.Postings;
+import tessera.index.schema.Field;
+import tessera.index.schema.FieldType;
+import tessera.index.search.request.Condition;
+import tessera.index.segment.IdFinder;
+import tessera.index.segment.LiveSegment;
+
+/**
+ * Makes the test of any condition, however nested, for the docs of one segment.
+ *
+ * <p>A batch goes through the parts of an "all" in turn, and shrinks as it goes. "Any" is the
+ * complement of "all fail", so there each part sees only the docs that no earlier one has admitted.
+ */
+record ConditionFilters(LiveSegment live, KeywordLists keywordLists, DocBatch batch) {
+  private static final DocFilter NONE = (_, _) -> 0;
+
+  /** Keeps the docs for which the condition holds, or those for which it does not. */
+  DocFilter of(Condition condition, boolean holds) {
+    return of(condition, holds, 0);
+  }
+
+  /** The live docs that have the ids. */
+  Clause.Chosen find(Condition.Ids condition) {
+    IdFinder finder = new IdFinder(List.of(live), condition.arrays());
+    return new Clause.Chosen(
+        IntStream.range(0, condition.valueCount())
+            .filter(i -> finder.segment(i) != IdFinder.NOWHERE)
+            .map(finder::doc)
+            .sorted()
+            .toArray());
+  }
+
+  /** False if no value of the column is in the ranges. */
+  static boolean overlap(Condition.Ranges ranges, NumericColumn column) {
+    return ranges.valueCount() > 0
+        && !column.isEmpty()
+        && ranges.min() <= column.max()
+        && ranges.max() >= column.min();
+  }
+
+  private DocFilter of(Condition condition, boolean holds, int depth) {
+    return switch (condition) {
+      case Condition.Not not -> of(not.part(), !holds, depth);
+      case Condition.All all -> holds ? every(all, true, depth) : notEvery(all, true, depth);
+      case Condition.Any any -> holds ? notEvery(any, false, depth) : every(any, false, depth);
+      case Condition.Ids ids -> ofIds(ids, holds);
+      case Condition.Keywords keywords -> ofKeywords(keywords, holds);
+      case Condition.Ranges ranges -> ofRanges(ranges, holds);
+      case Condition.Exists exists -> ofPresence(exists.field(), holds);
+    };
+  }
+
+  /** Keeps the docs for which every part holds, or those for which every part fails. */
+  private DocFilter every(Condition whole, boolean holds, int depth) {
+    List<DocFilter> parts = new ArrayList<>(whole.parts().size());
+    for (Condition part : whole.parts()) {
+      DocFilter filter = of(part, holds, depth);
+      if (filter.equals(NONE)) {
+        return NONE;
+      }
+      if (!filter.equals(DocFilter.ALL)) {
+        parts.add(filter);
+      }
+    }
+    return switch (parts.size()) {
+      case 0 -> DocFilter.ALL;
+      case 1 -> parts.getFirst();
+      default -> (docs, count) -> DocFilter.keepAll(parts, docs, count);
+    };
+  }
+
+  private DocFilter notEvery(Condition whole, boolean holds, int depth) {
+    DocFilter every = every(whole, holds, depth + 1);
+    return every.equals(NONE) || every.equals(DocFilter.ALL)
+        ? constant(every.equals(NONE))
+        : new Complement(every, batch.nested(depth));
+  }
+
+  private DocFilter ofIds(Condition.Ids ids, boolean holds) {
+    Clause.Chosen chosen = find(ids);
+    if (chosen.size() == 0) {
+      return constant(!holds);
+    }
+    return holds ? chosen : DocFilter.where(chosen.negate());
+  }
+
+  private DocFilter ofKeywords(Condition.Keywords keywords, boolean holds) {
+    if (keywords.valueCount() > KeywordLists.MAX_VALUES) {
+      return new KeywordFilter(keywords, live.segment().keywords(keywords.field()), holds, batch);
+    }
+    List<Postings> lists = keywordLists.of(keywords, live);
+    if (lists.isEmpty()) {
+      return constant(!holds);
+    }
+    if (lists.size() == 1) {
+      return holds ? new Clause.Listed(lists.getFirst()) : lists.getFirst()::remove;
+    }
+    AnyOf values = new AnyOf(lists, live.segment().size(), batch);
+    return holds ? values : values.negated();
+  }
+
+  private DocFilter ofRanges(Condition.Ranges ranges, boolean holds) {
+    NumericColumn column = live.numbers(ranges.field());
+    if (!overlap(ranges, column)) {
+      return constant(!holds);
+    }
+    if (ranges.valueCount() > 1) {
+      return DocFilter.where(doc -> holds == (column.has(doc) && ranges.contains(column.get(doc))));
+    }
+    return holds
+        ? new RangeFilter(column, ranges.min(), ranges.max())
+        : (docs, count) -> column.removeInRange(docs, count, ranges.min(), ranges.max());
+  }
+
+  private DocFilter ofPresence(Field field, boolean holds) {
+    if (field.type() == FieldType.ID) {
+      return constant(holds);
+    }
+    KeywordColumn column = live.segment().keywords(field);
+    if (column.valueCount() == 0) {
+      return constant(!holds);
+    }
+    int invert = holds ? 0 : 1;
+    return (docs, count) -> {
+      column.locate(docs, 0, count, batch.places);
+      int kept = 0;
+      for (int i = 0; i < count; i++) {
+        docs[kept] = docs[i];
+        kept += Integer.signum(column.valueCountAt(batch.places[i])) ^ invert;
+      }
+      return kept;
+    };
+  }
+
+  private static DocFilter constant(boolean passes) {
+    return passes ? DocFilter.ALL : NONE;
+  }
+}

@@ -1,0 +1,68 @@
+package tessera.index.search.request;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import tessera.index.schema.Field;
+import tessera.index.search.request.FilterReader.Entry;
+
+/**
+ * A request's {@code filter} and {@code exclude}, with the nesting undone wherever that can be. So
+ * a keyword under {@code $and} or {@code $not} is planned as one at the top is. Immutable.
+ */
+final class Filter {
+  static final Filter NONE = new Filter(List.of(), List.of());
+
+  private final List<Entry> filter;
+  private final List<Entry> exclude;
+
+  /** All of these must hold. None is an {@code All} or a {@code Not}. */
+  final List<Condition> required;
+
+  /** None of these may hold. None is an {@code Any} or a {@code Not}. */
+  final List<Condition> excluded;
+
+  Filter(List<Entry> filter, List<Entry> exclude) {
+    this.filter = filter;
+    this.exclude = exclude;
+    required = new ArrayList<>(filter.size());
+    excluded = new ArrayList<>(exclude.size());
+    for (Entry entry : filter) {
+      require(entry.condition());
+    }
+    for (Entry entry : exclude) {
+      exclude(entry.condition());
+    }
+  }
+
+  /** Whether {@code filter} itself has an entry for the field, outside any operator. */
+  boolean names(Field field) {
+    return filter.stream().anyMatch(entry -> entry.name().equals(field.name()));
+  }
+
+  Filter without(Field field) {
+    return new Filter(
+        filter.stream().filter(entry -> !entry.name().equals(field.name())).toList(), exclude);
+  }
+
+  Filter and(Condition condition) {
+    Entry entry = new Entry(Integer.MAX_VALUE, "$and", condition);
+    return new Filter(Stream.concat(filter.stream(), Stream.of(entry)).toList(), exclude);
+  }
+
+  private void require(Condition condition) {
+    switch (condition) {
+      case Condition.All all -> all.parts().forEach(this::require);
+      case Condition.Not not -> exclude(not.part());
+      default -> required.add(condition);
+    }
+  }
+
+  private void exclude(Condition condition) {
+    switch (condition) {
+      case Condition.Any any -> any.parts().forEach(this::exclude);
+      case Condition.Not not -> require(not.part());
+      default -> excluded.add(condition);
+    }
+  }
+}

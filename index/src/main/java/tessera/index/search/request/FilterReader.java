@@ -1,0 +1,152 @@
+package tessera.index.search.request;
+
+import static tessera.index.Refusal.Code.INVALID_REQUEST;
+import static tessera.index.Refusal.Code.TOO_LARGE;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import tessera.index.Json;
+import tessera.index.Refusal;
+import tessera.index.schema.Field;
+import tessera.index.schema.Schema;
+import tools.jackson.databind.JsonNode;
+
+/** Reads one {@code filter} or {@code exclude}, and holds it to the limits. Used once. */
+final class FilterReader {
+  private static final int MAX_VALUES = 10_000;
+  private static final int MAX_CONDITIONS = 500;
+  private static final int MAX_DEPTH = 16;
+
+  /**
+   * One member of a filter's object.
+   *
+   * @param order a field's ordinal; operators come after all fields
+   */
+  record Entry(int order, String name, Condition condition) {}
+
+  private static final Comparator<Entry> IN_ORDER =
+      Comparator.comparingInt(Entry::order).thenComparing(Entry::name);
+
+  private final Schema schema;
+  private int valueCount;
+  private int conditionCount;
+
+  private FilterReader(Schema schema) {
+    this.schema = schema;
+  }
+
+  /** The entries in the schema's order, so that their order in the request changes nothing. */
+  static List<Entry> read(JsonNode filter, Schema schema) {
+    return new FilterReader(schema).entries(filter, 0);
+  }
+
+  private List<Entry> entries(JsonNode filter, int depth) {
+    RequestBody.require(filter.isObject(), "must be an object that maps fields to values");
+    if (depth > MAX_DEPTH) {
+      throw TOO_LARGE.because("$and, $or and $not may nest up to " + MAX_DEPTH + " deep");
+    }
+    List<Entry> entries = new ArrayList<>(filter.size());
+    for (Map.Entry<String, JsonNode> member : filter.properties()) {
+      String name = member.getKey();
+      if (name.startsWith("$")) {
+        entries.add(new Entry(Integer.MAX_VALUE, name, operator(name, member.getValue(), depth)));
+      } else {
+        Field field = RequestBody.fieldOrAttribute(name, schema);
+        entries.add(new Entry(field.ordinal(), name, onField(field, member.getValue())));
+      }
+    }
+    entries.sort(IN_ORDER);
+    return entries;
+  }
+
+  private Condition operator(String name, JsonNode operand, int depth) {
+    return switch (name) {
+      case "$and" -> all(filters(name, operand, depth));
+      case "$or" -> any(filters(name, operand, depth));
+      case "$not" -> new Condition.Not(nested(name, operand, depth));
+      default ->
+          throw INVALID_REQUEST.because(
+              "unknown operator " + Json.excerpt(name) + "; there are $and, $or and $not");
+    };
+  }
+
+  private List<Condition> filters(String operator, JsonNode list, int depth) {
+    RequestBody.require(list.isArray(), operator + ": must be a list of filters");
+    if (list.isEmpty()) {
+      countCondition(0);
+    }
+    List<Condition> filters = new ArrayList<>();
+    for (JsonNode filter : list) {
+      filters.add(nested(operator + "[" + filters.size() + "]", filter, depth));
+    }
+    return filters;
+  }
+
+  private Condition nested(String place, JsonNode filter, int depth) {
+    try {
+      if (filter.isEmpty()) {
+        countCondition(0);
+      }
+      return all(entries(filter, depth + 1).stream().map(Entry::condition).toList());
+    } catch (Refusal refusal) {
+      throw refusal.code() == TOO_LARGE ? refusal : refusal.at(place);
+    }
+  }
+
+  private Condition onField(Field field, JsonNode given) {
+    if (!given.has("all") && !given.has("exists")) {
+      return anyOf(field, given.isArray() ? given.values() : List.of(given));
+    }
+    if (given.size() > 1) {
+      throw RequestBody.badField(
+          field.name(), "all and exists each stand alone; join them to others with $and");
+    }
+    return given.has("all") ? allOf(field, given.path("all")) : exists(field, given.path("exists"));
+  }
+
+  private Condition anyOf(Field field, Collection<JsonNode> values) {
+    countCondition(values.size());
+    return Conditions.anyOf(field, values);
+  }
+
+  private Condition allOf(Field field, JsonNode values) {
+    if (!values.isArray()) {
+      throw RequestBody.badField(field.name(), "all must be a list");
+    }
+    // No entry holds for an empty list.
+    return values.isEmpty()
+        ? anyOf(field, List.of())
+        : all(values.valueStream().map(value -> anyOf(field, List.of(value))).toList());
+  }
+
+  private Condition exists(Field field, JsonNode wanted) {
+    if (!wanted.isBoolean()) {
+      throw RequestBody.badField(field.name(), "exists must be true or false");
+    }
+    countCondition(1);
+    Condition exists = Conditions.exists(field, schema);
+    return wanted.booleanValue() ? exists : new Condition.Not(exists);
+  }
+
+  private void countCondition(int values) {
+    valueCount += values;
+    if (valueCount > MAX_VALUES) {
+      throw TOO_LARGE.because("may hold up to " + MAX_VALUES + " values");
+    }
+    if (++conditionCount > MAX_CONDITIONS) {
+      throw TOO_LARGE.because(
+          "may hold up to " + MAX_CONDITIONS + " conditions, counting each value of an all");
+    }
+  }
+
+  private static Condition all(List<Condition> parts) {
+    return parts.size() == 1 ? parts.getFirst() : new Condition.All(parts);
+  }
+
+  private static Condition any(List<Condition> parts) {
+    return parts.size() == 1 ? parts.getFirst() : new Condition.Any(parts);
+  }
+}

@@ -1,0 +1,123 @@
+package tessera.verify.oracle;
+
+import static java.util.stream.Collectors.toSet;
+
+import java.math.BigDecimal;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.IntPredicate;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import tessera.index.schema.Field;
+import tessera.index.schema.FieldType;
+import tessera.index.schema.Schema;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.StringNode;
+
+/** What a filter means, worked out from each listing's JSON. */
+record Filters(Schema schema) {
+  /** Holds if every entry does. */
+  Predicate<Item> of(JsonNode filter) {
+    return all(filter.propertyStream().map(entry -> entry(entry.getKey(), entry.getValue())));
+  }
+
+  Predicate<Item> entry(String name, JsonNode wanted) {
+    return switch (name) {
+      case "$and" -> all(wanted.valueStream().map(this::of));
+      case "$or" -> all(wanted.valueStream().map(filter -> of(filter).negate())).negate();
+      case "$not" -> of(wanted).negate();
+      default -> onField(name, wanted);
+    };
+  }
+
+  /** A listing's values under a field's name, or under {@code FIELD.NAME}. */
+  List<JsonNode> values(Item item, String name) {
+    Field field = fieldOf(name);
+    Cell cell = item.cell(field);
+    if (cell == null || field.type() != FieldType.ATTRIBUTES) {
+      return cell == null ? List.of() : Json.values(cell.given());
+    }
+    if (!name.equals(field.name())) {
+      String attribute = name.substring(field.name().length() + 1);
+      return Vocabulary.valuesOfAttribute(cell.given().path(attribute));
+    }
+    return cell.given()
+        .propertyStream()
+        .filter(attribute -> !Vocabulary.valuesOfAttribute(attribute.getValue()).isEmpty())
+        .<JsonNode>map(attribute -> StringNode.valueOf(attribute.getKey()))
+        .toList();
+  }
+
+  private Field fieldOf(String name) {
+    int dot = name.indexOf('.');
+    return schema.field(dot < 0 ? name : name.substring(0, dot)).orElseThrow();
+  }
+
+  private Predicate<Item> onField(String name, JsonNode wanted) {
+    Field field = fieldOf(name);
+    if (wanted.has("exists")) {
+      return item ->
+          wanted.path("exists").booleanValue()
+              == (field.type().isNumeric()
+                  ? item.number(field) != null
+                  : !values(item, name).isEmpty());
+    }
+    if (wanted.has("all")) {
+      JsonNode values = wanted.path("all");
+      return all(values.valueStream().map(value -> onField(name, value)))
+          .and(_ -> !values.isEmpty());
+    }
+    if (field.type().isNumeric()) {
+      Predicate<BigDecimal> holds = anyOf(field, wanted);
+      return item -> {
+        BigDecimal number = item.number(field);
+        return number != null && holds.test(number);
+      };
+    }
+    Set<String> strings = Json.values(wanted).stream().map(JsonNode::asString).collect(toSet());
+    return item -> {
+      for (JsonNode value : values(item, name)) {
+        if (strings.contains(value.asString())) {
+          return true;
+        }
+      }
+      return false;
+    };
+  }
+
+  private static Predicate<Item> all(Stream<Predicate<Item>> parts) {
+    List<Predicate<Item>> each = parts.toList();
+    return item -> each.stream().allMatch(part -> part.test(item));
+  }
+
+  private static Predicate<BigDecimal> anyOf(Field field, JsonNode wanted) {
+    List<Predicate<BigDecimal>> each =
+        Json.values(wanted).stream()
+            .map(value -> value.isObject() ? range(field, value) : equalTo(field, value))
+            .toList();
+    return number -> each.stream().anyMatch(holds -> holds.test(number));
+  }
+
+  private static Predicate<BigDecimal> equalTo(Field field, JsonNode value) {
+    BigDecimal wanted = Vocabulary.number(field, value);
+    return number -> number.compareTo(wanted) == 0;
+  }
+
+  private static Predicate<BigDecimal> range(Field field, JsonNode bounds) {
+    Predicate<BigDecimal> holds = _ -> true;
+    for (Map.Entry<String, JsonNode> entry : bounds.properties()) {
+      BigDecimal bound = Vocabulary.number(field, entry.getValue());
+      IntPredicate accepts =
+          switch (entry.getKey()) {
+            case "gt" -> sign -> sign > 0;
+            case "gte" -> sign -> sign >= 0;
+            case "lt" -> sign -> sign < 0;
+            case "lte" -> sign -> sign <= 0;
+            default -> throw new IllegalArgumentException("not a bound: " + entry.getKey());
+          };
+      holds = holds.and(number -> accepts.test(number.compareTo(bound)));
+    }
+    return holds;
+  }
+}
