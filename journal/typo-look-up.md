@@ -24,12 +24,13 @@ rest up in each segment. It took a lock for each segment, and its filter was sha
 The wrong guess was that probes which do not depend on each other overlap by themselves. On our virtual machines a cache miss takes
 160 to 200 ns alone and 17 ns in a loop that does nothing else, and a recursion full of unpredictable branches gets the first figure.
 
-`KnownWords` keeps no text. A blank's or a start's letters are bits in three neighbouring longs, each turned by part of the hash, so one
+In `KnownWords` a blank's or a start's letters are bits in three neighbouring longs, each turned by part of the hash, so one
 cache line gives a superset of them. It learns every spelling of a word, singular and plural, so a guess is folded only if it passes.
 Words with a digit are never typos and are left out, so SKUs and model numbers take no room.
 
-A word is taken as known if its 64-bit hash is. The hash has a random key, so nobody can choose a collision. Among ten million words the
-chance of any is about 1 in 200,000, and it would hide one word from typos on one node until that restarts.
+At first a word was taken as learnt if its 63-bit keyed hash was. Among ten million words that would hide one from typos with a chance of about
+1 in 200,000, which is a wrong answer. Now a slot leads to the word's text, for 16 bytes more. A longer hash would have cost 8, but would still only
+be likely to be right. The second cache miss overlaps with those of the batch.
 
 ## Who learns the words?
 
@@ -46,7 +47,7 @@ retired segments, and needs no place in the log.
 Learning takes no lock. Bits are only ever set, a word's key is published after its bits, and two threads that learn the same words just
 do the same work. Only verified copies are learnt, since a word missed through damage would stay missed.
 
-A full set gives way to one four times the size, and each segment keeps the old one until it has been learnt again. A word takes 48 bytes,
+A full set gives way to one four times the size, and each segment keeps the old one until it has been learnt again. A word takes 64 bytes,
 off the heap. The limit was first a share of the heap, which with a 4 GiB heap came to a million words, fewer than `reference` has. It is
 now a sixth of the loaded index, if that is more.
 

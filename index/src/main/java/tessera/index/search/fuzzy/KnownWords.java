@@ -6,10 +6,7 @@ import java.lang.invoke.VarHandle;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
-import org.apache.lucene.util.BitUtil;
-import org.apache.lucene.util.BytesRef;
 import tessera.index.io.Loads;
 import tessera.index.io.Longs;
 import tessera.index.terms.Term;
@@ -20,17 +17,19 @@ import tessera.index.text.QueryWord;
  * A set of words that only grows, up to a fixed capacity. Any thread may add to it or read it, with
  * no lock.
  *
- * <p>It keeps no text. A table has a 64-bit hash of each word's key. A Bloom filter has every
- * spelling of each word, the letters that follow each start of those, and the letters that fill
- * each blank that could be made in one.
+ * <p>A hash table leads to each word's key, so it knows exactly which words it has. A Bloom filter
+ * has every spelling of each word, the letters that follow each start of those, and the letters
+ * that fill each blank that could be made in one.
  */
 final class KnownWords implements WordFilter {
   private static final int SLOTS_PER_WORD = 2;
   private static final int FILTER_LONGS_PER_WORD = 4;
-  static final int BYTES_PER_WORD = (SLOTS_PER_WORD + FILTER_LONGS_PER_WORD) * Long.BYTES;
+  private static final int TEXT_LONGS_PER_WORD = 2;
+  static final int BYTES_PER_WORD =
+      (SLOTS_PER_WORD + FILTER_LONGS_PER_WORD + TEXT_LONGS_PER_WORD) * Long.BYTES;
 
-  /** A longer word sets more bits, and counts as several. */
-  private static final int LETTERS_PER_WORD = 12;
+  /** A longer key takes more text and sets more bits, and so counts as several words. */
+  private static final int KEY_BYTES_PER_WORD = 14;
 
   private static final int BITS_PER_SPELLING = 4;
 
@@ -42,13 +41,12 @@ final class KnownWords implements WordFilter {
   private static final long EMPTY = 0;
   private static final VarHandle LONGS = ValueLayout.JAVA_LONG.varHandle();
 
-  /** Random, so that no seller can write a word that is taken for another, or crowd one slot. */
-  private static final long SEED = ThreadLocalRandom.current().nextLong();
-
-  private static final long MULTIPLIER = ThreadLocalRandom.current().nextLong() | 1;
-
   private final int capacity;
-  private final Longs keys;
+
+  /** The low half of a key's hash, and below it one more than the index of its text. */
+  private final Longs slots;
+
+  private final Longs text;
   private final Longs filter;
   private final AtomicInteger load = new AtomicInteger();
 
@@ -56,7 +54,8 @@ final class KnownWords implements WordFilter {
   KnownWords(int capacity) {
     this.capacity = capacity;
     Arena arena = Arena.ofAuto();
-    keys = Longs.allocateHuge((long) SLOTS_PER_WORD * capacity, arena);
+    slots = Longs.allocateHuge((long) SLOTS_PER_WORD * capacity, arena);
+    text = Longs.allocateHuge((long) TEXT_LONGS_PER_WORD * capacity, arena);
     filter = Longs.allocateHuge((long) FILTER_LONGS_PER_WORD * capacity, arena);
   }
 
@@ -68,49 +67,45 @@ final class KnownWords implements WordFilter {
     return load.get() >= capacity;
   }
 
-  /** The hash of a key, in an array with eight bytes to spare. It is never 0. */
-  static long hashOfKey(byte[] key, int length) {
-    long hash = SEED;
-    for (int at = 0; at < length; at += Long.BYTES) {
-      long bytes = (long) BitUtil.VH_LE_LONG.get(key, at);
-      int surplus = Math.max(0, at + Long.BYTES - length);
-      hash = fold(hash ^ (bytes << (Byte.SIZE * surplus)), MULTIPLIER);
-    }
-    return fold(hash + length, HASH_BASE) | 1;
-  }
-
-  /** Brings in the slots of some keys, so that the cache misses overlap. */
-  void prefetchKeys(long[] keyHashes, int count) {
+  /** Brings in the slots and the text of some words, so that the cache misses overlap. */
+  void prefetch(WordBatch words) {
     long sum = 0;
-    for (int i = 0; i < count; i++) {
-      sum += keys.get(slotOf(keyHashes[i]));
+    for (int i = 0; i < words.count; i++) {
+      sum += slots.get(slotOf(words.hashes[i]));
+    }
+    for (int i = 0; i < words.count; i++) {
+      sum += text.get(Math.max(0, textOf(slots.get(slotOf(words.hashes[i])))));
     }
     Loads.keep(sum);
   }
 
-  boolean contains(long keyHash) {
-    for (int slot = slotOf(keyHash); ; slot = (slot + 1) & (SLOTS_PER_WORD * capacity - 1)) {
-      long there = (long) LONGS.getAcquire(keys.memory(), (long) slot * Long.BYTES);
-      if (there == keyHash || there == EMPTY) {
-        return there == keyHash;
+  boolean contains(WordBatch words, int index) {
+    for (int slot = slotOf(words.hashes[index]); ; slot = slotAfter(slot)) {
+      long there = (long) LONGS.getAcquire(slots.memory(), (long) slot * Long.BYTES);
+      if (there == EMPTY || holds(there, words, index)) {
+        return there != EMPTY;
       }
     }
   }
 
   /** Returns false if there is no room. */
-  boolean add(BytesRef key, long keyHash) {
-    String word =
-        new BytesRef(key.bytes, key.offset + Term.KIND_BYTES, key.length - Term.KIND_BYTES)
-            .utf8ToString();
-    if (isFull() || load.getAndAdd(Math.ceilDiv(word.length(), LETTERS_PER_WORD)) >= capacity) {
+  boolean add(WordBatch words, int index) {
+    int weight = Math.ceilDiv(words.length(index), KEY_BYTES_PER_WORD);
+    int place = isFull() ? capacity : load.getAndAdd(weight);
+    if (place + weight > capacity) {
       return false;
     }
-    Plurals.spellings(word).forEach(this::addSpelling);
-    // The key comes last, so whoever finds it there can count on the filter.
-    for (int slot = slotOf(keyHash); ; slot = (slot + 1) & (SLOTS_PER_WORD * capacity - 1)) {
+    int first = TEXT_LONGS_PER_WORD * place;
+    for (int i = words.starts[index]; i < words.starts[index + 1]; i++) {
+      text.set((long) first + i - words.starts[index], words.text[i]);
+    }
+    Plurals.spellings(words.word(index)).forEach(this::addSpelling);
+    // The slot comes last, so whoever finds the word there can count on its text and the filter.
+    long entry = (words.hashes[index] << Integer.SIZE) | (first + 1);
+    for (int slot = slotOf(words.hashes[index]); ; slot = slotAfter(slot)) {
       long there =
-          (long) LONGS.compareAndExchange(keys.memory(), (long) slot * Long.BYTES, EMPTY, keyHash);
-      if (there == keyHash || there == EMPTY) {
+          (long) LONGS.compareAndExchange(slots.memory(), (long) slot * Long.BYTES, EMPTY, entry);
+      if (there == EMPTY || holds(there, words, index)) {
         return true;
       }
     }
@@ -148,17 +143,32 @@ final class KnownWords implements WordFilter {
 
   @Override
   public void sift(List<Term> guesses, Set<Term> found) {
-    long[] hashes = new long[guesses.size()];
-    for (int i = 0; i < hashes.length; i++) {
-      byte[] key = guesses.get(i).key();
-      hashes[i] = hashOfKey(Arrays.copyOf(key, key.length + Long.BYTES), key.length);
+    WordBatch words = new WordBatch(guesses.size());
+    Term[] terms = new Term[guesses.size()];
+    for (Term guess : guesses) {
+      byte[] key = guess.key();
+      terms[words.count] = guess;
+      words.addUnlessDigit(Arrays.copyOf(key, key.length + Long.BYTES), key.length);
     }
-    prefetchKeys(hashes, hashes.length);
-    for (int i = 0; i < hashes.length; i++) {
-      if (contains(hashes[i])) {
-        found.add(guesses.get(i));
+    prefetch(words);
+    for (int i = 0; i < words.count; i++) {
+      if (contains(words, i)) {
+        found.add(terms[i]);
       }
     }
+  }
+
+  private boolean holds(long entry, WordBatch words, int index) {
+    if ((int) (entry >>> Integer.SIZE) != (int) words.hashes[index]) {
+      return false;
+    }
+    long at = textOf(entry);
+    for (int i = words.starts[index]; i < words.starts[index + 1]; i++) {
+      if (text.get(at++) != words.text[i]) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private void addSpelling(String spelling) {
@@ -201,6 +211,14 @@ final class KnownWords implements WordFilter {
     return (int) (keyHash >>> Integer.SIZE) & (SLOTS_PER_WORD * capacity - 1);
   }
 
+  private int slotAfter(int slot) {
+    return (slot + 1) & (SLOTS_PER_WORD * capacity - 1);
+  }
+
+  private static int textOf(long entry) {
+    return (int) entry - 1;
+  }
+
   private int longOf(long mixed, int neighbour) {
     int mask = FILTER_LONGS_PER_WORD * capacity - 1;
     return ((int) (mixed >>> Integer.SIZE) ^ neighbour) & mask;
@@ -220,11 +238,6 @@ final class KnownWords implements WordFilter {
   }
 
   private static long mix(long hash) {
-    return fold(hash, HASH_BASE);
-  }
-
-  /** Mixes by laying the halves of a 128-bit product over each other. */
-  private static long fold(long a, long b) {
-    return (a * b) ^ Math.unsignedMultiplyHigh(a, b);
+    return WordFilter.fold(hash, HASH_BASE);
   }
 }

@@ -44,9 +44,6 @@ final class Vocabulary {
   private static final int BLOCKS_PER_STEP = 32;
   private static final int WORDS_PER_STEP = BLOCKS_PER_STEP * TermDictionary.BLOCK_TERMS;
 
-  /** Stands for the hash of a word that is no typo's target. */
-  private static final long IGNORED = 0;
-
   /**
    * How far a segment has been learnt.
    *
@@ -151,7 +148,7 @@ final class Vocabulary {
     private final AtomicReference<Progress> progress;
     private final KnownWords words;
     private final BytesRefBuilder key = new BytesRefBuilder();
-    private final long[] hashes = new long[WORDS_PER_STEP];
+    private final WordBatch batch = new WordBatch(WORDS_PER_STEP);
     private int work;
 
     Lesson(Segment segment, KnownWords words, int work) {
@@ -166,7 +163,7 @@ final class Vocabulary {
       for (Progress at = progress.get(); work > 0 && at.covering != words; at = progress.get()) {
         int block = at.nextBlockFor(words);
         int count = read(block);
-        if (!addNew(block, count)) {
+        if (!addNew()) {
           return 0;
         }
         progress.compareAndSet(
@@ -178,31 +175,33 @@ final class Vocabulary {
       return work;
     }
 
-    /** Hashes a step's words, and returns how many there are. */
+    /** Puts in the batch those of a step's words that matter, and returns how many it read. */
     private int read(int block) {
       TermDictionary.Cursor cursor = dictionary.cursor();
       cursor.moveBefore(block);
+      batch.count = 0;
       int count = 0;
       while (count < WORDS_PER_STEP && cursor.next()) {
         cursor.updateKey(key);
         if (key.byteAt(0) != Term.WORD) {
           break;
         }
-        hashes[count++] =
-            mayBeMeant(key.get()) ? KnownWords.hashOfKey(key.bytes(), key.length()) : IGNORED;
+        count++;
+        if (isSpelt(key.get())) {
+          batch.addUnlessDigit(key.bytes(), key.length());
+        }
       }
       work -= count;
       return count;
     }
 
     /** Returns false if the set is full. */
-    private boolean addNew(int block, int count) {
-      words.prefetchKeys(hashes, count);
-      for (int i = 0; i < count; i++) {
-        if (hashes[i] != IGNORED && !words.contains(hashes[i])) {
-          dictionary.key((block << TermDictionary.BLOCK_SHIFT) + i, key);
+    private boolean addNew() {
+      words.prefetch(batch);
+      for (int i = 0; i < batch.count; i++) {
+        if (!words.contains(batch, i)) {
           work -= WORK_PER_NEW_WORD;
-          if (!words.add(key.get(), hashes[i])) {
+          if (!words.add(batch, i)) {
             return false;
           }
         }
@@ -210,19 +209,17 @@ final class Vocabulary {
       return true;
     }
 
-    /**
-     * False for the keys that are most of a large dictionary and that no typo finds: those with a
-     * digit, the pairs of characters of unspaced scripts, and the starts.
-     */
-    private static boolean mayBeMeant(BytesRef key) {
+    /** False for the pairs of characters of unspaced scripts, and for the starts. */
+    private static boolean isSpelt(BytesRef key) {
+      return !Term.isStart(key) && (key.bytes[Term.KIND_BYTES] > 0 || letterCount(key) > 2);
+    }
+
+    private static int letterCount(BytesRef key) {
       int letters = 0;
       for (int i = Term.KIND_BYTES; i < key.length; i++) {
-        if (key.bytes[i] >= '0' && key.bytes[i] <= '9') {
-          return false;
-        }
         letters += (key.bytes[i] & 0xC0) == 0x80 ? 0 : 1;
       }
-      return (letters > 2 || key.bytes[Term.KIND_BYTES] > 0) && !Term.isStart(key);
+      return letters;
     }
   }
 }

@@ -28,6 +28,11 @@ interface WordFilter {
     return hash * HASH_BASE + letter;
   }
 
+  /** Mixes by laying the halves of a 128-bit product over each other. */
+  static long fold(long a, long b) {
+    return (a * b) ^ Math.unsignedMultiplyHigh(a, b);
+  }
+
   /** Says that these hashes are about to be asked about, so that the cache misses can overlap. */
   void prefetch(long[] hashes, int count);
 

@@ -3,6 +3,7 @@ package tessera.index.search.fuzzy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -52,6 +53,26 @@ class TyposTest {
       }
     }
     assertThat(foundCount).isGreaterThan(100);
+  }
+
+  @Test
+  void wordsWithOneHashAreToldApart() {
+    List<String> words =
+        List.of("kettle", "settle", "kettled", "kettledrum", "kettledrummer", "kettledrumming");
+    WordBatch batch = new WordBatch(words.size());
+    for (String word : words) {
+      byte[] key = Term.word(new BytesRef(word)).key();
+      batch.addUnlessDigit(Arrays.copyOf(key, key.length + Long.BYTES), key.length);
+    }
+    Arrays.fill(batch.hashes, 7);
+    KnownWords known = new KnownWords(16);
+
+    for (int i = 0; i < words.size(); i++) {
+      assertThat(batch.word(i)).isEqualTo(words.get(i));
+      assertThat(known.contains(batch, i)).as(words.get(i)).isFalse();
+      assertThat(known.add(batch, i)).isTrue();
+      assertThat(known.contains(batch, i)).as(words.get(i)).isTrue();
+    }
   }
 
   @Test
