@@ -22,8 +22,14 @@ milliseconds, which is above 180 such recoveries. The two meet in a restored clu
 future, and a restore during those days would land below it. So a recovery stops at the time when that is nearer.
 
 **What it rests on.** A cluster that was never restored needs no clock. After a restore, seq grows more slowly than a million a second,
-so any later reading of a clock that is roughly right is above it. A clock that is behind the known epoch is ignored. What remains is a
-restore from an older backup on a machine whose clock shows a time before the last restore; nothing that it can see could tell it so.
+so any later reading of a clock that is roughly right is above it. A clock that is behind the known epoch is ignored.
+
+**A clock that is behind the last restore.** At first we thought that nothing could tell such a machine so. But the directory of backups outlives
+every cluster. Each restore now leaves its epoch there, and the next takes the highest of those and of all the backups' epochs. It also takes the time to be
+no earlier than the newest backup, since a machine that boots in 1970 would otherwise start at a seq of a few million. With the first restore's clock a day
+ahead, `BackupIT` got `too_stale` for a lost seq, and now gets `write_lost`. We passed over refusing such a restore: it may be the earlier clock that was wrong, and the shop would
+then stay down until that time came. A restore that cannot use the time jumps by one and a half forced recoveries. With a jump of one, it would have opened at
+the very seq of a forced recovery in the cluster before it. What remains is a wrong clock together with a directory that is read-only, or was copied before the last restore.
 
 **Old nodes.** The first release read any non-zero byte as "add 2^40", and would have numbered the same snapshots differently without
 a word. So this one record has version 2, at which such a node stands aside, and the recovery is refused while one is running. Falling back

@@ -10,6 +10,7 @@ import static tessera.acceptance.Testbed.PATIENCE;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -18,7 +19,10 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tessera.bench.cluster.Await;
+import tessera.bench.faults.Clocks;
 import tessera.bench.workload.Workload;
 import tessera.cli.backup.Description;
 import tessera.cli.backup.Shelf;
@@ -163,8 +167,10 @@ class BackupIT {
     }
   }
 
-  @Test
-  void aRestoreOfAnEarlierBackupReusesNoSeqOfAnEarlierRestore() throws Exception {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 24})
+  void aRestoreOfAnEarlierBackupReusesNoSeqOfAnEarlierRestore(int firstClockLeadHours)
+      throws Exception {
     Path shelf = directory.resolve("backups");
     List<Long> snapshots = new ArrayList<>();
     try (Testbed bed = new Testbed(directory.resolve("old"), 1, Testbed.limits(5, 300, 0))) {
@@ -177,8 +183,10 @@ class BackupIT {
     List<JsonNode> earlier = List.of();
     for (long snapshot : snapshots.reversed()) {
       Path restored = directory.resolve("from-" + snapshot);
+      boolean ahead = earlier.isEmpty() && firstClockLeadHours > 0;
       try {
         tessera(
+            ahead ? Clocks.wrapper(Duration.ofHours(firstClockLeadHours)) : List.of(),
             0,
             "cluster",
             "up",

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import org.apache.commons.io.file.PathUtils;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -11,6 +12,7 @@ import tessera.cli.backup.Description;
 import tessera.cli.backup.Shelf;
 import tessera.cluster.group.ClusterRecord;
 import tessera.cluster.runtime.Restoration;
+import tessera.store.log.Epoch;
 
 /** Which backup a new cluster starts from. */
 final class RestoreOptions {
@@ -43,11 +45,27 @@ final class RestoreOptions {
     out.println("Restoring " + BackupCommand.describe(backup));
     try {
       shelf.copyTo(data, backup);
+      Epoch epoch = shelf.epochOfRestore(Instant.now());
+      if (!clone) {
+        noteRestore(shelf, epoch, out);
+      }
       long clusterId = clone ? ClusterOptions.newClusterId() : backup.clusterId();
-      return Restoration.install(data, backup.image(), clusterId, nodeName);
+      return Restoration.install(data, backup.image(), epoch, clusterId, nodeName);
     } catch (IOException | InterruptedException | RuntimeException e) {
       PathUtils.deleteDirectory(data);
       throw e;
+    }
+  }
+
+  /** Backups are often mounted read-only, and that must not stop a restore. */
+  private static void noteRestore(Shelf shelf, Epoch epoch, PrintWriter out) {
+    try {
+      shelf.noteRestore(epoch);
+    } catch (IOException unwritable) {
+      out.println(
+          "note: this restore could not be recorded beside the backups, so the next one needs a"
+              + " clock that is not behind this machine's: "
+              + Failure.describe(unwritable));
     }
   }
 }

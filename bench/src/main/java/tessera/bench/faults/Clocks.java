@@ -16,7 +16,7 @@ import java.util.stream.Stream;
 import tessera.bench.cluster.LocalProcess;
 
 /** Sets one process's wall clock, through libfaketime. The machine's clock is never touched. */
-final class Clocks {
+public final class Clocks {
   private static final DateTimeFormatter JCMD_DATE =
       DateTimeFormatter.ofPattern("uuuu-MM-dd'T'HH:mm:ss.SSSZ");
 
@@ -38,11 +38,21 @@ final class Clocks {
 
   /** What to start the server behind. */
   List<String> wrapper(LocalProcess server) {
+    return wrapper(
+        "FAKETIME_TIMESTAMP_FILE=" + directory.resolve(server.name()), "FAKETIME_CACHE_DURATION=1");
+  }
+
+  /** What to start a command behind, so that its clock stays this far ahead. */
+  public static List<String> wrapper(Duration lead) {
+    return wrapper("FAKETIME=%+d".formatted(lead.toSeconds()), "FAKETIME_DISABLE_SHM=1");
+  }
+
+  private static List<String> wrapper(String time, String option) {
     return List.of(
         "env",
         "LD_PRELOAD=" + library().orElseThrow(),
-        "FAKETIME_TIMESTAMP_FILE=" + directory.resolve(server.name()),
-        "FAKETIME_CACHE_DURATION=1",
+        time,
+        option,
         "FAKETIME_DONT_FAKE_MONOTONIC=1",
         // That fix makes every timed wait of a JVM return at once.
         "FAKETIME_FORCE_MONOTONIC_FIX=0");

@@ -7,6 +7,7 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -14,19 +15,23 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedInputStream;
+import org.apache.lucene.util.IOUtils;
 import org.jspecify.annotations.Nullable;
+import tessera.store.log.Epoch;
+import tessera.store.log.Jump;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.SerializationFeature;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
- * A directory of one cluster's backups, for reading. It need not be writable.
+ * A directory of one cluster's backups. It need not be writable, except to note a restore.
  *
  * <pre>
  * backup-SNAPSHOT.json   a {@link Description}
  * NAME.CRC32C            a file of one backup or of several
  * NAME.CRC32C.part       the start of one, which the next backup goes on with
+ * restore-EPOCH          an empty file, for each restore that was made from here
  * </pre>
  */
 public record Shelf(Path directory) {
@@ -38,6 +43,7 @@ public record Shelf(Path directory) {
           .build();
 
   private static final Pattern DESCRIPTION = Pattern.compile("backup-[0-9]+\\.json");
+  private static final String RESTORE = "restore-";
 
   static String nameOf(Description backup) {
     return "backup-" + backup.snapshot() + ".json";
@@ -66,6 +72,35 @@ public record Shelf(Path directory) {
         .filter(backup -> snapshot == null || backup.snapshot() == snapshot)
         .findFirst()
         .orElseThrow(() -> new IOException(directory + " holds no backup" + wanted));
+  }
+
+  /**
+   * The epoch for a restore of any of these backups. It follows every backup and every noted
+   * restore, even if the clock is behind them.
+   */
+  public Epoch epochOfRestore(Instant now) throws IOException {
+    long known;
+    try (Stream<Path> entries = Files.list(directory)) {
+      known =
+          entries
+              .map(entry -> entry.getFileName().toString())
+              .filter(name -> name.matches(RESTORE + "[0-9]{1,18}"))
+              .mapToLong(name -> Long.parseLong(name.substring(RESTORE.length())))
+              .max()
+              .orElse(0);
+    }
+    long millis = now.toEpochMilli();
+    for (Description backup : backups()) {
+      known = Math.max(known, backup.epoch());
+      millis = Math.max(millis, Instant.parse(backup.taken()).toEpochMilli());
+    }
+    return Jump.restoredAfter(new Epoch(known), millis);
+  }
+
+  /** Durably tells later restores of this one, before its cluster can issue a seq. */
+  public void noteRestore(Epoch epoch) throws IOException {
+    Files.createFile(directory.resolve(RESTORE + epoch.value()));
+    IOUtils.fsync(directory, /* isDir= */ true);
   }
 
   /** Whether a file is here, whole and unchanged. */

@@ -16,7 +16,6 @@ import tessera.store.Tuning;
 import tessera.store.env.FileDisk;
 import tessera.store.env.ThreadLoop;
 import tessera.store.log.Epoch;
-import tessera.store.log.Jump;
 
 /**
  * Turns a directory of an image's files into the first node of a cluster. Its log opens a forced
@@ -27,13 +26,15 @@ public final class Restoration {
 
   private final ThreadLoop loop;
   private final Image image;
+  private final Epoch epoch;
   private final long clusterId;
   private final String nodeName;
   private final CompletableFuture<ClusterRecord> result = new CompletableFuture<>();
 
-  private Restoration(Image image, long clusterId, String nodeName) {
+  private Restoration(Image image, Epoch epoch, long clusterId, String nodeName) {
     this.loop = new ThreadLoop("restore", /* indexMemoryBytes= */ 0, result::completeExceptionally);
     this.image = image;
+    this.epoch = epoch;
     this.clusterId = clusterId;
     this.nodeName = nodeName;
   }
@@ -41,10 +42,13 @@ public final class Restoration {
   /**
    * Gives the record with which the coordinators must start: it makes every other node wait for
    * this one, so that no empty node can lead.
+   *
+   * @param epoch one that {@link tessera.store.log.Jump#restoredAfter} chose
    */
-  public static ClusterRecord install(Path data, Image image, long clusterId, String nodeName)
+  public static ClusterRecord install(
+      Path data, Image image, Epoch epoch, long clusterId, String nodeName)
       throws IOException, InterruptedException {
-    var restoration = new Restoration(image, clusterId, nodeName);
+    var restoration = new Restoration(image, epoch, clusterId, nodeName);
     try (FileDisk disk = FileDisk.open(data);
         ThreadLoop loop = restoration.loop) {
       loop.execute(() -> restoration.open(disk));
@@ -73,7 +77,6 @@ public final class Restoration {
     store.join(clusterId);
     store.install(image);
     Config config = store.config().orElseThrow();
-    Epoch epoch = Jump.restoredAfter(image.at().epoch(), loop.wallMillis());
     store.promise(epoch);
     store.lead(config, /* forced= */ true, () -> {}).close();
     store.syncNow();

@@ -30,6 +30,9 @@ public enum Jump {
   /** Leaves room for 10^13 batches, or for nine of the fixed jumps. */
   private static final long FORCED_EPOCHS = 10_000_000_000L;
 
+  /** Passes one forced recovery after the known epoch, and falls midway between any later ones. */
+  private static final long RESTORED_EPOCHS = FORCED_EPOCHS * 3 / 2;
+
   /** Its seqs stay below 2^53, which JSON readers hold exactly. As a time it is in 2223. */
   private static final long LAST_RESTORED_EPOCH = 8_000_000_000_000L;
 
@@ -52,14 +55,17 @@ public enum Jump {
   }
 
   /**
-   * The epoch of a restore, given the backup's. The old cluster may have gone through any number of
-   * epochs and restores since, and only the time is known to be past them all.
+   * The epoch of a restore, given the highest that the backups know of. The old cluster may have
+   * gone through any number of epochs since, and only the time is known to be past them all. A
+   * clock that is behind the known epoch says nothing, so then the epoch jumps.
    */
   public static Epoch restoredAfter(Epoch known, long wallMillis) {
-    if (wallMillis > LAST_RESTORED_EPOCH) {
-      throw new IllegalArgumentException("this machine's clock is centuries ahead; set it first");
+    long epoch = wallMillis > known.value() ? wallMillis : known.value() + RESTORED_EPOCHS;
+    if (epoch > LAST_RESTORED_EPOCH) {
+      throw new IllegalArgumentException(
+          "this machine's clock, or a time in the backups, is centuries ahead");
     }
-    return new Epoch(Math.max(forcedAfter(known, wallMillis).value(), wallMillis));
+    return new Epoch(epoch);
   }
 
   /** The seq of the snapshot that the epoch opens with. */

@@ -40,7 +40,17 @@ class JumpTest {
     Epoch known = new Epoch(NOW);
 
     assertThat(opening(Jump.restoredAfter(known, NOW - SECOND)) - opening(known))
-        .isEqualTo(10_000_000_000_000L);
+        .isEqualTo(15_000_000_000_000L);
+  }
+
+  @Test
+  void aRestoreBehindTheKnownEpochSharesNoSeqWithForcedRecoveriesThatItHasNotSeen() {
+    Epoch known = new Epoch(NOW);
+    Epoch forced = Jump.forcedAfter(known, NOW - SECOND);
+    Epoch forcedAgain = Jump.forcedAfter(forced, NOW - SECOND);
+
+    assertThat(opening(Jump.restoredAfter(known, NOW - SECOND)))
+        .isStrictlyBetween(opening(forced) + (1L << 42), opening(forcedAgain) - (1L << 42));
   }
 
   @Test

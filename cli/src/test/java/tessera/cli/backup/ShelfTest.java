@@ -1,0 +1,61 @@
+package tessera.cli.backup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tessera.store.log.Epoch;
+
+/** A restore must open above all that the directory knows of, whatever the clock shows. */
+class ShelfTest {
+  private static final Instant TAKEN = Instant.parse("2027-01-05T00:00:00Z");
+  private static final Instant LATER = TAKEN.plusSeconds(3600);
+
+  @TempDir Path directory;
+
+  @Test
+  void aClockThatIsRightGivesTheEpoch() throws IOException {
+    Shelf shelf = withBackup(3);
+    shelf.noteRestore(shelf.epochOfRestore(TAKEN));
+
+    assertThat(shelf.epochOfRestore(LATER).value()).isEqualTo(LATER.toEpochMilli());
+  }
+
+  @Test
+  void theTimeIsNeverBeforeTheNewestBackup() throws IOException {
+    assertThat(withBackup(3).epochOfRestore(Instant.ofEpochSecond(5)).value())
+        .isEqualTo(TAKEN.toEpochMilli());
+  }
+
+  @Test
+  void restoresUnderAStoppedClockKeepRising() throws IOException {
+    Shelf shelf = withBackup(3);
+    Epoch last = shelf.epochOfRestore(LATER);
+    for (int i = 0; i < 3; i++) {
+      shelf.noteRestore(last);
+      Epoch next = shelf.epochOfRestore(TAKEN);
+      assertThat(next.value() - last.value()).isGreaterThan(1_000_000_000);
+      last = next;
+    }
+  }
+
+  @Test
+  void aBackupOfARestoredClusterCountsAsItsNoteWould() throws IOException {
+    withBackup(3);
+
+    assertThat(withBackup(LATER.toEpochMilli()).epochOfRestore(TAKEN).value())
+        .isGreaterThan(LATER.toEpochMilli());
+  }
+
+  private Shelf withBackup(long epoch) throws IOException {
+    var backup =
+        new Description(Description.FORMAT, TAKEN.toString(), epoch, "", 0, epoch, 1, List.of());
+    Files.write(directory.resolve(Shelf.nameOf(backup)), Shelf.JSON.writeValueAsBytes(backup));
+    return new Shelf(directory);
+  }
+}
