@@ -175,34 +175,16 @@ public final class KeyRun implements Stored {
     return extent.lengthBytes() - FOOTER.sizeBytes() - listsOffset();
   }
 
-  private byte[] readLists(long from, int length) {
-    return extent.read(listsOffset() + from, length).toArray(JAVA_BYTE);
-  }
-
   private long listsOffset() {
     return size * ENTRY_BYTES + KeyFilter.sizeBytes(size);
-  }
-
-  /** The encoded ids of the list at this offset, checked. */
-  byte[] checkedList(long offset) {
-    ByteBuffer header = Layouts.wrap(readLists(offset, LIST_HEADER_BYTES));
-    long start = offset + LIST_HEADER_BYTES;
-    int length = header.getInt();
-    if (length <= 0 || length > listsBytes() - start) {
-      throw damaged("the length of a list of ids has changed");
-    }
-    byte[] list = readLists(start, length);
-    if (Checksums.of(list, length) != header.getInt()) {
-      throw damaged("a list of ids has changed");
-    }
-    return list;
   }
 
   private List<String> listAt(int offset) {
     if (offset == NO_LIST) {
       return List.of();
     }
-    ByteArrayDataInput in = new ByteArrayDataInput(checkedList(offset));
+    ByteArrayDataInput in =
+        new ByteArrayDataInput(new Lists(/* aheadBytes= */ 0).checkedAt(offset));
     List<String> ids = new ArrayList<>();
     try {
       while (!in.eof()) {
@@ -216,6 +198,42 @@ public final class KeyRun implements Stored {
 
   private CorruptDataException damaged(String problem) {
     return new CorruptDataException(part.id().name(), problem);
+  }
+
+  /** One thread's reader of the lists of ids. */
+  final class Lists {
+    private final int aheadBytes;
+    private MemorySegment buffer = MemorySegment.NULL;
+    private long bufferOffset;
+
+    /** Each read from the disk takes at least so many bytes, for the lists that follow. */
+    Lists(int aheadBytes) {
+      this.aheadBytes = aheadBytes;
+    }
+
+    /** The encoded ids of the list at this offset. Offsets must rise from call to call. */
+    byte[] checkedAt(long offset) {
+      ByteBuffer header = Layouts.wrap(read(offset, LIST_HEADER_BYTES));
+      long start = offset + LIST_HEADER_BYTES;
+      int length = header.getInt();
+      if (length <= 0 || length > listsBytes() - start) {
+        throw damaged("the length of a list of ids has changed");
+      }
+      byte[] list = read(start, length);
+      if (Checksums.of(list, length) != header.getInt()) {
+        throw damaged("a list of ids has changed");
+      }
+      return list;
+    }
+
+    private byte[] read(long from, int length) {
+      if (from + length > bufferOffset + buffer.byteSize()) {
+        int ahead = (int) Math.min(aheadBytes, listsBytes() - from);
+        buffer = extent.read(listsOffset() + from, Math.max(length, ahead));
+        bufferOffset = from;
+      }
+      return buffer.asSlice(from - bufferOffset, length).toArray(JAVA_BYTE);
+    }
   }
 
   record Entry(long high, long low, long digest, long seq, int listOffset) {

@@ -84,8 +84,9 @@ public final class KeyRuns {
     }
     copy(filter.finish(), out);
     for (KeyRun run : runs) {
+      KeyRun.Lists lists = run.new Lists(COPY_BYTES);
       for (long at = 0; at < run.listsBytes(); ) {
-        byte[] list = run.checkedList(at);
+        byte[] list = lists.checkedAt(at);
         writeList(out, list);
         at += KeyRun.LIST_HEADER_BYTES + list.length;
       }

@@ -62,6 +62,19 @@ class KeyRunTest {
   }
 
   @Test
+  void aMergeCopiesListsThatCrossOrExceedItsReads() throws IOException {
+    SortedMap<RequestKey, Receipt> receipts = receipts(0, 30_000);
+    receipts.put(
+        RequestKey.of("long"),
+        new Receipt(0, 0, Collections.nCopies(10_000, "a missing id"), null));
+    byte[] bytes = KeyRuns.build(receipts, 0);
+    ByteArrayOutputStream out = new ByteArrayOutputStream();
+    KeyRuns.merge(List.of(run(bytes)), out, Arena.ofAuto());
+
+    assertThat(out.toByteArray()).isEqualTo(bytes);
+  }
+
+  @Test
   void keysThatShareTheirFirstHalfAreStillFound() throws IOException {
     SortedMap<RequestKey, Receipt> receipts = new TreeMap<>();
     for (int i = 0; i < 1000; i++) {
