@@ -38,8 +38,4 @@ public record Longs(MemorySegment memory) {
   public void setBit(int index) {
     set(index >>> 6, get(index >>> 6) | (1L << index));
   }
-
-  void clearBit(int index) {
-    set(index >>> 6, get(index >>> 6) & ~(1L << index));
-  }
 }
