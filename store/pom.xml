@@ -31,6 +31,24 @@
         </configuration>
       </plugin>
       <plugin>
+        <!-- Shares SteppedLoop with the tests of verify. -->
+        <artifactId>maven-jar-plugin</artifactId>
+        <executions>
+          <execution>
+            <goals>
+              <goal>test-jar</goal>
+            </goals>
+            <configuration>
+              <includes>
+                <include>**/SteppedLoop*</include>
+              </includes>
+              <!-- Maven looks for this jar even in a build that skips the tests. -->
+              <skip>false</skip>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+      <plugin>
         <artifactId>maven-enforcer-plugin</artifactId>
         <configuration>
           <rules>

@@ -24,6 +24,13 @@
       <artifactId>tessera-store</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>tessera</groupId>
+      <artifactId>tessera-store</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 
   <build>

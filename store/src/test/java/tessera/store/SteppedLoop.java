@@ -6,21 +6,40 @@ import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
-import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.concurrent.Callable;
+import java.util.concurrent.PriorityBlockingQueue;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import tessera.store.env.Loop;
 
-/** A loop that a test drives by hand. Jobs take no time, unless their lane is held up. */
-final class SteppedLoop implements Loop {
+/**
+ * A loop that a test drives by hand, so a seed gives the same run every time. Jobs take no time,
+ * unless their lane is held up. Other threads may add tasks.
+ */
+public final class SteppedLoop implements Loop {
   private record Task(long dueNanos, long order, Runnable action) {}
 
   private final Queue<Task> tasks =
-      new PriorityQueue<>(Comparator.comparingLong(Task::dueNanos).thenComparingLong(Task::order));
+      new PriorityBlockingQueue<>(
+          16, Comparator.comparingLong(Task::dueNanos).thenComparingLong(Task::order));
   private final Map<Lane, Queue<Runnable>> heldUp = new EnumMap<>(Lane.class);
-  private long nanos;
-  private long order;
+  private final AtomicLong order = new AtomicLong();
+  private final long indexMemoryBytes;
+  private volatile long nanos;
+
+  SteppedLoop() {
+    this(Long.MAX_VALUE);
+  }
+
+  public SteppedLoop(long indexMemoryBytes) {
+    this.indexMemoryBytes = indexMemoryBytes;
+  }
+
+  @Override
+  public long indexMemoryBytes() {
+    return indexMemoryBytes;
+  }
 
   @Override
   public long nanos() {
@@ -39,7 +58,7 @@ final class SteppedLoop implements Loop {
 
   @Override
   public void schedule(Duration delay, Runnable task) {
-    tasks.add(new Task(nanos + delay.toNanos(), order++, task));
+    tasks.add(new Task(nanos + delay.toNanos(), order.getAndIncrement(), task));
   }
 
   @Override
@@ -67,11 +86,11 @@ final class SteppedLoop implements Loop {
     pass(Duration.ZERO);
   }
 
-  void pass(Duration time) {
+  public void pass(Duration time) {
     long end = nanos + time.toNanos();
     while (!tasks.isEmpty() && tasks.element().dueNanos <= end) {
       Task task = tasks.remove();
-      nanos = task.dueNanos;
+      nanos = Math.max(nanos, task.dueNanos);
       task.action.run();
     }
     nanos = end;

@@ -20,6 +20,7 @@ import tessera.store.ConfigChange;
 import tessera.store.Formats;
 import tessera.store.Inventory;
 import tessera.store.Limits;
+import tessera.store.SteppedLoop;
 import tessera.store.Store;
 import tessera.store.Tuning;
 import tessera.store.env.FileDisk;
@@ -53,7 +54,7 @@ final class Catalogue implements AutoCloseable {
   final Oracle oracle;
   private final Schema firstSchema;
   private final FileDisk disk;
-  private final ManualLoop loop;
+  private final SteppedLoop loop;
   private final SplittableRandom random = new SplittableRandom(1);
   private final List<Snapshot> held = new ArrayList<>();
   private volatile Store store;
@@ -72,7 +73,7 @@ final class Catalogue implements AutoCloseable {
     oracle = new Oracle(schema, Map.of(Long.MAX_VALUE, widest));
     firstSchema = schema;
     disk = FileDisk.open(directory);
-    loop = new ManualLoop(indexMemoryBytes);
+    loop = new SteppedLoop(indexMemoryBytes);
     open(USUAL_MERGE_WIDTH);
   }
 

@@ -3,15 +3,11 @@ package tessera.verify.search;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.nio.file.Path;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import tessera.index.segment.LiveSegment;
@@ -27,7 +23,7 @@ import tools.jackson.databind.node.ObjectNode;
  * and for more matches than a search remembers.
  */
 @Tag("vectors")
-class LargeCataloguesTest {
+class LargeCataloguesTest extends CatalogueFixture {
   private static final int LISTINGS = 70_000;
   private static final int SELLERS = 400;
   private static final int REQUESTS = Integer.getInteger("requests", 150);
@@ -40,17 +36,6 @@ class LargeCataloguesTest {
   private final SplittableRandom random = new SplittableRandom(Long.getLong("seed", 1));
   private final RandomBatches batches = new RandomBatches(random.nextLong(), LISTINGS);
   private final RandomRequests requests = new RandomRequests(random.nextLong(), LISTINGS);
-  private Catalogue catalogue;
-
-  @BeforeEach
-  void open(@TempDir Path directory) {
-    catalogue = new Catalogue(directory);
-  }
-
-  @AfterEach
-  void close() {
-    catalogue.close();
-  }
 
   @ParameterizedTest
   @EnumSource

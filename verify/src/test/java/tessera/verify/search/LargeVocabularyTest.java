@@ -2,16 +2,12 @@ package tessera.verify.search;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.nio.file.Path;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import tessera.store.read.Snapshot;
 import tessera.verify.oracle.Json;
 import tessera.verify.random.RandomLeniency;
@@ -24,7 +20,7 @@ import tools.jackson.databind.node.ObjectNode;
  * of completions and a word has dozens of near neighbours. The letters are those that plurals
  * change.
  */
-class LargeVocabularyTest {
+class LargeVocabularyTest extends CatalogueFixture {
   private static final int LISTINGS = 20_000;
   private static final int REQUESTS = Integer.getInteger("requests", 200);
   private static final List<String> ALPHABETS =
@@ -51,17 +47,6 @@ class LargeVocabularyTest {
   private final SplittableRandom random = new SplittableRandom(Long.getLong("seed", 1));
   private final RandomLeniency leniency = new RandomLeniency(random);
   private final RandomRequests requests = new RandomRequests(random, LISTINGS);
-  private Catalogue catalogue;
-
-  @BeforeEach
-  void open(@TempDir Path directory) {
-    catalogue = new Catalogue(directory);
-  }
-
-  @AfterEach
-  void close() {
-    catalogue.close();
-  }
 
   @Test
   void answersAsTheOracleDoes() {

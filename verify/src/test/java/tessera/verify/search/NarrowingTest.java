@@ -2,14 +2,10 @@ package tessera.verify.search;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import tessera.store.read.Snapshot;
@@ -24,23 +20,12 @@ import tools.jackson.databind.node.ObjectNode;
  * What a shopper expects of filters, however the words are matched. These tests compare the index's
  * answers with each other, so they hold even if the oracle shares a wrong rule with it.
  */
-class NarrowingTest {
+class NarrowingTest extends CatalogueFixture {
   private static final int IDS = 300;
   private static final int SEARCHES = 300;
 
   private final Reader reader = new Reader();
-  private Catalogue catalogue;
   private Snapshot snapshot;
-
-  @BeforeEach
-  void open(@TempDir Path directory) {
-    catalogue = new Catalogue(directory);
-  }
-
-  @AfterEach
-  void close() {
-    catalogue.close();
-  }
 
   static LongStream seeds() {
     return LongStream.range(0, Long.getLong("seeds", 8));

@@ -2,18 +2,15 @@ package tessera.verify.search;
 
 import static java.util.stream.Collectors.joining;
 
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import tessera.store.read.Snapshot;
 import tessera.verify.oracle.Json;
 import tools.jackson.databind.node.ObjectNode;
@@ -22,7 +19,7 @@ import tools.jackson.databind.node.ObjectNode;
  * Searches that are repeated until the index keeps something for them: bitmaps of frequent ranges,
  * where terms are, what long lists have in common, and where the rank ladder falls in each segment.
  */
-class RepeatedSearchesTest {
+class RepeatedSearchesTest extends CatalogueFixture {
   private static final int LISTINGS = 50_000;
   private static final int BATCH = 10_000;
 
@@ -33,12 +30,10 @@ class RepeatedSearchesTest {
   private static final int REPEATS = 40;
 
   private final SplittableRandom random = new SplittableRandom(Long.getLong("seed", 1));
-  private Catalogue catalogue;
   private Comparison comparison;
 
   @BeforeEach
-  void load(@TempDir Path directory) {
-    catalogue = new Catalogue(directory);
+  void load() {
     comparison = new Comparison(catalogue.oracle);
     catalogue.loadAsOneSegment(
         () -> {
@@ -46,11 +41,6 @@ class RepeatedSearchesTest {
             put(first, BATCH, _ -> random.nextInt(200));
           }
         });
-  }
-
-  @AfterEach
-  void close() {
-    catalogue.close();
   }
 
   @Test
