@@ -33,6 +33,8 @@ public final class RankedPage {
   }
 
   /**
+   * The page with the matches in headlines before the others.
+   *
    * @param needsTiers whether each hit must say its tier, even if it is the only one
    */
   public List<Hit> headlineFirst(@Nullable SearchAfter after, boolean needsTiers) {
