@@ -105,6 +105,13 @@ test("several searches share a snapshot", async () => {
   assert.deepEqual(results[1]?.facets?.brand?.[0], { value: "Bolt", count: 1000 });
 });
 
+test("a page of results", async () => {
+  const body = { sort: ["price:desc", "best_match"], distinct: "brand", offset: 1, ...fresh };
+  assert.equal((await ok(api.POST("/v1/search", { body }))).hits.length, 1);
+  const got = await ok(api.POST("/v1/gets", { body: { ids: ["498", "none", 497], ...fresh } }));
+  assert.deepEqual([got.listings.map(({ id }) => id), got.missing], [["498", "497"], ["none"]]);
+});
+
 test("an export goes on from its cursor", async () => {
   const lines = async (body: Schemas["ExportRequest"]): Promise<Schemas["ExportLine"][]> => {
     const text = await ok(api.POST("/v1/export", { body, parseAs: "text" }));

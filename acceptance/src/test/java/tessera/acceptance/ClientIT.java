@@ -52,6 +52,7 @@ class ClientIT {
         Tessera tessera = connect(cluster)) {
       readsAndWritesTypedListings(tessera);
       sendsSeveralSearchesAtOnce(tessera.session());
+      buildsAResultsPage(tessera.session());
       exportsExactlyThroughAPauseAndAKill(cluster, tessera);
       shopsThroughTheLossOfThePrimary(cluster, tessera);
     }
@@ -70,6 +71,21 @@ class ClientIT {
     Page second =
         session.search(List.of(first.after(pages.getFirst().next().orElseThrow()))).getFirst();
     assertThat(second.hits()).extracting(Listing::id).containsExactly("urn-2");
+  }
+
+  private static void buildsAResultsPage(Session session) {
+    session.put(Map.of("id", "j1", "title", "Jug", "seller", "s1", "stock", 1, "price", 9));
+    session.put(Map.of("id", "j2", "title", "Jugs", "seller", "s1", "stock", 1, "price", 5));
+    session.put(Map.of("id", "j3", "title", "Oak jug", "seller", "s2", "stock", 0, "price", 1));
+    Query sorted = Query.of("jug").descending("stock").thenAscending("price").thenBestMatch();
+    assertThat(ids(session.search(sorted.offset(1)).hits())).containsExactly("j1", "j3");
+    assertThat(ids(session.search(sorted.distinct("seller")).hits())).containsExactly("j2", "j3");
+    assertThat(ids(session.getAll(List.of("j3", "none", "j1")))).containsExactly("j3", "j1");
+    List.of("j1", "j2", "j3").forEach(session::delete);
+  }
+
+  private static List<String> ids(List<Listing> listings) {
+    return listings.stream().map(Listing::id).toList();
   }
 
   private static Tessera connect(LocalCluster cluster) {

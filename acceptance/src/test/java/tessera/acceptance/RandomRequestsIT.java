@@ -41,10 +41,11 @@ class RandomRequestsIT {
         String token = write(driver, "key-" + round).token();
         ObjectNode terms = Json.object().put("token", token).put("wait_ms", 5000);
         assertThat(driver.get(anyOf(nodes), requests.id(), terms).isServed()).isTrue();
+        assertThat(driver.gets(anyOf(nodes), requests.gets().setAll(terms)).isOk()).isTrue();
         ObjectNode export = requests.export().setAll(terms);
         assertThat(driver.export(anyOf(nodes), export, Driver.Pace.FLAT_OUT).isDone()).isTrue();
         for (int i = 0; i < 5; i++) {
-          turnPages(driver, requests.search().setAll(terms), i == 0);
+          turnPages(driver, requests.page().setAll(terms), i == 0);
         }
       }
       bed.assertPromisesKept();

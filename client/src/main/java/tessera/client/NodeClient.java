@@ -64,6 +64,10 @@ public final class NodeClient implements AutoCloseable {
     return call(Request.search(json));
   }
 
+  public Reply gets(String json) throws IOException {
+    return call(Request.gets(json));
+  }
+
   /** Starts an export, which the caller must close. */
   public Export export(String json) throws IOException {
     return transport.stream(address, Request.export(json), timeout);

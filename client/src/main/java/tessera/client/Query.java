@@ -76,13 +76,37 @@ public final class Query {
     return with("match", "most");
   }
 
-  /** A query has one sort, and its ties are in rank order. */
+  /** A query has one sort. Its ties are in rank order, or as {@link #thenAscending} says. */
   public Query ascending(String field) {
     return once("sort", field + ":asc");
   }
 
   public Query descending(String field) {
     return once("sort", field + ":desc");
+  }
+
+  /** Orders the ties of the sort so far. Its own ties are in rank order. */
+  public Query thenAscending(String field) {
+    return thenBy(field + ":asc");
+  }
+
+  public Query thenDescending(String field) {
+    return thenBy(field + ":desc");
+  }
+
+  /** Orders the ties of the sort so far as a search with no sort would. It must come last. */
+  public Query thenBestMatch() {
+    return thenBy("best_match");
+  }
+
+  /** Shows only the first listing with each value of a field, over all pages. */
+  public Query distinct(String field) {
+    return once("distinct", field);
+  }
+
+  /** Passes over up to 10,000 hits. It has no effect beside {@link #after}. */
+  public Query offset(int hits) {
+    return with("offset", hits);
   }
 
   public Query limit(int hits) {
@@ -198,6 +222,14 @@ public final class Query {
               .formatted(member, members.get(member)));
     }
     return with(member, value);
+  }
+
+  private Query thenBy(String key) {
+    JsonNode sort = members.get("sort");
+    if (sort == null) {
+      throw new IllegalArgumentException("there is no sort for " + key + " to follow");
+    }
+    return sort.isArray() ? withMore("sort", List.of(key)) : with("sort", List.of(sort, key));
   }
 
   private Query withMore(String member, List<?> more) {

@@ -44,6 +44,10 @@ record Request(String method, String target, Map<String, String> headers, byte[]
     return json("POST", "/v1/searches", json);
   }
 
+  static Request gets(String json) {
+    return json("POST", "/v1/gets", json);
+  }
+
   static Request export(String json) {
     return json("POST", "/v1/export", json);
   }

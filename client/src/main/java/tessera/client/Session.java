@@ -66,6 +66,17 @@ public sealed class Session permits Tessera {
     return get(id, Query.all().fresh());
   }
 
+  /** Those of up to 1,000 listings that exist, in the order asked and from one snapshot. */
+  public List<Listing> getAll(List<String> ids) {
+    return getAll(ids, Query.all());
+  }
+
+  /** The same on a query's terms: its {@code fields}, and {@code fresh} or {@code at}. */
+  public List<Listing> getAll(List<String> ids, Query terms) {
+    JsonNode answer = read(terms.with("ids", ids), all -> fetch(Request.gets(all.toString())));
+    return answer.required("listings").valueStream().map(Listing::new).toList();
+  }
+
   /** Starts to stream every match of one snapshot, in rank order. The caller must close it. */
   public ExportStream export(Query query) {
     ExportStream export = carrying(query, carried -> new ExportStream(cluster, carried));

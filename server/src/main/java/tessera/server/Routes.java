@@ -63,6 +63,7 @@ final class Routes implements Application {
     add(SEARCH, "GET", "/v1/search", "search", queued(searches::search));
     add(SEARCH, "POST", "/v1/search", "search", queued(searches::search));
     add(SEARCH, "POST", "/v1/searches", "searches", queued(searches::searches));
+    add(SEARCH, "POST", "/v1/gets", "gets", queued(searches::gets));
     add(EXPORT, "POST", "/v1/export", "export", exports::export);
     add(WRITE, "POST", "/v1/writes", "writes", MAX_BATCH_BYTES, writes::batch);
 

@@ -8,7 +8,7 @@ import tessera.server.read.Warming;
 
 /** Tells the node whether the server is warm, and how many reads it sheds. Thread-safe. */
 final class ServerFront implements Front {
-  private static final Set<String> READ_ROUTES = Set.of("search", "searches", "get");
+  private static final Set<String> READ_ROUTES = Set.of("search", "searches", "get", "gets");
 
   private final Warming warming;
   private final LongAdder reads = new LongAdder();

@@ -37,7 +37,9 @@ paths:
         - {name: typos, in: query, schema: {type: boolean}}
         - {name: match, in: query, schema: {type: string, enum: [all, most]}}
         - {name: synonyms, in: query, schema: {type: boolean}}
-        - {name: sort, in: query, schema: {type: string}}
+        - {name: sort, in: query, description: One key or several with commas between them., schema: {type: string}}
+        - {name: distinct, in: query, schema: {type: string}}
+        - {name: offset, in: query, schema: {type: integer, minimum: 0, maximum: 10000}}
         - {name: limit, in: query, schema: {type: integer, minimum: 0, maximum: 1000}}
         - {name: after, in: query, schema: {type: string}}
         - {name: facets, in: query, explode: false, schema: {type: array, items: {type: string}}}
@@ -72,6 +74,31 @@ paths:
                   snapshot: {$ref: "#/components/schemas/Seq"}
                   token: {$ref: "#/components/schemas/Token"}
                   results: {type: array, items: {$ref: "#/components/schemas/Result"}}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/gets:
+    post:
+      operationId: getListings
+      tags: [reads]
+      summary: Read many listings from one snapshot, in the order asked
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/GetsRequest"}
+      responses:
+        "200":
+          description: The listings that exist and the ids of the others, each in the order asked.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [snapshot, token, listings, missing]
+                properties:
+                  snapshot: {$ref: "#/components/schemas/Seq"}
+                  token: {$ref: "#/components/schemas/Token"}
+                  listings: {type: array, items: {$ref: "#/components/schemas/Listing"}}
+                  missing: {type: array, items: {type: string}}
         default: {$ref: "#/components/responses/Problem"}
 
   /v1/export:
@@ -745,14 +772,37 @@ components:
           required: [searches]
           properties:
             searches: {type: array, maxItems: 32, items: {$ref: "#/components/schemas/Search"}}
+    Ids:
+      type: array
+      items: {type: [string, integer]}
+    GetsRequest:
+      allOf:
+        - $ref: "#/components/schemas/Terms"
+        - type: object
+          required: [ids]
+          properties:
+            ids: {$ref: "#/components/schemas/Ids", description: "Up to 1,000."}
+            fields: {$ref: "#/components/schemas/FieldNames"}
     Search:
       allOf:
         - $ref: "#/components/schemas/Selection"
         - type: object
           properties:
             sort:
+              description: >-
+                `best_match`, which is the default, `FIELD:asc` or `FIELD:desc`. In a list, each key orders
+                the ties of those before it, and `best_match` may only be last.
+              oneOf:
+                - {type: string}
+                - {type: array, minItems: 1, maxItems: 8, items: {type: string}}
+            distinct:
               type: string
-              description: "`best_match`, which is the default, `FIELD:asc` or `FIELD:desc`."
+              description: A field, other than text, of which no two hits share a value, over all pages.
+            offset:
+              type: integer
+              minimum: 0
+              maximum: 10000
+              description: Hits to pass over. It has no effect beside `after`.
             limit: {type: integer, minimum: 0, maximum: 1000, description: "Default: 20."}
             newest: {type: boolean, description: Go on from `after` in the newest snapshot.}
             count_up_to:

@@ -176,6 +176,14 @@ public final class Driver implements AutoCloseable {
     return counted("get", answer);
   }
 
+  public Answer gets(String node, JsonNode request) {
+    String body = request.toString();
+    long sentNanos = nowNanos();
+    Answer answer = answer(() -> client(node).gets(body));
+    history.add(new Read.Gets(endCall(node, sentNanos), body, answer));
+    return counted("get", answer);
+  }
+
   /** A search whose hits are kept for the checker. */
   public Answer search(String node, JsonNode request) {
     return search(node, request, true);

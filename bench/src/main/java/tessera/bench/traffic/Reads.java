@@ -11,18 +11,23 @@ import tessera.bench.load.Breakdown;
 import tessera.bench.load.Timings;
 import tessera.bench.workload.Typist;
 import tessera.bench.workload.Workload;
+import tessera.index.schema.Schema;
 import tessera.verify.history.Answer;
 import tessera.verify.oracle.Json;
+import tessera.verify.random.RandomOrders;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
  * The reference searches and gets. Of every twenty, one each carries a token, is fresh, names an
  * earlier snapshot, turns the page on another replica, and goes to any node, the primary included.
- * A few more are a {@link Typist}'s.
+ * A few more are a {@link Typist}'s. Half of the searches that turn the page are first given other
+ * orders, and one get in twenty asks for many ids.
  */
 final class Reads {
   private static final int KINDS = 20;
+  private static final int MORE_IDS = 9;
 
   /** The oracle tries every word of the catalogue for each of these. */
   private static final int TYPED_PER_SECOND = 1;
@@ -64,10 +69,16 @@ final class Reads {
 
     String node = Driver.anyOf(kind == 3 ? driver.nodes() : replicas);
     boolean checked = typed || random.nextDouble() < plan.checkedShare();
-    Answer answer =
-        query.has("id")
-            ? driver.get(node, query.path("id").stringValue(), request)
-            : driver.search(node, request, checked);
+    Answer answer;
+    if (!query.has("id")) {
+      boolean reordered = typed || kind == 4;
+      var orders = new RandomOrders(random, Schema.listings());
+      answer = driver.search(node, reordered ? orders.vary(request) : request, checked);
+    } else if (kind == 5) {
+      answer = driver.gets(node, withIds(request, query.path("id").stringValue(), random));
+    } else {
+      answer = driver.get(node, query.path("id").stringValue(), request);
+    }
     if (answer.isServed()) {
       latencies.record(node, dueNanos, true);
       recentSnapshots.set(slot, request.has("at") ? 0 : answer.seq());
@@ -94,6 +105,14 @@ final class Reads {
             Json.parse(workload.listing(random.nextLong(plan.listings()))).path("title").asString();
     String members = Driver.anyOf(TYPED).apply(new Typist(title.get(), title.get(), random));
     return "{\"search\":{" + members.replace('\'', '"') + "}}";
+  }
+
+  private ObjectNode withIds(ObjectNode request, String first, RandomGenerator random) {
+    ArrayNode ids = request.putArray("ids").add(first);
+    random
+        .longs(MORE_IDS, 0, plan.listings())
+        .forEach(n -> ids.add(Json.parse(workload.listing(n)).get("id")));
+    return request;
   }
 
   private void addTerms(ObjectNode request, int kind, long recentSnapshot) {

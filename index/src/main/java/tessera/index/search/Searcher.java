@@ -1,5 +1,6 @@
 package tessera.index.search;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.apache.lucene.util.BytesRefBuilder;
@@ -9,19 +10,20 @@ import tessera.index.listing.Projection;
 import tessera.index.memory.HeapBudget;
 import tessera.index.search.answer.HitWriter;
 import tessera.index.search.answer.JsonOutput;
-import tessera.index.search.collect.GradedPage;
-import tessera.index.search.collect.Hit;
 import tessera.index.search.collect.RankOrder;
-import tessera.index.search.collect.RankedPage;
 import tessera.index.search.facet.FacetCounter;
 import tessera.index.search.facet.Sidebar;
 import tessera.index.search.fuzzy.MatchTiers;
+import tessera.index.search.page.Collectors;
+import tessera.index.search.page.Entry;
+import tessera.index.search.page.MatchSet;
+import tessera.index.search.page.Pager;
 import tessera.index.search.plan.DocBatch;
 import tessera.index.search.plan.FrequentRanges;
-import tessera.index.search.request.Order;
+import tessera.index.search.request.GetsRequest;
 import tessera.index.search.request.SearchAfter;
 import tessera.index.search.request.SearchRequest;
-import tessera.index.search.sort.SortedPage;
+import tessera.index.segment.IdFinder;
 import tessera.index.segment.IndexView;
 import tessera.index.segment.LiveSegment;
 
@@ -30,6 +32,7 @@ public final class Searcher {
   private final DocBatch batch = new DocBatch();
   private final long[] values = new long[DocBatch.CAPACITY];
   private final HitWriter hitWriter = new HitWriter();
+  private final HeapBudget budget;
   private final FacetCounter facets;
 
   public Searcher() {
@@ -37,6 +40,7 @@ public final class Searcher {
   }
 
   Searcher(HeapBudget budget) {
+    this.budget = budget;
     facets = new FacetCounter(batch, values, budget);
   }
 
@@ -63,6 +67,20 @@ public final class Searcher {
     return view.read(readers -> find(readers, id, fields, json));
   }
 
+  /**
+   * Appends {@code "listings":[...],"missing":[...]}, each in the order of the request's ids.
+   *
+   * @throws Refusal if the answer would be too large
+   */
+  public void getAll(IndexView view, GetsRequest request, BytesRefBuilder json) {
+    var _ =
+        view.read(
+            readers -> {
+              findAll(readers, request, json);
+              return json;
+            });
+  }
+
   private Optional<SearchAfter> answer(
       IndexView view,
       SearchRequest request,
@@ -74,13 +92,15 @@ public final class Searcher {
     RankOrder ranked = new RankOrder(view, batch);
     Sidebar sidebar = new Sidebar(view, request, ranked, facets, checkpoint);
     long count = sidebar.count(request.facets.orElse(List.of()), strata);
-    List<Hit> hits =
-        request.limit == 0 ? List.of() : page(strata, ranked, request, after, checkpoint);
+    Pager pager =
+        new Pager(view.schema(), new Collectors(ranked, batch, values, checkpoint), budget);
+    List<Entry> hits = pager.page(request, new MatchSet(request.query, strata), after);
 
     JsonOutput out = new JsonOutput(json);
-    for (Hit hit : hits) {
-      hitWriter.add(hit.live(), hit.doc());
+    for (Entry entry : hits) {
+      hitWriter.add(entry.hit().live(), entry.hit().doc());
     }
+    out.raw("\"hits\":");
     hitWriter.writePage(request.fields, out, json);
     out.raw(",\"total\":").total(count, request.countUpTo);
     if (request.query.leniency().most()) {
@@ -91,7 +111,7 @@ public final class Searcher {
     }
     return hits.isEmpty() || hits.size() < request.limit
         ? Optional.empty()
-        : Optional.of(hits.getLast().searchAfter(request.fingerprint()));
+        : Optional.of(hits.getLast().place(request.fingerprint()));
   }
 
   private boolean find(IndexView view, byte[] id, Projection fields, BytesRefBuilder json) {
@@ -105,33 +125,22 @@ public final class Searcher {
     return false;
   }
 
-  private List<Hit> page(
-      MatchTiers strata,
-      RankOrder ranked,
-      SearchRequest request,
-      @Nullable SearchAfter after,
-      Runnable checkpoint) {
-    return switch (request.order) {
-      case Order.ByValue order ->
-          new SortedPage(order, request.limit, batch, values, checkpoint)
-              .collect(strata.all(), request.query, after);
-      case Order.BestMatch _ when !request.query.words().isEmpty() ->
-          bestMatches(strata, ranked, request.limit, after);
-      case Order.BestMatch _, Order.ByRank _ ->
-          new RankedPage(ranked, strata.all(), request.limit, batch).inOneTier(after);
-    };
-  }
-
-  private List<Hit> bestMatches(
-      MatchTiers strata, RankOrder ranked, int limit, @Nullable SearchAfter after) {
-    if (GradedPage.holds(after)) {
-      return new GradedPage(limit, batch).collect(strata.near(), after);
+  private void findAll(IndexView view, GetsRequest request, BytesRefBuilder json) {
+    IdFinder finder = new IdFinder(view.segments(), request.ids());
+    List<byte[]> missing = new ArrayList<>();
+    for (int i = 0; i < request.ids().size(); i++) {
+      if (finder.segment(i) == IdFinder.NOWHERE) {
+        missing.add(request.ids().get(i));
+      } else {
+        hitWriter.add(view.segments().get(finder.segment(i)), finder.doc(i));
+      }
     }
-    List<Hit> hits =
-        new RankedPage(ranked, strata.exact(), limit, batch).headlineFirst(after, false);
-    if (hits.size() < limit && !strata.near().isEmpty()) {
-      hits.addAll(new GradedPage(limit - hits.size(), batch).collect(strata.near(), null));
+    JsonOutput out = new JsonOutput(json).raw("\"listings\":");
+    hitWriter.writePage(request.fields(), out, json);
+    out.raw(",\"missing\":[");
+    for (int i = 0; i < missing.size(); i++) {
+      out.commaUnlessFirst(i).string(missing.get(i), 0, missing.get(i).length);
     }
-    return hits;
+    out.raw("]");
   }
 }

@@ -98,9 +98,9 @@ public final class Arguments {
     JsonNodeFactory nodes = JsonNodeFactory.instance;
     // A value that does not fit its type stays text, and is refused as such a member would be.
     return switch (name) {
-      case "token", "after", "sort", "match" ->
+      case "token", "after", "match", "distinct" ->
           text.isEmpty() ? nodes.nullNode() : nodes.stringNode(text);
-      case "facets" -> {
+      case "facets", "sort" -> {
         if (text.startsWith("[")) {
           yield parse(name, text.getBytes(UTF_8));
         }
@@ -109,7 +109,7 @@ public final class Arguments {
       case "fields" -> text.isEmpty() ? nodes.nullNode() : namesIn(text);
       case "filter", "exclude", "part" ->
           text.isBlank() ? nodes.nullNode() : parse(name, text.getBytes(UTF_8));
-      case "at", "wait_ms", "limit", "facet_limit", "count_up_to" -> {
+      case "at", "wait_ms", "limit", "offset", "facet_limit", "count_up_to" -> {
         if (DIGITS.matcher(text).matches()) {
           yield nodes.numberNode(Long.parseLong(text));
         }

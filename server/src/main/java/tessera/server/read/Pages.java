@@ -8,18 +8,57 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import tessera.index.Refusal;
 import tessera.index.memory.HeapBudget;
+import tessera.index.search.request.GetsRequest;
 import tessera.index.search.request.SearchAfter;
 import tessera.index.search.request.SearchRequest;
 import tools.jackson.databind.JsonNode;
 
-/** The valid searches of one request, and the shape of their answer. */
+/** The valid searches of one request, or its many gets, and the shape of their answer. */
 final class Pages {
-  private record Page(JsonNode members, SearchRequest request, @Nullable SearchAfter after) {
-    static Page of(Search search, Read read) {
+  private sealed interface Page {
+    JsonNode members();
+
+    boolean isHeavy();
+
+    /** Appends its members to the workspace's answer. */
+    void write(Read read, Workspace workspace, Runnable checkpoint);
+  }
+
+  private record Hits(JsonNode members, SearchRequest request, @Nullable SearchAfter after)
+      implements Page {
+    static Hits of(Search search, Read read) {
       SearchRequest request = SearchRequest.parse(search.members(), read.index().schema());
       Cursor cursor = search.cursor();
-      return new Page(
+      return new Hits(
           search.members(), request, cursor == null ? null : request.place(cursor.place()));
+    }
+
+    @Override
+    public boolean isHeavy() {
+      return request.isHeavy();
+    }
+
+    @Override
+    public void write(Read read, Workspace workspace, Runnable checkpoint) {
+      Answer answer = workspace.answer();
+      Optional<SearchAfter> next =
+          workspace.searcher().search(read.index(), request, after, checkpoint, answer.json());
+      if (next.isPresent()) {
+        byte[] cursor = new Cursor(read.token(), next.get().encode()).encodeAsAscii();
+        answer.append(",\"next\":\"").append(cursor).append("\"");
+      }
+    }
+  }
+
+  private record Listings(JsonNode members, GetsRequest request) implements Page {
+    @Override
+    public boolean isHeavy() {
+      return request.isHeavy();
+    }
+
+    @Override
+    public void write(Read read, Workspace workspace, Runnable checkpoint) {
+      workspace.searcher().getAll(read.index(), request, workspace.answer().json());
     }
   }
 
@@ -32,19 +71,24 @@ final class Pages {
   }
 
   static Pages one(Search search, Read read) {
-    return new Pages(List.of(Page.of(search, read)), /* asList= */ false);
+    return new Pages(List.of(Hits.of(search, read)), /* asList= */ false);
   }
 
   static Pages all(List<Search> searches, Read read) {
     List<Page> pages = new ArrayList<>(searches.size());
     for (Search search : searches) {
       try {
-        pages.add(Page.of(search, read));
+        pages.add(Hits.of(search, read));
       } catch (Refusal refusal) {
         throw refusal.at(placeOf(pages.size()));
       }
     }
     return new Pages(pages, /* asList= */ true);
+  }
+
+  static Pages gets(JsonNode members, Read read) {
+    GetsRequest request = GetsRequest.parse(members, read.index().schema());
+    return new Pages(List.of(new Listings(members, request)), /* asList= */ false);
   }
 
   static String placeOf(int index) {
@@ -57,7 +101,7 @@ final class Pages {
 
   boolean isHeavy() {
     for (Page page : pages) {
-      if (page.request().isHeavy()) {
+      if (page.isHeavy()) {
         return true;
       }
     }
@@ -79,26 +123,14 @@ final class Pages {
       answer.append(",\"results\":[");
       for (int i = 0; i < pages.size(); i++) {
         answer.append(i == 0 ? "{" : ",{");
-        write(pages.get(i), read, workspace, checkpoint);
+        pages.get(i).write(read, workspace, checkpoint);
         answer.append("}");
       }
       return answer.append("]}");
     }
     answer.append(",");
-    write(pages.getFirst(), read, workspace, checkpoint);
+    pages.getFirst().write(read, workspace, checkpoint);
     return answer.append("}");
-  }
-
-  private static void write(Page page, Read read, Workspace workspace, Runnable checkpoint) {
-    Answer answer = workspace.answer();
-    Optional<SearchAfter> next =
-        workspace
-            .searcher()
-            .search(read.index(), page.request(), page.after(), checkpoint, answer.json());
-    if (next.isPresent()) {
-      byte[] cursor = new Cursor(read.token(), next.get().encode()).encodeAsAscii();
-      answer.append(",\"next\":\"").append(cursor).append("\"");
-    }
   }
 
   /** The searches as JSON, without their cursors. */

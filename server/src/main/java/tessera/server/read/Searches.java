@@ -10,7 +10,7 @@ import tessera.index.Refusal;
 import tessera.server.http.Arguments;
 import tessera.server.http.Exchange;
 
-/** Reads requests for one search or several, and gives each a snapshot and its turn. */
+/** Reads requests for one search, several or many gets, and gives each a snapshot and its turn. */
 public final class Searches implements AutoCloseable {
   private static final int MAX_SEARCHES = 32;
 
@@ -52,6 +52,16 @@ public final class Searches implements AutoCloseable {
         exchange,
         shared.agreed(),
         read -> scheduler.answer(read, Pages.all(searches, read)));
+  }
+
+  public void gets(Exchange exchange) {
+    Arguments arguments = Arguments.of(exchange);
+    ReadTerms terms = Terms.take(arguments, null, /* newest= */ false);
+    Read.start(
+        service,
+        exchange,
+        terms,
+        read -> scheduler.answer(read, Pages.gets(arguments.rest(), read)));
   }
 
   @Override

@@ -44,7 +44,7 @@ final class Shopper {
   }
 
   private void search(Visit visit) {
-    ObjectNode query = market.requests.search();
+    ObjectNode query = market.requests.page();
     ObjectNode request = Json.object();
     read(
         visit,

@@ -59,7 +59,7 @@ final class Examiner {
     named.add(seq);
     coverage.count("snapshots examined");
 
-    JsonNode search = requests.search();
+    JsonNode search = requests.page();
     Optional<String> difference =
         oracle.search(seq, search).differenceFrom(reader.search(snapshot.index(), search));
     if (difference.isPresent()) {

@@ -66,6 +66,7 @@ final class Contents {
     }
     switch (read) {
       case Read.Get get -> compareGet(get);
+      case Read.Gets many -> compareGets(many);
       case Read.Search search -> {
         searches.increment();
         page(search).differenceFrom(search.answer().json()).ifPresent(how -> wrong(search, how));
@@ -96,6 +97,16 @@ final class Contents {
     if (expected.isPresent() != get.answer().isOk()
         || !Json.same(expected.isPresent() ? expected.get() : MissingNode.getInstance(), found)) {
       wrong(get, "got " + get.answer() + ", not " + expected);
+    }
+  }
+
+  private void compareGets(Read.Gets many) {
+    gets.increment();
+    ObjectNode expected = oracle.gets(many.answer().seq(), Json.parse(many.request()));
+    for (String member : expected.propertyNames()) {
+      if (!Json.same(expected.path(member), many.answer().json().path(member))) {
+        wrong(many, "got " + many.answer() + ", not " + expected);
+      }
     }
   }
 

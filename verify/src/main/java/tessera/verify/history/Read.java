@@ -18,6 +18,14 @@ public sealed interface Read {
     }
   }
 
+  /** A get of many ids. */
+  record Gets(Call call, String request, Answer answer) implements Read {
+    @Override
+    public String toString() {
+      return "gets " + request + " on " + call;
+    }
+  }
+
   /** One page of a search. */
   record Search(Call call, String request, Answer answer) implements Read {
     @Override

@@ -16,6 +16,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tessera.index.schema.Schema;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.MissingNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -158,6 +159,20 @@ public final class Oracle {
 
   public Optional<ObjectNode> get(long snapshot, String id) {
     return Optional.ofNullable(find(snapshot, id)).map(Item::toJson);
+  }
+
+  /** The {@code listings} and {@code missing} of a request for many ids. */
+  public ObjectNode gets(long snapshot, JsonNode request) {
+    ObjectNode answer = Json.object();
+    ArrayNode listings = answer.putArray("listings");
+    ArrayNode missing = answer.putArray("missing");
+    for (JsonNode id : request.path("ids")) {
+      get(snapshot, id.asString())
+          .ifPresentOrElse(
+              listing -> listings.add(Search.project(listing, request)),
+              () -> missing.add(id.asString()));
+    }
+    return answer;
   }
 
   /** The first page. */

@@ -3,7 +3,6 @@ package tessera.verify.oracle;
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 
-import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -12,7 +11,6 @@ import java.util.PriorityQueue;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import tessera.index.schema.Field;
 import tessera.index.schema.Schema;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
@@ -31,18 +29,18 @@ record Search(
 
   Pages pages(List<Match> matches) {
     ObjectNode counts = counts(matches);
-    return after -> page(matches, counts, after);
+    Ordering ordering = new Ordering(request, schema);
+    List<Match> shown = ordering.shown(matches);
+    return after -> page(shown, ordering.comparator(), counts, after);
   }
 
-  private Page page(List<Match> matches, ObjectNode counts, @Nullable Place after) {
-    Comparator<Match> order = order();
+  private Page page(
+      List<Match> shown, Comparator<Match> order, ObjectNode counts, @Nullable Place after) {
     int limit = request.path("limit").asInt(DEFAULT_LIMIT);
-    List<Match> hits =
-        first(
-            limit,
-            order,
-            matches.stream()
-                .filter(match -> after == null || order.compare(match, after.lastHit) > 0));
+    int offset = after == null ? request.path("offset").asInt(0) : 0;
+    Stream<Match> rest =
+        shown.stream().filter(match -> after == null || order.compare(match, after.lastHit) > 0);
+    List<Match> hits = first((long) offset + limit, order, rest).stream().skip(offset).toList();
 
     ObjectNode answer = Json.object();
     answer.putArray("hits").addAll(hits.stream().map(this::project).toList());
@@ -66,7 +64,10 @@ record Search(
   }
 
   ObjectNode project(Match match) {
-    ObjectNode listing = match.item().toJson();
+    return project(match.item().toJson(), request);
+  }
+
+  static ObjectNode project(ObjectNode listing, JsonNode request) {
     if (!request.has("fields")) {
       return listing;
     }
@@ -107,26 +108,6 @@ record Search(
       long count = counted.stream().filter(new Filters(schema).entry(name, range)).count();
       counts.addObject().put("count", count).set("value", range);
     }
-  }
-
-  private Comparator<Match> order() {
-    String sort = request.path("sort").asString("best_match");
-    if (sort.equals("best_match")) {
-      return Comparator.comparing(Match::nearness, Nearness.BEST_FIRST)
-          .thenComparing(Match.RANK_ORDER);
-    }
-    Field field = schema.field(sort.substring(0, sort.lastIndexOf(':'))).orElseThrow();
-    int direction = sort.endsWith(":asc") ? 1 : -1;
-    Comparator<Item> byValue =
-        (a, b) -> {
-          BigDecimal x = a.number(field);
-          BigDecimal y = b.number(field);
-          if (x == null || y == null) {
-            return Boolean.compare(x == null, y == null);
-          }
-          return direction * x.compareTo(y);
-        };
-    return Comparator.comparing(Match::item, byValue).thenComparing(Match.RANK_ORDER);
   }
 
   private void addCommonest(String name, List<Item> counted, ArrayNode facet) {

@@ -8,6 +8,7 @@ import java.util.SplittableRandom;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
+import tessera.index.schema.Schema;
 import tessera.verify.oracle.Json;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
@@ -21,6 +22,7 @@ public final class RandomRequests {
 
   private final RandomGenerator random;
   private final Values values;
+  private long pageCount;
 
   /** Give the {@code idCount} that the batches were drawn with. */
   public RandomRequests(long seed, int idCount) {
@@ -103,6 +105,27 @@ public final class RandomRequests {
       if (values.oneIn(2)) {
         request.put("facet_limit", 1 + random.nextInt(15));
       }
+    }
+    return request;
+  }
+
+  /** The same, perhaps with members that reorder its matches or leave some off its pages. */
+  public ObjectNode page() {
+    ObjectNode search = search();
+    // A generator of its own keeps a seed's other draws as they are.
+    var own = new SplittableRandom(search.toString().hashCode() + pageCount++);
+    return new RandomOrders(own, Schema.listings()).vary(search);
+  }
+
+  /** The body of a get of many ids. */
+  public ObjectNode gets() {
+    ObjectNode request = Json.object();
+    ArrayNode ids = request.putArray("ids");
+    for (int i = random.nextInt(values.oneIn(8) ? 600 : 12); i > 0; i--) {
+      ids.add(values.idValue());
+    }
+    if (values.oneIn(2)) {
+      addSome(PROJECTED, request.putArray("fields"));
     }
     return request;
   }

@@ -20,6 +20,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 import tessera.index.schema.Schema;
 import tessera.store.read.Snapshot;
 import tessera.verify.oracle.Json;
+import tessera.verify.random.RandomOrders;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -241,8 +242,10 @@ class ChangingCataloguesTest {
 
   private void askAfresh(List<Snapshot> snapshots) {
     RandomSearches searches = searches(snapshots.getLast());
+    List<ObjectNode> asked = new ArrayList<>();
     for (int i = 0; i < 10; i++) {
       ObjectNode search = searches.search();
+      asked.add(search);
       Snapshot snapshot = values.pick(snapshots);
       // The index may answer a search in another way once it has seen it before.
       for (int again = 0; again < 3; again++) {
@@ -250,6 +253,13 @@ class ChangingCataloguesTest {
       }
     }
     comparison.search(searches.search(), 4, () -> values.pick(snapshots));
+    // A generator of its own keeps a seed's other draws as they are.
+    var own = new SplittableRandom(snapshots.getLast().token().seq());
+    RandomOrders orders = new RandomOrders(own, snapshots.getFirst().index().schema());
+    for (ObjectNode search : asked) {
+      Snapshot snapshot = snapshots.get(own.nextInt(snapshots.size()));
+      comparison.search(orders.vary(search.deepCopy()), 6, () -> snapshot);
+    }
     if (values.oneIn(4)) {
       ObjectNode export = searches.selection();
       export.putArray("fields").add(values.pick(values.fields()).name());

@@ -40,6 +40,8 @@ final class Comparison {
 
   private record Get(String id, long seq) implements Read {}
 
+  private record Gets(JsonNode body, long seq) implements Read {}
+
   private final Oracle oracle;
   private final ThreadLocal<Reader> readers = ThreadLocal.withInitial(Reader::new);
 
@@ -85,6 +87,10 @@ final class Comparison {
     record(new Get(id, snapshot.token().seq()), readers.get().get(snapshot, id).stream().toList());
   }
 
+  void gets(JsonNode body, Snapshot snapshot) {
+    record(new Gets(body, snapshot.token().seq()), List.of(readers.get().gets(snapshot, body)));
+  }
+
   /** Requires the oracle's answer to every read since the last call. Nothing may be writing. */
   void check() {
     assertThat(answers).as("reads to check").isNotEmpty();
@@ -113,6 +119,7 @@ final class Comparison {
           case Search search -> checkPages(search, answer);
           case Export export -> checkParts(export, answer);
           case Get get -> checkListing(get, answer);
+          case Gets gets -> checkListings(gets, Json.parse(answer.getFirst()));
         }
       }
       return Optional.empty();
@@ -167,6 +174,11 @@ final class Comparison {
     Optional<ObjectNode> expected = oracle.get(get.seq(), get.id());
     assertThat(found).hasSize(expected.isPresent() ? 1 : 0);
     expected.ifPresent(listing -> assertSame(Json.parse(found.getFirst()), listing, get.seq()));
+  }
+
+  private void checkListings(Gets gets, JsonNode found) {
+    JsonNode expected = oracle.gets(gets.seq(), gets.body());
+    assertThat(Json.sameDigits(expected, found)).as("%s should be %s", found, expected).isTrue();
   }
 
   /** Numbers keep their digits, and members come in the schema's order and then by name. */

@@ -10,6 +10,7 @@ import tessera.index.listing.Projection;
 import tessera.index.search.Export;
 import tessera.index.search.Searcher;
 import tessera.index.search.request.ExportRequest;
+import tessera.index.search.request.GetsRequest;
 import tessera.index.search.request.SearchAfter;
 import tessera.index.search.request.SearchRequest;
 import tessera.store.read.Snapshot;
@@ -48,6 +49,12 @@ final class Reader {
     Projection all = Projection.all(snapshot.index().schema());
     boolean found = searcher.get(snapshot.index(), id.getBytes(UTF_8), all, json);
     return found || json.length() > 0 ? Optional.of(json.get().utf8ToString()) : Optional.empty();
+  }
+
+  String gets(Snapshot snapshot, JsonNode body) {
+    BytesRefBuilder json = new BytesRefBuilder();
+    searcher.getAll(snapshot.index(), GetsRequest.parse(body, snapshot.index().schema()), json);
+    return "{" + json.get().utf8ToString() + "}";
   }
 
   /** The lines of an export that resumes in another snapshot after each stretch of listings. */

@@ -63,6 +63,9 @@ class SmallCataloguesTest {
       comparison.get(requests.id(), snapshot);
       comparison.search(requests.search(), Integer.MAX_VALUE, () -> pick(alike, random));
       comparison.search(requests.search(), 4, () -> pick(history, random));
+      comparison.gets(requests.gets(), snapshot);
+      comparison.search(requests.page(), Integer.MAX_VALUE, () -> pick(alike, random));
+      comparison.search(requests.page(), 4, () -> pick(history, random));
       comparison.export(
           requests.export(),
           1 + random.nextInt(3),

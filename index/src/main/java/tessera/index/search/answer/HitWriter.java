@@ -14,10 +14,10 @@ public final class HitWriter {
     listings.add(live, doc);
   }
 
-  /** Appends {@code "hits":[...]} with the hits that were added, and forgets them. */
+  /** Appends a list of the hits that were added, and forgets them. */
   public void writePage(Projection fields, JsonOutput out, BytesRefBuilder json) {
     try {
-      out.raw("\"hits\":[");
+      out.raw("[");
       for (int i = 0; listings.next(); i++) {
         out.commaUnlessFirst(i);
         fields.write(listings.written(), listings.overlay(), json);

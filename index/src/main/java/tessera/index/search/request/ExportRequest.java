@@ -45,6 +45,6 @@ public final class ExportRequest {
    * @throws Refusal if the bytes are no place, or one of another query or part
    */
   public SearchAfter place(byte[] encoded) {
-    return SearchAfter.decode(encoded, fingerprint);
+    return SearchAfter.decode(encoded, fingerprint, 1);
   }
 }

@@ -1,20 +1,53 @@
 package tessera.index.search.request;
 
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
 import tessera.index.schema.Field;
 import tessera.index.schema.Schema;
 import tools.jackson.databind.JsonNode;
 
-/** The order of a request's matches. Every order breaks its ties in rank order. */
+/** One key of a sort. Ties that no further key breaks are in rank order. */
 public sealed interface Order {
+  int MAX_KEYS = 8;
+
   /** Listings with every word in headline fields, then the rest. */
   record BestMatch() implements Order {}
 
   record ByRank() implements Order {}
 
   /** By a numeric field, with the listings that lack it last. */
-  record ByValue(Field field, boolean descending) implements Order {}
+  record ByValue(Field field, boolean descending) implements Order {
+    /** Turns a value into a key that ascends, and back. */
+    public long flipped(long value) {
+      return descending ? ~value : value;
+    }
 
-  static Order parse(JsonNode value, Schema schema) {
+    public boolean isRankOrder(Schema schema) {
+      return descending && field.equals(schema.rank());
+    }
+  }
+
+  /** Reads {@code sort}, a key or a list of them. All but the last are {@link ByValue}. */
+  static List<Order> parseAll(JsonNode value, Schema schema) {
+    if (!value.isArray()) {
+      return simplified(List.of(parse(value, schema)), schema);
+    }
+    RequestBody.require(
+        !value.isEmpty() && value.size() <= MAX_KEYS, "must list 1 to " + MAX_KEYS + " keys");
+    List<Order> keys = value.valueStream().map(key -> parse(key, schema)).toList();
+    Set<Field> fields = new HashSet<>();
+    for (int i = 0; i < keys.size(); i++) {
+      if (!(keys.get(i) instanceof ByValue by)) {
+        RequestBody.require(i == keys.size() - 1, "best_match may only be the last key");
+      } else if (!fields.add(by.field())) {
+        throw RequestBody.badField(by.field().name(), "is sorted by twice");
+      }
+    }
+    return simplified(keys, schema);
+  }
+
+  private static Order parse(JsonNode value, Schema schema) {
     String sort = RequestBody.string(value);
     if (sort.equals("best_match")) {
       return new BestMatch();
@@ -27,9 +60,15 @@ public sealed interface Order {
       throw RequestBody.badField(
           field.name(), "is not a number or a time, so it cannot be sorted by");
     }
-    return descending && field.equals(schema.rank())
-        ? new ByRank()
-        : new ByValue(field, descending);
+    return new ByValue(field, descending);
+  }
+
+  /** A last key that only says what ties go by anyway needs no sorting. */
+  private static List<Order> simplified(List<Order> keys, Schema schema) {
+    if (keys.getLast() instanceof ByValue last && last.isRankOrder(schema)) {
+      return keys.size() == 1 ? List.of(new ByRank()) : keys.subList(0, keys.size() - 1);
+    }
+    return keys;
   }
 
   /** A number that differs between orders. */

@@ -88,6 +88,20 @@ final class RequestBody {
     return names;
   }
 
+  /** An integer stands for its digits, as it does in a listing. */
+  static List<String> ids(JsonNode list, int max) {
+    require(list.isArray(), "must be a list of ids");
+    if (list.size() > max) {
+      throw TOO_LARGE.because("may hold up to " + max + " ids");
+    }
+    List<String> ids = new ArrayList<>(list.size());
+    for (JsonNode id : list) {
+      require(id.isString() || id.isIntegralNumber(), "an id must be a string or an integer");
+      ids.add(id.isString() ? string(id) : id.asString());
+    }
+    return ids;
+  }
+
   static Field field(String name, Schema schema) {
     return schema.field(name).orElseThrow(() -> badField(name, "is not in the schema"));
   }

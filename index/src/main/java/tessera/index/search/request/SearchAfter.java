@@ -1,7 +1,9 @@
 package tessera.index.search.request;
 
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import org.apache.lucene.util.BytesRef;
 import tessera.index.segment.Segment;
 
@@ -10,62 +12,79 @@ import tessera.index.segment.Segment;
  * holds values and no doc. Encoded, big-endian:
  *
  * <pre>
- * byte  version
+ * byte  how many sort keys follow
  * long  fingerprint of the query and its order
- * long  the last hit's sort key
- * byte  1 if it was of the lower tier, else 0
+ *       for each of the last hit's sort keys:
+ * long    its value
+ * byte    1 if it was of the lower tier, else 0
  * long  its rank
  * rest  its id
  * </pre>
  */
-public final class SearchAfter {
-  private static final byte VERSION = 1;
-  private static final int HEADER_BYTES = 2 + 3 * Long.BYTES;
+public final class SearchAfter implements Comparable<SearchAfter> {
+  private static final int FIXED_BYTES = 1 + 2 * Long.BYTES;
+  private static final int KEY_BYTES = Long.BYTES + 1;
 
   private final long fingerprint;
-  private final long key;
-  private final boolean lowerTier;
+  private final List<SortKey> keys;
   private final long rank;
   private final BytesRef id;
 
   public SearchAfter(long fingerprint, long key, boolean lowerTier, long rank, BytesRef id) {
+    this(fingerprint, List.of(new SortKey(key, lowerTier)), rank, id);
+  }
+
+  public SearchAfter(long fingerprint, List<SortKey> keys, long rank, BytesRef id) {
     this.fingerprint = fingerprint;
-    this.key = key;
-    this.lowerTier = lowerTier;
+    this.keys = keys;
     this.rank = rank;
     this.id = id;
   }
 
-  /** At most 300 bytes, for the request's {@code place} method. The caller adds a checksum. */
+  /** At most 400 bytes, for the request's {@code place} method. The caller adds a checksum. */
   public byte[] encode() {
-    return ByteBuffer.allocate(HEADER_BYTES + id.length)
-        .put(VERSION)
-        .putLong(fingerprint)
-        .putLong(key)
-        .put((byte) (lowerTier ? 1 : 0))
-        .putLong(rank)
-        .put(id.bytes, id.offset, id.length)
-        .array();
+    ByteBuffer out = ByteBuffer.allocate(FIXED_BYTES + KEY_BYTES * keys.size() + id.length);
+    out.put((byte) keys.size()).putLong(fingerprint);
+    for (SortKey key : keys) {
+      out.putLong(key.value()).put((byte) (key.lowerTier() ? 1 : 0));
+    }
+    return out.putLong(rank).put(id.bytes, id.offset, id.length).array();
   }
 
-  static SearchAfter decode(byte[] encoded, long fingerprint) {
+  static SearchAfter decode(byte[] encoded, long fingerprint, int keyCount) {
     ByteBuffer in = ByteBuffer.wrap(encoded);
+    int givenCount = encoded.length == 0 ? 0 : in.get();
     RequestBody.require(
-        encoded.length > HEADER_BYTES && in.get() == VERSION, "after: is not a cursor");
+        givenCount > 0 && encoded.length > FIXED_BYTES + KEY_BYTES * givenCount,
+        "after: is not a cursor");
     RequestBody.require(
-        in.getLong() == fingerprint,
+        in.getLong() == fingerprint && givenCount == keyCount,
         "after: is the cursor of another request; q, how it is matched, filter, exclude,"
-            + " sort and part must not change");
-    BytesRef id = new BytesRef(Arrays.copyOfRange(encoded, HEADER_BYTES, encoded.length));
-    return new SearchAfter(fingerprint, in.getLong(), in.get() != 0, in.getLong(), id);
+            + " what orders the hits, distinct and part must not change");
+    List<SortKey> keys = new ArrayList<>(keyCount);
+    while (keys.size() < keyCount) {
+      keys.add(new SortKey(in.getLong(), in.get() != 0));
+    }
+    long rank = in.getLong();
+    BytesRef id = new BytesRef(Arrays.copyOfRange(encoded, in.position(), encoded.length));
+    return new SearchAfter(fingerprint, keys, rank, id);
+  }
+
+  public SortKey firstKey() {
+    return keys.getFirst();
   }
 
   public long key() {
-    return key;
+    return firstKey().value();
   }
 
   public boolean lowerTier() {
-    return lowerTier;
+    return firstKey().lowerTier();
+  }
+
+  /** The same place among the listings that share its first key, in order of the other keys. */
+  public SearchAfter withoutFirstKey() {
+    return new SearchAfter(fingerprint, keys.subList(1, keys.size()), rank, id);
   }
 
   /** The first doc of a segment that comes after this place in rank order. */
@@ -76,5 +95,13 @@ public final class SearchAfter {
   /** The same, given that it lies between two docs, both included. */
   public int firstAfter(Segment segment, int least, int most) {
     return segment.firstAfter(rank, id, least, most);
+  }
+
+  /** Takes a place in the same order. */
+  @Override
+  public int compareTo(SearchAfter other) {
+    int order = SortKey.compare(keys, other.keys);
+    order = order != 0 ? order : Long.compare(other.rank, rank);
+    return order != 0 ? order : id.compareTo(other.id);
   }
 }

@@ -5,6 +5,8 @@ import java.util.Optional;
 import tessera.index.Json;
 import tessera.index.Refusal;
 import tessera.index.listing.Projection;
+import tessera.index.schema.Field;
+import tessera.index.schema.FieldType;
 import tessera.index.schema.Schema;
 import tools.jackson.databind.JsonNode;
 
@@ -20,22 +22,35 @@ public final class SearchRequest {
           "filter",
           "exclude",
           "sort",
+          "distinct",
           "limit",
+          "offset",
           "fields",
           "facets",
           "facet_limit",
           "count_up_to");
   private static final int MAX_LIMIT = 1_000;
+  private static final int MAX_OFFSET = 10_000;
   private static final int MAX_FACET_LIMIT = 1_000;
+  private static final List<Order> BEST_MATCH = List.of(new Order.BestMatch());
+
+  /** The most hits that a page and its offset come to. */
+  public static final int MAX_HITS = MAX_OFFSET + MAX_LIMIT;
 
   // What a shopper's page stays within.
-  private static final int LIGHT_LIMIT = 200;
+  static final int LIGHT_LIMIT = 200;
+  private static final int LIGHT_OFFSET = 2_000;
   private static final int LIGHT_NEAR_WORDS = 16;
   private static final int LIGHT_VALUES = 200;
 
   public final Query query;
-  public final Order order;
+  public final List<Order> sort;
+
+  /** The field of which no two hits share a value. */
+  public final Optional<Field> distinct;
+
   public final int limit;
+  public final int offset;
   public final Projection fields;
 
   /** Present if the answer is to have a {@code facets} member. */
@@ -46,7 +61,11 @@ public final class SearchRequest {
 
   private SearchRequest(RequestBody body, Schema schema) {
     query = new Query(body, schema, Slice.WHOLE);
-    order = body.read("sort", sort -> Order.parse(sort, schema)).orElseGet(Order.BestMatch::new);
+    sort = body.read("sort", keys -> Order.parseAll(keys, schema)).orElse(BEST_MATCH);
+    distinct =
+        body.read("distinct", name -> distinctField(name, schema))
+            .filter(field -> field.type() != FieldType.ID);
+    offset = body.read("offset", value -> RequestBody.integer(value, 0, MAX_OFFSET)).orElse(0);
     limit = body.read("limit", value -> RequestBody.integer(value, 0, MAX_LIMIT)).orElse(20);
     fields = body.fields(schema);
     facets = body.read("facets", list -> Facet.parseAll(list, schema));
@@ -72,6 +91,7 @@ public final class SearchRequest {
    */
   public boolean isHeavy() {
     return limit > LIGHT_LIMIT
+        || offset > LIGHT_OFFSET
         || query.valueCount() > LIGHT_VALUES
         || (query.leniency().admitsNear() && query.words().size() > LIGHT_NEAR_WORDS);
   }
@@ -82,11 +102,28 @@ public final class SearchRequest {
    * @throws Refusal if the bytes are no place, or one of another query or sort
    */
   public SearchAfter place(byte[] encoded) {
-    return SearchAfter.decode(encoded, fingerprint());
+    return SearchAfter.decode(encoded, fingerprint(), sort.size());
   }
 
   public long fingerprint() {
-    return query.fingerprint(order);
+    long ofFirstKey = query.fingerprint(sort.getFirst());
+    if (sort.size() == 1 && distinct.isEmpty()) {
+      // Nodes of an earlier release take this cursor too.
+      return ofFirstKey;
+    }
+    Fingerprint fingerprint = new Fingerprint();
+    fingerprint.add(ofFirstKey);
+    sort.forEach(key -> fingerprint.add(key.code()));
+    fingerprint.add(distinct.map(Field::name).orElse("").hashCode());
+    return fingerprint.value();
+  }
+
+  private static Field distinctField(JsonNode name, Schema schema) {
+    Field field = RequestBody.fieldOrAttribute(RequestBody.string(name), schema);
+    if (field.type() == FieldType.TEXT) {
+      throw RequestBody.badField(field.name(), "is text, which has no values to compare");
+    }
+    return field;
   }
 
   private static long countUpTo(JsonNode value) {

@@ -1,0 +1,61 @@
+package tessera.index.search.page;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tessera.index.search.collect.GradedPage;
+import tessera.index.search.collect.Hit;
+import tessera.index.search.collect.RankOrder;
+import tessera.index.search.collect.RankedPage;
+import tessera.index.search.fuzzy.MatchTiers;
+import tessera.index.search.plan.DocBatch;
+import tessera.index.search.request.Order;
+import tessera.index.search.request.SearchAfter;
+import tessera.index.search.sort.SortedPage;
+
+/** Chooses the collector for one sort key, and holds what one search's collectors share. */
+public final class Collectors {
+  final DocBatch batch;
+
+  /** Room for a batch's values. */
+  final long[] values;
+
+  final Runnable checkpoint;
+  private final RankOrder ranked;
+
+  public Collectors(RankOrder ranked, DocBatch batch, long[] values, Runnable checkpoint) {
+    this.ranked = ranked;
+    this.batch = batch;
+    this.values = values;
+    this.checkpoint = checkpoint;
+  }
+
+  /**
+   * @param needsKeys whether a hit must have its true key even if it is the only one
+   */
+  List<Hit> first(
+      int count, Order order, MatchSet matches, @Nullable SearchAfter after, boolean needsKeys) {
+    MatchTiers tiers = matches.tiers();
+    return switch (order) {
+      case Order.ByValue byValue ->
+          new SortedPage(byValue, count, batch, values, checkpoint)
+              .collect(tiers.all(), matches.query(), after);
+      case Order.BestMatch _ when !matches.query().words().isEmpty() ->
+          bestMatches(count, tiers, after, needsKeys);
+      case Order.BestMatch _, Order.ByRank _ ->
+          new RankedPage(ranked, tiers.all(), count, batch).inOneTier(after);
+    };
+  }
+
+  private List<Hit> bestMatches(
+      int count, MatchTiers tiers, @Nullable SearchAfter after, boolean needsKeys) {
+    if (GradedPage.holds(after)) {
+      return new GradedPage(count, batch).collect(tiers.near(), after);
+    }
+    List<Hit> hits =
+        new RankedPage(ranked, tiers.exact(), count, batch).headlineFirst(after, needsKeys);
+    if (hits.size() < count && !tiers.near().isEmpty()) {
+      hits.addAll(new GradedPage(count - hits.size(), batch).collect(tiers.near(), null));
+    }
+    return hits;
+  }
+}
