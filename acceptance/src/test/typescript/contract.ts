@@ -71,12 +71,15 @@ function mapped(node: any, each: (child: any) => any): any {
   return Object.fromEntries(Object.entries(node).map(([name, child]) => [name, each(child)]));
 }
 
-function inlined(node: any, root: Json): any {
+// A schema that holds itself, as a filter does, is checked three levels deep.
+function inlined(node: any, root: Json, within: string[] = []): any {
   if (node?.$ref) {
     const names: string[] = node.$ref.split("/").slice(1);
-    return inlined(names.reduce((parent, name) => parent[name], root), root);
+    const target = names.reduce((parent, name) => parent[name], root);
+    const depth = within.filter((outer) => outer === node.$ref).length;
+    return depth < 3 ? inlined(target, root, [...within, node.$ref]) : {};
   }
-  return mapped(node, (child) => inlined(child, root));
+  return mapped(node, (child) => inlined(child, root, within));
 }
 
 // The file lets answers gain members, for the sake of old clients. Here one that it lacks is a fault.
