@@ -28,6 +28,13 @@ reached 351 segments for a catalogue of 1 MiB.
 Only the chosen column was built. On the same run the new rules saved 2,181 batches in 100 s and refused 3, with at most 0.5 s between two saves. The catalogue was then grown until
 the disk was short, at about 450,000 listings. 200 batches of deletes were all taken, 103 MiB came free, and writes went on.
 
+## Merges that took the room of writes
+
+A later run with no pause between batches had 15 and then 25 of 150 batches of deletes refused on a short disk, each time for a fraction of a second. The disk was really full while the node
+believed that 23 MB were free. Free space is measured four times a second, and a merge that ended between two measurements gave its reservation back without being
+charged for its output, so the next merge was given the same room. Charging it made a simulated half-full disk refuse a write: merges had always been allowed
+to leave less than the margin that writes need, and the stale figure had hidden that. They now leave twice the margin unless writes have already stopped.
+
 ## What it does not cure
 
 - The directory that the old rules had filled, with under 3 MiB free on each node, did not recover by itself. Its ballast was spent, and no merge fitted. It now says that it is short.

@@ -78,7 +78,7 @@ public final class Room {
     freeBytes = Math.max(0, freeBytes - sizeBytes);
   }
 
-  /** The free space at the last {@link #refresh}, less what was logged since. */
+  /** The free space at the last {@link #refresh}, less what was logged or merged since. */
   public long freeBytes() {
     return freeBytes;
   }
@@ -139,9 +139,13 @@ public final class Room {
     spend(Math.max(2 * checkpointBytes + BLOCK_BYTES, ballastBytes / 2));
   }
 
-  /** The largest output for which a further merge has room. */
+  /**
+   * The largest output for which a further merge has room. While writes are taken it leaves them
+   * their margin, and as much again for those that come meanwhile, so that it does not stop them.
+   */
   public long mergeableBytes() {
-    return spent ? 0 : Math.max(0, freeBytes - unwrittenBytes() - leastBytes());
+    long leftBytes = isShort() ? leastBytes() : 2L * marginBytes;
+    return spent ? 0 : Math.max(0, freeBytes - unwrittenBytes() - leftBytes);
   }
 
   /** Sets room aside for a merge's output, if there is enough. */
@@ -213,33 +217,43 @@ public final class Room {
   }
 
   private long unwrittenBytes() {
-    return reservations.stream().mapToLong(reservation -> reservation.unwrittenBytes).sum();
+    return reservations.stream().mapToLong(Reservation::unwrittenBytes).sum();
   }
 
   /** Room for one output. What has been written of it is no longer free, and so counts no more. */
   public final class Reservation {
     private final long sizeBytes;
-    private long unwrittenBytes;
+    private long measuredBytes;
     private @Nullable DataFile output;
 
     private Reservation(long sizeBytes) {
       this.sizeBytes = sizeBytes;
-      this.unwrittenBytes = sizeBytes;
     }
 
     public void isFor(DataFile file) {
       output = file;
     }
 
-    /** Safe to repeat. */
+    /**
+     * Counts what was written since the disk was last measured, or the next merge would be given
+     * that room again. Safe to repeat.
+     */
     public void release() {
-      reservations.remove(this);
+      if (reservations.remove(this) && output != null) {
+        long writtenBytes = Math.max(0, output.usedBytes() - measuredBytes);
+        took(writtenBytes);
+        passingBytes += writtenBytes; // Either the output or its inputs will go.
+      }
     }
 
     private void refresh() {
       if (output != null) {
-        unwrittenBytes = Math.max(0, sizeBytes - output.usedBytes());
+        measuredBytes = output.usedBytes();
       }
+    }
+
+    private long unwrittenBytes() {
+      return Math.max(0, sizeBytes - measuredBytes);
     }
   }
 }
