@@ -1,14 +1,10 @@
 package tessera.verify.search;
 
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import tessera.store.read.Snapshot;
@@ -18,18 +14,7 @@ import tessera.verify.random.RandomRequests;
 
 /** Random requests get the oracle's answer at every snapshot of a random history of segments. */
 @Tag("vectors")
-class SmallCataloguesTest {
-  private Catalogue catalogue;
-
-  @BeforeEach
-  void open(@TempDir Path directory) {
-    catalogue = new Catalogue(directory);
-  }
-
-  @AfterEach
-  void close() {
-    catalogue.close();
-  }
+class SmallCataloguesTest extends CatalogueFixture {
 
   static LongStream seeds() {
     return LongStream.range(0, Long.getLong("seeds", 24));
