@@ -1,37 +1,57 @@
 package tessera.server.http;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import java.util.ArrayDeque;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The reads that one loop has taken from its sockets and not yet begun, oldest first. Each
- * connection has at most one in it. Thread-safe, since other loops help with it.
+ * The reads that one loop has taken from its sockets and not yet begun. Each connection has at most
+ * one in it. Thread-safe, since other loops help with it.
+ *
+ * <p>They are answered in order, except that a read which is already late lets the others pass.
+ * Otherwise one short stall on a busy node would make every read late until the backlog had gone.
  */
 final class ReadQueue {
   /** A read's work, or its refusal. */
   record Entry(long arrivedNanos, Runnable answer, Runnable refuse) {}
 
-  private final Queue<Entry> entries = new ArrayDeque<>();
+  static final long LATE_NANOS = MILLISECONDS.toNanos(12);
+
+  /** A read that has waited this long lets no more pass. */
+  static final long PATIENCE_NANOS = MILLISECONDS.toNanos(500);
+
+  private final Queue<Entry> prompt = new ArrayDeque<>();
+  private final Queue<Entry> late = new ArrayDeque<>();
   private final Overload overload = new Overload(System.nanoTime());
 
   /** Returns false if the read is to be refused at once. */
   synchronized boolean offer(Entry entry) {
-    return overload.admits(entries.size(), entry.arrivedNanos()) && entries.add(entry);
+    return overload.admits(size(), entry.arrivedNanos()) && prompt.add(entry);
   }
 
-  /** What to do with the oldest read, or null unless there are more than {@code leaving}. */
+  /** What to do with the next read, or null unless there are more than {@code leaving}. */
   synchronized @Nullable Runnable take(int leaving, long nowNanos) {
-    if (entries.size() <= leaving) {
+    if (size() <= leaving) {
       return null;
     }
-    Entry entry = entries.remove();
-    return overload.answers(nowNanos - entry.arrivedNanos(), entries.size(), nowNanos)
-        ? entry.answer()
-        : entry.refuse();
+    while (!prompt.isEmpty() && longestWait(prompt, nowNanos) > LATE_NANOS) {
+      late.add(prompt.remove());
+    }
+    Queue<Entry> oldest = late.isEmpty() ? prompt : late;
+    long waitedNanos = longestWait(oldest, nowNanos);
+    if (!overload.answers(waitedNanos, size() - 1, nowNanos)) {
+      return oldest.remove().refuse();
+    }
+    return (prompt.isEmpty() || waitedNanos > PATIENCE_NANOS ? oldest : prompt).remove().answer();
   }
 
   synchronized int size() {
-    return entries.size();
+    return prompt.size() + late.size();
+  }
+
+  private static long longestWait(Queue<Entry> entries, long nowNanos) {
+    return nowNanos - entries.element().arrivedNanos();
   }
 }
