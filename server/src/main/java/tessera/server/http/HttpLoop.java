@@ -16,14 +16,13 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Reading ahead shows how long each request waits, which a socket's buffer would hide. Keeping
  * like work together spares the processor's caches, and the client is woken once for many answers.
- * A loop with nothing to do answers the reads of one that is behind.
+ *
+ * <p>Clients reuse the connection that answered last, which is one of the busiest loop, so most
+ * requests come to one or two loops. A loop with more than one read therefore calls idle ones.
  */
 final class HttpLoop extends SingleThreadIoEventLoop {
   private static final long ROUND_NANOS = MILLISECONDS.toNanos(1);
   private static final long LONGEST_ROUND_NANOS = MILLISECONDS.toNanos(10);
-
-  /** A loop with no more queued than this answers them sooner than another could be woken. */
-  private static final int OWN_READS = 8;
 
   private final HttpLoops group;
   private final ReadQueue reads = new ReadQueue();
@@ -71,9 +70,8 @@ final class HttpLoop extends SingleThreadIoEventLoop {
     }
   }
 
-  /** One of the reads that this loop would be slow to reach. */
   @Nullable Runnable giveUpRead(long nowNanos) {
-    return reads.take(OWN_READS, nowNanos);
+    return reads.take(nowNanos);
   }
 
   /** Netty asks this before it lets the thread sleep. */
@@ -97,10 +95,10 @@ final class HttpLoop extends SingleThreadIoEventLoop {
   }
 
   private void callForHelpIfBehind() {
-    int spare = reads.size() - OWN_READS;
-    setBehind(spare > 0);
-    if (spare > OWN_READS) {
-      group.wakeIdle(spare / OWN_READS);
+    int queued = reads.size();
+    setBehind(queued > 1);
+    if (behind) {
+      group.wakeIdle(queued / 2);
     }
   }
 
@@ -112,7 +110,7 @@ final class HttpLoop extends SingleThreadIoEventLoop {
     long lengthNanos = Math.clamp(busyNanos / 2, ROUND_NANOS, LONGEST_ROUND_NANOS);
     long nowNanos = startNanos;
     while (nowNanos - startNanos < lengthNanos) {
-      Runnable read = reads.take(0, nowNanos);
+      Runnable read = reads.take(nowNanos);
       if (read == null) {
         setBehind(false);
         read = group.takeFromBehind(nowNanos);

@@ -10,7 +10,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
-/** A server's event loops, and which of them have more reads than they can soon answer. */
+/** A server's event loops, and which of them have reads to spare. */
 final class HttpLoops extends MultiThreadIoEventLoopGroup {
   private final Set<HttpLoop> behind = ConcurrentHashMap.newKeySet();
 

@@ -31,9 +31,9 @@ final class ReadQueue {
     return overload.admits(size(), entry.arrivedNanos()) && prompt.add(entry);
   }
 
-  /** What to do with the next read, or null unless there are more than {@code leaving}. */
-  synchronized @Nullable Runnable take(int leaving, long nowNanos) {
-    if (size() <= leaving) {
+  /** What to do with the next read, or null if there is none. */
+  synchronized @Nullable Runnable take(long nowNanos) {
+    if (size() == 0) {
       return null;
     }
     while (!prompt.isEmpty() && longestWait(prompt, nowNanos) > LATE_NANOS) {
