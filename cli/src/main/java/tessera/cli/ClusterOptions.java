@@ -13,6 +13,7 @@ import tessera.cluster.group.ClusterRecord;
 import tessera.cluster.group.Roster;
 import tessera.index.Refusal;
 import tessera.index.schema.Schema;
+import tessera.index.text.Analysis;
 import tessera.store.Config;
 
 /** What a cluster is created with. An option that is left out has no say about an existing one. */
@@ -35,25 +36,26 @@ final class ClusterOptions {
   }
 
   ClusterRecord firstRecord(long clusterId, int nodesPerDisk) throws IOException {
-    var config = new Config(schema().toJson(), limits.orDefaults(nodesPerDisk));
+    var config = new Config(schema(Analysis.VERSION).toJson(), limits.orDefaults(nodesPerDisk));
     return new ClusterRecord(clusterId, config, Roster.INITIAL);
   }
 
-  private Schema schema() throws IOException {
+  private Schema schema(int analysis) throws IOException {
     if (schemaFile == null) {
       return Schema.listings();
     }
     try {
-      return Schema.parse(Files.readString(schemaFile));
+      return Schema.parse(Files.readString(schemaFile), analysis);
     } catch (IOException | Refusal e) {
       throw new IOException("cannot use the schema " + schemaFile, e);
     }
   }
 
   /** Fails if an option that was given differs from what the cluster has. */
-  void requireAgreement(Config asked, Config actual) {
+  void requireAgreement(Config asked, Config actual) throws IOException {
     List<String> differences = new ArrayList<>();
-    if (schemaFile != null && !asked.schema().equals(actual.schema())) {
+    Schema existing = Schema.parse(actual.schema());
+    if (schemaFile != null && !schema(existing.analysis().version()).equals(existing)) {
       differences.add("another schema");
     }
     differences.addAll(limits.differencesFrom(actual.limits()));

@@ -61,7 +61,7 @@ final class Reconfigurations {
     arguments.rest().remove("synonyms");
     arguments.refuseRest();
     try {
-      var _ = Synonyms.parse(rules);
+      Synonyms.check(rules);
     } catch (Refusal refusal) {
       throw refusal.at("synonyms");
     }

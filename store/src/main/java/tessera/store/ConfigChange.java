@@ -62,7 +62,7 @@ public sealed interface ConfigChange {
   /**
    * Replaces the synonyms.
    *
-   * @param json rules that {@link tessera.index.text.Synonyms#parse} has taken
+   * @param json rules that {@link tessera.index.text.Synonyms#check} has taken
    * @param ifSince if not null, the seq that must have set the rules that these replace
    */
   record SetSynonyms(String json, @Nullable Long ifSince) implements ConfigChange {

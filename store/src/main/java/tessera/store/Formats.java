@@ -15,6 +15,7 @@ import tessera.index.text.Analysis;
  * every node reads the newer, which is what lets a release roll out one node at a time.
  *
  * @param log records, checkpoints and runs of keys
+ * @param analysis the newest that a schema may have. The one in use changes only by a re-index.
  */
 public record Formats(int wire, int log, int segment, int analysis) {
   public static final int FIRST_WIRE = 1;
@@ -26,7 +27,7 @@ public record Formats(int wire, int log, int segment, int analysis) {
   public record Range(Formats oldest, Formats newest) {
     public static final Range THIS_RELEASE =
         new Range(
-            new Formats(FIRST_WIRE, FIRST_LOG, Segment.OLDEST_FORMAT, Analysis.VERSION),
+            new Formats(FIRST_WIRE, FIRST_LOG, Segment.OLDEST_FORMAT, Analysis.OLDEST_VERSION),
             new Formats(WIRE, LOG, Segment.FORMAT, Analysis.VERSION));
 
     /** Why a node of this release cannot work with these formats, if it cannot. */

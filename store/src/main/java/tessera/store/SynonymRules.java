@@ -3,7 +3,7 @@ package tessera.store;
 /**
  * The synonyms in a {@link Config}.
  *
- * @param json what {@link tessera.index.text.Synonyms#parse} takes
+ * @param json what {@link tessera.index.text.Synonyms#check} takes
  * @param since the first snapshot that had them
  */
 public record SynonymRules(String json, long since) {

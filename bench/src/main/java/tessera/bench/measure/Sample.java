@@ -199,13 +199,40 @@ final class Sample {
     }
     var actual = (ObjectNode) answer.body().get();
     long snapshot = engine.hasSnapshots() ? actual.required("snapshot").asLong() : oracle.seq();
-    ObjectNode expected;
     if (query.isGet()) {
-      expected = Json.object();
+      ObjectNode expected = Json.object();
       oracle.get(snapshot, query.argument()).ifPresent(listing -> expected.set("listing", listing));
-    } else {
-      expected = page(snapshot, Json.parse(query.argument())).answer();
+      return difference(query, expected, actual);
     }
+    var search = (ObjectNode) Json.parse(query.argument());
+    return difference(query, page(snapshot, search).answer(), actual)
+        .filter(_ -> !mayRestOnOthers(query, snapshot, search, actual));
+  }
+
+  /**
+   * Whether listings that are not watched could account for an answer. They may have a word at
+   * which the oracle guesses. And unless the words confine the search, they may be so many exact
+   * matches that typos are ruled out.
+   */
+  private boolean mayRestOnOthers(
+      Query query, long snapshot, ObjectNode search, ObjectNode actual) {
+    boolean lenient = search.has("typos") || search.has("match");
+    if (!oracle.unknownWords(snapshot, search).stream().allMatch(word -> confines(word, search))) {
+      return lenient || actual.path("hits").isEmpty();
+    }
+    return search.has("typos")
+        && !confines(search.path("q").asString(""), search)
+        && difference(query, page(snapshot, search.deepCopy().put("typos", false)).answer(), actual)
+            .isEmpty();
+  }
+
+  /** Whether only watched listings can have some words of a search exactly. */
+  private boolean confines(String words, JsonNode search) {
+    ObjectNode alone = Json.object().put("q", words);
+    return watch.confines((search.has("prefix") ? alone.put("prefix", true) : alone).toString());
+  }
+
+  private Optional<String> difference(Query query, ObjectNode expected, ObjectNode actual) {
     // Past the bound on counting, the peers take their facets from other matches than Tessera does.
     boolean facetsAgreed = engine.hasSnapshots() || expected.at("/total/exact").asBoolean(true);
     for (String member : List.of("listing", "hits", "total", "facets")) {

@@ -62,7 +62,7 @@ public final class Watchlist {
 
   /** How many of a word's letters may be other ones in a listing that it matches. */
   private static int edits(String search, int length) {
-    if (length < 5 || !search.contains("\"typos\"")) {
+    if (length < 4 || !search.contains("\"typos\"")) {
       return 0;
     }
     return length < 9 ? 1 : 2;

@@ -11,6 +11,7 @@ import java.util.Optional;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.UnicodeUtil;
 import org.jspecify.annotations.Nullable;
+import tessera.index.ByteSearch;
 import tessera.index.Json;
 import tessera.index.Refusal;
 import tessera.index.schema.Attributes;

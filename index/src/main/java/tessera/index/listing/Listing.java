@@ -11,6 +11,7 @@ import java.util.OptionalLong;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
 import org.jspecify.annotations.Nullable;
+import tessera.index.ByteSearch;
 import tessera.index.Json;
 import tessera.index.schema.Attributes;
 import tessera.index.schema.Field;

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.OptionalLong;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.StringHelper;
+import tessera.index.ByteSearch;
 import tessera.index.Json;
 import tessera.index.Refusal;
 import tessera.index.schema.Schema;

@@ -6,8 +6,10 @@ import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.OptionalLong;
 import org.apache.lucene.util.NumericUtils;
+import org.jspecify.annotations.Nullable;
 import tessera.index.Json;
 import tessera.index.Refusal;
+import tessera.index.text.Language;
 import tools.jackson.core.JsonToken;
 import tools.jackson.databind.JsonNode;
 
@@ -18,9 +20,16 @@ import tools.jackson.databind.JsonNode;
  * @param searched whether {@code q} looks for words in it
  * @param headline whether its words count towards the first tier of {@code best_match}
  * @param places the decimal places of a {@link FieldType#DECIMAL}, else 0
+ * @param language that of a {@link FieldType#TEXT} field whose words are stemmed
  */
 public record Field(
-    int ordinal, String name, FieldType type, boolean searched, boolean headline, int places) {
+    int ordinal,
+    String name,
+    FieldType type,
+    boolean searched,
+    boolean headline,
+    int places,
+    @Nullable Language language) {
   private static final int LONG_DIGITS = 19;
   private static final BigDecimal BEYOND_LONG = BigDecimal.TEN.pow(LONG_DIGITS);
   private static final BigDecimal FRACTION = new BigDecimal("0.1");
@@ -85,7 +94,7 @@ public record Field(
   }
 
   Field named(String other) {
-    return new Field(ordinal, other, type, searched, headline, places);
+    return new Field(ordinal, other, type, searched, headline, places, language);
   }
 
   /** The refusal of a value that is not of this field's type. */

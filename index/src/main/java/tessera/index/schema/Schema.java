@@ -5,11 +5,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.StringHelper;
 import org.jspecify.annotations.Nullable;
 import tessera.index.Json;
+import tessera.index.text.Analysis;
 
 /** The indexed fields of a cluster's listings. Immutable; equal schemas have equal JSON. */
 public final class Schema {
@@ -30,21 +32,27 @@ public final class Schema {
              "stock": {"type": "integer"},
              "created": {"type": "time"},
              "popularity": {"type": "number"}},
-           "rank": "popularity"}
+           "rank": "popularity",
+           "analysis": 2}
           """);
 
   private final List<Field> fields;
   private final Map<String, Field> byName = new HashMap<>();
   private final Field rank;
+  private final Analysis analysis;
   private final String json;
   private final long fingerprint;
   private final byte[][] jsonLabels;
 
-  Schema(List<Field> fields, Field rank) {
+  Schema(List<Field> fields, Field rank, int analysisVersion) {
     this.fields = List.copyOf(fields);
     this.rank = rank;
+    analysis =
+        new Analysis(
+            analysisVersion,
+            fields.stream().map(Field::language).filter(Objects::nonNull).distinct().toList());
     fields.forEach(field -> byName.put(field.name(), field));
-    json = SchemaFile.write(fields, rank);
+    json = SchemaFile.write(fields, rank, analysisVersion);
     // A schema's names have no character that JSON escapes.
     jsonLabels =
         fields.stream()
@@ -58,9 +66,17 @@ public final class Schema {
     return LISTINGS;
   }
 
-  /** Reads a schema file, or throws a {@link tessera.index.Refusal} that names the fault. */
+  /**
+   * Reads a schema as {@link #toJson} gives it, where only the oldest analysis goes unnamed. Throws
+   * a {@link tessera.index.Refusal} that names any fault.
+   */
   public static Schema parse(String json) {
-    return SchemaFile.read(Json.read(json.getBytes(UTF_8)));
+    return parse(json, Analysis.OLDEST_VERSION);
+  }
+
+  /** Reads a schema file, which gets this version of the analysis unless it names one. */
+  public static Schema parse(String json, int analysisVersion) {
+    return SchemaFile.read(Json.read(json.getBytes(UTF_8)), analysisVersion);
   }
 
   /**
@@ -101,6 +117,10 @@ public final class Schema {
   /** The numeric field that orders listings, highest first. Absent counts as zero. */
   public Field rank() {
     return rank;
+  }
+
+  public Analysis analysis() {
+    return analysis;
   }
 
   @Override

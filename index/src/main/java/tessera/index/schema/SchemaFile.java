@@ -6,8 +6,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import tessera.index.Json;
 import tessera.index.Refusal;
+import tessera.index.text.Analysis;
+import tessera.index.text.Language;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -15,19 +18,24 @@ import tools.jackson.databind.node.ObjectNode;
  * A schema as JSON. Fields take their ordinals in the order written, after {@code id}.
  *
  * <pre>
- * {"fields": {NAME: {"type": TYPE, "searched": BOOL, "headline": BOOL, "places": INT}, ...},
- *  "rank": NAME}
+ * {"fields": {NAME: {"type": TYPE, "searched": BOOL, "headline": BOOL, "places": INT,
+ *                    "language": CODE}, ...},
+ *  "rank": NAME, "analysis": INT}
  * </pre>
  */
 final class SchemaFile {
-  private static final Field ID = new Field(0, "id", FieldType.ID, false, false, 0);
+  private static final Field ID = new Field(0, "id", FieldType.ID, false, false, 0, null);
   private static final Pattern NAME = Pattern.compile("[\\p{L}_][\\p{L}\\p{M}\\p{N}_-]{0,63}");
   private static final int MAX_PLACES = 18;
 
   private SchemaFile() {}
 
-  /** Writes every default out, so that the text is the same for all files that mean the same. */
-  static String write(List<Field> fields, Field rank) {
+  /**
+   * Writes every default out, so that the text is the same for all files that mean the same. But
+   * what the first release lacked is left out unless it is used, since segments name their schema
+   * by a hash of this text.
+   */
+  static String write(List<Field> fields, Field rank, int analysis) {
     ObjectNode file = Json.MAPPER.createObjectNode();
     ObjectNode definitions = file.putObject("fields");
     for (Field field : fields) {
@@ -39,18 +47,26 @@ final class SchemaFile {
         case DECIMAL -> definition.put("places", field.places());
         case ID, INTEGER, TIME, NUMBER, BOOLEAN, ATTRIBUTES -> {}
       }
+      if (field.language() != null) {
+        definition.put("language", field.language().code());
+      }
     }
-    return file.put("rank", rank.name()).toString();
+    file.put("rank", rank.name());
+    return (analysis == Analysis.OLDEST_VERSION ? file : file.put("analysis", analysis)).toString();
   }
 
-  static Schema read(JsonNode file) {
-    requireMembers(file, "a schema", List.of("fields", "rank"));
+  static Schema read(JsonNode file, int unnamedAnalysis) {
+    requireMembers(file, "a schema", List.of("fields", "rank", "analysis"));
+    int analysis = file.has("analysis") ? analysis(file.get("analysis")) : unnamedAnalysis;
     JsonNode definitions = file.path("fields");
     require(definitions.isObject(), "\"fields\" must be an object that maps names to definitions");
     List<Field> fields = new ArrayList<>(List.of(ID));
     for (Map.Entry<String, JsonNode> entry : definitions.properties()) {
       try {
         Field field = field(fields.size(), entry.getKey(), entry.getValue());
+        require(
+            field.language() == null || analysis > Analysis.OLDEST_VERSION,
+            "a language needs analysis 2, to which a cluster moves by a re-index");
         if (field.type() != FieldType.ID) {
           fields.add(field);
         }
@@ -66,7 +82,7 @@ final class SchemaFile {
         .filter(field -> field.name().equals(rank) && field.type().isNumeric())
         .filter(field -> field.type() != FieldType.BOOLEAN)
         .findFirst()
-        .map(field -> new Schema(fields, field))
+        .map(field -> new Schema(fields, field, analysis))
         .orElseThrow(
             () ->
                 INVALID_REQUEST.because(
@@ -79,7 +95,7 @@ final class SchemaFile {
         "\"fields\" must be an object that maps names to definitions");
     JsonNode file = Json.MAPPER.readTree(schema.toJson());
     file.withObjectProperty("fields").setAll((ObjectNode) definitions);
-    Schema wider = read(file);
+    Schema wider = read(file, schema.analysis().version());
     for (Field field : schema.fields()) {
       require(
           wider.fields().get(field.ordinal()).equals(field),
@@ -102,7 +118,8 @@ final class SchemaFile {
         definition,
         "a field of type " + type.jsonName(),
         switch (type) {
-          case TEXT, KEYWORD -> List.of("type", "searched", "headline");
+          case TEXT -> List.of("type", "searched", "headline", "language");
+          case KEYWORD -> List.of("type", "searched", "headline");
           case DECIMAL -> List.of("type", "places");
           case ID, INTEGER, TIME, NUMBER, BOOLEAN, ATTRIBUTES -> List.of("type");
         });
@@ -113,7 +130,27 @@ final class SchemaFile {
         searched || type != FieldType.TEXT,
         "a text field must be searched; to store it only, leave it out of the schema");
     int places = type == FieldType.DECIMAL ? places(definition.path("places")) : 0;
-    return new Field(ordinal, name, type, searched, headline, places);
+    return new Field(ordinal, name, type, searched, headline, places, language(definition));
+  }
+
+  private static int analysis(JsonNode version) {
+    require(
+        version.isInt()
+            && version.intValue() >= Analysis.OLDEST_VERSION
+            && version.intValue() <= Analysis.VERSION,
+        "\"analysis\" must be from %d to %d".formatted(Analysis.OLDEST_VERSION, Analysis.VERSION));
+    return version.intValue();
+  }
+
+  private static @Nullable Language language(JsonNode definition) {
+    if (!definition.has("language")) {
+      return null;
+    }
+    List<Language> languages = List.of(Language.values());
+    List<String> codes = languages.stream().map(Language::code).toList();
+    int index = codes.indexOf(definition.path("language").stringValue(""));
+    require(index >= 0, "\"language\" must be one of " + String.join(", ", codes));
+    return languages.get(index);
   }
 
   private static FieldType type(JsonNode definition) {

@@ -86,6 +86,25 @@ public final class Lexicon {
     return count;
   }
 
+  /** Takes the lists of the words that have a start and no digit. */
+  public void gatherWithoutDigits(BytesRef start, Consumer<Postings> lists) {
+    for (boolean more = seekStart(start); more; more = hasSoughtStart()) {
+      if (!hasDigit()) {
+        lists.accept(cursor.postings());
+      }
+      next();
+    }
+  }
+
+  private boolean hasDigit() {
+    for (int i = Term.KIND_BYTES; i < key.length(); i++) {
+      if (key.byteAt(i) >= '0' && key.byteAt(i) <= '9') {
+        return true;
+      }
+    }
+    return false;
+  }
+
   private void stepToSought() {
     do {
       next();

@@ -25,7 +25,6 @@ import tessera.index.schema.Field;
 import tessera.index.schema.Schema;
 import tessera.index.terms.Term;
 import tessera.index.terms.TermDictionary;
-import tessera.index.text.Analysis;
 
 /**
  * An immutable set of listings in rank order. Thread-safe. Any method here, or of what it returns,
@@ -63,7 +62,7 @@ public final class Segment {
     this.bytes = bytes;
     this.schema = schema;
     Varints.Reader contents = bytes.contents();
-    expect(contents, Analysis.VERSION, "analysis version");
+    expect(contents, schema.analysis().version(), "analysis version");
     expect(contents, schema.fingerprint(), "schema fingerprint");
     size = contents.nextInt();
     expect(contents, PACKED_VALUES, "codec");

@@ -2,26 +2,31 @@ package tessera.index.text;
 
 import com.ibm.icu.lang.UCharacter;
 import com.ibm.icu.util.VersionInfo;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Consumer;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.UnicodeUtil;
+import org.jspecify.annotations.Nullable;
 
-/** Turns text into words. Thread-safe, and independent of the locale. */
-public final class Analysis {
-  /** Changes whenever any text would give other words, as it may after an upgrade of a library. */
-  public static final int VERSION = 1;
+/**
+ * How one schema turns text into words. Thread-safe, and independent of the locale.
+ *
+ * @param version changes whenever any text would give other words, as it may after an upgrade of a
+ *     library. Older versions are kept as they are, for the listings that were indexed by them.
+ * @param languages those of the schema's fields, each once
+ */
+public record Analysis(int version, List<Language> languages) {
+  public static final int OLDEST_VERSION = 1;
+  public static final int VERSION = 2;
 
-  /** The characters that this version knows. A later Unicode makes letters of what were breaks. */
+  public static final Analysis OLDEST = new Analysis(OLDEST_VERSION, List.of());
+
+  /** The characters that both versions know. A later Unicode makes letters of what were breaks. */
   private static final VersionInfo UNICODE = VersionInfo.getInstance(16);
 
   /** No word is longer than this as UTF-8, and none is empty. */
   public static final int MAX_WORD_BYTES =
       Splitter.MAX_WORD_CHARS * UnicodeUtil.MAX_UTF8_BYTES_PER_CHAR;
-
-  private Analysis() {}
 
   /**
    * Throws if ICU's jar has been replaced by one that would split queries unlike the stored text.
@@ -35,41 +40,71 @@ public final class Analysis {
     }
   }
 
+  /** Whether it has the rules that came with version 2. */
+  public boolean isExtended() {
+    return version > OLDEST_VERSION;
+  }
+
   /**
-   * Gives every word under which the text is found, as UTF-8, repeats included. The ref is reused.
+   * Gives every word under which a field's text is found, as UTF-8, repeats included. The ref is
+   * reused.
    */
-  public static void indexWords(String text, Consumer<BytesRef> sink) {
-    indexWords(utf8(text), sink);
+  public void indexWords(String text, @Nullable Language language, Consumer<BytesRef> sink) {
+    indexWords(new BytesRef(wellFormed(text)), language, sink);
   }
 
-  /** As {@link #indexWords(String, Consumer)}, given UTF-8. */
-  public static void indexWords(BytesRef text, Consumer<BytesRef> sink) {
-    new Stretches(text, Analysis::indexRules, sink).run();
-  }
-
-  /** The distinct words that a listing must all have to match this query. */
-  public static List<BytesRef> queryWords(String query) {
-    Set<BytesRef> words = new LinkedHashSet<>();
-    new Stretches(utf8(query), Analysis::queryRules, word -> words.add(BytesRef.deepCopyOf(word)))
-        .run();
-    return List.copyOf(words);
-  }
-
-  /** Half a surrogate pair has no UTF-8 form, and is a space to the rules. */
-  private static BytesRef utf8(String text) {
-    return new BytesRef(
-        UnicodeUtil.validUTF16String(text) ? text : text.replaceAll("\\p{Cs}", " "));
-  }
-
-  static void queryRules(String text, Consumer<String> words) {
-    for (Piece piece : Splitter.split(Folding.fold(text))) {
-      piece.queryWords(words);
+  /** As {@link #indexWords(String, Language, Consumer)}, given UTF-8. */
+  public void indexWords(BytesRef text, @Nullable Language language, Consumer<BytesRef> sink) {
+    BytesRef shown = isExtended() ? Markup.strip(text) : text;
+    new Stretches(shown, this, sink).run();
+    if (language != null) {
+      language.indexStems(shown.utf8ToString(), stem -> sink.accept(new BytesRef(stem)));
     }
   }
 
-  static void indexRules(String text, Consumer<String> words) {
-    Spellings.of(Splitter.split(Folding.fold(text)), words);
-    Folding.withUmlautsSpeltOut(text)
-        .ifPresent(speltOut -> Spellings.of(Splitter.split(Folding.fold(speltOut)), words));
+  /**
+   * Reads a query.
+   *
+   * @param prefix whether its last word may be unfinished
+   */
+  public ParsedQuery parse(String query, boolean prefix) {
+    return new QueryParser(this, wellFormed(query), prefix).parse();
+  }
+
+  /** Gives a stretch of a listing's text all its words. */
+  void indexRules(String text, Consumer<String> words) {
+    addSpellings(text, words);
+    Folding.withUmlautsSpeltOut(text).ifPresent(speltOut -> addSpellings(speltOut, words));
+    if (isExtended()) {
+      ModelNames.addParts(text, words);
+    }
+  }
+
+  String fold(String text) {
+    String folded = Folding.fold(text);
+    return isExtended() ? Scripts.fold(Numbers.withZeroBeforePoint(folded)) : folded;
+  }
+
+  /** Cuts folded text into the pieces that a query asks for. */
+  List<Piece> queryPieces(String folded) {
+    List<Piece> pieces = Splitter.split(folded);
+    return isExtended() ? Symbols.inQuery(pieces) : pieces;
+  }
+
+  private void addSpellings(String text, Consumer<String> words) {
+    String folded = fold(text);
+    if (isExtended()) {
+      Spellings.of(Symbols.inListing(Splitter.split(folded), words), words);
+      for (String respelt : Numbers.respellings(folded)) {
+        Spellings.of(Symbols.inListing(Splitter.split(respelt), words), words);
+      }
+    } else {
+      Spellings.of(Splitter.split(folded), words);
+    }
+  }
+
+  /** Half a surrogate pair has no UTF-8 form, and is a space to the rules. */
+  private static String wellFormed(String text) {
+    return UnicodeUtil.validUTF16String(text) ? text : text.replaceAll("\\p{Cs}", " ");
   }
 }

@@ -1,19 +1,37 @@
 package tessera.index.text;
 
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /**
  * A stretch of folded text that holds no word break.
  *
+ * @param start its index in that text
  * @param gap the spaces and punctuation that follow it
  */
-record Piece(Kind kind, String text, String gap) {
+record Piece(Kind kind, int start, String text, String gap) {
   enum Kind {
     /** Letters and digits, with any apostrophes and decimal points that lie between them. */
     WORD,
     /** A run in a script that does not mark where its words end, such as Japanese. */
     UNSPACED,
     EMOJI
+  }
+
+  private static final String LINKS = "-./&+'";
+
+  /** The French and Italian articles and prepositions that lose their vowel. */
+  static final Set<String> ELIDED =
+      Set.of("l", "d", "qu", "un", "all", "dall", "dell", "nell", "sull");
+
+  /** The words of a query's run of an unspaced script. */
+  static List<String> pairsOf(String run) {
+    List<String> pairs = new ArrayList<>();
+    new Piece(Kind.UNSPACED, 0, run, "").queryWords(pairs::add);
+    return pairs;
   }
 
   /** What a listing must have for this piece of a query. */
@@ -28,15 +46,56 @@ record Piece(Kind kind, String text, String gap) {
     }
   }
 
-  boolean isPossessive() {
-    return text.length() > 2 && text.endsWith("'s");
-  }
-
   /** Every run of so many characters. */
   void grams(int size, Consumer<String> words) {
     int[] characters = text.codePoints().toArray();
     for (int i = 0; i + size <= characters.length; i++) {
       words.accept(new String(characters, i, size));
     }
+  }
+
+  int end() {
+    return start + text.length();
+  }
+
+  /** Its text without apostrophes. */
+  String typed() {
+    return text.replace("'", "");
+  }
+
+  /** The "olive" of "d'olive". */
+  Optional<String> withoutElision() {
+    int apostrophe = text.indexOf('\'');
+    return apostrophe > 0
+            && apostrophe < text.length() - 2
+            && ELIDED.contains(text.substring(0, apostrophe))
+        ? Optional.of(text.substring(apostrophe + 1).replace("'", ""))
+        : Optional.empty();
+  }
+
+  /** This and the next as one word. */
+  Piece joined(String link, Piece next) {
+    return new Piece(Kind.WORD, start, text + link + next.text, next.gap);
+  }
+
+  boolean isPossessive() {
+    return text.length() > 2 && text.endsWith("'s");
+  }
+
+  /** Whether just one mark, such as a hyphen, lies between it and the next. */
+  boolean isLinked() {
+    return gap.length() == 1 && LINKS.contains(gap);
+  }
+
+  boolean hasInchMark() {
+    return endsWithDigit() && (gap.startsWith("\"") || gap.startsWith("''"));
+  }
+
+  boolean startsWithDigit() {
+    return Ascii.isDigitAt(text, 0);
+  }
+
+  boolean endsWithDigit() {
+    return Ascii.isDigitAt(text, text.length() - 1);
   }
 }

@@ -21,10 +21,9 @@ final class Spellings {
   private static final Pattern DIVISIBLE =
       Pattern.compile(
           "(?:N(?:L++N){0,2}|(?:L|[a-z]{1,3}[a-z&&[^aeiou]])N(?:xN){0,2})L*+"
-              .replace("N", "\\d[\\d.]*+")
-              .replace("L", "[^\\d.']"));
+              .replace("N", "\\d[\\d./]*+")
+              .replace("L", "[^\\d./']"));
 
-  private static final String LINKS = "-./&+'";
   private static final int MAX_JOINED_PARTS = 8;
 
   /** Shorter numbers keep their punctuation, or 1/2 would be found as 12, and v1.2 as v12. */
@@ -32,7 +31,7 @@ final class Spellings {
 
   /** What lies between a part and the next. */
   private enum Seam {
-    /** Nothing, or one of {@link #LINKS}. */
+    /** Nothing, or a {@linkplain Piece#isLinked link}. */
     TIGHT,
     SPACE,
     /** A mark for inches, and perhaps a space. */
@@ -106,15 +105,13 @@ final class Spellings {
   }
 
   private static Seam seamAfter(Piece piece) {
-    String gap = piece.gap();
-    if (Ascii.isDigitAt(piece.text(), piece.text().length() - 1)
-        && (gap.startsWith("\"") || gap.startsWith("''"))) {
+    if (piece.hasInchMark()) {
       return Seam.INCHES;
     }
-    if (gap.length() == 1 && LINKS.contains(gap)) {
+    if (piece.isLinked()) {
       return Seam.TIGHT;
     }
-    return !gap.isEmpty() && gap.isBlank() ? Seam.SPACE : Seam.BREAK;
+    return !piece.gap().isEmpty() && piece.gap().isBlank() ? Seam.SPACE : Seam.BREAK;
   }
 
   /** Joins each pair of neighbours, and each chain from its first part on. Then starts afresh. */
@@ -186,7 +183,7 @@ final class Spellings {
   }
 
   private static boolean isNumeric(String word, int at) {
-    return Ascii.isDigitAt(word, at) || word.charAt(at) == '.';
+    return Ascii.isDigitAt(word, at) || word.charAt(at) == '.' || word.charAt(at) == '/';
   }
 
   private static int countDigits(String word) {

@@ -2,19 +2,21 @@ package tessera.index.text;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.apache.lucene.util.BitUtil;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
 
 /**
- * Takes one text through the rules of {@link Analysis}, and spares them most of it.
+ * Takes a listing's text through the rules of {@link Analysis}, and spares them most of it.
  *
  * <p>A <i>token</i> here is what lies between spaces. A rule reaches across a space only to or from
  * a digit. So the text is cut between tokens wherever, ASCII punctuation aside, there is an ASCII
  * letter on both sides. Most stretches are then <i>plain</i>, one run of letters with perhaps some
  * punctuation around it, and only the others go through the rules.
+ *
+ * <p>From version 2 on, rules also reach across the x of a size and a lone ampersand, and a plus or
+ * a sharp after a word is more than punctuation.
  */
 final class Stretches {
   private static final long EACH_BYTE = 0x0101_0101_0101_0101L;
@@ -24,7 +26,7 @@ final class Stretches {
   /** The text with its ASCII letters lowered, and zeros after it, which let a sink copy words. */
   private final byte[] lowered;
 
-  private final BiConsumer<String, Consumer<String>> rules;
+  private final Analysis analysis;
   private final Consumer<BytesRef> sink;
   private final BytesRef plainWord;
   private final BytesRefBuilder otherWord = new BytesRefBuilder();
@@ -37,9 +39,9 @@ final class Stretches {
   /** If so, {@link #plainWord} is its word, which is empty before the first token. */
   private boolean plain = true;
 
-  Stretches(BytesRef text, BiConsumer<String, Consumer<String>> rules, Consumer<BytesRef> sink) {
+  Stretches(BytesRef text, Analysis analysis, Consumer<BytesRef> sink) {
     this.text = text;
-    this.rules = rules;
+    this.analysis = analysis;
     this.sink = sink;
     lowered = new byte[text.length + 2 * Long.BYTES];
     System.arraycopy(text.bytes, text.offset, lowered, 0, text.length);
@@ -53,13 +55,27 @@ final class Stretches {
     for (int from = 0, to; from < text.length; from = to + 1) {
       int lettersEnd = skipLetters(from);
       to = skipToSpace(lettersEnd);
-      if (to == lettersEnd && from < to) {
+      if (to == from + 1 && isInfix(from)) {
+        extend(to, false);
+      } else if (to == lettersEnd && from < to) {
         add(from, to, from, to, true);
       } else {
         addMixed(from, to);
       }
     }
     emitStretch();
+  }
+
+  /** Whether a token of one byte is the x of "30cm x 40cm", or the ampersand of "H &amp; M". */
+  private boolean isInfix(int at) {
+    return analysis.isExtended()
+        && ((lowered[at] == 'x' && !plain) || text.bytes[text.offset + at] == '&');
+  }
+
+  private boolean isSign(int at, int tokenEnd) {
+    return analysis.isExtended()
+        && at < tokenEnd
+        && (text.bytes[text.offset + at] == '+' || text.bytes[text.offset + at] == '#');
   }
 
   /** Takes a token that is more than letters, or is empty. */
@@ -74,7 +90,7 @@ final class Stretches {
       }
     }
     if (first < to && Ascii.isLetter(lowered[first])) {
-      add(from, to, first, last + 1, skipLetters(first) == last + 1);
+      add(from, to, first, last + 1, skipLetters(first) == last + 1 && !isSign(last + 1, to));
     } else if (first < to) {
       extend(to, Ascii.isLetter(lowered[last]));
     } else if (!closesWithLetter) {
@@ -128,7 +144,8 @@ final class Stretches {
 
   private void emitStretch() {
     if (!plain) {
-      rules.accept(new String(text.bytes, text.offset + start, end - start, UTF_8), this::emit);
+      analysis.indexRules(
+          new String(text.bytes, text.offset + start, end - start, UTF_8), this::emit);
     } else if (plainWord.length > 0) {
       int from = plainWord.offset;
       int length = Plurals.foldedLength(lowered, from, from + plainWord.length);

@@ -2,13 +2,15 @@
  * Which words does a text hold, and which must a listing have to match a query?
  *
  * <p>Text is folded ({@code Folding}), cut at Unicode word breaks ({@code Splitter}), and each word
- * loses its plural ({@code Plurals}). That is all that happens to a query. A listing gets the same
- * words and also their other spellings ({@code Spellings}), so a search stays a plain conjunction.
+ * loses its plural ({@code Plurals}). A listing gets those words and also their other spellings
+ * ({@code Spellings}), so most searches stay a plain conjunction. From version 2 on, a query loses
+ * its stop words, and may have alternatives ({@code QuerySpellings}), which cost the index nothing.
  *
- * <p>Invariant: a query's words never depend on what lies beyond a space. So any words copied from
- * a text find it. Character properties come from ICU and Lucene, not from the JDK or the locale, so
- * every node agrees. If an upgrade of either changes any character's words, {@code
- * AnalysisVersionTest} fails. Everything here is thread-safe.
+ * <p>Invariant: what lies beyond a space may drop a query's word, but never changes one. So any
+ * words copied from a text find it. Nothing here depends on other listings. Character properties
+ * come from ICU and Lucene, not from the JDK or the locale, so every node agrees. If an upgrade of
+ * either changes any character's words, {@code AnalysisVersionTest} fails. Everything here is
+ * thread-safe.
  */
 @NullMarked
 package tessera.index.text;

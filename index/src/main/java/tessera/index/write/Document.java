@@ -68,7 +68,7 @@ public final class Document {
         new Listing.Visitor() {
           @Override
           public void string(Field field, BytesRef value) {
-            addTerms(field, value);
+            addTerms(field, value, schema.analysis());
           }
 
           @Override
@@ -168,12 +168,13 @@ public final class Document {
     numbers[2 * field.ordinal() + 1] = sortable;
   }
 
-  private void addTerms(Field field, BytesRef value) {
+  private void addTerms(Field field, BytesRef value, Analysis analysis) {
     if (field.type().hasKeywords()) {
       addTerm(field.ordinal(), value, false);
     }
     if (field.searched()) {
-      Analysis.indexWords(value, word -> addTerm(Term.WORD, word, field.headline()));
+      analysis.indexWords(
+          value, field.language(), word -> addTerm(Term.WORD, word, field.headline()));
     }
   }
 

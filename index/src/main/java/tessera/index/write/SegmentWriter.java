@@ -27,7 +27,7 @@ import tessera.index.text.Analysis;
  * opens them in turn:
  *
  * <pre>
- * identity   contents only: {@link Analysis#VERSION}, schema fingerprint, listing count
+ * identity   contents only: {@link Analysis#version}, schema fingerprint, listing count
  * stored     contents: codec, 1 for packed values; then the {@link StoredListings}
  * ids        a {@link BytesColumn}, and a {@link HashIndex} from an id to its doc
  * large      {@link Packed} 1 for each listing near the size limit; of no width if none is
@@ -73,7 +73,7 @@ public final class SegmentWriter {
   }
 
   private void write() throws IOException {
-    out.describe(Analysis.VERSION);
+    out.describe(schema.analysis().version());
     out.describe(schema.fingerprint());
     out.describe(size);
     Longs starts = Longs.allocate(size + 1L, scratch);

@@ -76,7 +76,7 @@ class LenientSearchTest {
           ketlte red | Red kettle
           ketel | ''
           rad kettle | ''
-          sofs | ''
+          sofs | Couch, Sofa
           batteriez | AA batteries
           glasess | Wine glasses
           knivse | Knives
@@ -85,7 +85,7 @@ class LenientSearchTest {
           refirgerater | Refrigerator
           rafirgerater | ''
           iphone6 | ''
-          iphonne | iPhone 13
+          iphonne | iPhone 13, iPhone5
           чайнек | Чайник
           """)
   void longerWordsMayHaveTyposAndExactMatchesComeFirst(String q, String titles) {
@@ -189,7 +189,7 @@ class LenientSearchTest {
           [{"from": "a", "to": []}] | rule 1: to: must not be empty
           """)
   void refusesBadSynonyms(String rules, String detail) {
-    assertRefused(() -> Synonyms.parse(Json.read(rules.getBytes(UTF_8))), INVALID_REQUEST, detail);
+    assertRefused(() -> Synonyms.check(Json.read(rules.getBytes(UTF_8))), INVALID_REQUEST, detail);
   }
 
   @Test
@@ -257,7 +257,9 @@ class LenientSearchTest {
             Stream.of(titles.split(",\\s*"))
                 .map(title -> "{\"id\":\"%1$s\",\"title\":\"%1$s\"}".formatted(title)));
     return new IndexView(
-        view.schema(), view.segments(), Synonyms.parse(Json.read(synonyms.getBytes(UTF_8))));
+        view.schema(),
+        view.segments(),
+        Synonyms.parse(Json.read(synonyms.getBytes(UTF_8)), view.schema().analysis()));
   }
 
   private static String quoted(String json) {

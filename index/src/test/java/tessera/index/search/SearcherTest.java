@@ -213,16 +213,20 @@ class SearcherTest {
   }
 
   static IndexView view(Stream<String> listings) {
+    return view(SCHEMA, listings);
+  }
+
+  static IndexView view(Schema schema, Stream<String> listings) {
     List<Document> documents =
         listings
-            .map(listing -> Operations.parse(("{\"put\":" + listing + "}").getBytes(UTF_8), SCHEMA))
-            .map(batch -> Document.of(((Operation.Put) batch.getFirst()).listing(), SCHEMA))
+            .map(listing -> Operations.parse(("{\"put\":" + listing + "}").getBytes(UTF_8), schema))
+            .map(batch -> Document.of(((Operation.Put) batch.getFirst()).listing(), schema))
             .toList();
-    byte[] bytes = SegmentBuilder.build(documents, SCHEMA, Segment.FORMAT);
+    byte[] bytes = SegmentBuilder.build(documents, schema, Segment.FORMAT);
     Arena arena = Arena.ofAuto();
     MemorySegment memory = arena.allocate(bytes.length).copyFrom(MemorySegment.ofArray(bytes));
-    Segment segment = Segment.open("test", memory, SCHEMA);
+    Segment segment = Segment.open("test", memory, schema);
     Deletes none = Deletes.allocate(segment.size(), arena);
-    return new IndexView(SCHEMA, List.of(new LiveSegment(segment, none, 0)));
+    return new IndexView(schema, List.of(new LiveSegment(segment, none, 0)));
   }
 }

@@ -1,13 +1,13 @@
 package tessera.index.segment;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static tessera.index.segment.RandomListings.SCHEMA;
 
 import java.util.List;
 import java.util.Random;
 import java.util.zip.CRC32;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import tessera.index.schema.Schema;
 import tessera.index.write.Document;
 import tessera.index.write.SegmentBuilder;
 
@@ -15,6 +15,9 @@ import tessera.index.write.SegmentBuilder;
  * While a cluster has nodes of release 0.1.0, they get the very bytes that it would have written.
  */
 class ReleasedFormatTest {
+  private static final Schema SCHEMA =
+      Schema.parse(RandomListings.SCHEMA.toJson().replace("\"analysis\":2", "\"analysis\":1"));
+
   /** The checksums are of what that release wrote for the same listings. */
   @ParameterizedTest
   @CsvSource({

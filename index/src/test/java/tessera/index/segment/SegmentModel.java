@@ -29,7 +29,6 @@ import tessera.index.schema.Field;
 import tessera.index.schema.FieldType;
 import tessera.index.schema.Schema;
 import tessera.index.terms.Term;
-import tessera.index.text.Analysis;
 import tessera.index.updates.Deletes;
 
 /** What a segment of some listings must answer, worked out naively, and a check of all of it. */
@@ -105,7 +104,10 @@ final class SegmentModel {
         modelOf(keywords.get(field), new BytesRef(value)).add(doc, false);
       }
       if (field.searched()) {
-        Analysis.indexWords(value, word -> modelOf(words, word).add(doc, field.headline()));
+        SCHEMA
+            .analysis()
+            .indexWords(
+                value, field.language(), word -> modelOf(words, word).add(doc, field.headline()));
       }
     }
   }

@@ -8,6 +8,7 @@ import static tessera.index.text.AnalysisTest.queryWords;
 import com.ibm.icu.text.Normalizer2;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
 import net.jqwik.api.Arbitraries;
 import net.jqwik.api.Arbitrary;
@@ -18,6 +19,7 @@ import net.jqwik.api.Property;
 import net.jqwik.api.PropertyDefaults;
 import net.jqwik.api.Provide;
 import net.jqwik.api.Tuple;
+import org.apache.lucene.util.BytesRef;
 
 @PropertyDefaults(tries = 5000)
 class AnalysisPropertiesTest {
@@ -113,11 +115,11 @@ class AnalysisPropertiesTest {
   @Property(seed = SEED)
   void shortCutForPlainWordsChangesNothing(@ForAll("texts") String text) {
     Set<String> indexed = new HashSet<>();
-    Analysis.indexRules(text, indexed::add);
+    Analysis.OLDEST.indexRules(text, indexed::add);
     assertThat(indexWords(text)).isEqualTo(indexed);
 
     Set<String> asked = new LinkedHashSet<>();
-    Analysis.queryRules(text, asked::add);
+    Splitter.split(Folding.fold(text)).forEach(piece -> piece.queryWords(asked::add));
     assertThat(queryWords(text)).containsExactlyElementsOf(asked);
   }
 
@@ -145,6 +147,72 @@ class AnalysisPropertiesTest {
   @Property(seed = SEED, tries = 30_000)
   void shortCutForClausesChangesNothing(@ForAll("prose") String text) {
     shortCutForPlainWordsChangesNothing(text);
+  }
+
+  /** Clauses with what the rules of version 2 act on. */
+  @Provide
+  Arbitrary<String> symbols() {
+    return Arbitraries.of(
+            " ",
+            " ",
+            " ",
+            "h",
+            "M",
+            "x",
+            "in",
+            "the",
+            "cm",
+            "Pro",
+            "1",
+            "2",
+            "8",
+            "0",
+            "000",
+            "50",
+            "&",
+            "+",
+            "#",
+            "/",
+            ".",
+            "*",
+            "'",
+            "\"",
+            "-",
+            "'s",
+            "ü",
+            "½",
+            "電",
+            "り",
+            "d'",
+            "k".repeat(62))
+        .list()
+        .ofMaxSize(16)
+        .map(parts -> String.join("", parts));
+  }
+
+  @Provide
+  Arbitrary<String> anyText() {
+    return Arbitraries.oneOf(symbols(), texts(), prose());
+  }
+
+  @Property(seed = SEED, tries = 30_000)
+  void wordsCopiedFromAListingFindItUnderTheNewestVersion(@ForAll("anyText") String text) {
+    Analysis newest = new Analysis(Analysis.VERSION, List.of(Language.GERMAN));
+    Set<String> indexed = new HashSet<>();
+    newest.indexWords(text, Language.GERMAN, word -> indexed.add(word.utf8ToString()));
+    String shown = Markup.strip(new BytesRef(text.replaceAll("\\p{Cs}", " "))).utf8ToString();
+    List<String> tokens = List.of(shown.split(" ", -1));
+
+    for (int from = 0; from < tokens.size(); from++) {
+      for (int to = from + 1; to <= tokens.size(); to++) {
+        ParsedQuery query = newest.parse(String.join(" ", tokens.subList(from, to)), true);
+        assertThat(indexed).containsAll(query.forms());
+        assertThat(query.alternatives())
+            .allMatch(other -> other.from() < other.to() && other.to() <= query.words().size());
+      }
+    }
+    assertThat(indexed).allMatch(word -> word.getBytes(UTF_8).length <= Analysis.MAX_WORD_BYTES);
+    assertThat(indexed).doesNotContain("");
   }
 
   @Example

@@ -6,7 +6,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
-import org.apache.lucene.util.BytesRef;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -16,12 +15,12 @@ import org.junit.jupiter.params.provider.ValueSource;
 class AnalysisTest {
   static Set<String> indexWords(String text) {
     Set<String> words = new HashSet<>();
-    Analysis.indexWords(text, word -> words.add(word.utf8ToString()));
+    Analysis.OLDEST.indexWords(text, null, word -> words.add(word.utf8ToString()));
     return words;
   }
 
   static List<String> queryWords(String query) {
-    return Analysis.queryWords(query).stream().map(BytesRef::utf8ToString).toList();
+    return Analysis.OLDEST.parse(query, false).forms().stream().distinct().toList();
   }
 
   private static boolean finds(String query, String listing) {

@@ -106,7 +106,7 @@ class RolloutTest extends Scenario {
         .filteredOn(node -> node.name().equals(r.name()))
         .extracting(ClusterStatus.Entry::trouble)
         .containsExactly(
-            "can take no part: the cluster's analysis format is %d, and this release reads only %d; run a newer release"
+            "can take no part: the cluster's analysis format is %d, and this release reads 1 to %d; run a newer release"
                 .formatted(NEW.analysis(), OLD.analysis()));
     upgrade(r);
     assertRecoversWith(W);

@@ -65,13 +65,17 @@ public record Manifest(
       Config config, Schema schema, @Nullable Schema nextSchema, Synonyms synonyms) {
     /** Synonyms may be many, so those that have not changed are not parsed again. */
     static Settings of(Config config, @Nullable Settings before) {
+      Schema schema = Schema.parse(config.schema());
       return new Settings(
           config,
-          Schema.parse(config.schema()),
+          schema,
           config.nextSchema() == null ? null : Schema.parse(config.nextSchema()),
-          before != null && before.config.synonyms().equals(config.synonyms())
+          before != null
+                  && before.config.synonyms().equals(config.synonyms())
+                  && before.schema.analysis().equals(schema.analysis())
               ? before.synonyms
-              : Synonyms.parse(Json.read(config.synonyms().json().getBytes(UTF_8))));
+              : Synonyms.parse(
+                  Json.read(config.synonyms().json().getBytes(UTF_8)), schema.analysis()));
     }
   }
 

@@ -62,7 +62,7 @@ final class Item {
             .field(name)
             .filter(field -> Fit.fits(field, value))
             .ifPresentOrElse(
-                field -> cells[field.ordinal()] = vocabulary.cell(field, value),
+                field -> cells[field.ordinal()] = vocabulary.cell(field, value, schema.analysis()),
                 () -> unindexed.put(name, value));
       }
     }

@@ -12,6 +12,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tessera.index.schema.Schema;
@@ -198,6 +199,14 @@ public final class Oracle {
         .map(search::project);
   }
 
+  /**
+   * The words of a request that are guessed at because no listing has them. An oracle that holds
+   * only a sample of the listings may be wrong about that.
+   */
+  public List<String> unknownWords(long snapshot, JsonNode request) {
+    return selection(snapshot, request).unknownWords();
+  }
+
   private Search prepareSearch(long snapshot, JsonNode request) {
     Schema schema = schemaAt(snapshot);
     return new Search(
@@ -211,7 +220,11 @@ public final class Oracle {
     Schema schema = schemaAt(snapshot);
     Map.Entry<Long, JsonNode> rules = synonymsBySeq.floorEntry(snapshot);
     return new Selection(
-        request, rules == null ? MissingNode.getInstance() : rules.getValue(), schema, vocabulary);
+        request,
+        rules == null ? MissingNode.getInstance() : rules.getValue(),
+        schema,
+        vocabulary,
+        new Snapshot(snapshot));
   }
 
   private Line line(String text) {
@@ -246,13 +259,42 @@ public final class Oracle {
   }
 
   private List<Match> matches(long snapshot, Selection selection) {
-    BitSet candidates = new BitSet();
-    selection
-        .rarestTerms()
-        .ifPresentOrElse(
-            terms -> terms.forEach(term -> term.markHolders(candidates)),
-            () -> candidates.set(0, byNumber.size()));
+    Snapshot listings = new Snapshot(snapshot);
     return selection.select(
-        candidates.stream().mapToObj(i -> byNumber.get(i).at(snapshot)).filter(Objects::nonNull));
+        selection.rarestTerms().map(listings::holding).orElseGet(listings::all));
+  }
+
+  private final class Snapshot implements Listings {
+    private final long at;
+
+    Snapshot(long at) {
+      this.at = at;
+    }
+
+    @Override
+    public Stream<Item> holding(List<Term> terms) {
+      BitSet holders = new BitSet();
+      terms.forEach(term -> term.markHolders(holders));
+      return live(holders.stream());
+    }
+
+    @Override
+    public Optional<Term> termOfId(String id) {
+      return Optional.ofNullable(byId.get(id))
+          .map(
+              versions -> {
+                Term term = new Term();
+                term.addHolder(versions.listingNumber);
+                return term;
+              });
+    }
+
+    Stream<Item> all() {
+      return live(IntStream.range(0, byNumber.size()));
+    }
+
+    private Stream<Item> live(IntStream numbers) {
+      return numbers.mapToObj(number -> byNumber.get(number).at(at)).filter(Objects::nonNull);
+    }
   }
 }

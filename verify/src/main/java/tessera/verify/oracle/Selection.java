@@ -19,6 +19,7 @@ final class Selection {
   private final Vocabulary vocabulary;
   private final List<Field> searchedFields;
   private final List<Field> headlineFields;
+  private final Wording wording;
   private final List<Wanted> words;
   private final boolean most;
   private final List<Predicate<Item>> conditions = new ArrayList<>();
@@ -26,13 +27,19 @@ final class Selection {
   /** Every listing that bears on the answer has at least one term of each of these lists. */
   private final List<List<Term>> required = new ArrayList<>();
 
-  Selection(JsonNode request, JsonNode synonyms, Schema schema, Vocabulary vocabulary) {
+  Selection(
+      JsonNode request,
+      JsonNode synonyms,
+      Schema schema,
+      Vocabulary vocabulary,
+      Listings listings) {
     this.vocabulary = vocabulary;
     searchedFields = schema.fields().stream().filter(Field::searched).toList();
     headlineFields = searchedFields.stream().filter(Field::headline).toList();
 
     String query = request.path("q").asString("");
-    words = Wanted.allOf(request, synonyms, vocabulary);
+    wording = new Wording(request, synonyms, schema, vocabulary, listings);
+    words = wording.words();
     most = request.path("match").asString("all").equals("most") && !words.isEmpty();
     if (words.isEmpty() && !query.isBlank()) {
       conditions.add(_ -> false);
@@ -56,6 +63,10 @@ final class Selection {
     for (Map.Entry<String, JsonNode> entry : request.path("exclude").properties()) {
       conditions.add(filters.entry(entry.getKey(), entry.getValue()).negate());
     }
+  }
+
+  List<String> unknownWords() {
+    return wording.unknownWords();
   }
 
   /** Takes every listing that might match. */
@@ -96,7 +107,7 @@ final class Selection {
   }
 
   private int lacked(Item item) {
-    List<Term> terms = terms(item, searchedFields);
+    List<Term> terms = wording.terms(item, searchedFields);
     int lacked = 0;
     for (Wanted word : words) {
       lacked += word.isIn(terms) ? 0 : 1;
@@ -107,16 +118,8 @@ final class Selection {
   private Nearness nearness(Item item) {
     return words.isEmpty()
         ? Nearness.PERFECT
-        : Nearness.of(words, terms(item, searchedFields), terms(item, headlineFields));
-  }
-
-  private List<Term> terms(Item item, List<Field> fields) {
-    List<Term> terms = new ArrayList<>();
-    for (Field field : fields) {
-      Cell cell = item.cell(field);
-      terms.addAll(cell == null ? List.of() : cell.terms());
-    }
-    return terms;
+        : Nearness.of(
+            words, wording.terms(item, searchedFields), wording.terms(item, headlineFields));
   }
 
   private List<Term> keywords(Field field, JsonNode wanted) {

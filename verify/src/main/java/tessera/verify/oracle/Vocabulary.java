@@ -17,13 +17,15 @@ import tools.jackson.databind.JsonNode;
 final class Vocabulary {
   private record Keyword(Field field, JsonNode value) {}
 
+  private record Analysed(Field field, JsonNode value, Analysis analysis) {}
+
   private final Map<String, Term> words = new ConcurrentHashMap<>();
   private final Map<Keyword, Term> keywords = new ConcurrentHashMap<>();
 
   // Millions of listings share a few thousand categories and brands, so they share the cells too.
-  private final Map<Keyword, Cell> keywordCells = new ConcurrentHashMap<>();
+  private final Map<Analysed, Cell> keywordCells = new ConcurrentHashMap<>();
 
-  Cell cell(Field field, JsonNode given) {
+  Cell cell(Field field, JsonNode given, Analysis analysis) {
     if (field.type().isNumeric()) {
       return new Cell(given, List.of(), number(field, given));
     }
@@ -31,9 +33,10 @@ final class Vocabulary {
       return new Cell(given, List.of(), null);
     }
     if (field.type() == FieldType.KEYWORD) {
-      return keywordCells.computeIfAbsent(new Keyword(field, given), _ -> textCell(field, given));
+      return keywordCells.computeIfAbsent(
+          new Analysed(field, given, analysis), _ -> textCell(field, given, analysis));
     }
-    return textCell(field, given);
+    return textCell(field, given, analysis);
   }
 
   /** Those of all the words ever seen that pass a test. */
@@ -68,11 +71,12 @@ final class Vocabulary {
     };
   }
 
-  private Cell textCell(Field field, JsonNode given) {
+  private Cell textCell(Field field, JsonNode given, Analysis analysis) {
     Set<Term> terms = new LinkedHashSet<>();
     for (JsonNode value : Json.values(given)) {
       if (field.searched()) {
-        Analysis.indexWords(value.stringValue(), word -> terms.add(word(word.utf8ToString())));
+        analysis.indexWords(
+            value.stringValue(), field.language(), word -> terms.add(word(word.utf8ToString())));
       }
       if (field.type() == FieldType.KEYWORD) {
         terms.add(keyword(field, value));

@@ -3,16 +3,15 @@ package tessera.verify.oracle;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import tessera.index.text.Alphabets;
+import tessera.index.text.Guesses;
 import tessera.index.text.Plurals;
 import tessera.index.text.QueryWord;
-import tools.jackson.databind.JsonNode;
 
 /**
  * One word of a query, and what counts as having it. Completions and typos are found by trying
@@ -20,80 +19,108 @@ import tools.jackson.databind.JsonNode;
  */
 final class Wanted {
   final int letters;
+  private final QueryWord word;
+  private final boolean unfinished;
+  private final Vocabulary vocabulary;
+
+  /** Empty if it can have no typos. */
+  private final String alphabet;
+
   private final Set<Term> exact = new HashSet<>();
   private final Set<Term> slips = new HashSet<>();
-  private final List<List<Term>> synonyms = new ArrayList<>();
 
-  private Wanted(QueryWord word, boolean unfinished, boolean typos, Vocabulary vocabulary) {
+  // A listing needs all the terms of any one list.
+  private final List<List<Term>> alternatives = new ArrayList<>();
+  private final List<List<Term>> guesses = new ArrayList<>();
+
+  /**
+   * @param starts none, unless it is unfinished
+   */
+  Wanted(QueryWord word, List<String> starts, Vocabulary vocabulary) {
+    this.word = word;
+    this.vocabulary = vocabulary;
     String typed = word.typed();
-    int length = typed.codePointCount(0, typed.length());
+    unfinished = !starts.isEmpty();
+    alphabet = word.spelt() && typed.length() <= 40 ? Alphabets.of(typed) : "";
     letters = word.word().codePointCount(0, word.word().length());
     exact.add(vocabulary.word(word.word()));
-    if (unfinished) {
-      exact.addAll(vocabulary.words(other -> completes(other, typed, length >= 4)));
-    }
-    String alphabet = Alphabets.of(typed);
-    if (typos && word.spelt() && length >= 5 && length <= 40 && !alphabet.isEmpty()) {
-      slips.addAll(vocabulary.words(other -> isSlipFor(typed, other, alphabet)));
+    for (String start : starts) {
+      boolean inAnySpelling = start.equals(typed) && typed.codePointCount(0, typed.length()) >= 4;
+      exact.addAll(vocabulary.words(other -> completes(other, start, inAnySpelling)));
     }
   }
 
-  /** The distinct words of a request, given the rules for synonyms as the API takes them. */
-  static List<Wanted> allOf(JsonNode request, JsonNode rules, Vocabulary vocabulary) {
-    String q = request.path("q").asString("");
-    List<QueryWord> words = QueryWord.allOf(q);
-    boolean prefix = request.path("prefix").asBoolean(false) && q.equals(q.stripTrailing());
-    boolean typos = request.path("typos").asBoolean(false);
-    Map<String, Wanted> distinct = new LinkedHashMap<>();
-    List<Wanted> inPlace = new ArrayList<>();
-    for (QueryWord word : words) {
-      boolean unfinished = prefix && inPlace.size() == words.size() - 1 && word.spelt();
-      inPlace.add(
-          distinct.computeIfAbsent(
-              word.word() + (unfinished ? "*" : ""),
-              _ -> new Wanted(word, unfinished, typos, vocabulary)));
+  String typed() {
+    return word.typed();
+  }
+
+  /** Lets a listing have all these terms instead. */
+  void addAlternative(List<Term> terms) {
+    alternatives.add(terms);
+  }
+
+  /** The same, but they count as a typo does. */
+  void addGuess(List<String> words) {
+    guesses.add(words.stream().map(vocabulary::word).toList());
+  }
+
+  void allowTypos() {
+    if (word.typed().length() >= 5) {
+      slips.addAll(vocabulary.words(this::isSlipFor));
     }
-    if (request.path("synonyms").asBoolean(true)) {
-      rules.forEach(rule -> apply(rule, forms(q), inPlace, vocabulary));
+  }
+
+  /** Widens a word that no listing has. */
+  void guess(boolean typos) {
+    Guesses.of(word).forEach(this::addGuess);
+    if (typos && word.typed().length() == 4) {
+      slips.addAll(vocabulary.words(this::isSlipFor));
     }
-    return List.copyOf(distinct.values());
+    if (typos && unfinished && word.typed().length() >= 5 && !alphabet.isEmpty()) {
+      slips.addAll(vocabulary.words(this::hasNearStart));
+    }
+  }
+
+  /** Whether it is a few edits from some spelling of a word. */
+  boolean isSlipFor(String other) {
+    String typed = word.typed();
+    int edits = typed.length() >= 9 ? 2 : 1;
+    return typed.length() >= 4
+        && mayBeNear(typed, other, edits)
+        && isInAlphabet(other)
+        && anySpelling(
+            other, spelling -> distance(typed.toCharArray(), spelling.toCharArray()) <= edits);
   }
 
   /** Whether it is among a listing's terms with no typo. */
   boolean isExactlyIn(List<Term> terms) {
     return !Collections.disjoint(exact, terms)
-        || (!synonyms.isEmpty() && synonyms.stream().anyMatch(terms::containsAll));
+        || (!alternatives.isEmpty() && alternatives.stream().anyMatch(terms::containsAll));
   }
 
   boolean isIn(List<Term> terms) {
-    return isExactlyIn(terms) || (!slips.isEmpty() && !Collections.disjoint(slips, terms));
+    return isExactlyIn(terms)
+        || (!slips.isEmpty() && !Collections.disjoint(slips, terms))
+        || (!guesses.isEmpty() && guesses.stream().anyMatch(terms::containsAll));
   }
 
   /** A listing that has this word has one of these. */
   List<Term> clues() {
-    return Stream.of(exact.stream(), slips.stream(), synonyms.stream().map(List::getFirst))
-        .flatMap(terms -> terms)
-        .toList();
+    Stream<Term> firsts =
+        Stream.concat(alternatives.stream(), guesses.stream()).map(List::getFirst);
+    return Stream.of(exact.stream(), slips.stream(), firsts).flatMap(terms -> terms).toList();
   }
 
-  private static void apply(
-      JsonNode rule, List<String> query, List<Wanted> inPlace, Vocabulary vocabulary) {
-    boolean mutual = rule.has("words");
-    for (JsonNode from : Json.values(rule.path(mutual ? "words" : "from"))) {
-      List<String> phrase = forms(from.stringValue());
-      for (int at = 0; at + phrase.size() <= query.size(); at++) {
-        if (query.subList(at, at + phrase.size()).equals(phrase)) {
-          for (JsonNode to : Json.values(rule.path(mutual ? "words" : "to"))) {
-            List<Term> terms = forms(to.stringValue()).stream().map(vocabulary::word).toList();
-            inPlace.subList(at, at + phrase.size()).forEach(word -> word.synonyms.add(terms));
-          }
-        }
-      }
-    }
+  private boolean hasNearStart(String other) {
+    char[] typed = word.typed().toCharArray();
+    return IntStream.rangeClosed(typed.length - 1, Math.min(other.length(), typed.length + 1))
+            .mapToObj(length -> other.substring(0, length))
+            .anyMatch(start -> isInAlphabet(start) && distance(typed, start.toCharArray()) <= 1)
+        && other.chars().noneMatch(letter -> letter >= '0' && letter <= '9');
   }
 
-  private static List<String> forms(String text) {
-    return QueryWord.allOf(text).stream().map(QueryWord::word).toList();
+  private boolean isInAlphabet(String text) {
+    return text.chars().allMatch(letter -> alphabet.indexOf(letter) >= 0);
   }
 
   private static boolean completes(String word, String start, boolean inAnySpelling) {
@@ -102,14 +129,6 @@ final class Wanted {
         || (inAnySpelling
             && word.charAt(0) == start.charAt(0)
             && anySpelling(word, spelling -> spelling.startsWith(start)));
-  }
-
-  private static boolean isSlipFor(String typed, String word, String alphabet) {
-    int edits = typed.length() >= 9 ? 2 : 1;
-    return mayBeNear(typed, word, edits)
-        && word.chars().allMatch(letter -> alphabet.indexOf(letter) >= 0)
-        && anySpelling(
-            word, spelling -> distance(typed.toCharArray(), spelling.toCharArray()) <= edits);
   }
 
   /**

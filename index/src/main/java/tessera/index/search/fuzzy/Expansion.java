@@ -10,7 +10,7 @@ import tessera.index.segment.IndexView;
  * <p>Finding their lists is most of such a search's work. So it is put off in each segment until a
  * doc needs them, and a plan goes by what the largest segment had.
  */
-abstract sealed class Expansion permits Completions, Slips {
+abstract sealed class Expansion permits Completions, NearStarts, Slips {
   /** Finding a word's list costs about as much as trying so many candidates. */
   private static final int CANDIDATES_PER_WORD = 8;
 

@@ -187,7 +187,7 @@ final class KnownWords implements WordFilter {
       factor *= HASH_BASE;
     }
     prefetch(hashes, hashes.length);
-    boolean needsStarts = length >= QueryWord.TWO_TYPOS_FROM_LETTERS - 2;
+    boolean needsStarts = length >= QueryWord.ONE_TYPO_FROM_LETTERS - 1;
     for (int i = 0; i < (needsStarts ? 2 * length : length); i++) {
       addLetter(hashes[i], spelling.charAt(i % length));
     }

@@ -12,19 +12,21 @@ import tessera.index.search.plan.Planner;
 import tessera.index.search.request.Leniency;
 import tessera.index.search.request.Query;
 import tessera.index.segment.IndexView;
-import tessera.index.segment.LiveSegment;
-import tessera.index.text.Synonyms;
 
 /**
  * All the matches of a query, in disjoint parts: the <i>exact</i> ones, which have every word
  * without a typo, and the <i>near</i> ones. Those are not looked for until they are asked for, and
  * a search that the exact ones settle never asks.
  *
- * <p>How many words a match may lack is decided by the words alone, among all the listings. Were it
- * decided among those that pass the filters, a further filter could bring in new matches.
+ * <p>Whether typos and guesses count, and how many words a match may lack, is decided by the words
+ * alone, among all the listings. Were it decided among those that pass the filters, a further
+ * filter could bring in new matches.
  */
 public final class MatchTiers {
-  /** With {@code match: most}, words are given up until this many listings have the rest. */
+  /**
+   * With {@code match: most}, words are given up until this many listings have the rest. From
+   * analysis 2 on, so many exact matches also rule out typos.
+   */
   static final int ENOUGH = 10;
 
   /** Matches that all lack so many words, and of which none has a lesser grade than this. */
@@ -34,14 +36,13 @@ public final class MatchTiers {
   private final Query query;
   private final DocBatch batch;
   private final Runnable checkpoint;
-  private final int wordCount;
-
-  /** One for each segment; none if the query's words are just looked up. */
-  private final List<SegmentTerms> wordings;
-
+  private final Wording wording;
   private final List<Matches> exact;
   private @Nullable List<Near> near;
   private boolean fellBack;
+
+  /** There are at least so many exact matches. */
+  private long exactCount;
 
   /** How many words a match may lack. It is known once {@link #near} is, if there is no filter. */
   private int givenUp;
@@ -50,45 +51,28 @@ public final class MatchTiers {
   private @Nullable MatchTiers unfiltered;
 
   public static MatchTiers of(IndexView view, Query query, DocBatch batch, Runnable checkpoint) {
-    Leniency leniency = query.leniency();
-    Synonyms synonyms = leniency.synonyms() ? view.synonyms() : Synonyms.NONE;
-    boolean literal =
-        query.words().isEmpty()
-            || !(leniency.prefix() || leniency.admitsNear() || query.mayUse(synonyms));
-    if (literal) {
-      return new MatchTiers(view, query, 0, List.of(), batch, checkpoint);
-    }
-    List<QueryTerm> words = QueryTerm.allOf(view, query.text(), leniency, synonyms, checkpoint);
-    List<SegmentTerms> wordings = new ArrayList<>(view.segments().size());
-    for (LiveSegment live : view.segments()) {
-      wordings.add(new SegmentTerms(live, wordings.size(), words, batch, checkpoint));
-    }
-    return new MatchTiers(view, query, words.size(), wordings, batch, checkpoint);
+    Wording wording = new Wording(view, query, batch, checkpoint);
+    return new MatchTiers(view, query, wording, batch, checkpoint);
   }
 
   private MatchTiers(
-      IndexView view,
-      Query query,
-      int wordCount,
-      List<SegmentTerms> wordings,
-      DocBatch batch,
-      Runnable checkpoint) {
+      IndexView view, Query query, Wording wording, DocBatch batch, Runnable checkpoint) {
     this.view = view;
     this.query = query;
-    this.wordCount = wordCount;
-    this.wordings = wordings;
+    this.wording = wording;
     this.batch = batch;
     this.checkpoint = checkpoint;
     exact = new ArrayList<>(view.segments().size());
-    if (wordings.isEmpty()) {
+    if (wording.isLiteral()) {
       for (Plan plan : Planner.plans(view, query, batch, checkpoint)) {
         exact.add(new Matches(plan, checkpoint));
       }
+      return;
     }
-    for (SegmentTerms wording : wordings) {
+    for (SegmentTerms terms : wording.segments()) {
       checkpoint.run();
-      Demand demand = wording.allExactly();
-      Matches matches = demand == null ? null : matches(wording, demand);
+      Demand demand = terms.allExactly();
+      Matches matches = demand == null ? null : matches(terms, demand);
       if (matches != null) {
         exact.add(matches);
       }
@@ -97,14 +81,14 @@ public final class MatchTiers {
 
   /** The matches of the same words under other filters. */
   public MatchTiers under(Query other) {
-    MatchTiers under = new MatchTiers(view, other, wordCount, wordings, batch, checkpoint);
+    MatchTiers under = new MatchTiers(view, other, wording, batch, checkpoint);
     under.unfiltered = unfiltered;
     return under;
   }
 
   /** Whether the matches are just those of {@link Planner#plans}. */
   public boolean isLiteral() {
-    return wordings.isEmpty();
+    return wording.isLiteral() && near().isEmpty();
   }
 
   public List<Matches> exact() {
@@ -115,7 +99,7 @@ public final class MatchTiers {
   /** Those that lack fewer words come first. */
   public List<Near> near() {
     if (near == null) {
-      near = wordings.isEmpty() ? List.of() : findNear();
+      near = query.words().isEmpty() ? List.of() : findNear();
     }
     return near;
   }
@@ -132,6 +116,7 @@ public final class MatchTiers {
   /** The number of matches, or any number past the budget if there are more than that. */
   public long count(long budget) {
     long count = count(exact, budget);
+    exactCount = Math.max(exactCount, count);
     if (count > budget || near().isEmpty()) {
       return count;
     }
@@ -142,14 +127,22 @@ public final class MatchTiers {
 
   /** Whether some match lacks a word. */
   public boolean fellBack() {
-    return count(exact, ENOUGH - 1) < ENOUGH && !near().isEmpty() && fellBack;
+    return !hasExact(ENOUGH) && !near().isEmpty() && fellBack;
   }
 
   private List<Near> findNear() {
-    List<Near> found = query.leniency().typos() ? lacking(0) : new ArrayList<>();
-    if (query.leniency().most()) {
+    Leniency leniency = query.leniency();
+    boolean extended = view.schema().analysis().isExtended();
+    boolean guessed = extended && !hasExact(1) && wording.guess(() -> !unfiltered().hasExact(1));
+    if (!guessed && (!leniency.admitsNear() || (extended && hasEnoughWithoutFilters()))) {
+      return List.of();
+    }
+    List<Near> found = leniency.typos() || guessed ? lacking(0) : new ArrayList<>();
+    if (leniency.most()) {
       long count = count(exact, ENOUGH - 1) + count(matchesOf(found), ENOUGH - 1);
-      for (int missing = 1; missing < wordCount && count < ENOUGH && mayLack(missing); missing++) {
+      for (int missing = 1;
+          missing < wording.wordCount() && count < ENOUGH && mayLack(missing);
+          missing++) {
         givenUp = missing;
         List<Near> level = lacking(missing);
         long more = count(matchesOf(level), ENOUGH - 1);
@@ -170,32 +163,46 @@ public final class MatchTiers {
     if (!query.isFiltered()) {
       return true;
     }
-    if (unfiltered == null) {
-      unfiltered = under(query.unfiltered());
+    MatchTiers all = unfiltered();
+    return !all.hasExact(ENOUGH) && !all.near().isEmpty() && missing <= all.givenUp;
+  }
+
+  private boolean hasEnoughWithoutFilters() {
+    return hasExact(ENOUGH) || (query.isFiltered() && unfiltered().hasExact(ENOUGH));
+  }
+
+  private boolean hasExact(int atLeast) {
+    if (exactCount < atLeast) {
+      exactCount = count(exact, atLeast - 1);
     }
-    return unfiltered.count(unfiltered.exact, ENOUGH - 1) < ENOUGH
-        && !unfiltered.near().isEmpty()
-        && missing <= unfiltered.givenUp;
+    return exactCount >= atLeast;
+  }
+
+  private MatchTiers unfiltered() {
+    if (unfiltered == null) {
+      unfiltered = query.isFiltered() ? under(query.unfiltered()) : this;
+    }
+    return unfiltered;
   }
 
   private List<Near> lacking(int missing) {
     List<Near> level = new ArrayList<>();
-    for (SegmentTerms wording : wordings) {
+    for (SegmentTerms terms : wording.segments()) {
       checkpoint.run();
-      wording.near(
+      terms.near(
           missing,
           (demand, leastGrade) -> {
-            Matches matches = matches(wording, demand);
+            Matches matches = matches(terms, demand);
             if (matches != null) {
-              level.add(new Near(matches, wording, missing, leastGrade));
+              level.add(new Near(matches, terms, missing, leastGrade));
             }
           });
     }
     return level;
   }
 
-  private @Nullable Matches matches(SegmentTerms wording, Demand demand) {
-    Plan plan = Planner.plan(view, wording.live, query, demand, batch);
+  private @Nullable Matches matches(SegmentTerms terms, Demand demand) {
+    Plan plan = Planner.plan(view, terms.live, query, demand, batch);
     return plan == null ? null : new Matches(plan, checkpoint);
   }
 

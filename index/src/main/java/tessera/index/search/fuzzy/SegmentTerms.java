@@ -88,6 +88,23 @@ public final class SegmentTerms {
     return hasLead(all) ? new Demand(all, List.of()) : null;
   }
 
+  /** Whether any listing that is not deleted has a word with no typo. */
+  boolean hasLiveHolder(int word) {
+    UnionPostings holders = exact(word);
+    int size = live.segment().size();
+    for (int from = 0, want = 1; from < size && !holders.isEmpty(); ) {
+      checkpoint.run();
+      want = Math.min(4 * want, DocBatch.CAPACITY);
+      from = holders.read(from, size, want, batch);
+      for (int i = 0; i < batch.count; i++) {
+        if (live.isLive(batch.docs[i])) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
   /**
    * Gives disjoint demands, each with the least grade that meets it, for the listings that lack
    * just so many words. With none lacking, those that {@link #allExactly} finds are left out.

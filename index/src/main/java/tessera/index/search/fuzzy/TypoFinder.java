@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
 import tessera.index.segment.IndexView;
 import tessera.index.segment.LiveSegment;
 import tessera.index.terms.Term;
@@ -37,7 +38,7 @@ final class TypoFinder {
       learn();
     }
     // A search that is slowed by unlearnt segments spends as long again on learning them.
-    int cost = word.maxTypos() == 1 ? COST_OF_ONE_EDIT : COST_OF_TWO_EDITS;
+    int cost = word.maxTypos() < 2 ? COST_OF_ONE_EDIT : COST_OF_TWO_EDITS;
     for (long done = LESSON_WORDS; done <= (long) cost * unlearntCount; done += LESSON_WORDS) {
       learn();
     }
@@ -47,6 +48,25 @@ final class TypoFinder {
       Typos.find(word, filter, found);
     }
     return found;
+  }
+
+  /** Starts that between them cover all those that are one edit from an unfinished word. */
+  List<String> startsNear(QueryWord word) {
+    if (filters.isEmpty()) {
+      learn();
+    }
+    Set<String> found = new TreeSet<>();
+    for (WordFilter filter : filters) {
+      checkpoint.run();
+      StartTypos.find(word.typed(), filter, found);
+    }
+    List<String> shortest = new ArrayList<>();
+    for (String start : found) {
+      if (shortest.isEmpty() || !start.startsWith(shortest.getLast())) {
+        shortest.add(start);
+      }
+    }
+    return shortest;
   }
 
   private void learn() {

@@ -68,7 +68,7 @@ final class Typos {
   /** Adds the terms of all such words that a filter covers, and perhaps of a few others. */
   static void find(QueryWord word, WordFilter words, Set<Term> found) {
     Typos typos = new Typos(word.typed(), words, found);
-    if (word.maxTypos() == 1) {
+    if (word.maxTypos() < 2) {
       typos.editOnce();
     } else {
       typos.editTwice();

@@ -37,7 +37,7 @@ interface WordFilter {
   void prefetch(long[] hashes, int count);
 
   /**
-   * The letters that may follow a start, in words long enough to be two edits from a typed one.
+   * The letters that may follow a start, in words long enough to be a typed one less a letter.
    *
    * @param hash of the start and {@link #AND_MORE}
    * @param more only words that go on for at least so many letters past the start matter

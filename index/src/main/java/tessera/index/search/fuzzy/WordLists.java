@@ -39,6 +39,11 @@ record WordLists(int wordCount, List<Postings> lists, IntsRef pool) {
         lists.add(list);
       }
     }
+    return of(lists, scratch);
+  }
+
+  /** Takes over the list. */
+  static WordLists of(List<Postings> lists, UnionScratch scratch) {
     return pooled(lists.size(), lists, scratch.emptyPool(), scratch);
   }
 

@@ -2,9 +2,8 @@ package tessera.index.search.request;
 
 import static tessera.index.Refusal.Code.TOO_LARGE;
 
-import java.util.List;
 import org.apache.lucene.util.BytesRef;
-import org.jspecify.annotations.Nullable;
+import tessera.index.text.ParsedQuery;
 import tessera.index.text.QueryWord;
 import tools.jackson.databind.JsonNode;
 
@@ -15,7 +14,7 @@ import tools.jackson.databind.JsonNode;
  * @param most listings that lack some words may match, if few have them all
  */
 public record Leniency(boolean prefix, boolean typos, boolean most, boolean synonyms) {
-  private static final int MAX_NEAR_WORDS = 64;
+  public static final int MAX_NEAR_WORDS = 64;
   private static final int MAX_WORDS_OF_TWO_EDITS = 16;
 
   static Leniency read(RequestBody body) {
@@ -31,7 +30,7 @@ public record Leniency(boolean prefix, boolean typos, boolean most, boolean syno
     return typos || most;
   }
 
-  void requireFewEnough(String text, int wordCount) {
+  void requireFewEnough(ParsedQuery query, int wordCount) {
     if (admitsNear() && wordCount > MAX_NEAR_WORDS) {
       throw TOO_LARGE.because(
           "q: may hold up to %d distinct words with typos or match \"most\""
@@ -39,7 +38,7 @@ public record Leniency(boolean prefix, boolean typos, boolean most, boolean syno
     }
     if (typos
         && wordCount > MAX_WORDS_OF_TWO_EDITS
-        && QueryWord.allOf(text).stream().distinct().filter(word -> word.maxTypos() == 2).count()
+        && query.words().stream().distinct().filter(word -> word.maxTypos() == 2).count()
             > MAX_WORDS_OF_TWO_EDITS) {
       throw TOO_LARGE.because(
           "q: may hold up to %d distinct words of nine letters or more with typos"
@@ -47,23 +46,12 @@ public record Leniency(boolean prefix, boolean typos, boolean most, boolean syno
     }
   }
 
-  /** The word of a text that may be just the start of one, if there is such a word. */
-  public @Nullable QueryWord unfinished(String text, List<QueryWord> words) {
-    boolean unfinished =
-        prefix
-            && !words.isEmpty()
-            && words.getLast().spelt()
-            && !Character.isWhitespace(text.charAt(text.length() - 1));
-    return unfinished ? words.getLast() : null;
-  }
-
   /** Adds what a text means beyond its words: starts and typos go by the words as typed. */
-  void addTo(Fingerprint fingerprint, String text) {
+  void addTo(Fingerprint fingerprint, ParsedQuery query) {
     fingerprint.add((typos ? 1 : 0) | (most ? 2 : 0) | (synonyms ? 0 : 4));
     if (prefix || typos) {
-      List<QueryWord> words = QueryWord.allOf(text);
-      fingerprint.add(words.stream().map(word -> new BytesRef(word.typed())).toList());
-      QueryWord unfinished = unfinished(text, words);
+      fingerprint.add(query.words().stream().map(word -> new BytesRef(word.typed())).toList());
+      QueryWord unfinished = query.unfinished();
       fingerprint.add(unfinished == null ? 0 : unfinished.typed().hashCode());
     }
   }

@@ -2,13 +2,13 @@ package tessera.index.search.request;
 
 import static tessera.index.Refusal.Code.TOO_LARGE;
 
+import java.util.LinkedHashSet;
 import java.util.List;
 import org.apache.lucene.util.BytesRef;
 import tessera.index.schema.Field;
 import tessera.index.schema.Schema;
 import tessera.index.terms.Term;
-import tessera.index.text.Analysis;
-import tessera.index.text.Synonyms;
+import tessera.index.text.ParsedQuery;
 import tools.jackson.databind.JsonNode;
 
 /** Which listings match: all that a search and an export have in common. Immutable. */
@@ -17,6 +17,7 @@ public final class Query {
 
   private final String text;
   private final Leniency leniency;
+  private final ParsedQuery parsed;
   private final List<BytesRef> words;
   private final List<Term> terms;
   private final boolean wordless;
@@ -26,7 +27,8 @@ public final class Query {
   Query(RequestBody body, Schema schema, Slice part) {
     text = body.read("q", Query::readText).orElse("");
     leniency = Leniency.read(body);
-    words = text.isBlank() ? List.of() : Analysis.queryWords(text);
+    parsed = schema.analysis().parse(text, leniency.prefix());
+    words = new LinkedHashSet<>(parsed.forms()).stream().map(BytesRef::new).toList();
     terms = words.stream().map(Term::word).toList();
     wordless = words.isEmpty() && !text.isBlank();
     filter =
@@ -34,12 +36,13 @@ public final class Query {
             body.read("filter", entries -> FilterReader.read(entries, schema)).orElse(List.of()),
             body.read("exclude", entries -> FilterReader.read(entries, schema)).orElse(List.of()));
     this.part = part;
-    leniency.requireFewEnough(text, words.size());
+    leniency.requireFewEnough(parsed, words.size());
   }
 
   private Query(Query other, Filter filter) {
     text = other.text;
     leniency = other.leniency;
+    parsed = other.parsed;
     words = other.words;
     terms = other.terms;
     wordless = other.wordless;
@@ -66,8 +69,8 @@ public final class Query {
     return leniency;
   }
 
-  public boolean mayUse(Synonyms synonyms) {
-    return synonyms.mayApplyTo(words);
+  public ParsedQuery parsed() {
+    return parsed;
   }
 
   public List<Term> words() {
@@ -122,7 +125,10 @@ public final class Query {
 
   /** How many words and values each segment is asked about. */
   int valueCount() {
-    return words.size() + Condition.valueCountOf(filter()) + Condition.valueCountOf(exclude());
+    return words.size()
+        + parsed.alternatives().size()
+        + Condition.valueCountOf(filter())
+        + Condition.valueCountOf(exclude());
   }
 
   /** Identifies the sequence of this query's matches in this order. */
@@ -135,7 +141,8 @@ public final class Query {
     fingerprint.add(part.index());
     fingerprint.add(part.count());
     fingerprint.add(order.code());
-    leniency.addTo(fingerprint, text);
+    leniency.addTo(fingerprint, parsed);
+    parsed.alternatives().forEach(other -> fingerprint.add(other.words().hashCode()));
     return fingerprint.value();
   }
 }

@@ -18,6 +18,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tessera.index.segment.LiveSegment;
 import tessera.index.terms.Term;
+import tessera.index.text.Analysis;
 import tessera.index.text.Plurals;
 import tessera.index.text.QueryWord;
 
@@ -40,7 +41,7 @@ class TyposTest {
     int foundCount = 0;
     for (int i = 0; i < 400; i++) {
       String meant = i < 60 ? words.get(words.size() - 1 - i % 6) : pick(spellings);
-      QueryWord typed = QueryWord.allOf(slip(slip(meant))).getFirst();
+      QueryWord typed = wordsOf(slip(slip(meant))).getFirst();
       if (typed.maxTypos() > 0) {
         Set<Term> expected =
             spellings.stream()
@@ -84,7 +85,7 @@ class TyposTest {
 
     for (int i = 0; i < 1_000 && Vocabulary.covering(large.segment()) == null; i++) {
       vocabulary.learn(List.of(large, small), LESSON_WORDS);
-      assertThat(typos(QueryWord.allOf("ketle").getFirst(), covering(small))).hasSize(1);
+      assertThat(typos(wordsOf("ketle").getFirst(), covering(small))).hasSize(1);
     }
 
     assertThat(covering(small)).isSameAs(covering(large)).isNotSameAs(first);
@@ -111,7 +112,7 @@ class TyposTest {
     IntStream.range(0, 8).parallel().forEach(_ -> learnt(vocabulary, live));
 
     for (String word : words.stream().filter(w -> w.length() >= 5 && w.length() < 8).toList()) {
-      assertThat(typos(QueryWord.allOf("z" + word).getFirst(), covering(live)))
+      assertThat(typos(wordsOf("z" + word).getFirst(), covering(live)))
           .contains(Term.word(new BytesRef(word)));
     }
   }
@@ -134,6 +135,10 @@ class TyposTest {
 
   private static KnownWords covering(LiveSegment live) {
     return Objects.requireNonNull(Vocabulary.covering(live.segment()), "it was not learnt");
+  }
+
+  private static List<QueryWord> wordsOf(String query) {
+    return Analysis.OLDEST.parse(query, false).words();
   }
 
   private static Set<Term> typos(QueryWord word, WordFilter filter) {

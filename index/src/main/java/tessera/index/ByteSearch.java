@@ -1,15 +1,15 @@
-package tessera.index.listing;
+package tessera.index;
 
 import org.apache.lucene.util.BitUtil;
 
 /** Finds an ASCII character among bytes, eight at a time. */
-final class ByteSearch {
+public final class ByteSearch {
   private static final long EACH_BYTE = 0x0101_0101_0101_0101L;
 
   private ByteSearch() {}
 
   /** Its first index in [from, to), or {@code to}. */
-  static int indexOf(byte[] bytes, int from, int to, char wanted) {
+  public static int indexOf(byte[] bytes, int from, int to, char wanted) {
     int at = from;
     for (; at + Long.BYTES <= to; at += Long.BYTES) {
       long found = below((long) BitUtil.VH_LE_LONG.get(bytes, at) ^ (wanted * EACH_BYTE), 1);
@@ -24,7 +24,7 @@ final class ByteSearch {
   }
 
   /** The first quote, backslash or control character in [from, to), or {@code to}. */
-  static int endOfPlainText(byte[] bytes, int from, int to) {
+  public static int endOfPlainText(byte[] bytes, int from, int to) {
     int at = from;
     for (; at + Long.BYTES <= to; at += Long.BYTES) {
       long word = (long) BitUtil.VH_LE_LONG.get(bytes, at);

@@ -1,0 +1,31 @@
+package tessera.index.search.fuzzy;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.lucene.util.BytesRef;
+import tessera.index.postings.Postings;
+import tessera.index.search.plan.UnionScratch;
+import tessera.index.segment.IndexView;
+import tessera.index.segment.Lexicon;
+
+/**
+ * The words that an unfinished word may be the mistyped start of. Those with a digit are left out,
+ * since the {@link Vocabulary} lacks them, and so cannot vouch that it has given all their starts.
+ */
+final class NearStarts extends Expansion {
+  private final List<BytesRef> starts;
+
+  NearStarts(IndexView view, List<String> starts, UnionScratch scratch) {
+    super(view, scratch);
+    this.starts = starts.stream().map(BytesRef::new).toList();
+  }
+
+  @Override
+  WordLists find(int index) {
+    List<Postings> lists = new ArrayList<>();
+    for (BytesRef start : starts) {
+      new Lexicon(view.segments().get(index).segment()).gatherWithoutDigits(start, lists::add);
+    }
+    return WordLists.of(lists, scratch);
+  }
+}

@@ -1,0 +1,161 @@
+package tessera.index.search.fuzzy;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+import tessera.index.search.plan.DocBatch;
+import tessera.index.search.request.Leniency;
+import tessera.index.search.request.Query;
+import tessera.index.segment.IndexView;
+import tessera.index.segment.LiveSegment;
+import tessera.index.text.Alternative;
+import tessera.index.text.Guesses;
+import tessera.index.text.ParsedQuery;
+import tessera.index.text.QueryWord;
+import tessera.index.text.Synonyms;
+
+/**
+ * What a query's words stand for in one snapshot, whatever its filters are. Nothing is worked out
+ * for a query that is {@linkplain #isLiteral literal} unless it finds nothing.
+ */
+final class Wording {
+  private final IndexView view;
+  private final ParsedQuery query;
+  private final Leniency leniency;
+  private final Synonyms synonyms;
+  private final DocBatch batch;
+  private final Runnable checkpoint;
+  private final List<Alternative> ofSynonyms;
+  private final List<Forms.Listing> named = new ArrayList<>(0);
+
+  // These are filled together, on first use.
+  private final List<QueryTerm> byPlace = new ArrayList<>();
+  private final List<QueryTerm> distinct = new ArrayList<>();
+  private final List<SegmentTerms> segments = new ArrayList<>();
+
+  private @Nullable Boolean guessed;
+
+  Wording(IndexView view, Query query, DocBatch batch, Runnable checkpoint) {
+    this.view = view;
+    this.query = query.parsed();
+    this.batch = batch;
+    this.checkpoint = checkpoint;
+    leniency = query.leniency();
+    synonyms = leniency.synonyms() ? view.synonyms() : Synonyms.NONE;
+    ofSynonyms = synonyms.of(this.query);
+    this.query.ids().forEach(this::findListing);
+  }
+
+  /** Whether the exact matches are just the listings that have each word as it is. */
+  boolean isLiteral() {
+    return query.words().isEmpty()
+        || (!leniency.prefix()
+            && !leniency.admitsNear()
+            && query.alternatives().isEmpty()
+            && ofSynonyms.isEmpty()
+            && named.isEmpty());
+  }
+
+  /** One for each segment. */
+  List<SegmentTerms> segments() {
+    if (byPlace.isEmpty()) {
+      makeTerms();
+      for (LiveSegment live : view.segments()) {
+        segments.add(new SegmentTerms(live, segments.size(), distinct, batch, checkpoint));
+      }
+    }
+    return segments;
+  }
+
+  int wordCount() {
+    return distinct.size();
+  }
+
+  /**
+   * Lets the words stand for more, if no listing at all matches exactly, and says whether that may
+   * find any. Call it before anything asks for near matches.
+   *
+   * @param matchesNothing may be slow, and is asked only if something depends on it
+   */
+  boolean guess(BooleanSupplier matchesNothing) {
+    if (guessed == null) {
+      guessed = query.words().size() <= Leniency.MAX_NEAR_WORDS && tryGuesses(matchesNothing);
+    }
+    return guessed;
+  }
+
+  private boolean tryGuesses(BooleanSupplier matchesNothing) {
+    List<QueryTerm> unknown = new ArrayList<>(0);
+    for (int word = 0; !segments().isEmpty() && word < distinct.size(); word++) {
+      if (!isInAnyListing(word)) {
+        unknown.add(distinct.get(word));
+      }
+    }
+    List<Alternative> fallbacks = Forms.thatMayBeIn(view, query.allFallbacks());
+    if (unknown.isEmpty() && (fallbacks.isEmpty() || !matchesNothing.getAsBoolean())) {
+      return false;
+    }
+    fallbacks.forEach(this::addGuess);
+    for (QueryTerm term : unknown) {
+      checkpoint.run();
+      Guesses.of(term.word).forEach(term.guessed::add);
+      if (leniency.typos()) {
+        term.allowTyposOfUnknown(batch);
+        synonyms.despiteTypo(query, byPlace.indexOf(term)).forEach(this::addGuess);
+      }
+    }
+    return true;
+  }
+
+  private boolean isInAnyListing(int word) {
+    for (SegmentTerms segment : segments) {
+      if (segment.hasLiveHolder(word)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private void addGuess(Alternative guess) {
+    byPlace.subList(guess.from(), guess.to()).forEach(term -> term.guessed.add(guess.words()));
+  }
+
+  /**
+   * An alternative to a phrase stands in for each word of that phrase. So phrases may overlap, and
+   * a listing with part of one still has those words.
+   */
+  private void makeTerms() {
+    TypoFinder typoFinder = new TypoFinder(view, checkpoint);
+    Map<String, QueryTerm> byWord = new LinkedHashMap<>();
+    for (QueryWord word : query.words()) {
+      List<String> starts = byPlace.size() == query.words().size() - 1 ? query.starts() : List.of();
+      byPlace.add(
+          byWord.computeIfAbsent(
+              starts.isEmpty() ? word.word() : "",
+              _ -> new QueryTerm(view, typoFinder, word, starts, leniency.typos())));
+    }
+    distinct.addAll(byWord.values());
+    distinct.forEach(term -> term.exact.name(named));
+    for (List<Alternative> alternatives : List.of(query.alternatives(), ofSynonyms)) {
+      for (Alternative other : alternatives) {
+        byPlace.subList(other.from(), other.to()).forEach(term -> term.exact.add(other.words()));
+      }
+    }
+  }
+
+  private void findListing(String id) {
+    byte[] utf8 = id.getBytes(UTF_8);
+    for (int segment = 0; segment < view.segments().size(); segment++) {
+      int doc = view.segments().get(segment).find(utf8);
+      if (doc >= 0) {
+        named.add(new Forms.Listing(segment, doc));
+        return;
+      }
+    }
+  }
+}

@@ -1,0 +1,11 @@
+package tessera.index.text;
+
+import java.util.List;
+
+/**
+ * Other words that stand in for a range of a query's words. A listing that has them all has each
+ * word of the range.
+ *
+ * @param to exclusive
+ */
+public record Alternative(int from, int to, List<String> words) {}

@@ -1,0 +1,90 @@
+package tessera.index.text;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.apache.lucene.analysis.TokenStream;
+import org.apache.lucene.analysis.tokenattributes.CharTermAttribute;
+import org.apache.lucene.analysis.tokenattributes.OffsetAttribute;
+
+/**
+ * The language of a text field. Besides its usual words, such a field has their stems, as Lucene's
+ * analyser for the language gives them.
+ *
+ * <p>Its stop words are only articles, "and", and the prepositions that link the words of a query.
+ * Lucene's lists also have words that shoppers mean, such as "no", "without" and French "été".
+ */
+public enum Language {
+  ENGLISH("en", "the an and for with of to on in by from"),
+  GERMAN("de", "der die das den dem des ein eine einen und fur fuer mit von vom aus zum zur im"),
+  FRENCH("fr", "le la les un une et pour avec de du des en au aux"),
+  SPANISH("es", "el la los las un una y para con de del en al"),
+  ITALIAN("it", "il lo la gli le un uno una per con di da del della in"),
+  PORTUGUESE("pt", "os as um uma para com de da do das dos em"),
+  DUTCH("nl", "de het een en voor met van"),
+  SWEDISH("sv", "en ett och for med av till"),
+  DANISH("da", "en et og for med af til"),
+  NORWEGIAN("no", "en et og for med av til"),
+  FINNISH("fi", "ja"),
+  CZECH("cs", "do na se ze"),
+  RUSSIAN("ru", "и для с из на в"),
+  TURKISH("tr", "ve icin ile");
+
+  private final String code;
+  private final String stopWords;
+
+  Language(String code, String stopWords) {
+    this.code = code;
+    this.stopWords = stopWords;
+  }
+
+  /** Its ISO 639-1 code, by which a schema names it. */
+  public String code() {
+    return code;
+  }
+
+  /** Folded, but for plurals. */
+  Set<String> stopWords() {
+    return Set.of(stopWords.split(" ", -1));
+  }
+
+  /** Gives the stems under which a listing's text is found. */
+  void indexStems(String text, Consumer<String> stems) {
+    StringBuilder parts = new StringBuilder();
+    stem(
+        text,
+        (word, stem) -> {
+          stems.accept(stem);
+          if (this == GERMAN) {
+            GermanCompounds.addParts(word, part -> parts.append(part).append(' '));
+          }
+        });
+    if (!parts.isEmpty()) {
+      stem(parts.toString(), (_, stem) -> stems.accept(stem));
+    }
+  }
+
+  /**
+   * Gives each word as it was written, and its stem as a word of the index. A stem is marked with
+   * its language, since it need not mean what the same letters do in another field. No query's word
+   * or start has the mark, and the digit in it keeps the stem from being taken for a typo.
+   */
+  void stem(String text, BiConsumer<String, String> stems) {
+    try (TokenStream tokens = Stemmers.of(this).tokenStream("", text)) {
+      CharTermAttribute term = tokens.getAttribute(CharTermAttribute.class);
+      OffsetAttribute offsets = tokens.getAttribute(OffsetAttribute.class);
+      tokens.reset();
+      while (tokens.incrementToken()) {
+        String stem = "~" + code + "0" + Folding.fold(term.toString());
+        if (stem.length() <= Splitter.MAX_WORD_CHARS && term.chars().noneMatch(Ascii::isDigit)) {
+          stems.accept(text.substring(offsets.startOffset(), offsets.endOffset()), stem);
+        }
+      }
+      tokens.end();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

@@ -1,0 +1,99 @@
+package tessera.index.text;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.regex.MatchResult;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * The plain spellings of numbers and sizes in folded text. A listing is indexed by them as well,
+ * and a query accepts them in place of what was typed, so any two spellings meet.
+ */
+final class Numbers {
+  /** The plain spelling of a range of a text. */
+  record Respelling(int start, int end, String plain) {}
+
+  /**
+   * @param mayApply spares most texts the pattern
+   */
+  private record Rule(
+      Predicate<String> mayApply, Pattern pattern, Function<MatchResult, String> plain) {}
+
+  private static final String WHOLE = "(?<![\\d.])";
+  private static final String ENDS = "(?!\\.?\\d)";
+  private static final String LENGTH = "(?: ?(?:mm|cm|m|inch|in|ft|\"|'))?";
+  private static final String NUMBER = "\\d{1,6}(?:\\.\\d{1,3})?";
+
+  private static final Pattern BARE_POINT = Pattern.compile("(?<![^\\s(\\[:=/])\\.(?=\\d)");
+  private static final Pattern TIMES = Pattern.compile(LENGTH + " ?[x*] ?");
+
+  private static final List<Rule> RULES =
+      List.of(
+          // 2.50 is 2.5, and 3.0 is 3.
+          new Rule(
+              text -> text.indexOf('.') >= 0,
+              Pattern.compile(WHOLE + "(\\d++)(?:\\.00?|(\\.\\d{0,2}[1-9])00?)" + ENDS),
+              number -> number.group(1) + (number.group(2) == null ? "" : number.group(2))),
+          // 10.000 may be 10000.
+          new Rule(
+              text -> text.indexOf('.') >= 0,
+              Pattern.compile(WHOLE + "[1-9]\\d{0,2}(?:\\.\\d{3}){1,3}" + ENDS),
+              number -> number.group().replace(".", "")),
+          // So may 10 000. Only round numbers are joined, since "iPhone 13 128" is none.
+          new Rule(
+              text -> text.contains("00"),
+              Pattern.compile("(?<![\\w.])[1-9]\\d{0,2}(?: \\d00){1,3}" + ENDS),
+              number -> number.group().replace(" ", "")),
+          // 007812 is 7812.
+          new Rule(
+              text -> text.indexOf('0') >= 0 && text.indexOf('0') < text.length() - 3,
+              Pattern.compile("0(?<![\\w.]0)0*+([1-9]\\d{2,}+)"),
+              number -> number.group(1)),
+          // 30*40cm and 30cm x 40cm are 30x40cm.
+          new Rule(
+              text -> text.indexOf('x') >= 0 || text.indexOf('*') >= 0,
+              Pattern.compile(WHOLE + NUMBER + "(?:" + TIMES + NUMBER + "){1,2}"),
+              size -> TIMES.matcher(size.group()).replaceAll("x")),
+          // 6' is 6ft.
+          new Rule(
+              text -> text.indexOf('\'') >= 0,
+              Pattern.compile(WHOLE + "(" + NUMBER + ")'(?!['a-z])"),
+              feet -> feet.group(1) + "ft"));
+
+  private Numbers() {}
+
+  /** A point that starts a number is no punctuation: .5mm is not 5mm. */
+  static String withZeroBeforePoint(String folded) {
+    return folded.indexOf('.') < 0 ? folded : BARE_POINT.matcher(folded).replaceAll("0.");
+  }
+
+  /** The whole text, once for each rule that changes it. */
+  static List<String> respellings(String folded) {
+    List<String> texts = new ArrayList<>(0);
+    for (Rule rule : RULES) {
+      if (rule.mayApply.test(folded)) {
+        String respelt = rule.pattern.matcher(folded).replaceAll(rule.plain);
+        if (!respelt.equals(folded)) {
+          texts.add(respelt);
+        }
+      }
+    }
+    return texts;
+  }
+
+  /** Each change that a rule would make. */
+  static List<Respelling> find(String folded) {
+    List<Respelling> found = new ArrayList<>(0);
+    for (Rule rule : RULES) {
+      if (rule.mayApply.test(folded)) {
+        for (Matcher match = rule.pattern.matcher(folded); match.find(); ) {
+          found.add(new Respelling(match.start(), match.end(), rule.plain.apply(match)));
+        }
+      }
+    }
+    return found;
+  }
+}

@@ -1,0 +1,53 @@
+package tessera.index.text;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the text of a query asks for, whatever the listings are.
+ *
+ * @param words in order, repeats included, stop words left out
+ * @param starts if the last word is unfinished, what it may be the start of: first of all, as typed
+ * @param alternatives other spellings, which count as the words themselves do
+ * @param fallbacks those that count only if no listing matches without them, besides the joined
+ *     words of {@link #allFallbacks}
+ * @param ids a listing with one of these ids has every word
+ */
+public record ParsedQuery(
+    List<QueryWord> words,
+    List<String> starts,
+    List<Alternative> alternatives,
+    List<Alternative> fallbacks,
+    List<String> ids) {
+  private static final int MIN_JOINED_LETTERS = 5;
+
+  /** The last word, if it may be just the start of one. */
+  public @Nullable QueryWord unfinished() {
+    return starts.isEmpty() ? null : words.getLast();
+  }
+
+  /** The {@link QueryWord#word} of each. */
+  public List<String> forms() {
+    List<String> forms = new ArrayList<>(words.size());
+    words.forEach(word -> forms.add(word.word()));
+    return forms;
+  }
+
+  /** With each pair of neighbours as one word. Few searches come to need these. */
+  public List<Alternative> allFallbacks() {
+    List<Alternative> all = new ArrayList<>(fallbacks);
+    for (int i = 0; i + 1 < words.size(); i++) {
+      QueryWord left = words.get(i);
+      QueryWord right = words.get(i + 1);
+      String joined = left.typed() + right.typed();
+      if (left.spelt()
+          && right.spelt()
+          && joined.length() >= MIN_JOINED_LETTERS
+          && joined.chars().noneMatch(Ascii::isDigit)) {
+        all.add(new Alternative(i, i + 2, List.of(Plurals.fold(joined))));
+      }
+    }
+    return all;
+  }
+}

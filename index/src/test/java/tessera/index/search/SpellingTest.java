@@ -1,0 +1,120 @@
+package tessera.index.search;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.lucene.util.BytesRefBuilder;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.aggregator.ArgumentsAccessor;
+import org.junit.jupiter.params.provider.CsvFileSource;
+import tessera.index.Json;
+import tessera.index.schema.Schema;
+import tessera.index.search.request.SearchRequest;
+import tessera.index.segment.IndexView;
+import tessera.index.text.Synonyms;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** What analysis 2 finds, by example. */
+class SpellingTest {
+  private static final JsonNode SYNONYMS =
+      Json.MAPPER.readTree(
+          """
+          [{"words": ["sofa", "couch"]}, {"words": ["tv stand", "media unit"]},
+           {"words": ["hi-fi", "stereo"]}, {"words": ["jumper", "sweater"]}]
+          """);
+
+  @ParameterizedTest
+  @CsvFileSource(resources = "spellings.txt", delimiter = '|', quoteCharacter = '`')
+  void findsWhatAShopperMeans(ArgumentsAccessor row) {
+    Schema schema = schema(2, row.size() > 4 ? row.getString(4) : null);
+    String members = row.size() > 3 && row.getString(3) != null ? row.getString(3) : "";
+
+    List<String> found = search(schema, List.of(row.getString(0)), row.getString(1), members);
+
+    assertThat(found).hasSize(row.getString(2).equals("+") ? 1 : 0);
+  }
+
+  @Test
+  void plentyOfExactMatchesRuleOutTyposWhateverTheSortAndTheFilter() {
+    String sorted = "\"typos\": true, \"sort\": \"stock:desc\"";
+    String narrow = "\"typos\": true, \"filter\": {\"stock\": {\"gte\": 9}}";
+
+    assertThat(search(schema(2, null), tablets(10), "tablet", sorted)).containsOnly("Tablet");
+    assertThat(search(schema(2, null), tablets(10), "tablet", narrow)).containsOnly("Tablet");
+    assertThat(search(schema(2, null), tablets(9), "tablet", sorted)).startsWith("Table");
+    assertThat(search(schema(1, null), tablets(10), "tablet", sorted)).startsWith("Table");
+  }
+
+  @Test
+  void aWordThatAListingHasIsNotTakenForAnother() {
+    List<String> shop =
+        List.of("Carpet", "Pet seat for the car", "Lamp", "Lamb", "Heated", "Heating");
+
+    assertThat(search(schema(2, null), shop, "carpet", "")).containsExactly("Carpet");
+    assertThat(search(schema(2, null), shop, "car pet", ""))
+        .containsExactly("Pet seat for the car");
+    assertThat(search(schema(2, null), shop, "lamp", "\"typos\": true")).containsExactly("Lamp");
+    assertThat(search(schema(2, null), shop, "heated", "")).containsExactly("Heated");
+  }
+
+  @Test
+  void aCommonCompoundFindsBothItsSpellings() {
+    List<String> shop = List.of("Airfryer", "Air Fryer");
+
+    assertThat(search(schema(2, null), shop, "airfryer", "")).hasSize(2);
+    assertThat(search(schema(2, null), shop, "air fryers", "")).hasSize(2);
+    assertThat(search(schema(1, null), shop, "airfryer", "")).hasSize(1);
+  }
+
+  @Test
+  void stopWordsDoNotCountAmongMostOfTheWords() {
+    List<String> shop = List.of("Rack for the roof", "Bike rack");
+
+    assertThat(search(schema(2, null), shop, "rack for the bike", "\"match\": \"most\""))
+        .startsWith("Bike rack");
+  }
+
+  private static List<String> tablets(int count) {
+    return Stream.concat(Stream.generate(() -> "Tablet").limit(count), Stream.of("Table")).toList();
+  }
+
+  private static Schema schema(int analysis, @Nullable String language) {
+    ObjectNode file = (ObjectNode) Json.MAPPER.readTree(Schema.listings().toJson());
+    if (language != null) {
+      file.withObject("/fields/title").put("language", language);
+    }
+    return Schema.parse(file.put("analysis", analysis).toString());
+  }
+
+  /** The titles that are found. A listing's stock is its place among them all. */
+  private static List<String> search(Schema schema, List<String> titles, String q, String members) {
+    Stream<String> listings =
+        IntStream.range(0, titles.size())
+            .mapToObj(
+                i ->
+                    Json.MAPPER
+                        .createObjectNode()
+                        .put("id", "SKU-" + (88_120 + i))
+                        .put("title", titles.get(i))
+                        .put("stock", i)
+                        .toString());
+    IndexView view =
+        new IndexView(
+            schema,
+            SearcherTest.view(schema, listings).segments(),
+            Synonyms.parse(SYNONYMS, schema.analysis()));
+    JsonNode body = ((ObjectNode) Json.read(("{" + members + "}").getBytes(UTF_8))).put("q", q);
+    BytesRefBuilder json = new BytesRefBuilder();
+    new Searcher().search(view, SearchRequest.parse(body, schema), null, () -> {}, json);
+    return Json.MAPPER
+        .readTree("{" + json.get().utf8ToString() + "}")
+        .path("hits")
+        .findValuesAsString("title");
+  }
+}

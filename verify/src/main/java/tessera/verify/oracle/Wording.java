@@ -1,0 +1,158 @@
+package tessera.verify.oracle;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import tessera.index.schema.Field;
+import tessera.index.schema.Schema;
+import tessera.index.text.Alternative;
+import tessera.index.text.ParsedQuery;
+import tessera.index.text.QueryWord;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.MissingNode;
+
+/**
+ * What the words of a request stand for in one snapshot. How text is cut and respelt is the
+ * product's own, and has tests by example. What follows from that for a catalogue is worked out
+ * here.
+ */
+final class Wording {
+  /** So many exact matches rule out typos, from analysis 2 on. */
+  private static final int PLENTY = 10;
+
+  private static final int MAX_WORDS_GUESSED = 64;
+
+  private final ParsedQuery query;
+  private final SynonymRules rules;
+  private final Listings listings;
+  private final List<Field> searchedFields;
+  private final List<Wanted> inPlace = new ArrayList<>();
+  private final List<Wanted> distinct;
+  private final Map<String, Term> termsById = new HashMap<>();
+  private final List<Wanted> unknown = new ArrayList<>();
+
+  Wording(
+      JsonNode request,
+      JsonNode synonyms,
+      Schema schema,
+      Vocabulary vocabulary,
+      Listings listings) {
+    this.listings = listings;
+    searchedFields = schema.fields().stream().filter(Field::searched).toList();
+    query =
+        schema
+            .analysis()
+            .parse(request.path("q").asString(""), request.path("prefix").asBoolean(false));
+    boolean applies = request.path("synonyms").asBoolean(true);
+    rules = new SynonymRules(applies ? synonyms : MissingNode.getInstance(), schema.analysis());
+    Map<String, Wanted> byWord = new LinkedHashMap<>();
+    for (QueryWord word : query.words()) {
+      List<String> starts = inPlace.size() == query.words().size() - 1 ? query.starts() : List.of();
+      inPlace.add(
+          byWord.computeIfAbsent(
+              word.word() + (starts.isEmpty() ? "" : "*"),
+              _ -> new Wanted(word, starts, vocabulary)));
+    }
+    distinct = List.copyOf(byWord.values());
+    boolean extended = schema.analysis().isExtended() && !distinct.isEmpty();
+    addAlternatives(extended, vocabulary);
+    long exact = extended ? countExact() : 1;
+    boolean typos = request.path("typos").asBoolean(false);
+    if (exact == 0 && inPlace.size() <= MAX_WORDS_GUESSED) {
+      guess(typos);
+    }
+    if (typos && exact < PLENTY) {
+      distinct.forEach(Wanted::allowTypos);
+    }
+  }
+
+  List<Wanted> words() {
+    return distinct;
+  }
+
+  /** The words, as typed, that were guessed at because no listing has them. */
+  List<String> unknownWords() {
+    return unknown.stream().map(Wanted::typed).toList();
+  }
+
+  /** Those of some fields, and that of its id if the query names it. */
+  List<Term> terms(Item item, List<Field> fields) {
+    List<Term> terms = new ArrayList<>();
+    for (Field field : fields) {
+      Cell cell = item.cell(field);
+      terms.addAll(cell == null ? List.of() : cell.terms());
+    }
+    Term ofId = termsById.get(item.id());
+    if (ofId != null) {
+      terms.add(ofId);
+    }
+    return terms;
+  }
+
+  private void addAlternatives(boolean extended, Vocabulary vocabulary) {
+    List<Alternative> all = new ArrayList<>(query.alternatives());
+    all.addAll(rules.of(query.forms()));
+    if (extended && query.unfinished() != null) {
+      all.addAll(rules.completing(with(inPlace.size() - 1, query.starts().getFirst())));
+    }
+    for (Alternative other : all) {
+      List<Term> terms = other.words().stream().map(vocabulary::word).toList();
+      inPlace.subList(other.from(), other.to()).forEach(word -> word.addAlternative(terms));
+    }
+    query.ids().forEach(id -> listings.termOfId(id).ifPresent(term -> termsById.put(id, term)));
+    termsById
+        .values()
+        .forEach(term -> distinct.forEach(word -> word.addAlternative(List.of(term))));
+  }
+
+  private long countExact() {
+    List<Term> rarest =
+        distinct.stream()
+            .map(Wanted::clues)
+            .min(
+                Comparator.comparingLong(
+                    terms -> terms.stream().mapToLong(Term::holderCount).sum()))
+            .orElseThrow();
+    return listings
+        .holding(rarest)
+        .map(item -> terms(item, searchedFields))
+        .filter(terms -> distinct.stream().allMatch(word -> word.isExactlyIn(terms)))
+        .limit(PLENTY)
+        .count();
+  }
+
+  private void guess(boolean typos) {
+    unknown.addAll(distinct.stream().filter(this::isUnknown).toList());
+    query.allFallbacks().forEach(this::addGuess);
+    for (Wanted word : unknown) {
+      word.guess(typos);
+      int index = inPlace.indexOf(word);
+      rules
+          .words()
+          .filter(meant -> typos && word.isSlipFor(meant))
+          .flatMap(meant -> rules.of(with(index, meant)).stream())
+          .filter(synonym -> synonym.from() <= index && index < synonym.to())
+          .forEach(this::addGuess);
+    }
+  }
+
+  private boolean isUnknown(Wanted word) {
+    return listings
+        .holding(word.clues())
+        .noneMatch(item -> word.isExactlyIn(terms(item, searchedFields)));
+  }
+
+  private void addGuess(Alternative guess) {
+    inPlace.subList(guess.from(), guess.to()).forEach(word -> word.addGuess(guess.words()));
+  }
+
+  /** The query's words, with one replaced. */
+  private List<String> with(int index, String word) {
+    List<String> forms = query.forms();
+    forms.set(index, word);
+    return forms;
+  }
+}

@@ -1,0 +1,132 @@
+package tessera.verify.search;
+
+import static java.util.stream.Collectors.joining;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import tessera.index.schema.Schema;
+import tessera.store.read.Snapshot;
+import tessera.verify.oracle.Json;
+import tessera.verify.random.RandomLeniency;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * Listings and queries that spell the same things differently. Catalogues are so small that deletes
+ * often take away a word's last listing, or a query's tenth match.
+ */
+class SpellingCataloguesTest {
+  private static final List<String> PHRASES =
+      List.of(
+          """
+          car,pet,carpet,car pet,air fryer,airfryer,wi-fi,WiFi,wood,wooden,table,tablet,tables,lamp,\
+          lamb,iPhone13,iphone 13,iphone13,55in,55 inch,1/2",2",H&M,h & m,C++,c,for,the,de,sofa,couch,\
+          couches,t shirt,tshirt,tee,Lederjacke,Jacken,Stühle,stuhl,d'olive,olive,无线蓝牙耳机,无线耳机,\
+          革財布,革の財布,마우스,망,30x40,30 * 40,2.50,2.5,<b>pet</b>,sku-1,SKU-2,headphones,headband\
+          """
+              .split(",", -1));
+
+  private static final String SYNONYMS =
+      """
+      [{"words": ["sofa", "couch"]}, {"words": ["t-shirt", "tee"]},
+       {"from": "wooden table", "to": ["car pet", "lamp"]}]
+      """;
+
+  private SplittableRandom random = new SplittableRandom();
+
+  static LongStream seeds() {
+    return LongStream.range(0, Long.getLong("seeds", 18));
+  }
+
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("seeds")
+  void answersAsTheOracleDoes(long seed, @TempDir Path directory) {
+    random = new SplittableRandom(seed);
+    Schema schema = schema((int) (seed % 3));
+    int idCount = 6 << (seed % 7);
+    try (Catalogue catalogue = new Catalogue(directory, schema, schema, Long.MAX_VALUE)) {
+      List<Snapshot> history = new ArrayList<>();
+      for (int i = 0; i < 20; i++) {
+        if (i == 8) {
+          catalogue.setSynonyms(Json.parse(SYNONYMS));
+        } else if (random.nextInt(5) == 0) {
+          catalogue.mergeOnce();
+        } else {
+          catalogue.apply(Stream.generate(() -> operation(idCount)).limit(idCount / 2));
+        }
+        history.add(catalogue.snapshot());
+      }
+
+      Comparison comparison = new Comparison(catalogue.oracle);
+      for (int i = 0; i < 400; i++) {
+        Snapshot snapshot = history.get(random.nextInt(history.size()));
+        comparison.search(search(), 3, () -> snapshot);
+        comparison.export(query(), 2, 7, () -> snapshot);
+      }
+      comparison.check();
+    }
+  }
+
+  /** The first analysis, the second, and the second with two languages. */
+  private static Schema schema(int kind) {
+    ObjectNode file = (ObjectNode) Json.parse(Schema.listings().toJson());
+    if (kind == 2) {
+      file.withObject("/fields/title").put("language", "de");
+      file.withObject("/fields/description").put("language", "en");
+    }
+    return Schema.parse(file.put("analysis", kind == 0 ? 1 : 2).toString());
+  }
+
+  private ObjectNode operation(int idCount) {
+    ObjectNode line = Json.object();
+    boolean deletes = random.nextInt(3) == 0;
+    ObjectNode listing = line.putObject(deletes ? "delete" : "put");
+    listing.put("id", "SKU-" + random.nextInt(idCount));
+    if (!deletes) {
+      listing.put("title", phrases(3)).put("description", phrases(3));
+      listing.put("category", "c" + random.nextInt(3)).put("stock", random.nextInt(5));
+      listing.put("popularity", random.nextInt(9));
+    }
+    return line;
+  }
+
+  private ObjectNode query() {
+    ObjectNode request = Json.object().put("q", phrases(3));
+    if (random.nextBoolean()) {
+      request.put("typos", true).put("prefix", random.nextBoolean());
+      String q = new RandomLeniency(random).misspell(request.path("q").stringValue());
+      request.put("q", q.substring(0, Math.max(1, q.length() - random.nextInt(3))));
+    }
+    if (random.nextInt(4) == 0) {
+      request.put("match", "most");
+    }
+    if (random.nextInt(3) == 0) {
+      request.putObject("filter").put("category", "c" + random.nextInt(3));
+    }
+    return request;
+  }
+
+  private ObjectNode search() {
+    ObjectNode request = query().put("limit", 1 + random.nextInt(12));
+    if (random.nextInt(4) == 0) {
+      request.put("sort", "stock:asc");
+    }
+    if (random.nextInt(3) == 0) {
+      ObjectNode facet = request.putArray("facets").addObject();
+      facet.put("field", "category").put("ignore_own_filter", random.nextBoolean());
+    }
+    return request;
+  }
+
+  private String phrases(int most) {
+    return Stream.generate(() -> PHRASES.get(random.nextInt(1 + random.nextInt(PHRASES.size()))))
+        .limit(1 + random.nextInt(most))
+        .collect(joining(" "));
+  }
+}
