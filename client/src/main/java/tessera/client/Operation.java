@@ -7,11 +7,12 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
- * One change to one listing, fixed when it is made.
+ * One change to one listing, or to all that a filter selects, fixed when it is made.
  *
  * <p>Listings and changes are given as a record, a bean, a {@code Map}, a {@link Listing} or a
  * {@code JsonNode}: anything that Jackson writes as a JSON object.
@@ -22,31 +23,43 @@ public final class Operation {
   /** Its line, but for the ending. That of a {@link #restore} has other lines before it. */
   private final byte[] verbAndListing;
 
-  private final String ending;
+  /** The line's other members; null if it takes none, as a {@link #restore} does. */
+  private final @Nullable ObjectNode others;
+
+  private final byte[] ending;
   private final int lines;
 
-  private Operation(String id, byte[] verbAndListing, String ending, int lines) {
+  private Operation(String id, byte[] verbAndListing, @Nullable ObjectNode others, int lines) {
     this.lines = lines;
     this.id = id;
     this.verbAndListing = verbAndListing;
-    this.ending = ending;
+    this.others = others;
+    if (others == null || others.isEmpty()) {
+      ending = others == null ? new byte[0] : new byte[] {'}'};
+    } else {
+      ending = Reply.JSON.writeValueAsBytes(others);
+      ending[0] = ',';
+    }
   }
 
-  private Operation(String verb, JsonNode members) {
-    JsonNode key = members.path("id");
-    if (!key.isString() && !key.isIntegralNumber()) {
-      throw new IllegalArgumentException("a listing needs an \"id\": a string or an integer");
-    }
-    this.id = key.asString();
-    byte[] line = Reply.JSON.writeValueAsBytes(Reply.JSON.createObjectNode().set(verb, members));
-    this.verbAndListing = Arrays.copyOf(line, line.length - 1);
-    this.ending = "}";
-    this.lines = 1;
+  private static Operation of(String id, ObjectNode line) {
+    byte[] json = Reply.JSON.writeValueAsBytes(line);
+    return new Operation(
+        id, Arrays.copyOf(json, json.length - 1), Reply.JSON.createObjectNode(), 1);
+  }
+
+  private static Operation of(String verb, String id, ObjectNode members) {
+    return of(id, Reply.JSON.createObjectNode().set(verb, members));
   }
 
   /** Creates the listing, or replaces all of it. */
   public static Operation put(Object listing) {
-    return new Operation("put", tree(listing));
+    ObjectNode members = tree(listing);
+    JsonNode key = members.path("id");
+    if (!key.isString() && !key.isIntegralNumber()) {
+      throw new IllegalArgumentException("a listing needs an \"id\": a string or an integer");
+    }
+    return of("put", key.asString(), members);
   }
 
   /**
@@ -56,14 +69,26 @@ public final class Operation {
    */
   public static Operation patch(String id, Object changes) {
     ObjectNode members = Reply.JSON.createObjectNode().put("id", id);
-    ObjectNode named = tree(changes);
-    if (!(changes instanceof Map || changes instanceof JsonNode || changes instanceof Listing)) {
-      named = Reply.JSON.createObjectNode().setAll(named).removeNulls();
-    }
-    if (!members.setAll(named).path("id").asString("").equals(id)) {
+    if (!members.setAll(changesIn(changes)).path("id").asString("").equals(id)) {
       throw new IllegalArgumentException("a patch cannot change the id " + id);
     }
-    return new Operation("patch", members);
+    return of("patch", id, members);
+  }
+
+  /** A patch that only {@linkplain #andAdd adds} to a number. */
+  public static Operation add(String id, String field, Number amount) {
+    return patch(id, Map.of()).andAdd(field, amount);
+  }
+
+  /** A {@link #patch} of every listing that the filter selects. They all change at one snapshot. */
+  public static Operation patchWhere(Filter filter, Object changes) {
+    ObjectNode line = Reply.JSON.createObjectNode().set("patch_where", tree(filter));
+    return of("", line.set("set", changesIn(changes)));
+  }
+
+  /** Deletes every listing that the filter selects, at one snapshot. */
+  public static Operation deleteWhere(Filter filter) {
+    return of("delete_where", "", tree(filter));
   }
 
   /** A patch that removes these top-level fields. */
@@ -80,11 +105,11 @@ public final class Operation {
   public static Operation restore(Object listing, Versions versions) {
     List<Operation> steps = versions.steps(put(listing).id, tree(listing));
     String text = steps.stream().map(Operation::toString).collect(joining("\n"));
-    return new Operation(steps.get(0).id, text.getBytes(UTF_8), "", steps.size());
+    return new Operation(steps.get(0).id, text.getBytes(UTF_8), null, steps.size());
   }
 
   public static Operation delete(String id) {
-    return new Operation("delete", Reply.JSON.createObjectNode().put("id", id));
+    return of("delete", id, Reply.JSON.createObjectNode().put("id", id));
   }
 
   /**
@@ -97,12 +122,31 @@ public final class Operation {
     if (version < 0) {
       throw new IllegalArgumentException("a version cannot be negative");
     }
-    if (ending.isEmpty()) {
-      throw new IllegalStateException("a restored listing has its versions already");
-    }
-    return new Operation(id, verbAndListing, ",\"version\":" + version + "}", lines);
+    return with(copyOfOthers().put("version", version));
   }
 
+  /**
+   * This patch, which also adds to a decimal, an integer or a number. An absent one counts as 0.
+   */
+  public Operation andAdd(String field, Number amount) {
+    ObjectNode more = copyOfOthers();
+    if (more.withObjectProperty("add").replace(field, Reply.JSON.valueToTree(amount)) != null) {
+      throw new IllegalArgumentException("the operation already adds to " + field);
+    }
+    return with(more);
+  }
+
+  /**
+   * This operation, which refuses its whole batch with {@code precondition_failed} unless its
+   * listing passes the filter, and those of earlier calls.
+   */
+  public Operation onlyIf(Filter filter) {
+    ObjectNode more = copyOfOthers();
+    more.withObjectProperty("if").withArrayProperty("$and").add(tree(filter));
+    return with(more);
+  }
+
+  /** Empty if a filter selects its listings. */
   public String id() {
     return id;
   }
@@ -110,7 +154,7 @@ public final class Operation {
   /** Its line in a batch. */
   @Override
   public String toString() {
-    return new String(verbAndListing, UTF_8) + ending;
+    return new String(verbAndListing, UTF_8) + new String(ending, UTF_8);
   }
 
   /** How many of a batch's lines it takes. */
@@ -118,12 +162,35 @@ public final class Operation {
     return lines;
   }
 
+  /** Whether a filter selects its listings. */
+  boolean isBulk() {
+    return id.isEmpty() && new String(verbAndListing, UTF_8).matches("(?s)\\{\"[a-z]+_where\".*");
+  }
+
   int sizeBytes() {
-    return verbAndListing.length + ending.length() + 1;
+    return verbAndListing.length + ending.length + 1;
   }
 
   void writeTo(ByteBuffer batch) {
-    batch.put(verbAndListing).put(ending.getBytes(UTF_8)).put((byte) '\n');
+    batch.put(verbAndListing).put(ending).put((byte) '\n');
+  }
+
+  private ObjectNode copyOfOthers() {
+    if (others == null) {
+      throw new IllegalStateException("a restored listing has its versions already");
+    }
+    return others.deepCopy();
+  }
+
+  private Operation with(ObjectNode more) {
+    return new Operation(id, verbAndListing, more, lines);
+  }
+
+  private static ObjectNode changesIn(Object changes) {
+    ObjectNode named = tree(changes);
+    return changes instanceof Map || changes instanceof JsonNode || changes instanceof Listing
+        ? named
+        : Reply.JSON.createObjectNode().setAll(named).removeNulls();
   }
 
   private static ObjectNode tree(Object value) {

@@ -1,5 +1,6 @@
 package tessera.client;
 
+import java.util.Set;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.MissingNode;
@@ -42,9 +43,9 @@ public final class RefusedException extends TesseraException {
     return problem.path("detail").asString("");
   }
 
-  /** Whether the request itself is at fault, by being invalid or too large. */
+  /** Whether the request itself is at fault, by being invalid or too large, or by an {@code if}. */
   public boolean isAboutContent() {
-    return code().equals("invalid_request") || code().equals("too_large");
+    return Set.of("invalid_request", "too_large", "precondition_failed").contains(code());
   }
 
   /** The whole error body. */

@@ -15,8 +15,8 @@ import tessera.client.Backlog.Entry;
  * Gathers operations from any number of threads into batches, and applies each once, in order.
  *
  * <p>Nothing lingers: a batch is whatever arrived while the last was in flight. Adding blocks while
- * the cluster is behind. An invalid operation fails alone. Any other failure stops the writer,
- * since going on would change the order.
+ * the cluster is behind. An operation that is invalid, or whose precondition fails, fails alone.
+ * Any other failure stops the writer, since going on would change the order.
  *
  * <p>Futures complete on the writer's threads, so their callbacks must not call the writer.
  */
@@ -88,6 +88,10 @@ public final class Writer implements AutoCloseable {
 
   /** As {@link #add}, with the answer to the batch that holds it or else its own failure. */
   public CompletableFuture<Written> submit(Operation operation) {
+    if (operation.isBulk()) {
+      throw new IllegalArgumentException(
+          "a writer keeps order by id, which an operation with a filter lacks; flush, and use write");
+    }
     lock.lock();
     try {
       while (backlog.isFull() && stoppedBy == null) {

@@ -11,14 +11,22 @@ import tools.jackson.databind.JsonNode;
  * @param missing the ids that a patch or a delete did not find, in order
  * @param stale the ids of the operations whose {@linkplain Operation#version version} was newer in
  *     no field, in order
+ * @param matched how many listings each {@link Operation#patchWhere} and {@link
+ *     Operation#deleteWhere} selected, in order
  */
-public record Written(long seq, String token, List<String> missing, List<String> stale) {
+public record Written(
+    long seq, String token, List<String> missing, List<String> stale, List<Long> matched) {
+  public Written(long seq, String token, List<String> missing, List<String> stale) {
+    this(seq, token, missing, stale, List.of());
+  }
+
   static Written of(JsonNode answer) {
     return new Written(
         answer.required("seq").asLong(),
         answer.required("token").asString(),
         ids(answer.path("missing")),
-        ids(answer.path("stale")));
+        ids(answer.path("stale")),
+        answer.path("matched").valueStream().map(JsonNode::asLong).toList());
   }
 
   private static List<String> ids(JsonNode list) {

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.Collections;
+import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
@@ -34,6 +36,25 @@ class RequestsTest {
     assertThatThrownBy(() -> Range.below(5).andBelow(9)).hasMessageContaining("upper bound");
     assertThat(Query.all().fields("title").fields("price"))
         .hasToString("{\"fields\":[\"title\",\"price\"]}");
+  }
+
+  @Test
+  void operationsTakeFiltersAndAmounts() {
+    Filter seller = Filter.where("seller", "é");
+    Operation sale =
+        Operation.add("a", "stock", -1).onlyIf(Filter.where("stock", Range.above(0))).version(3);
+    assertThat(
+            Stream.of(
+                    sale,
+                    Operation.deleteWhere(seller),
+                    Operation.patchWhere(seller, Map.of("stock", 0)).andAdd("price", 1))
+                .map(operation -> operation.toString().replace('"', '\'')))
+        .containsExactly(
+            "{'patch':{'id':'a'},'add':{'stock':-1},'if':{'$and':[{'stock':[{'gt':0}]}]},'version':3}",
+            "{'delete_where':{'seller':['é']}}",
+            "{'patch_where':{'seller':['é']},'set':{'stock':0},'add':{'price':1}}");
+    assertThat(sale.isBulk()).isFalse();
+    assertThat(Operation.deleteWhere(seller).isBulk()).isTrue();
   }
 
   @Test

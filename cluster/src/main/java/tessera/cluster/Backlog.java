@@ -60,9 +60,11 @@ final class Backlog {
     return entry;
   }
 
+  /** Safe to repeat. */
   void remove(Entry entry, long nowNanos) {
-    entries.remove(entry);
-    costBytes -= entry.costBytes;
-    answeredBytes.add(entry.costBytes, nowNanos);
+    if (entries.remove(entry)) {
+      costBytes -= entry.costBytes;
+      answeredBytes.add(entry.costBytes, nowNanos);
+    }
   }
 }

@@ -1,6 +1,9 @@
 package tessera.cluster;
 
+import java.time.Duration;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -10,6 +13,7 @@ import tessera.cluster.env.Message.Bounced;
 import tessera.cluster.env.Message.Forward;
 import tessera.cluster.env.Message.Forwarded;
 import tessera.cluster.env.Message.Reconfigure;
+import tessera.cluster.env.Message.Working;
 import tessera.cluster.env.Self;
 import tessera.cluster.primary.Primary;
 import tessera.index.Refusal.Code;
@@ -27,6 +31,8 @@ final class Intake {
   private static final Logger LOG = LoggerFactory.getLogger(Intake.class);
   private static final WriteOutcome STANDBY_BEHIND =
       new WriteOutcome.Refused(Code.OVERLOADED, "a standby is falling behind");
+  private static final Duration REMIND_EVERY = Duration.ofSeconds(3);
+  private static final Duration REMIND_FOR = Duration.ofMinutes(5);
 
   private final Self self;
   private final Supplier<Optional<Primary>> primary;
@@ -40,7 +46,10 @@ final class Intake {
     this.primary = primary;
   }
 
-  /** Replies exactly once, with {@link Forwarded} or {@link Bounced}. */
+  /**
+   * Replies exactly once with {@link Forwarded} or {@link Bounced}, and before that perhaps with
+   * {@link Working}.
+   */
   void take(Forward write, Consumer<Message> reply) {
     if (writer().isEmpty()) {
       reply.accept(new Bounced(write.id()));
@@ -65,7 +74,15 @@ final class Intake {
     parsing.add(
         write.body().length,
         () -> Batch.parse(write.body(), write.key(), schema),
-        batch -> submit(write.id(), batch, finish),
+        batch -> {
+          if (batch.isBulk()) {
+            // Its wait says nothing of how far behind the other writes are.
+            backlog.remove(entry, self.now());
+            submitBulk(write.id(), batch, finish, reply);
+          } else {
+            submit(write.id(), batch, finish);
+          }
+        },
         failure -> finish.accept(new Forwarded(write.id(), refusalFor(failure))));
   }
 
@@ -85,6 +102,25 @@ final class Intake {
         .ifPresentOrElse(
             open -> open.submit(batch, outcome -> finish.accept(new Forwarded(id, outcome))),
             () -> finish.accept(new Bounced(id)));
+  }
+
+  /** It may take longer than a sender waits in silence. */
+  private void submitBulk(long id, Batch batch, Consumer<Message> finish, Consumer<Message> reply) {
+    CompletableFuture<Message> answer = new CompletableFuture<>();
+    submit(id, batch, finish.andThen(answer::complete));
+    remind(new Working(id), answer, reply, self.now());
+  }
+
+  private void remind(Working message, Future<?> answer, Consumer<Message> reply, long since) {
+    self.loop()
+        .schedule(
+            REMIND_EVERY,
+            () -> {
+              if (!answer.isDone() && !self.passed(REMIND_FOR, since)) {
+                reply.accept(message);
+                remind(message, answer, reply, since);
+              }
+            });
   }
 
   private Optional<Writer> writer() {

@@ -115,6 +115,11 @@ final class Writes {
   void onReply(Message reply) {
     if (reply instanceof Forwarded forwarded) {
       takeSent(forwarded.id()).ifPresent(write -> finish(write, forwarded.outcome()));
+    } else if (reply instanceof Message.Working(long id)) {
+      Sent one = sent.get(id);
+      if (one != null) {
+        one.deadline = self.now() + TIMEOUT.toNanos();
+      }
     } else if (reply instanceof Bounced bounced) {
       Sent one = sent.remove(bounced.id());
       if (one != null) {

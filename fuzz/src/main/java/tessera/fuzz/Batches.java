@@ -6,13 +6,17 @@ import java.lang.foreign.Arena;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.apache.lucene.util.BytesRefBuilder;
+import org.jspecify.annotations.Nullable;
 import tessera.index.Refusal;
 import tessera.index.listing.Listing;
 import tessera.index.listing.Operation;
 import tessera.index.listing.Operations;
 import tessera.index.listing.Projection;
 import tessera.index.search.Searcher;
+import tessera.index.search.request.ListingFilter;
 import tessera.index.segment.IndexView;
 
 /**
@@ -27,6 +31,9 @@ final class Batches implements Target {
             Shop.put(1),
             Shop.put(2) + "{\"patch\": {\"id\": \"k2\", \"price\": 1.5e1, \"brand\": null}}\r\n",
             "\uFEFF{\"put\": {\"id\": 7, \"title\": \"Wi-Fi 日本語 ﬁ I’m 3.5\\\" 🫖\"}}",
+            Shop.put(3)
+                + "{\"patch\": {\"id\": \"k3\"}, \"add\": {\"stock\": -1}, \"if\": {\"stock\": {\"gt\": 0}}}",
+            "{\"patch_where\": {\"$or\": [{\"tags\": {\"all\": [\"a\"]}}]}, \"set\": {\"stock\": 0}}",
             "{\"delete\": {\"id\": \"k\\ud83e\\uded6\"}}"));
   }
 
@@ -41,6 +48,7 @@ final class Batches implements Target {
           case Operation.Patch patch ->
               listings.computeIfPresent(id, (_, old) -> old.patched(patch));
           case Operation.Delete _ -> listings.remove(id);
+          case Operation.Dependent dependent -> evaluate(dependent, listings.get(id));
         }
       }
     } catch (Refusal refused) {
@@ -64,6 +72,15 @@ final class Batches implements Target {
     Shop.requireJson(json);
     if (!Listing.fromStored(listing.stored(), Shop.SCHEMA).equals(listing)) {
       throw new AssertionError(listing + " is not what its stored form gives");
+    }
+  }
+
+  private static void evaluate(Operation.Dependent operation, @Nullable Listing listing) {
+    Stream.of(operation.where(), operation.precondition())
+        .filter(Objects::nonNull)
+        .forEach(filter -> ListingFilter.parse(filter, Shop.SCHEMA).holdsFor(listing));
+    if (operation.increments() != null && operation.plain() instanceof Operation.Patch patch) {
+      operation.increments().addedTo(patch, listing);
     }
   }
 }

@@ -26,6 +26,8 @@ final class Frames implements Target {
           300L,
           int.class,
           7,
+          Integer.class,
+          7,
           boolean.class,
           true,
           Boolean.class,

@@ -12,6 +12,7 @@ public final class Refusal extends RuntimeException {
     NOT_FOUND(404, false),
     SNAPSHOT_EXPIRED(410, false),
     WRITE_LOST(410, false),
+    PRECONDITION_FAILED(412, false),
     TOO_LARGE(413, false),
     KEY_REUSED(422, false),
     OVERLOADED(429, true),

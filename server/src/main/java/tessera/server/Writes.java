@@ -61,12 +61,15 @@ final class Writes {
 
   private static Response answer(WriteOutcome outcome) {
     return switch (outcome) {
-      case WriteOutcome.Saved(var token, var missing, var stale) -> {
+      case WriteOutcome.Saved(var token, var missing, var stale, var matched) -> {
         ObjectNode json =
             Json.MAPPER.createObjectNode().put("seq", token.seq()).put("token", token.encode());
         missing.forEach(json.putArray("missing")::add);
         if (stale != null) {
           stale.forEach(json.putArray("stale")::add);
+        }
+        if (matched != null) {
+          matched.forEach(json.putArray("matched")::add);
         }
         yield Response.json(json);
       }

@@ -683,7 +683,20 @@ components:
     Operation:
       properties:
         version: {$ref: "#/components/schemas/Version"}
+        if:
+          $ref: "#/components/schemas/Conditions"
+          description: Unless it holds for each of the operation's listings, the batch gets `precondition_failed`.
+        add:
+          type: object
+          description: Beside `patch` or `patch_where`, amounts to add to decimals, integers and numbers.
+          additionalProperties: {type: number}
       oneOf:
+        - {type: object, required: [delete_where], properties: {delete_where: {$ref: "#/components/schemas/Conditions"}}}
+        - type: object
+          required: [patch_where]
+          properties:
+            patch_where: {$ref: "#/components/schemas/Conditions"}
+            set: {type: object, description: The fields to set. A null removes one., additionalProperties: true}
         - {type: object, required: [put], properties: {put: {$ref: "#/components/schemas/Change"}}}
         - {type: object, required: [patch], properties: {patch: {$ref: "#/components/schemas/Change"}}}
         - {type: object, required: [delete], properties: {delete: {$ref: "#/components/schemas/Change"}}}
@@ -701,6 +714,10 @@ components:
           type: array
           items: {type: string}
           description: The ids of the operations that were newer in no field, in line order. Present if any had a version.
+        matched:
+          type: array
+          items: {type: integer}
+          description: How many listings each `delete_where` and `patch_where` selected, in line order. Present if there is one.
 
     Value:
       type: [string, number, boolean]
@@ -931,6 +948,7 @@ components:
             - not_found
             - snapshot_expired
             - write_lost
+            - precondition_failed
             - too_large
             - key_reused
             - overloaded

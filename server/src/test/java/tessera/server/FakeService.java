@@ -112,6 +112,7 @@ final class FakeService implements Service {
           case Operation.Patch patch ->
               listings.computeIfPresent(id, (_, old) -> old.patched(patch));
           case Operation.Delete _ -> listings.remove(id);
+          case Operation.Dependent _ -> throw new UnsupportedOperationException("needs a store");
         }
       }
     } catch (Refusal refusal) {

@@ -42,8 +42,9 @@ public sealed interface ConfigChange {
       String base = Objects.requireNonNullElse(config.nextSchema(), config.schema());
       Schema schema = Schema.parse(base).with(definitions);
       for (Field field : schema.fields()) {
-        if (field.type() == FieldType.BOOLEAN || field.type() == FieldType.ATTRIBUTES) {
-          config.formats().requireSecondRelease("a field of type " + field.type().jsonName());
+        if ((field.type() == FieldType.BOOLEAN || field.type() == FieldType.ATTRIBUTES)
+            && config.formats().hasFirstRelease()) {
+          throw Formats.needsSecondRelease("a field of type " + field.type().jsonName());
         }
       }
       String wider = schema.toJson();

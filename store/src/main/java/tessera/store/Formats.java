@@ -6,6 +6,7 @@ import java.util.Optional;
 import java.util.function.IntBinaryOperator;
 import java.util.function.ToIntFunction;
 import java.util.stream.Stream;
+import tessera.index.Refusal;
 import tessera.index.segment.Segment;
 import tessera.index.text.Analysis;
 
@@ -62,13 +63,16 @@ public record Formats(int wire, int log, int segment, int analysis) {
     return log > FIRST_LOG;
   }
 
-  /** Refuses something that a node of the first release could not read, while one may be here. */
-  public void requireSecondRelease(String what) {
-    if (log == FIRST_LOG || wire == FIRST_WIRE) {
-      throw INVALID_REQUEST.because(
-          what
-              + " needs every node to run this release; the cluster allows it a minute after the last is upgraded");
-    }
+  /** Whether the cluster may still have a node of the first release. */
+  public boolean hasFirstRelease() {
+    return log == FIRST_LOG || wire == FIRST_WIRE;
+  }
+
+  /** The refusal of something that such a node could not read. */
+  public static Refusal needsSecondRelease(String what) {
+    return INVALID_REQUEST.because(
+        what
+            + " needs every node to run this release; the cluster allows it a minute after the last is upgraded");
   }
 
   /** Whether a merge's output may be shipped by {@link Recipe}s. */

@@ -37,6 +37,16 @@ public record Tuning(
         HeapBudget.OF_THIS_JVM.snapshotBytes());
   }
 
+  /** How many listings of a bulk batch are worked on at a time, and are worth a job. */
+  public int bulkStepListings() {
+    return Math.clamp(inlineMergeBytes >> 8, 1, 4096);
+  }
+
+  /** The heap for what a bulk batch indexes while other writes wait. More is indexed ahead. */
+  public long bulkInlineBytes() {
+    return 16 * inlineMergeBytes;
+  }
+
   public Tuning withSnapshotHeapBytes(long bytes) {
     return new Tuning(
         flushInterval, logFileBytes, inlineMergeBytes, mergeWidth, checkpointBytes, bytes);

@@ -250,4 +250,7 @@ public sealed interface Message {
 
   /** The receiver of a {@link Forward} takes no writes just now, and did nothing with it. */
   record Bounced(long id) implements Message {}
+
+  /** The receiver of a {@link Forward} is still at work on it. Only from wire 2 on. */
+  record Working(long id) implements Message {}
 }

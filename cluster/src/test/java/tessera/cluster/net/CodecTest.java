@@ -120,7 +120,7 @@ class CodecTest {
     }
     return switch (kind.getSimpleName()) {
       case "long", "Long" -> random.nextLong() >> random.nextInt(64);
-      case "int" -> random.nextInt();
+      case "int", "Integer" -> random.nextInt();
       case "boolean", "Boolean" -> random.nextBoolean();
       case "String" -> pick(new String[] {"", "node-1", "Straße 日本 🫖"});
       case "byte[]" ->

@@ -5,8 +5,10 @@ import static tessera.index.Refusal.Code.INVALID_REQUEST;
 import static tessera.index.Refusal.Code.TOO_LARGE;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.UnicodeUtil;
@@ -25,9 +27,11 @@ import tools.jackson.core.ObjectReadContext;
 
 /** Checks one line of a batch in one pass, noting where each value's bytes lie. Used once. */
 final class LineReader {
-  private static final List<String> VERBS = List.of("put", "patch", "delete");
+  private static final List<String> VERBS =
+      List.of("put", "patch", "delete", "patch_where", "delete_where");
   private static final String SHAPE =
-      "must be an object with one member: \"put\", \"patch\" or \"delete\", and perhaps a \"version\"";
+      "must be an object with one member: \"put\", \"patch\", \"delete\", \"patch_where\" or \"delete_where\","
+          + " and perhaps a \"version\", an \"if\", an \"add\" or a \"set\"";
 
   /** A listing with room for its wrapping. A longer line is refused unread. */
   private static final int MAX_LINE_BYTES = Operations.MAX_LISTING_BYTES + 1024;
@@ -38,7 +42,12 @@ final class LineReader {
   private final JsonParser parser;
   private final Schema schema;
   private final List<Member> members = new ArrayList<>(USUAL_MEMBERS);
+  private @Nullable String verb;
   private @Nullable String id;
+  private byte @Nullable [] where;
+  private byte @Nullable [] precondition;
+  private byte @Nullable [] add;
+  private boolean hasSet;
   private long version = Operation.UNVERSIONED;
 
   /** The end of the last string that the parser was not asked to read. */
@@ -90,22 +99,43 @@ final class LineReader {
   }
 
   private Operation operation(int line) {
-    String verb = parser.nextToken() == JsonToken.START_OBJECT ? nextNameAfterVersion() : null;
+    if (parser.nextToken() == JsonToken.START_OBJECT) {
+      for (String name = parser.nextName(); name != null; name = parser.nextName()) {
+        readPart(name);
+      }
+    }
     if (verb == null) {
       throw INVALID_REQUEST.because(SHAPE);
-    }
-    if (!VERBS.contains(verb)) {
-      throw INVALID_REQUEST.because(
-          "unknown operation " + Json.excerpt(verb) + "; a line " + SHAPE);
-    }
-    readListing(verb);
-    String extra = nextNameAfterVersion();
-    if (extra != null) {
-      throw INVALID_REQUEST.because("unknown member " + Json.excerpt(extra) + "; a line " + SHAPE);
     }
     if (parser.nextToken() != null) {
       throw INVALID_REQUEST.because("holds more than one JSON value");
     }
+    if (hasSet ? !verb.equals("patch_where") : verb.equals("patch_where") && add == null) {
+      throw INVALID_REQUEST.because(
+          "\"patch_where\" needs a \"set\" or an \"add\", and no other operation takes a \"set\"");
+    }
+    Collections.sort(members);
+    Operation plain = plain(verb, line, where == null ? key() : new byte[0]);
+    return where == null && precondition == null && add == null
+        ? plain
+        : new Operation.Dependent(plain, where, precondition, increments(plain));
+  }
+
+  private Operation plain(String name, int line, byte[] key) {
+    return switch (name) {
+      case "put" -> {
+        members.removeIf(member -> member.value().length == 0);
+        byte[] quoted = Member.quote(Objects.requireNonNull(id));
+        members.addFirst(new Member(Member.ID, Member.NONE, new BytesRef(quoted)));
+        yield new Operation.Put(line, version, new Listing(Member.encode(members), schema, key));
+      }
+      case "patch", "patch_where" ->
+          new Operation.Patch(line, version, key, Member.encode(members));
+      default -> new Operation.Delete(line, version, key);
+    };
+  }
+
+  private byte[] key() {
     if (id == null) {
       throw INVALID_REQUEST.because("is required").at(field("id"));
     }
@@ -115,24 +145,53 @@ final class LineReader {
           .because("must be 1 to " + Operations.MAX_ID_BYTES + " bytes long")
           .at(field("id"));
     }
-    Collections.sort(members);
-    return switch (verb) {
-      case "put" -> {
-        members.removeIf(member -> member.value().length == 0);
-        members.addFirst(new Member(Member.ID, Member.NONE, new BytesRef(Member.quote(id))));
-        yield new Operation.Put(line, version, new Listing(Member.encode(members), schema, key));
-      }
-      case "patch" -> new Operation.Patch(line, version, key, Member.encode(members));
-      default -> new Operation.Delete(line, version, key);
-    };
+    return key;
   }
 
-  /** The line's next member, but for its version, which may stand on either side of the verb. */
-  private @Nullable String nextNameAfterVersion() {
-    String name = parser.nextName();
-    if (!"version".equals(name)) {
-      return name;
+  private @Nullable Increments increments(Operation plain) {
+    if (add == null) {
+      return null;
     }
+    if (!(plain instanceof Operation.Patch)) {
+      throw INVALID_REQUEST.because("only a \"patch\" or a \"patch_where\" takes an \"add\"");
+    }
+    try {
+      return new Increments(Json.read(add), members, schema);
+    } catch (Refusal refusal) {
+      throw refusal.at("add");
+    }
+  }
+
+  /** The members of a line may come in any order. */
+  private void readPart(String name) {
+    switch (name) {
+      case "version" -> readVersion();
+      case "if" -> precondition = parser.nextToken() == JsonToken.VALUE_NULL ? null : object(name);
+      case "add" -> add = parser.nextToken() == JsonToken.VALUE_NULL ? null : object(name);
+      case "set" -> {
+        hasSet = true;
+        readListing(name);
+      }
+      default -> readVerb(name);
+    }
+  }
+
+  private void readVerb(String name) {
+    if (verb != null || !VERBS.contains(name)) {
+      throw INVALID_REQUEST.because(
+          "unknown %s %s; a line %s"
+              .formatted(verb == null ? "operation" : "member", Json.excerpt(name), SHAPE));
+    }
+    verb = name;
+    if (name.endsWith("_where")) {
+      parser.nextToken();
+      where = object(name);
+    } else {
+      readListing(name);
+    }
+  }
+
+  private void readVersion() {
     if (parser.nextToken() != JsonToken.VALUE_NULL) {
       if (!parser.hasToken(JsonToken.VALUE_NUMBER_INT)
           || parser.getNumberType() == JsonParser.NumberType.BIG_INTEGER
@@ -141,17 +200,31 @@ final class LineReader {
       }
       version = parser.getLongValue();
     }
-    return parser.nextName();
   }
 
-  private void readListing(String verb) {
+  /** The text of the object that starts at the present token. */
+  private byte[] object(String name) {
+    if (!parser.hasToken(JsonToken.START_OBJECT)) {
+      throw INVALID_REQUEST.because('"' + name + "\" must be an object");
+    }
+    int start = tokenStart();
+    parser.skipChildren();
+    return Arrays.copyOfRange(text.bytes, text.offset + start, text.offset + tokenEnd());
+  }
+
+  private void readListing(String part) {
+    boolean isSet = part.equals("set");
     if (parser.nextToken() != JsonToken.START_OBJECT) {
-      throw INVALID_REQUEST.because('"' + verb + "\" must be an object with an \"id\"");
+      throw INVALID_REQUEST.because(
+          '"' + part + "\" must be an object" + (isSet ? "" : " with an \"id\""));
     }
     int start = tokenStart();
     for (String name = parser.nextName(); name != null; name = parser.nextName()) {
-      if (verb.equals("delete") && !name.equals("id")) {
+      if (part.equals("delete") && !name.equals("id")) {
         throw INVALID_REQUEST.because("a delete takes only an \"id\"").at(field(name));
+      }
+      if (isSet && name.equals("id")) {
+        throw INVALID_REQUEST.because("cannot be set").at(field(name));
       }
       try {
         readMember(name);

@@ -86,6 +86,15 @@ public final class Listing {
     return json == null ? List.of() : decode(json);
   }
 
+  /** The keywords by which a field of keywords or of {@link Attributes} is indexed. */
+  public List<BytesRef> keywords(Field field) {
+    if (field.type() != FieldType.ATTRIBUTES) {
+      return strings(field).stream().map(BytesRef::new).toList();
+    }
+    BytesRef json = find(stored, field.ordinal());
+    return json == null ? List.of() : attributeKeywords(json);
+  }
+
   /**
    * The {@linkplain Field#sortable sortable} value of a numeric field. The rank field always has
    * one.

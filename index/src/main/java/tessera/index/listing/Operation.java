@@ -1,5 +1,7 @@
 package tessera.index.listing;
 
+import org.jspecify.annotations.Nullable;
+
 /** One valid line of a batch. */
 public sealed interface Operation {
   /** The version of an operation that has none. */
@@ -25,4 +27,34 @@ public sealed interface Operation {
   record Patch(int line, long version, byte[] id, byte[] changes) implements Operation {}
 
   record Delete(int line, long version, byte[] id) implements Operation {}
+
+  /**
+   * An operation whose effect depends on what the listings hold when its turn comes. Its filters
+   * are JSON that is yet to be checked.
+   *
+   * @param plain the line without its other members. With a {@code where}, its id is empty.
+   * @param where selects the listings, for {@code delete_where} and {@code patch_where}
+   * @param precondition the line's {@code if}
+   */
+  record Dependent(
+      Operation plain,
+      byte @Nullable [] where,
+      byte @Nullable [] precondition,
+      @Nullable Increments increments)
+      implements Operation {
+    @Override
+    public byte[] id() {
+      return plain.id();
+    }
+
+    @Override
+    public int line() {
+      return plain.line();
+    }
+
+    @Override
+    public long version() {
+      return plain.version();
+    }
+  }
 }

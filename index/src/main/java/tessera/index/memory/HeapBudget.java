@@ -40,6 +40,14 @@ public record HeapBudget(long heapBytes) {
     return Math.min(128 << 20, indexingBytes() / Document.BUILD_COPIES);
   }
 
+  /**
+   * The most listings that the filters of one batch may select. Past the cap, applying its record
+   * would hold up every node's loop for too long.
+   */
+  public int selectedListings() {
+    return (int) Math.min(4_000_000, heapBytes / 512);
+  }
+
   /** What building one run may take while a segment is indexed anew: some 8 MiB of prose. */
   public long reindexingRunBytes() {
     return Math.min(128 << 20, heapBytes / 32);

@@ -22,6 +22,9 @@ final class Answers {
         if (saved.stale() != null) {
           saved.stale().forEach(body.putArray("stale")::add);
         }
+        if (saved.matched() != null) {
+          saved.matched().forEach(body.putArray("matched")::add);
+        }
         yield Answer.of(200, Json.bytes(body.put("token", saved.token().encode())));
       }
     };

@@ -3,7 +3,10 @@ package tessera.store.file;
 import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.Executors;
@@ -60,6 +63,43 @@ public final class Jobs {
         () -> call(job),
         result -> finish(lease, () -> done.accept(result)),
         failure -> finish(lease, () -> fail(failure, failed)));
+  }
+
+  /**
+   * Runs at least one job, all at once. When every one has ended, it passes on their results in
+   * their order, or else one of their failures.
+   */
+  public <T> void runAll(
+      Lane lane,
+      List<DataFile> uses,
+      List<Callable<T>> jobs,
+      Consumer<List<T>> done,
+      Consumer<Exception> failed) {
+    SortedMap<Integer, T> results = new TreeMap<>();
+    List<Exception> failures = new ArrayList<>();
+    Runnable ended =
+        () -> {
+          if (results.size() == jobs.size()) {
+            done.accept(List.copyOf(results.values()));
+          } else if (results.size() + failures.size() == jobs.size()) {
+            failed.accept(failures.getFirst());
+          }
+        };
+    for (int i = 0; i < jobs.size(); i++) {
+      int index = i;
+      run(
+          lane,
+          uses,
+          jobs.get(i),
+          result -> {
+            results.put(index, result);
+            ended.run();
+          },
+          failure -> {
+            failures.add(failure);
+            ended.run();
+          });
+    }
   }
 
   /** As {@link #run}, for a job whose failure ends the process. */

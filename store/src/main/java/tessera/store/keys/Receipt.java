@@ -1,28 +1,62 @@
 package tessera.store.keys;
 
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What a logged batch was answered, and the digest of its body if it had a key.
  *
  * @param stale null unless an operation had a version
+ * @param matched how many listings each line with a filter selected; null unless there is one
  */
-public record Receipt(long digest, long seq, List<String> missing, @Nullable List<String> stale) {
-  /** Stands between the two lists when they are stored as one. No id is empty. */
+public record Receipt(
+    long digest,
+    long seq,
+    List<String> missing,
+    @Nullable List<String> stale,
+    @Nullable List<Integer> matched) {
+  /** Stands between the two lists of ids when they are stored as one. No id is empty. */
   private static final String DIVIDER = "";
 
-  static Receipt of(long digest, long seq, List<String> ids) {
+  /** Stands before the counts, which come last. */
+  private static final List<String> BEFORE_COUNTS = List.of(DIVIDER, DIVIDER);
+
+  public Receipt(long digest, long seq, List<String> missing, @Nullable List<String> stale) {
+    this(digest, seq, missing, stale, null);
+  }
+
+  static Receipt of(long digest, long seq, List<String> stored) {
+    int end = Collections.lastIndexOfSubList(stored, BEFORE_COUNTS);
+    List<String> ids = end < 0 ? stored : stored.subList(0, end);
+    List<Integer> matched =
+        end < 0
+            ? null
+            : stored.stream()
+                .skip(end + (long) BEFORE_COUNTS.size())
+                .map(Integer::valueOf)
+                .toList();
     int divider = ids.indexOf(DIVIDER);
     return divider < 0
-        ? new Receipt(digest, seq, ids, null)
-        : new Receipt(digest, seq, ids.subList(0, divider), ids.subList(divider + 1, ids.size()));
+        ? new Receipt(digest, seq, ids, null, matched)
+        : new Receipt(
+            digest, seq, ids.subList(0, divider), ids.subList(divider + 1, ids.size()), matched);
   }
 
   List<String> ids() {
-    return stale == null
-        ? missing
-        : Stream.of(missing, List.of(DIVIDER), stale).flatMap(List::stream).toList();
+    if (stale == null && matched == null) {
+      return missing;
+    }
+    List<String> stored = new ArrayList<>(missing);
+    if (stale != null) {
+      stored.add(DIVIDER);
+      stored.addAll(stale);
+    }
+    if (matched != null) {
+      stored.addAll(BEFORE_COUNTS);
+      matched.forEach(count -> stored.add(count.toString()));
+    }
+    return stored;
   }
 }

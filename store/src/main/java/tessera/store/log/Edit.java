@@ -27,7 +27,8 @@ public sealed interface Edit {
    *
    * @param servedMillis for how long primaries have served, by which keys age
    * @param segments the listings that it leaves live, split so that they were built in parallel;
-   *     and the versions that it sets
+   *     and the versions that it sets. One may have been built and copied ahead, and the commit may
+   *     then delete and patch its listings too.
    */
   record Commit(
       long firstSeq,
@@ -46,6 +47,7 @@ public sealed interface Edit {
     @Override
     public int logFormat() {
       return patchings.stream().anyMatch(each -> each.patches.hasOverlays())
+              || !segments.stream().allMatch(Part::inline)
           ? Formats.LOG
           : Formats.FIRST_LOG;
     }

@@ -145,6 +145,7 @@ public final class LogRecord {
     return partsOffset
         + edit.parts().stream()
             .takeWhile(earlier -> !earlier.equals(part))
+            .filter(Part::inline)
             .mapToLong(Part::lengthBytes)
             .sum();
   }

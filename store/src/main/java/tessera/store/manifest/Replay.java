@@ -100,7 +100,9 @@ final class Replay {
 
   private void commit(Edit.Commit commit) {
     require(commit.firstSeq() == seq + 1, "leaves a gap in the seqs");
-    commit.segments().forEach(part -> segmentsOf(part.id().kind()).add(openSegment(part, null)));
+    for (Part part : commit.segments()) {
+      segmentsOf(part.id().kind()).add(openSegment(part, parts.loadedJournals(part)));
+    }
     commit.keys().ifPresent(part -> keyRuns.add(openKeys(part)));
     List<Edit.Patching> patchings = commit.patchings().stream().map(this::upgraded).toList();
     for (Edit.Removal removal : commit.removals()) {

@@ -7,41 +7,28 @@ import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.apache.lucene.util.BytesRefBuilder;
 import tessera.index.listing.Listing;
-import tessera.index.memory.HeapBudget;
 import tessera.index.schema.Schema;
 import tessera.index.segment.LiveSegment;
 import tessera.index.segment.Reading;
-import tessera.index.segment.Segment;
-import tessera.index.updates.Deletes;
-import tessera.index.updates.Patches;
 import tessera.index.write.Document;
-import tessera.index.write.SegmentBuilder;
 import tessera.store.file.DataFile;
-import tessera.store.file.FileOutput;
 import tessera.store.part.StoredSegment;
 
 /**
  * Gives a merge its inputs as indexed for the next schema. One with no such edition is analysed
- * anew, in runs that are spilled to a scratch file, so the heap holds only one run.
+ * anew.
  */
 final class Reindexing {
-  private static final long RUN_BYTES = HeapBudget.OF_THIS_JVM.reindexingRunBytes();
-
   private final Schema from;
   private final Schema to;
-  private final int format;
   private final DataFile spill;
-  private final FileOutput out;
-  private final List<Long> runEnds = new ArrayList<>();
-  private final List<Document> run = new ArrayList<>();
-  private long runBytes;
+  private final SpilledRuns runs;
 
   Reindexing(Schema from, Schema to, int format, DataFile spill, BooleanSupplier cancelled) {
     this.from = from;
     this.to = to;
-    this.format = format;
     this.spill = spill;
-    this.out = new FileOutput(spill, cancelled);
+    this.runs = new SpilledRuns(to, format, spill, cancelled);
   }
 
   Schema schema() {
@@ -62,19 +49,7 @@ final class Reindexing {
         Reading.of(List.of(input.live()), readers -> analyse(readers.getFirst()));
       }
     }
-    endRun();
-    long start = 0;
-    for (long end : runEnds) {
-      Segment segment = Segment.open(spill.name(), spill.bytes().asSlice(start, end - start), to);
-      editions.add(
-          new LiveSegment(
-              segment,
-              Deletes.allocate(segment.size(), scratch),
-              0,
-              Patches.allocate(segment.size(), scratch),
-              0));
-      start = end;
-    }
+    editions.addAll(runs.finish(scratch));
     return editions;
   }
 
@@ -85,23 +60,9 @@ final class Reindexing {
         input.stored(position, stored);
         Listing listing =
             Listing.fromStored(Arrays.copyOf(stored.bytes(), stored.length()), from).under(to);
-        run.add(Document.of(listing, to));
-        runBytes += run.getLast().buildBytes();
-        if (runBytes >= RUN_BYTES) {
-          endRun();
-        }
+        runs.add(Document.of(listing, to));
       }
     }
     return this;
-  }
-
-  private void endRun() {
-    if (!run.isEmpty()) {
-      byte[] segment = SegmentBuilder.build(run, to, format);
-      out.write(segment, 0, segment.length);
-      runEnds.add(out.written().lengthBytes());
-      run.clear();
-      runBytes = 0;
-    }
   }
 }

@@ -3,7 +3,9 @@ package tessera.store.write;
 import static tessera.index.Refusal.Code.KEY_REUSED;
 import static tessera.index.Refusal.Code.OUTCOME_UNKNOWN;
 
+import java.util.ArrayDeque;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.Queue;
@@ -11,9 +13,11 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import tessera.index.Refusal;
 import tessera.index.io.CorruptDataException;
+import tessera.store.env.DiskFullException;
 import tessera.store.file.Host;
 import tessera.store.keys.Receipt;
 import tessera.store.keys.RequestKey;
+import tessera.store.log.Position;
 import tessera.store.manifest.Manifest;
 import tessera.store.manifest.Tail;
 
@@ -26,9 +30,13 @@ final class Answers {
   private final long clusterId;
   private final Queue<Waiter> waiting =
       new PriorityQueue<>(Comparator.comparingLong(waiter -> waiter.receipt.seq()));
+  private final Queue<Judged> judged = new ArrayDeque<>();
 
   /** It does not hold the batch, whose documents are large. */
   private record Waiter(Receipt receipt, boolean sameBody, Consumer<WriteOutcome> done) {}
+
+  /** A refusal that waits for the record at a position to be committed. */
+  private record Judged(Refusal refusal, Position position, Consumer<WriteOutcome> done) {}
 
   Answers(Host host, Tail tail, long clusterId) {
     this.host = host;
@@ -50,27 +58,57 @@ final class Answers {
 
   /** Refuses a request that was not logged, unless an earlier try with its key was. */
   void refuse(Request request, Refusal.Code code, String detail) {
-    refuse(request, code, detail, _ -> true);
+    refuse(request, _ -> true, () -> send(request.done(), code, detail));
+  }
+
+  /**
+   * Refuses a batch that was put to the listings. If that is for what they hold, it waits until a
+   * later record is committed: the values may be uncommitted, or this node may have been deposed.
+   */
+  void refuseJudged(Request request, Refusal refusal) {
+    if (refusal.code() == Refusal.Code.TOO_LARGE || refusal.code().retryable()) {
+      refuse(request, refusal.code(), refusal.detail());
+      return;
+    }
+    refuse(
+        request,
+        _ -> true,
+        () -> {
+          Position next = tail.staged().position().next();
+          judged.add(new Judged(refusal, next, request.done()));
+          host.jobs().later(() -> reach(next));
+        });
+  }
+
+  /** If no record has come to this position, logs one that changes nothing. */
+  private void reach(Position position) {
+    if (!judged.isEmpty() && position.isAfter(tail.staged().position()) && tail.isSound()) {
+      try {
+        tail.append(tail.staged().reclaimed(), List.of());
+      } catch (DiskFullException evenWithBallast) {
+        dropJudged("the primary's disk is full");
+      }
+    }
+  }
+
+  private void dropJudged(String why) {
+    judged.forEach(each -> send(each.done, Refusal.Code.UNAVAILABLE, why));
+    judged.clear();
   }
 
   /** Refuses a batch for what it holds, unless that very batch was logged under an older schema. */
   void refuseInvalid(Request request, Refusal refusal) {
     refuse(
         request,
-        refusal.code(),
-        refusal.detail(),
-        first -> first.digest() == request.batch().digest);
+        first -> first.digest() == request.batch().digest,
+        () -> send(request.done(), refusal.code(), refusal.detail()));
   }
 
-  private void refuse(
-      Request request, Refusal.Code code, String detail, Predicate<Receipt> counts) {
+  private void refuse(Request request, Predicate<Receipt> counts, Runnable otherwise) {
     RequestKey key = request.batch().key;
     try {
       Optional<Receipt> first = key == null ? Optional.empty() : tail.staged().receipt(key);
-      first
-          .filter(counts)
-          .ifPresentOrElse(
-              receipt -> await(request, receipt), () -> send(request.done(), code, detail));
+      first.filter(counts).ifPresentOrElse(receipt -> await(request, receipt), otherwise);
     } catch (CorruptDataException damage) {
       host.onDamage().accept(damage);
       send(request.done(), OUTCOME_UNKNOWN, "the primary could not look up the idempotency key");
@@ -82,6 +120,10 @@ final class Answers {
     while (!waiting.isEmpty() && waiting.element().receipt.seq() <= tail.committed().seq()) {
       answer(waiting.remove());
     }
+    while (!judged.isEmpty() && !judged.element().position.isAfter(tail.committed().position())) {
+      Judged each = judged.remove();
+      send(each.done, each.refusal.code(), each.refusal.detail());
+    }
   }
 
   boolean isEmpty() {
@@ -89,6 +131,7 @@ final class Answers {
   }
 
   void close() {
+    dropJudged("the primary has changed");
     while (!waiting.isEmpty()) {
       send(
           waiting.remove().done, OUTCOME_UNKNOWN, "the primary changed before the write committed");
@@ -105,7 +148,8 @@ final class Answers {
         new WriteOutcome.Saved(
             committed.token(clusterId, waiter.receipt.seq()),
             waiter.receipt.missing(),
-            waiter.receipt.stale());
+            waiter.receipt.stale(),
+            waiter.receipt.matched());
     host.jobs().later(() -> waiter.done.accept(saved));
   }
 

@@ -8,11 +8,13 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.store.Blob;
 import tessera.store.ConfigChange;
+import tessera.store.Formats;
 import tessera.store.blob.BlobStore;
 import tessera.store.env.DiskFullException;
 import tessera.store.file.Host;
@@ -41,10 +43,12 @@ public final class EpochWriter implements Writer {
   private final KeptStates kept;
   private final Answers answers;
   private final Flusher flusher;
+  private final BulkWriter bulk;
   private final Merges merges;
   private final Reconfigurer reconfigurer;
   private final Rereading rereading;
   private boolean forcingReclaims;
+  private boolean lastWasBulk;
   private Phase phase = Phase.WAITING;
   private Edit.@Nullable Group unloggedGroup;
   private long servedMillis;
@@ -61,6 +65,8 @@ public final class EpochWriter implements Writer {
     this.merges = new Merges(host, tail, blobs, this::advance);
     this.reconfigurer = new Reconfigurer(host, tail, clusterId);
     this.rereading = new Rereading(host, tail, answers, this::submit);
+    this.bulk =
+        new BulkWriter(host, tail, blobs, answers, rereading, () -> servedMillis, this::advance);
     host.jobs().after(TICK, this::tick);
   }
 
@@ -84,6 +90,9 @@ public final class EpochWriter implements Writer {
       rereading.add(request);
     } else if (batch.refusal != null) {
       answers.refuseInvalid(request, batch.refusal);
+    } else if (batch.hasRules && tail.staged().config().formats().hasFirstRelease()) {
+      answers.refuseInvalid(
+          request, Formats.needsSecondRelease("delete_where, patch_where, add or if"));
     } else if (phase == Phase.WAITING) {
       answers.refuse(request, UNAVAILABLE, "the primary is still taking over");
     } else if (host.room().isShort() && !batch.onlyDeletes()) {
@@ -97,7 +106,11 @@ public final class EpochWriter implements Writer {
       answers.refuse(request, OVERLOADED, "too many writes are queued");
     } else {
       lastRequestNanos = host.jobs().nanos();
-      flusher.add(request);
+      if (batch.isBulk()) {
+        bulk.add(request);
+      } else {
+        flusher.add(request);
+      }
       advance();
     }
   }
@@ -116,6 +129,7 @@ public final class EpochWriter implements Writer {
   public boolean isDrained() {
     return phase == Phase.CLOSED
         || (flusher.isEmpty()
+            && bulk.isDrained()
             && reconfigurer.isEmpty()
             && rereading.isEmpty()
             && tail.committed().seq() == tail.staged().seq());
@@ -128,12 +142,13 @@ public final class EpochWriter implements Writer {
 
   @Override
   public List<Blob> offers() {
-    return merges.offers();
+    return Stream.concat(merges.offers().stream(), bulk.offer().stream()).toList();
   }
 
   @Override
   public void logMerge(Blob offer) {
     merges.approve(offer);
+    bulk.approve(offer);
   }
 
   @Override
@@ -189,6 +204,7 @@ public final class EpochWriter implements Writer {
     if (phase != Phase.CLOSED) {
       phase = Phase.CLOSED;
       flusher.refuseAll("the primary has changed");
+      bulk.close();
       rereading.close();
       answers.close();
       reconfigurer.close();
@@ -213,7 +229,7 @@ public final class EpochWriter implements Writer {
 
   /** Merges are logged only between flushes, whose look-ups name positions in their inputs. */
   private void advance() {
-    if (phase != Phase.SERVING || flusher.isFlushing()) {
+    if (phase != Phase.SERVING || flusher.isFlushing() || bulk.isFlushing()) {
       return;
     }
     merges.logReady();
@@ -223,9 +239,23 @@ public final class EpochWriter implements Writer {
     }
     merges.noteConfiguration();
     if (tail.isSound()) {
-      flusher.flushIfDue();
+      flushIfDue();
     } else {
       flusher.refuseAll("the primary found damaged data");
+      bulk.refuseQueued("the primary found damaged data");
+    }
+  }
+
+  /** Bulk batches and the others take turns, so that neither kind can shut the other out. */
+  private void flushIfDue() {
+    if (!lastWasBulk || flusher.isEmpty()) {
+      bulk.advance();
+    }
+    if (!bulk.isFlushing()) {
+      flusher.flushIfDue();
+    }
+    if (bulk.isFlushing() || flusher.isFlushing()) {
+      lastWasBulk = bulk.isFlushing();
     }
   }
 

@@ -280,8 +280,12 @@ final class Flush {
 
     void apply(int index) {
       Batch.Line line = lines.get(index);
-      Operation sent = line.operation();
       Change now = changes.find(index);
+      Rule rule = line.rule();
+      if (rule != null) {
+        line = rule.resolve(line, now.exists() ? listings.listingOf(now) : null, base.schema());
+      }
+      Operation sent = line.operation();
       Operation admitted =
           versions.admit(line, now.exists() ? () -> listings.listingOf(now) : null);
       hasVersions |= sent.version() != Operation.UNVERSIONED;

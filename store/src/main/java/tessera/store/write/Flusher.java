@@ -212,8 +212,7 @@ final class Flusher {
         Request request = requests.get(i);
         switch (flush.verdicts().get(i)) {
           case Flush.Verdict.Logged(Receipt receipt) -> answers.await(request, receipt);
-          case Flush.Verdict.Refused(Refusal refusal) ->
-              answers.refuse(request, refusal.code(), refusal.detail());
+          case Flush.Verdict.Refused(Refusal refusal) -> answers.refuseJudged(request, refusal);
         }
       }
       running = null;

@@ -4,9 +4,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import tessera.index.listing.Listing;
@@ -105,24 +103,18 @@ final class ListingChanges {
   }
 
   List<Edit.Patching> patchings() {
-    Map<Integer, PatchSet.Builder> bySegment = new TreeMap<>();
-    for (Change change : changes()) {
-      if (!change.overlay().isEmpty()) {
-        bySegment
-            .computeIfAbsent(change.segment(), _ -> new PatchSet.Builder())
-            .add(change.doc(), change.overlay());
-      }
-    }
-    List<Edit.Patching> found = new ArrayList<>();
-    bySegment.forEach(
-        (segment, patches) ->
-            found.add(new Edit.Patching(base.segments().get(segment).id(), patches.build())));
-    return found;
+    Patchings patchings = new Patchings(base.segments());
+    changes().forEach(patchings::add);
+    return patchings.edits();
   }
 
   /** The part that holds a share of {@link #toIndex}. Calls may overlap. */
   byte[] build(List<Change> share) throws IOException {
-    List<Document> documents = share.stream().map(this::documentOf).toList();
+    return build(share.stream().map(this::documentOf).toList(), base);
+  }
+
+  /** The part that holds some listings, for a commit on top of a manifest. */
+  static byte[] build(List<Document> documents, Manifest base) throws IOException {
     int format = base.config().formats().segment();
     byte[] segment = SegmentBuilder.build(documents, base.schema(), format);
     ByteArrayOutputStream part = new ByteArrayOutputStream(segment.length + 64);

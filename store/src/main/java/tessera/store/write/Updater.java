@@ -41,7 +41,8 @@ final class Updater {
   /** Notes a line that will soon be applied to a listing of the base. */
   void expect(Batch.Line line, int segment, int doc) {
     if (!(line.operation() instanceof Operation.Delete)) {
-      (line.overlay() == null ? listings : overlays).add(segments.get(segment), doc);
+      (line.overlay() == null || line.rule() != null ? listings : overlays)
+          .add(segments.get(segment), doc);
     }
   }
 
@@ -57,6 +58,7 @@ final class Updater {
       case Operation.Put put -> put(put, line.document(), now);
       case Operation.Patch patch -> patch(patch, line.overlay(), now);
       case Operation.Delete _ -> now.deleted();
+      case Operation.Dependent _ -> throw new IllegalStateException("a line's operation is plain");
     };
   }
 

@@ -57,9 +57,18 @@ final class Versioning {
     this.expired = new VersionTable.Expired(sweptMillis, List.of());
   }
 
+  /** For a part of a flush, which leaves the expired rows to the next. */
+  static Versioning withoutSweep(Manifest base, long servedMillis) {
+    return new Versioning(base, servedMillis, Long.MAX_VALUE);
+  }
+
   /** What the base has for those of the lines that need it. Calls may overlap. */
   Map<Id, Entry> lookUp(List<Batch.Line> lines) {
-    return table.find(lines.stream().filter(Versioning::needsEntry).map(Batch.Line::id).toList());
+    return lookUpAll(lines.stream().filter(Versioning::needsEntry).map(Batch.Line::id).toList());
+  }
+
+  Map<Id, Entry> lookUpAll(List<Id> ids) {
+    return table.find(ids);
   }
 
   /** Takes in what {@link #lookUp} gave, and chooses the expired rows that this flush removes. */
@@ -76,6 +85,11 @@ final class Versioning {
   /** The base's rows that are replaced or have expired. */
   Removals removals(List<StoredSegment> segments) {
     Removals removals = new Removals(segments);
+    addRemovalsTo(removals);
+    return removals;
+  }
+
+  void addRemovalsTo(Removals removals) {
     Set<Entry> swept = new HashSet<>(expired.entries());
     swept.forEach(entry -> removals.add(entry.segment(), entry.position()));
     for (Written written : changes.values()) {
@@ -84,7 +98,6 @@ final class Versioning {
         removals.add(entry.segment(), entry.position());
       }
     }
-    return removals;
   }
 
   boolean hasRows() {
@@ -98,13 +111,17 @@ final class Versioning {
 
   /** The part that holds its rows. */
   byte[] build() throws IOException {
+    return build(rows(), format);
+  }
+
+  static byte[] build(List<Rows.Row> rows, int format) throws IOException {
     ByteArrayOutputStream part = new ByteArrayOutputStream();
-    part.write(Rows.build(rows(), format));
-    StoredSegment.writeTrailer(part, changes.size(), IntStream.empty(), PatchSet.EMPTY);
+    part.write(Rows.build(rows, format));
+    StoredSegment.writeTrailer(part, rows.size(), IntStream.empty(), PatchSet.EMPTY);
     return part.toByteArray();
   }
 
-  private List<Rows.Row> rows() {
+  List<Rows.Row> rows() {
     return changes.entrySet().stream()
         .map(
             each ->
@@ -115,7 +132,7 @@ final class Versioning {
         .toList();
   }
 
-  private static boolean needsEntry(Batch.Line line) {
+  static boolean needsEntry(Batch.Line line) {
     return line.operation().version() != UNVERSIONED
         || !(line.operation() instanceof Operation.Patch);
   }

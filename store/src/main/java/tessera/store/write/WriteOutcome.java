@@ -11,11 +11,16 @@ public sealed interface WriteOutcome {
    * The batch is committed, by this try or an earlier one with its key.
    *
    * @param stale null unless an operation had a version
+   * @param matched how many listings each line with a filter selected; null unless there is one
    */
-  record Saved(Token token, List<String> missing, @Nullable List<String> stale)
+  record Saved(
+      Token token,
+      List<String> missing,
+      @Nullable List<String> stale,
+      @Nullable List<Integer> matched)
       implements WriteOutcome {
     public Saved(Token token, List<String> missing) {
-      this(token, missing, null);
+      this(token, missing, null, null);
     }
   }
 

@@ -35,10 +35,13 @@ public interface Writer {
   /** Whether it is refusing batches because so many parts await merging. */
   boolean areMergesBehind();
 
-  /** Merge outputs that are held here and wait to be copied ahead, oldest first. */
+  /**
+   * Outputs of merges and of bulk batches that are held here and wait to be copied ahead, oldest
+   * first.
+   */
   List<Blob> offers();
 
-  /** Logs the merge that made this offer, soon. It stops being offered. */
+  /** Logs the merge or the batch that made this offer, soon. It stops being offered. */
   void logMerge(Blob offer);
 
   /** Logs a new group of standbys, in the cluster's own encoding. */

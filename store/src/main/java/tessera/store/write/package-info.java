@@ -4,6 +4,9 @@
  * <p>One flush runs at a time, against the staged manifest, and no merge is logged while it does. A
  * batch is answered once, and as saved only when it is committed. Belongs to the loop, but for
  * parsing a batch and the steps of a flush.
+ *
+ * <p>A <i>bulk</i> batch selects listings by a filter. {@code BulkWriter} gives it a flush of its
+ * own.
  */
 @NullMarked
 package tessera.store.write;

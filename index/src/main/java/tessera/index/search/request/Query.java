@@ -5,6 +5,7 @@ import static tessera.index.Refusal.Code.TOO_LARGE;
 import java.util.LinkedHashSet;
 import java.util.List;
 import org.apache.lucene.util.BytesRef;
+import tessera.index.Json;
 import tessera.index.schema.Field;
 import tessera.index.schema.Schema;
 import tessera.index.terms.Term;
@@ -48,6 +49,12 @@ public final class Query {
     wordless = other.wordless;
     this.filter = filter;
     part = other.part;
+  }
+
+  /** One with no words. */
+  static Query of(Filter filter, Schema schema) {
+    RequestBody empty = new RequestBody(Json.MAPPER.createObjectNode(), List.of());
+    return new Query(new Query(empty, schema, Slice.WHOLE), filter);
   }
 
   private static String readText(JsonNode value) {

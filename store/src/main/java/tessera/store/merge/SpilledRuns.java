@@ -1,0 +1,77 @@
+package tessera.store.merge;
+
+import java.lang.foreign.Arena;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import tessera.index.memory.HeapBudget;
+import tessera.index.schema.Schema;
+import tessera.index.segment.LiveSegment;
+import tessera.index.segment.Segment;
+import tessera.index.updates.Deletes;
+import tessera.index.updates.Patches;
+import tessera.index.write.Document;
+import tessera.index.write.SegmentBuilder;
+import tessera.store.file.DataFile;
+import tessera.store.file.FileOutput;
+
+/**
+ * Indexes any number of documents, in runs that are spilled to a scratch file as small segments. So
+ * the heap holds only one run, and a merge can then join them. One job at a time uses it.
+ */
+public final class SpilledRuns {
+  private static final long RUN_BYTES = HeapBudget.OF_THIS_JVM.reindexingRunBytes();
+
+  private final Schema schema;
+  private final int format;
+  private final DataFile spill;
+  private final FileOutput out;
+  private final List<Long> runEnds = new ArrayList<>();
+  private final List<Document> run = new ArrayList<>();
+  private long runBytes;
+
+  public SpilledRuns(Schema schema, int format, DataFile spill, BooleanSupplier cancelled) {
+    this.schema = schema;
+    this.format = format;
+    this.spill = spill;
+    this.out = new FileOutput(spill, cancelled);
+  }
+
+  public void add(Document document) {
+    run.add(document);
+    runBytes += document.buildBytes();
+    if (runBytes >= RUN_BYTES) {
+      endRun();
+    }
+  }
+
+  /** The segments that hold all the documents. No more may be added. */
+  public List<LiveSegment> finish(Arena scratch) {
+    endRun();
+    List<LiveSegment> segments = new ArrayList<>();
+    long start = 0;
+    for (long end : runEnds) {
+      Segment segment =
+          Segment.open(spill.name(), spill.bytes().asSlice(start, end - start), schema);
+      segments.add(
+          new LiveSegment(
+              segment,
+              Deletes.allocate(segment.size(), scratch),
+              0,
+              Patches.allocate(segment.size(), scratch),
+              0));
+      start = end;
+    }
+    return segments;
+  }
+
+  private void endRun() {
+    if (!run.isEmpty()) {
+      byte[] segment = SegmentBuilder.build(run, schema, format);
+      out.write(segment, 0, segment.length);
+      runEnds.add(out.written().lengthBytes());
+      run.clear();
+      runBytes = 0;
+    }
+  }
+}

@@ -1,0 +1,167 @@
+package tessera.store.write;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import tessera.index.listing.Operation;
+import tessera.index.memory.HeapBudget;
+import tessera.index.segment.LiveSegment;
+import tessera.index.segment.Reading;
+import tessera.index.write.Document;
+import tessera.store.Tuning;
+import tessera.store.keys.KeyRuns;
+import tessera.store.keys.Receipt;
+import tessera.store.log.Edit;
+import tessera.store.manifest.Manifest;
+import tessera.store.part.Part;
+import tessera.store.part.PartId;
+
+/**
+ * Turns one bulk batch into one commit on top of a manifest, as a {@link Flush} does for others.
+ * The commit is physical like any other, and so no node but the primary runs a filter. It changes
+ * nothing outside itself.
+ */
+final class BulkFlush {
+  /** What is left beside a {@link Prebuilt} may be so much more, or it might never be enough. */
+  private static final int REMAINDER_FACTOR = 8;
+
+  /** Thrown when so much must be indexed that other writes should not wait for it. */
+  static final class TooMuchToIndex extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    TooMuchToIndex() {
+      super(null, null, false, false);
+    }
+  }
+
+  /** What one job made: a share's changes, and the inline parts that go with them. */
+  record Made(BulkShare share, Map<Part, byte[]> parts, Prebuilt.@Nullable Reuse reuse) {}
+
+  /** All that is to be logged and answered. */
+  record Result(Edit.Commit commit, List<byte[]> payload, Receipt receipt) {}
+
+  private final Manifest base;
+  private final Batch batch;
+  private final @Nullable Prebuilt prebuilt;
+  private final Tuning tuning;
+  private final long servedMillis;
+
+  /** How much more of the heap the jobs may take between them to index listings. */
+  private final AtomicLong spareBytes;
+
+  BulkFlush(
+      Manifest base, Batch batch, @Nullable Prebuilt prebuilt, Tuning tuning, long servedMillis) {
+    this.base = base;
+    this.batch = batch;
+    this.prebuilt = prebuilt;
+    this.tuning = tuning;
+    this.servedMillis = servedMillis;
+    long inlineBytes = tuning.bulkInlineBytes() * (prebuilt == null ? 1 : REMAINDER_FACTOR);
+    spareBytes = new AtomicLong(Math.min(inlineBytes, HeapBudget.OF_THIS_JVM.indexingBytes()));
+  }
+
+  /** The jobs that apply the batch, which may overlap. Each may throw a refusal of it. */
+  List<Callable<Made>> jobs(Targets targets, Function<PartId.Kind, PartId> newId) {
+    List<Callable<Made>> jobs = new ArrayList<>();
+    for (BulkShare share : BulkShare.of(targets, Flush.MAX_JOBS, tuning, servedMillis)) {
+      PartId segmentId = newId.apply(PartId.Kind.SEGMENT);
+      PartId versionsId = newId.apply(PartId.Kind.VERSIONS);
+      jobs.add(
+          () ->
+              Reading.of(
+                  prebuilt == null ? List.of() : List.of(prebuilt.live()),
+                  readers -> run(share, readers, segmentId, versionsId)));
+    }
+    return jobs;
+  }
+
+  /** Puts together what those made. For a job. */
+  Result result(List<Made> made, PartId keysId) throws IOException {
+    List<Part> segments = new ArrayList<>();
+    List<byte[]> payload = new ArrayList<>();
+    List<Edit.Removal> removals = new ArrayList<>();
+    List<Edit.Patching> patchings = new ArrayList<>();
+    for (Made each : made) {
+      segments.addAll(each.parts.keySet());
+      payload.addAll(each.parts.values());
+      each.share.removals.edits().forEach(removals::add);
+      each.share.rowRemovals.edits().forEach(removals::add);
+      patchings.addAll(each.share.patchings.edits());
+    }
+    if (prebuilt != null) {
+      List<Prebuilt.Reuse> reuses =
+          made.stream().map(each -> Objects.requireNonNull(each.reuse)).toList();
+      segments.add(prebuilt.file().part());
+      removals.add(prebuilt.removal(reuses));
+      prebuilt.patchings(reuses).forEach(patchings::add);
+    }
+    Receipt receipt = receipt(made.stream().map(Made::share).toList());
+    Optional<Part> keys = Optional.empty();
+    if (batch.key != null) {
+      payload.add(KeyRuns.build(new TreeMap<>(Map.of(batch.key, receipt)), servedMillis));
+      keys = Optional.of(Part.inline(keysId, payload.getLast()));
+    }
+    long seq = receipt.seq();
+    return new Result(
+        new Edit.Commit(seq, seq, servedMillis, segments, keys, removals, patchings),
+        payload,
+        receipt);
+  }
+
+  private Made run(BulkShare share, List<LiveSegment> ahead, PartId segmentId, PartId versionsId)
+      throws IOException {
+    Prebuilt.Reuse reuse =
+        ahead.isEmpty() ? null : new Prebuilt.Reuse(ahead.getFirst(), base.schema());
+    List<Document> documents = new ArrayList<>();
+    share.run(
+        listing -> {
+          if (reuse == null || !reuse.keep(listing)) {
+            documents.add(Document.of(listing, base.schema()));
+            if (spareBytes.addAndGet(-documents.getLast().buildBytes()) < 0) {
+              throw new TooMuchToIndex();
+            }
+          }
+        });
+    Map<Part, byte[]> parts = new LinkedHashMap<>();
+    if (!documents.isEmpty()) {
+      byte[] segment = ListingChanges.build(documents, base);
+      parts.put(Part.inline(segmentId, segment), segment);
+    }
+    if (!share.rows.isEmpty()) {
+      byte[] rows = Versioning.build(share.rows, base.config().formats().segment());
+      parts.put(Part.inline(versionsId, rows), rows);
+    }
+    return new Made(share, parts, reuse);
+  }
+
+  private Receipt receipt(List<BulkShare> shares) {
+    SortedMap<Integer, String> missing = new TreeMap<>();
+    SortedMap<Integer, String> stale = new TreeMap<>();
+    int[] matched = new int[shares.getFirst().matched.length];
+    for (BulkShare share : shares) {
+      missing.putAll(share.missing);
+      stale.putAll(share.stale);
+      Arrays.setAll(matched, line -> matched[line] + share.matched[line]);
+    }
+    boolean hasVersions =
+        batch.lines.stream().anyMatch(line -> line.operation().version() != Operation.UNVERSIONED);
+    return new Receipt(
+        batch.digest,
+        base.seq() + 1,
+        List.copyOf(missing.values()),
+        hasVersions ? List.copyOf(stale.values()) : null,
+        IntStream.of(matched).boxed().toList());
+  }
+}

@@ -1,0 +1,199 @@
+package tessera.store.write;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static tessera.index.Refusal.Code.TOO_LARGE;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import tessera.index.listing.Listing;
+import tessera.index.listing.Operation;
+import tessera.index.search.request.ListingFilter;
+import tessera.index.segment.IdFinder;
+import tessera.index.segment.LiveSegment;
+import tessera.index.segment.Reading;
+import tessera.index.write.Rows;
+import tessera.store.Tuning;
+import tessera.store.manifest.Manifest;
+import tessera.store.write.Targets.Target;
+
+/**
+ * One job's share of a bulk batch: a range of its {@link Targets}. What a line does to a listing
+ * depends on no other listing, so each is taken through the whole batch by itself, and all that is
+ * kept of it is what the commit needs.
+ */
+final class BulkShare {
+  /** The overlays of one commit. Where each listing's would pass its share, it is indexed again. */
+  private static final int OVERLAY_BYTES = 32 << 20;
+
+  /** Takes each listing that has to be indexed again. */
+  @FunctionalInterface
+  interface Indexer {
+    void add(Listing listing);
+  }
+
+  /** By line, the ids that the answer lists. */
+  final SortedMap<Integer, String> missing = new TreeMap<>();
+
+  final SortedMap<Integer, String> stale = new TreeMap<>();
+
+  /** For each line with a filter, how many of these listings it selected. */
+  final int[] matched;
+
+  final Removals removals;
+  final Removals rowRemovals;
+  final Patchings patchings;
+  final List<Rows.Row> rows = new ArrayList<>();
+
+  private final Targets targets;
+  private final Manifest base;
+  private final int from;
+  private final int to;
+  private final int stepSize;
+  private final long servedMillis;
+  private final long maxRowBytes;
+  private long rowBytes;
+
+  private BulkShare(Targets targets, int index, int count, int stepSize, long servedMillis) {
+    this.targets = targets;
+    this.stepSize = stepSize;
+    this.servedMillis = servedMillis;
+    base = targets.base();
+    from = (int) ((long) targets.size() * index / count);
+    to = (int) ((long) targets.size() * (index + 1) / count);
+    maxRowBytes = Flush.MAX_BATCH_RESULT_BYTES / count;
+    matched = new int[targets.selectingLines()];
+    removals = new Removals(base.segments());
+    rowRemovals = new Removals(base.versions());
+    patchings = new Patchings(base.segments());
+  }
+
+  /** At least one share, and no more than so many. */
+  static List<BulkShare> of(Targets targets, int most, Tuning tuning, long servedMillis) {
+    int stepSize = tuning.bulkStepListings();
+    int count = Math.clamp(targets.size() / stepSize, 1, most);
+    return IntStream.range(0, count)
+        .mapToObj(index -> new BulkShare(targets, index, count, stepSize, servedMillis))
+        .toList();
+  }
+
+  /**
+   * Applies the batch to its listings. For a job.
+   *
+   * @throws Refusal if the batch must be refused for one of them
+   */
+  BulkShare run(Indexer indexer) {
+    return Reading.of(
+        Targets.segmentsOf(base),
+        readers -> {
+          for (int first = from; first < to; first += stepSize) {
+            new Step(first, readers).run(indexer);
+          }
+          return this;
+        });
+  }
+
+  /** Few enough listings that their versions can be held at once. */
+  private final class Step {
+    private final List<Target> own;
+    private final Updater updater;
+    private final Versioning versioning;
+    private final Versioning.Pending versions;
+
+    Step(int first, List<LiveSegment> readers) {
+      own =
+          IntStream.range(first, Math.min(to, first + stepSize))
+              .mapToObj(index -> targets.get(index, readers))
+              .toList();
+      updater = new Updater(base, readers);
+      // The deletes of one moment expire in one commit, so each step's get a moment of their own.
+      int laterMillis = first < targets.namedCount() ? 0 : first / stepSize;
+      versioning = Versioning.withoutSweep(base, servedMillis + laterMillis);
+      versions = versioning.new Pending();
+    }
+
+    void run(Indexer indexer) {
+      if (!base.versions().isEmpty()) {
+        List<Id> ids = own.stream().filter(Step::needsVersions).map(Target::id).toList();
+        versioning.begin(Stream.of(versioning.lookUpAll(ids)));
+      }
+      for (Target target : own) {
+        keep(apply(target), indexer);
+        if (rowBytes + versions.sizeBytes() > maxRowBytes) {
+          throw TOO_LARGE.because(
+              "the versions that this batch changes come to more than %d MiB; narrow its filters"
+                  .formatted(Flush.MAX_BATCH_RESULT_BYTES >> 20));
+        }
+      }
+      versions.accept();
+      rowBytes += versions.sizeBytes();
+      rows.addAll(versioning.rows());
+      versioning.addRemovalsTo(rowRemovals);
+    }
+
+    private static boolean needsVersions(Target target) {
+      return target.lines().stream().anyMatch(Versioning::needsEntry);
+    }
+
+    private Change apply(Target target) {
+      Change now = target.original();
+      int filter = -1;
+      for (Batch.Line line : target.lines()) {
+        ListingFilter where = line.where();
+        if (where == null) {
+          now = apply(line, now, true);
+        } else if (selects(++filter, where, target, now)) {
+          matched[filter]++;
+          now = apply(line.of(target.id()), now, false);
+        }
+      }
+      return now;
+    }
+
+    /** The index has the answer for a listing that no line has changed. */
+    private boolean selects(int filter, ListingFilter where, Target target, Change now) {
+      return now.exists()
+          && (now.equals(target.original())
+              ? targets.selects(filter, now)
+              : where.holdsFor(updater.listingOf(now)));
+    }
+
+    private Change apply(Batch.Line sent, Change now, boolean isNamed) {
+      Rule rule = sent.rule();
+      Batch.Line line =
+          rule != null && rule.readsListing()
+              ? rule.resolve(sent, now.exists() ? updater.listingOf(now) : null, base.schema())
+              : sent;
+      Operation operation = line.operation();
+      Operation admitted = versions.admit(line, now.exists() ? () -> updater.listingOf(now) : null);
+      if (admitted == null && isNamed) {
+        stale.put(operation.line(), new String(operation.id(), UTF_8));
+      }
+      if (!now.exists() && !(operation instanceof Operation.Put)) {
+        missing.put(operation.line(), new String(operation.id(), UTF_8));
+        return now;
+      }
+      if (admitted == null) {
+        return now;
+      }
+      return updater.apply(
+          admitted.equals(operation) ? line : Batch.line(admitted, base.schema()), now);
+    }
+
+    private void keep(Change change, Indexer indexer) {
+      if (change.inPlace() && change.sizeBytes() <= OVERLAY_BYTES / targets.size()) {
+        patchings.add(change);
+        return;
+      }
+      if (change.segment() != IdFinder.NOWHERE) {
+        removals.add(change.segment(), change.doc());
+      }
+      if (change.exists()) {
+        indexer.add(updater.listingOf(change));
+      }
+    }
+  }
+}

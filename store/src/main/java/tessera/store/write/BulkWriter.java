@@ -1,0 +1,364 @@
+package tessera.store.write;
+
+import static tessera.index.Refusal.Code.OVERLOADED;
+import static tessera.index.Refusal.Code.TOO_LARGE;
+import static tessera.index.Refusal.Code.UNAVAILABLE;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import tessera.index.Refusal;
+import tessera.index.segment.Derived;
+import tessera.store.Blob;
+import tessera.store.blob.BlobStore;
+import tessera.store.env.DiskFullException;
+import tessera.store.env.Loop.Lane;
+import tessera.store.file.DataFile;
+import tessera.store.file.Host;
+import tessera.store.file.Lease;
+import tessera.store.keys.Receipt;
+import tessera.store.log.Position;
+import tessera.store.log.RecordTooLargeException;
+import tessera.store.manifest.Manifest;
+import tessera.store.manifest.Tail;
+import tessera.store.part.PartId;
+
+/**
+ * Commits the batches that select listings by a filter, each in a flush of its own.
+ *
+ * <p>Deletes and overlays are quick enough for other writes to wait. A flush that finds much to
+ * index is given up instead: a {@link Prebuild} does that work while writes go on, its file is
+ * copied ahead as a merge's is, and the batch is then flushed again with its help. Nothing is
+ * logged before that one record, so a takeover finds the batch whole or not at all.
+ */
+final class BulkWriter {
+  private static final int MAX_QUEUED = 1_000;
+  private static final int MAX_AWAITING_BUILD = 16;
+
+  /** A batch whose listings keep changing while it is built is refused after so many builds. */
+  private static final int MAX_BUILDS = 3;
+
+  /** A request, with what has been built for it and the lease that keeps that. */
+  private static final class Task {
+    final Request request;
+    int builds;
+    @Nullable Prebuilt prebuilt;
+    @Nullable Lease lease;
+
+    /** A build waits until the state in which the flush was given up is committed. */
+    Position givenUpAt = Position.START;
+
+    Task(Request request) {
+      this.request = request;
+    }
+  }
+
+  private enum Stage {
+    DUE,
+    BUILDING,
+    /** Its file waits to be copied ahead. */
+    OFFERED,
+    QUEUED
+  }
+
+  private final Host host;
+  private final Tail tail;
+  private final BlobStore blobs;
+  private final Answers answers;
+  private final Rereading rereading;
+  private final LongSupplier servedMillis;
+  private final Runnable onGap;
+  private final Derived caches = new Derived();
+  private final Deque<Task> queue = new ArrayDeque<>();
+  private @Nullable Task flushing;
+
+  /** The one task that has the right to build, and those that wait for it. */
+  private @Nullable Task builder;
+
+  private Stage stage = Stage.DUE;
+  private final List<Task> awaitingBuild = new ArrayList<>();
+  private volatile boolean closed;
+
+  /** {@code onGap} runs when a flush has ended, and when one has come due. */
+  BulkWriter(
+      Host host,
+      Tail tail,
+      BlobStore blobs,
+      Answers answers,
+      Rereading rereading,
+      LongSupplier servedMillis,
+      Runnable onGap) {
+    this.host = host;
+    this.tail = tail;
+    this.blobs = blobs;
+    this.answers = answers;
+    this.rereading = rereading;
+    this.servedMillis = servedMillis;
+    this.onGap = onGap;
+  }
+
+  void add(Request request) {
+    if (queue.size() < MAX_QUEUED) {
+      queue.addLast(new Task(request));
+    } else {
+      answers.refuse(request, OVERLOADED, "too many batches with filters are queued");
+    }
+  }
+
+  boolean isFlushing() {
+    return flushing != null;
+  }
+
+  /** A build does not count: it may take long, and giving it up loses nothing. */
+  boolean isDrained() {
+    return flushing == null && queue.isEmpty();
+  }
+
+  Optional<Blob> offer() {
+    return builder != null && builder.prebuilt != null && stage == Stage.OFFERED
+        ? Optional.of(builder.prebuilt.file().blob())
+        : Optional.empty();
+  }
+
+  /** Lets the batch commit that made this offer, if any did. */
+  void approve(Blob copied) {
+    if (builder != null && offer().equals(Optional.of(copied))) {
+      stage = Stage.QUEUED;
+      queue.addFirst(builder);
+      host.jobs().later(onGap);
+    }
+  }
+
+  /** Starts what is due. Call it between flushes, while the tail is sound. */
+  void advance() {
+    if (builder != null
+        && stage == Stage.DUE
+        && !builder.givenUpAt.isAfter(tail.committed().position())) {
+      build(builder);
+    }
+    while (flushing == null && !queue.isEmpty() && !tail.isFull()) {
+      Task task = queue.removeFirst();
+      if (isCurrent(task, tail.staged())) {
+        flushing = task;
+        new Run(task).start();
+      }
+    }
+  }
+
+  /** Refuses all that is queued for a flush. */
+  void refuseQueued(String why) {
+    while (!queue.isEmpty()) {
+      refuse(queue.removeFirst(), UNAVAILABLE.because(why));
+    }
+  }
+
+  void close() {
+    closed = true;
+    Set<Task> all = new LinkedHashSet<>(queue);
+    all.addAll(awaitingBuild);
+    Stream.of(flushing, builder).filter(Objects::nonNull).forEach(all::add);
+    all.forEach(task -> refuse(task, UNAVAILABLE.because("the primary has changed")));
+    queue.clear();
+    flushing = null;
+  }
+
+  /** Has the batch read again, and returns false, if it is for another schema. */
+  private boolean isCurrent(Task task, Manifest state) {
+    if (task.request.batch().schema.fingerprint() == state.schema().fingerprint()) {
+      return true;
+    }
+    end(task);
+    rereading.add(task.request);
+    return false;
+  }
+
+  private void needsBuild(Task task) {
+    dropPrebuilt(task);
+    task.givenUpAt = tail.staged().position();
+    if (task.builds == MAX_BUILDS) {
+      refuse(
+          task, OVERLOADED.because("the selected listings keep changing while they are indexed"));
+    } else if (builder == null || builder.equals(task)) {
+      builder = task;
+      stage = Stage.DUE;
+    } else if (awaitingBuild.size() < MAX_AWAITING_BUILD) {
+      awaitingBuild.add(task);
+    } else {
+      refuse(task, OVERLOADED.because("too many large batches with filters are waiting"));
+    }
+  }
+
+  private void build(Task task) {
+    if (!isCurrent(task, tail.committed())) {
+      return;
+    }
+    stage = Stage.BUILDING;
+    task.builds++;
+    new Prebuild(
+            host,
+            tail.committed(),
+            tail.newPartId(PartId.Kind.SEGMENT),
+            () -> closed || host.jobs().isStopped(),
+            new Prebuild.Listener() {
+              @Override
+              public void built(@Nullable Prebuilt prebuilt) {
+                if (!closed) {
+                  offer(task, prebuilt);
+                }
+              }
+
+              @Override
+              public void failed(Exception failure) {
+                if (!closed) {
+                  fail(task, failure);
+                  onGap.run();
+                }
+              }
+            })
+        .start(task.request.batch(), caches);
+  }
+
+  private void offer(Task task, @Nullable Prebuilt prebuilt) {
+    if (prebuilt == null) {
+      stage = Stage.QUEUED;
+      queue.addFirst(task);
+      onGap.run();
+    } else {
+      stage = Stage.OFFERED;
+      task.prebuilt = prebuilt;
+      task.lease = new Lease(List.of(prebuilt.file().extent().file()));
+      blobs.adopt(prebuilt.file());
+    }
+  }
+
+  private void fail(Task task, Exception failure) {
+    switch (failure) {
+      case BulkFlush.TooMuchToIndex _ -> needsBuild(task);
+      case Refusal refusal -> refuse(task, refusal);
+      case RecordTooLargeException tooLarge ->
+          refuse(task, TOO_LARGE.because("this batch's record comes to " + tooLarge.getMessage()));
+      default -> {
+        host.absorb(failure);
+        boolean isFull = failure instanceof DiskFullException;
+        refuse(
+            task,
+            UNAVAILABLE.because(
+                isFull ? "the primary's disk is full" : "the primary found damaged data"));
+      }
+    }
+  }
+
+  private void refuse(Task task, Refusal refusal) {
+    end(task);
+    answers.refuseJudged(task.request, refusal);
+  }
+
+  /** Those that waited for it are flushed afresh, since some may be repeats of it. */
+  private void end(Task task) {
+    dropPrebuilt(task);
+    if (task.equals(builder)) {
+      builder = null;
+      queue.addAll(awaitingBuild);
+      awaitingBuild.clear();
+    }
+  }
+
+  /** A file that a record has named stays. */
+  private void dropPrebuilt(Task task) {
+    if (task.prebuilt != null && task.lease != null) {
+      blobs.dropIfSpare(task.prebuilt.file().blob());
+      task.lease.release();
+    }
+    task.prebuilt = null;
+    task.lease = null;
+  }
+
+  /** One flush on its way through the lanes. Once the writer is closed, it is ignored. */
+  private final class Run {
+    private final Task task;
+    private final Batch batch;
+    private final Manifest base = tail.staged();
+    private final List<DataFile> uses;
+    private final BulkFlush flush;
+
+    Run(Task task) {
+      this.task = task;
+      batch = task.request.batch();
+      uses =
+          task.prebuilt == null
+              ? base.files()
+              : base.filesAnd(task.prebuilt.file().extent().file());
+      flush = new BulkFlush(base, batch, task.prebuilt, host.tuning(), servedMillis.getAsLong());
+    }
+
+    void start() {
+      step(
+          () -> Optional.ofNullable(batch.key).flatMap(base::receipt),
+          first -> first.ifPresentOrElse(this::answer, this::select));
+    }
+
+    private void select() {
+      step(
+          () -> Targets.find(base, batch, caches),
+          targets -> steps(flush.jobs(targets, tail::newPartId), this::assemble));
+    }
+
+    private void assemble(List<BulkFlush.Made> made) {
+      PartId keysId = tail.newPartId(PartId.Kind.KEYS);
+      step(() -> flush.result(made, keysId), this::log);
+    }
+
+    private void log(BulkFlush.Result result) {
+      try {
+        tail.append(result.commit(), result.payload());
+      } catch (DiskFullException | RecordTooLargeException failure) {
+        giveUp(failure);
+        return;
+      }
+      answer(result.receipt());
+    }
+
+    private void answer(Receipt receipt) {
+      end(task);
+      answers.await(task.request, receipt);
+      flushing = null;
+      onGap.run();
+    }
+
+    private void giveUp(Exception failure) {
+      if (!closed) {
+        fail(task, failure);
+        flushing = null;
+        onGap.run();
+      }
+    }
+
+    private <T> void step(Callable<T> job, Consumer<T> next) {
+      steps(List.of(job), results -> next.accept(results.getFirst()));
+    }
+
+    private <T> void steps(List<Callable<T>> jobs, Consumer<List<T>> next) {
+      host.jobs()
+          .runAll(
+              Lane.FLUSH,
+              uses,
+              jobs,
+              results -> {
+                if (!closed) {
+                  next.accept(results);
+                }
+              },
+              this::giveUp);
+    }
+  }
+}

@@ -1,0 +1,154 @@
+package tessera.store.write;
+
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import tessera.index.Refusal;
+import tessera.index.segment.Derived;
+import tessera.index.segment.LiveSegment;
+import tessera.index.segment.Segment;
+import tessera.index.updates.PatchSet;
+import tessera.index.write.Document;
+import tessera.index.write.SegmentMerger;
+import tessera.store.Blob;
+import tessera.store.blob.SealedFile;
+import tessera.store.env.DiskFullException;
+import tessera.store.env.Loop.Lane;
+import tessera.store.file.DataFile;
+import tessera.store.file.FileOutput;
+import tessera.store.file.Host;
+import tessera.store.file.Lease;
+import tessera.store.file.Room;
+import tessera.store.manifest.Manifest;
+import tessera.store.merge.SpilledRuns;
+import tessera.store.part.Journals;
+import tessera.store.part.Part;
+import tessera.store.part.PartId;
+import tessera.store.part.StoredSegment;
+
+/**
+ * Makes a bulk batch's {@link Prebuilt} from a committed state, beside the flushes and as a merge
+ * would. Belongs to the loop.
+ */
+final class Prebuild {
+  /** It takes no more cores than this from other writes. */
+  private static final int MAX_JOBS = 4;
+
+  /** The runs are larger than the listings were, and then the output holds them again. */
+  private static final int ROOM_FACTOR = 3;
+
+  /** Hears one of these, once every job has ended. */
+  interface Listener {
+    /** It must lease the file to keep it. There is none if no listing had to be indexed. */
+    void built(@Nullable Prebuilt prebuilt);
+
+    /** The failure may be a {@link Refusal} of the batch. */
+    void failed(Exception failure);
+  }
+
+  private final Host host;
+  private final Manifest base;
+  private final PartId outputId;
+  private final BooleanSupplier cancelled;
+  private final Listener listener;
+  private final Arena scratch;
+  private final List<Runnable> cleanups = new ArrayList<>();
+
+  Prebuild(
+      Host host, Manifest base, PartId outputId, BooleanSupplier cancelled, Listener listener) {
+    this.host = host;
+    this.base = base;
+    this.outputId = outputId;
+    this.cancelled = cancelled;
+    this.listener = listener;
+    scratch = host.directory().newScratch();
+    cleanups.add(() -> host.directory().free(scratch));
+    cleanups.add(new Lease(base.files())::release);
+  }
+
+  void start(Batch batch, Derived caches) {
+    host.jobs()
+        .run(
+            Lane.MERGE,
+            List.of(),
+            () -> Targets.find(base, batch, caches),
+            targets -> index(targets, ROOM_FACTOR * (targets.sizeBytes() + batch.sizeBytes)),
+            this::fail);
+  }
+
+  private void index(Targets targets, long roomBytes) {
+    Optional<Room.Reservation> room = host.room().reserve(roomBytes);
+    if (room.isEmpty()) {
+      fail(Refusal.Code.UNAVAILABLE.because("the primary lacks the disk space for this batch"));
+      return;
+    }
+    cleanups.add(room.get()::release);
+    List<Callable<List<LiveSegment>>> jobs = new ArrayList<>();
+    DataFile output;
+    try {
+      output = leased(host.directory().create(outputId.name()));
+      for (BulkShare share : BulkShare.of(targets, MAX_JOBS, host.tuning(), base.servedMillis())) {
+        DataFile spill = leased(host.directory().createScratch());
+        jobs.add(() -> spill(share, spill));
+      }
+    } catch (DiskFullException full) {
+      fail(full);
+      return;
+    }
+    room.get().isFor(output);
+    host.jobs().runAll(Lane.MERGE, List.of(), jobs, runs -> join(runs, output), this::fail);
+  }
+
+  private List<LiveSegment> spill(BulkShare share, DataFile spill) {
+    SpilledRuns runs = new SpilledRuns(base.schema(), format(), spill, cancelled);
+    share.run(listing -> runs.add(Document.of(listing, base.schema())));
+    return runs.finish(scratch);
+  }
+
+  private void join(List<List<LiveSegment>> ofShares, DataFile output) {
+    List<LiveSegment> runs = ofShares.stream().flatMap(List::stream).toList();
+    if (runs.isEmpty()) {
+      finish(null);
+    } else {
+      host.jobs().run(Lane.MERGE, List.of(), () -> write(runs, output), this::finish, this::fail);
+    }
+  }
+
+  private Prebuilt write(List<LiveSegment> runs, DataFile output) throws IOException {
+    FileOutput out = new FileOutput(output, cancelled);
+    int size = SegmentMerger.merge(runs, base.schema(), format(), out, scratch).size();
+    StoredSegment.writeTrailer(out, size, IntStream.empty(), PatchSet.EMPTY);
+    Blob written = Part.filling(outputId, out.written()).blob();
+    SealedFile file = SealedFile.seal(output, host.directory()).expect(written);
+    Journals journals = Objects.requireNonNull(file.journals());
+    Segment segment = Segment.open(journals.bytes(), base.schema());
+    return new Prebuilt(
+        file, new LiveSegment(segment, journals.deletes(), 0, journals.patches(), 0));
+  }
+
+  private int format() {
+    return base.config().formats().segment();
+  }
+
+  private DataFile leased(DataFile file) {
+    cleanups.add(new Lease(List.of(file))::release);
+    return file;
+  }
+
+  private void finish(@Nullable Prebuilt prebuilt) {
+    listener.built(prebuilt);
+    cleanups.forEach(Runnable::run);
+  }
+
+  private void fail(Exception failure) {
+    listener.failed(failure);
+    cleanups.forEach(Runnable::run);
+  }
+}

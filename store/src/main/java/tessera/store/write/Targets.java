@@ -1,0 +1,176 @@
+package tessera.store.write;
+
+import static tessera.index.Refusal.Code.TOO_LARGE;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.apache.lucene.util.BytesRefBuilder;
+import tessera.index.memory.HeapBudget;
+import tessera.index.search.plan.Demand;
+import tessera.index.search.plan.DocBatch;
+import tessera.index.search.plan.Plan;
+import tessera.index.search.plan.Planner;
+import tessera.index.search.request.Query;
+import tessera.index.segment.Derived;
+import tessera.index.segment.IdFinder;
+import tessera.index.segment.IndexView;
+import tessera.index.segment.LiveSegment;
+import tessera.index.segment.Reading;
+import tessera.index.segment.Segment;
+import tessera.store.manifest.Manifest;
+import tessera.store.part.StoredSegment;
+
+/**
+ * The listings that a bulk batch may change in one manifest: those that it names, and then those
+ * that its filters select there. No other can come to be selected, since nothing changes it. Any
+ * thread.
+ */
+final class Targets {
+  private static final int MAX_SELECTED = HeapBudget.OF_THIS_JVM.selectedListings();
+
+  /** One listing, and the lines that may concern it, in order. */
+  record Target(Id id, Change original, List<Batch.Line> lines) {}
+
+  private final Manifest base;
+  private final List<Batch.Line> selecting;
+
+  /** For each of those lines, the {@linkplain #place places} that it selects, ascending. */
+  private final long[][] selected;
+
+  private final List<Target> named = new ArrayList<>();
+  private final long[] unnamed;
+
+  /** For a job. Throws {@code too_large} if the filters select too many. */
+  static Targets find(Manifest base, Batch batch, Derived caches) {
+    return Reading.of(segmentsOf(base), readers -> new Targets(base, batch, readers, caches));
+  }
+
+  private Targets(Manifest base, Batch batch, List<LiveSegment> readers, Derived caches) {
+    this.base = base;
+    selecting = batch.lines.stream().filter(line -> line.where() != null).toList();
+    selected = new long[selecting.size()][];
+    IndexView view = new IndexView(base.schema(), readers, base.synonyms(), caches);
+    for (int i = 0, room = MAX_SELECTED; i < selected.length; room -= selected[i++].length) {
+      selected[i] = select(selecting.get(i), view, room);
+    }
+    findNamed(batch, readers);
+    long[] ofNamed = named.stream().mapToLong(each -> placeOf(each.original)).sorted().toArray();
+    long[] all = Stream.of(selected).flatMapToLong(LongStream::of).toArray();
+    Arrays.sort(all);
+    unnamed =
+        IntStream.range(0, all.length)
+            .filter(i -> (i == 0 || all[i] != all[i - 1]) && !contains(ofNamed, all[i]))
+            .mapToLong(i -> all[i])
+            .toArray();
+  }
+
+  static List<LiveSegment> segmentsOf(Manifest manifest) {
+    return manifest.segments().stream().map(StoredSegment::live).toList();
+  }
+
+  Manifest base() {
+    return base;
+  }
+
+  int size() {
+    return named.size() + unnamed.length;
+  }
+
+  int namedCount() {
+    return named.size();
+  }
+
+  int selectingLines() {
+    return selecting.size();
+  }
+
+  /** About how much of the disk the selected listings take. */
+  long sizeBytes() {
+    long sizeBytes = 0;
+    for (long place : unnamed) {
+      Segment segment = base.segments().get((int) (place >>> Integer.SIZE)).live().segment();
+      sizeBytes += segment.sizeBytes() / segment.size();
+    }
+    return sizeBytes;
+  }
+
+  /** Takes readers of the base's segments. */
+  Target get(int index, List<LiveSegment> readers) {
+    if (index < named.size()) {
+      return named.get(index);
+    }
+    long place = unnamed[index - named.size()];
+    Change original = Change.untouched((int) (place >>> Integer.SIZE), (int) place);
+    BytesRefBuilder id = new BytesRefBuilder();
+    readers.get(original.segment()).segment().id(original.doc(), id);
+    return new Target(new Id(Arrays.copyOf(id.bytes(), id.length())), original, selecting);
+  }
+
+  /**
+   * Whether the filter with this index, among the batch's, selects a listing as the base has it.
+   */
+  boolean selects(int filter, Change original) {
+    return contains(selected[filter], placeOf(original));
+  }
+
+  private static long[] select(Batch.Line line, IndexView view, int room) {
+    Query query = Objects.requireNonNull(line.where()).query();
+    Demand noWords = new Demand(List.of(), List.of());
+    DocBatch batch = new DocBatch();
+    LongStream.Builder places = LongStream.builder();
+    long count = 0;
+    for (int segment = 0; segment < view.segments().size(); segment++) {
+      Plan plan = Planner.plan(view, view.segments().get(segment), query, noWords, batch);
+      for (int next = plan == null ? 0 : plan.start(); plan != null && next < plan.end(); ) {
+        next = plan.read(next, plan.end(), DocBatch.CAPACITY, batch);
+        count += batch.count;
+        if (count > room) {
+          throw TOO_LARGE.because(
+              "line %d: the filters of a batch may select up to %d listings; narrow them"
+                  .formatted(line.operation().line(), MAX_SELECTED));
+        }
+        for (int i = 0; i < batch.count; i++) {
+          places.add(place(segment, batch.docs[i]));
+        }
+      }
+    }
+    return places.build().toArray();
+  }
+
+  private void findNamed(Batch batch, List<LiveSegment> readers) {
+    Map<Id, List<Batch.Line>> byId = new LinkedHashMap<>();
+    for (Batch.Line line : batch.lines) {
+      if (line.where() == null) {
+        byId.computeIfAbsent(line.id(), _ -> new ArrayList<>(selecting)).add(line);
+      }
+    }
+    IdFinder found = new IdFinder(readers, byId.keySet().stream().map(Id::bytes).toList());
+    byId.forEach(
+        (id, lines) -> {
+          int i = named.size();
+          lines.sort(Comparator.comparingInt(line -> line.operation().line()));
+          named.add(new Target(id, Change.untouched(found.segment(i), found.doc(i)), lines));
+        });
+  }
+
+  private static long placeOf(Change original) {
+    return place(original.segment(), original.doc());
+  }
+
+  /** A segment's index in the base, above a doc. */
+  private static long place(int segment, int doc) {
+    return ((long) segment << Integer.SIZE) | Integer.toUnsignedLong(doc);
+  }
+
+  private static boolean contains(long[] places, long place) {
+    return Arrays.binarySearch(places, place) >= 0;
+  }
+}
