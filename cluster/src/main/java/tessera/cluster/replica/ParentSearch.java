@@ -48,6 +48,7 @@ final class ParentSearch {
 
   private final Self self;
   private final Restlessness restlessness;
+  private final SlowLinks slowLinks;
   private RelayTree tree;
   private Standing ofParent = UNSTATED;
   private long uncrowdedAt;
@@ -60,8 +61,9 @@ final class ParentSearch {
   private long settledAt;
   private OptionalLong othersWellSince = OptionalLong.empty();
 
-  ParentSearch(Self self) {
+  ParentSearch(Self self, SlowLinks slowLinks) {
     this.self = self;
+    this.slowLinks = slowLinks;
     this.restlessness = new Restlessness(self);
     this.tree = new RelayTree(self);
     this.settledAt = self.now();
@@ -98,7 +100,7 @@ final class ParentSearch {
     if (restlessness.mustStayWith(parent)) {
       return false;
     }
-    if (!seemsWell) {
+    if (!seemsWell || slowLinks.holdsBack(parent)) {
       restlessness.flees(parent);
     }
     return true;
@@ -178,13 +180,14 @@ final class ParentSearch {
     if (inviter != null && !self.passed(INVITATION, invitedAt)) {
       return false;
     }
-    return wellParent
-        .map(parent -> shouldLeave(parent) || (isRightful(node) && !isRightful(parent)))
-        .orElse(true);
+    return wellParent.isEmpty()
+        || (!slowLinks.avoids(node)
+            && (shouldLeave(wellParent.get()) || (isRightful(node) && !isRightful(wellParent.get()))));
   }
 
   private boolean shouldLeave(Member parent) {
     return ofParent.condition() == Condition.WITHDRAWN
+        || slowLinks.holdsBack(parent)
         || (!isRightful(parent)
             && (ofParent.children() > RelayTree.DEGREE || tree.isDetour(parent)));
   }
@@ -196,8 +199,11 @@ final class ParentSearch {
       return offered.condition() == Condition.FIT || self.passed(BEFORE_SETTLING, settledAt);
     }
     boolean worse = offered.condition().compareTo(ofParent.condition()) < 0;
-    if (offered.condition() == Condition.WITHDRAWN
-        || (worse && !self.passed(CROWDED, uncrowdedAt) && !tree.isDetour(wellParent.get()))) {
+    boolean takesWorse =
+        self.passed(CROWDED, uncrowdedAt)
+            || tree.isDetour(wellParent.get())
+            || slowLinks.holdsBack(wellParent.get());
+    if (offered.condition() == Condition.WITHDRAWN || (worse && !takesWorse)) {
       return false;
     }
     boolean stillBelow =

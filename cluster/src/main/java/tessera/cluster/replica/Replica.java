@@ -43,6 +43,7 @@ public final class Replica implements Post {
   private final Parts parts;
   private final Self self;
   private final ParentSearch search;
+  private final SlowLinks slowLinks;
   private final Vigil vigil;
   private final SentTimes probes;
   private final Pace heartbeat;
@@ -53,7 +54,8 @@ public final class Replica implements Post {
   public Replica(Parts parts) {
     this.parts = parts;
     this.self = parts.self();
-    this.search = new ParentSearch(self);
+    this.slowLinks = new SlowLinks(self);
+    this.search = new ParentSearch(self, slowLinks);
     this.vigil = new Vigil(parts);
     this.probes = new SentTimes(self.loop());
     this.heartbeat = new Pace(self, HEARTBEAT);
@@ -240,6 +242,9 @@ public final class Replica implements Post {
       } else {
         search.heardFromParent(pulse);
         uplink.onPulse(pulse, ageNanos);
+        if (!uplink.isCopying()) {
+          slowLinks.observe(from, pulse.lagNanos(), parts.freshness().lagNanos());
+        }
       }
     } else if (search.shouldMove(from, pulse, ageNanos, wellParent())
         && mayLeave()
@@ -277,6 +282,7 @@ public final class Replica implements Post {
     leaveParent();
     LOG.info("Following {} from record {}", parent.name(), self.store().committed());
     uplink = new Uplink(parts, parent);
+    slowLinks.moved();
     // The last parent may have died with the latest reports.
     report(uplink, recentPins.stream().flatMap(Optional::stream).min(Comparator.naturalOrder()));
   }

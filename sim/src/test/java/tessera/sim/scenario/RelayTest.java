@@ -10,6 +10,7 @@ import static tessera.sim.cluster.Cluster.sentBy;
 import static tessera.sim.cluster.Cluster.sentTo;
 
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import tessera.cluster.env.Message.AskChunk;
@@ -20,6 +21,7 @@ import tessera.sim.cluster.Cluster;
 import tessera.sim.cluster.Layout;
 import tessera.sim.cluster.Machine;
 import tessera.sim.world.SimulatedNetwork.Packet;
+import tessera.sim.world.SimulatedNetwork.Rule;
 import tessera.store.write.WriteOutcome.Saved;
 
 /** Every node finds a way to the primary, for the log and for its clients' writes. */
@@ -134,6 +136,59 @@ class RelayTest extends Scenario {
     cluster.machine(last).cutPower();
     cluster.runFor(ofSeconds(5));
     assertThat(parent.get()).isNotEqualTo(last);
+  }
+
+  @Test
+  void aNodeLeavesALinkThatIsOnlyJustTooSlowAndStaysAway() {
+    start(13);
+    Machine leaf = leaf();
+    Machine parent = parentOf(leaf);
+    throttleStream(sentBy(parent).and(sentTo(leaf)), 0.8);
+    writeFor(ofSeconds(10));
+    assertThat(parentOf(leaf)).isNotEqualTo(parent);
+
+    List<Packet> moves = watch(sentBy(leaf).and(carrying(Follow.class)));
+    for (int second = 0; second < 20; second++) {
+      writeFor(ofSeconds(1));
+      assertThat(leaf.service().unready()).isEmpty();
+    }
+    assertThat(moves).isEmpty();
+  }
+
+  @Test
+  void aNodeGoesBackToASlowLinkWhenItHasNoOther() {
+    start(13);
+    Machine leaf = leaf();
+    Machine parent = parentOf(leaf);
+    var slow = throttleStream(sentBy(parent).and(sentTo(leaf)), 0.8);
+    writeFor(ofSeconds(10));
+    assertThat(parentOf(leaf)).isNotEqualTo(parent);
+
+    slow.lift();
+    drop(sentTo(leaf).and(sentBy(parent).negate()));
+    writeFor(ofSeconds(4));
+    assertThat(parentOf(leaf)).isEqualTo(parent);
+    assertThat(leaf.isServing()).isTrue();
+  }
+
+  @Test
+  void aNodeThatEveryLinkIsTooSlowForSeldomMoves() {
+    start(13);
+    Machine leaf = leaf();
+    throttleStream(sentTo(leaf), 0.8);
+    List<Packet> moves = watch(sentBy(leaf).and(carrying(Follow.class)));
+    writeFor(ofSeconds(40));
+    assertThat(moves).hasSizeLessThan(10);
+  }
+
+  /** Gives records and files a share of the rate that they need. Pulses stay on time. */
+  private Rule throttleStream(Predicate<Packet> link, double share) {
+    List<Packet> usual = watch(link);
+    writeFor(ofSeconds(4));
+    long bytesPerSecond = usual.stream().mapToLong(Packet::payloadBytes).sum() / 4;
+    return cluster
+        .network()
+        .throttle(link.and(packet -> packet.payloadBytes() > 0), (long) (share * bytesPerSecond));
   }
 
   private Machine relay() {
