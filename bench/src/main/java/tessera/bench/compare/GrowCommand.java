@@ -141,11 +141,12 @@ public final class GrowCommand implements Callable<Integer> {
         var subject = new Subject(http, new LocalProcess(address, data, command, log))) {
       subject.start();
       subject.awaitReady();
-      var fleet = new Fleet(http, TesseraEngine.find(http, node));
+      try (var fleet = new Fleet(http, TesseraEngine.find(http, node))) {
       var trials =
           new Trials(
               fleet, subject, load.catalogue().scenario(seed), classTime, System.err::println);
       return new Run(fleet, load, seed, System.err::println).run(save -> trials.perform(save, cap));
+}
     }
   }
 }

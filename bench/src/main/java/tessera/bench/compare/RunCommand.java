@@ -61,13 +61,21 @@ public final class RunCommand implements Callable<Integer> {
       return rig.report(runs, Table.brief(runs));
     }
     try (var http = new Http(rig.secrets.security())) {
-      Engine engine = alone ? alone(http, node) : new Fleet(http, TesseraEngine.find(http, node));
+      if (alone) {
+        return drive(alone(http, node), load);
+      }
+      try (var fleet = new Fleet(http, TesseraEngine.find(http, node))) {
+        return drive(fleet, load);
+      }
+    }
+  }
+
+  private int drive(Engine engine, Load load) throws IOException, InterruptedException {
       String layout =
           ", %d replicas, slice %d of %d".formatted(engine.replicas().size(), slice, slices);
       Runs runs = rig.open(traffic.describe() + layout);
       rig.measure(NAME, engine, Rig.Trial.of(load), runs);
       return rig.report(runs, Table.brief(runs));
-    }
   }
 
   private static Engine alone(Http http, String node) {

@@ -67,6 +67,11 @@ public interface Engine {
     return replicas().isEmpty() ? List.of(primary()) : replicas();
   }
 
+  /** The reader that gets a shopper whose turn falls on this one. */
+  default Server forShopper(Server reader) {
+    return reader;
+  }
+
   /** Whether acknowledgements number the batches, and reads say how many they saw. */
   boolean hasSnapshots();
 

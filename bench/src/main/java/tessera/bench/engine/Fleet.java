@@ -22,9 +22,9 @@ import tessera.client.Reply;
  *
  * <p>A write whose outcome is unknown is repeated with its key, on whichever node is primary by
  * then. A failed read is not repeated, but if its node has gone, later ones go to the others until
- * that node serves again, as they would behind a load balancer.
+ * that node serves again, as they would behind a load balancer. Shoppers also avoid a node that is not ready.
  */
-public final class Fleet implements Engine {
+public final class Fleet implements Engine, AutoCloseable {
   private static final int WRITE_TIMEOUT_SECONDS = 2;
   private static final int WRITE_PATIENCE_SECONDS = 60;
   private static final int ASK_TIMEOUT_SECONDS = 1;
@@ -34,6 +34,7 @@ public final class Fleet implements Engine {
 
   private final Http http;
   private final Engine found;
+  private final Balancer balancer;
   private final Set<Server> suspected = ConcurrentHashMap.newKeySet();
   private final Set<Server> gone = ConcurrentHashMap.newKeySet();
   private CompletableFuture<Boolean> seeking = completedFuture(false);
@@ -43,6 +44,17 @@ public final class Fleet implements Engine {
     this.http = http;
     this.found = found;
     this.writer = found;
+    this.balancer = new Balancer(http, found.readers());
+  }
+
+  @Override
+  public void close() {
+    balancer.close();
+  }
+
+  @Override
+  public Server forShopper(Server reader) {
+    return balancer.orAnother(reader);
   }
 
   /** The node that was primary at the start. */

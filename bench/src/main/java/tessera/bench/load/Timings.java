@@ -1,5 +1,6 @@
 package tessera.bench.load;
 
+import java.time.Duration;
 import java.util.concurrent.atomic.LongAdder;
 import org.HdrHistogram.Histogram;
 import org.HdrHistogram.Recorder;
@@ -68,6 +69,10 @@ public final class Timings {
   /** Served in the window. */
   public long served() {
     return servedNanos.getTotalCount();
+  }
+
+  public long servedWithin(Duration time) {
+    return servedNanos.getCountBetweenValues(0, time.toNanos());
   }
 
   /** The answers since the last call. */

@@ -1,5 +1,6 @@
 package tessera.bench.measure;
 
+import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -12,6 +13,7 @@ import tessera.bench.load.Timings;
 /** Works out a run's figures from its timings and counters. What has no value is left out. */
 final class Figures {
   private static final double MIB = 1 << 20;
+  private static final Duration IN_TIME = Duration.ofMillis(50);
 
   private final Map<String, Double> byName = new LinkedHashMap<>();
   private final List<Moment> timeline;
@@ -54,6 +56,7 @@ final class Figures {
   void addSearches(Traffic traffic) {
     double searches = (double) (last.searches() - first.searches());
     put("searches/s", searches / seconds);
+    put("searches/s within 50 ms", (double) traffic.searches.all().servedWithin(IN_TIME) / seconds);
     addTimings("search", traffic.searches.all());
     traffic.searches.parts().forEach(this::addTimings);
     if (last.servers().size() > 1) {

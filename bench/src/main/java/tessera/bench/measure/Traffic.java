@@ -196,8 +196,8 @@ final class Traffic implements AutoCloseable {
   private Flow.Ready read(long n) {
     Query query = feed.nextQuery(load.queryClass());
     boolean kept = engine.hasSnapshots() && sample.covers(query);
-    Server replica = replica(n);
-    Timings ofReplica = searchesByReplica.get((int) (n % searchesByReplica.size()));
+    Server replica = engine.forShopper(replica(n));
+    Timings ofReplica = searchesByReplica.get(engine.readers().indexOf(replica));
     return dueNanos -> {
       lateness.record(dueNanos, true);
       return engine
