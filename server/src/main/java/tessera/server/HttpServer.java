@@ -62,7 +62,7 @@ public final class HttpServer implements AutoCloseable {
   }
 
   void warm(Warming.Limits limits) {
-    warming.start(limits);
+    warming.start(limits, () -> new LoopbackClient(routes));
   }
 
   /** Where it listens. */

@@ -8,19 +8,23 @@ import java.time.Duration;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import tessera.index.Json;
 import tessera.server.read.Warming;
 
 class WarmingTest extends ServerFixture {
   private static final int LARGE = 100;
 
-  private final AtomicInteger rehearsals = new AtomicInteger();
+  private final AtomicInteger looks = new AtomicInteger();
+  private final AtomicInteger searches = new AtomicInteger();
 
   @BeforeEach
   void countRehearsals() {
     service.onIndexUse =
         () -> {
           if (Thread.currentThread().getName().equals("rehearsal")) {
-            rehearsals.incrementAndGet();
+            looks.incrementAndGet();
+          } else if (isInASearch()) {
+            searches.incrementAndGet();
           }
         };
   }
@@ -32,11 +36,12 @@ class WarmingTest extends ServerFixture {
     server.warm(new Warming.Limits(LARGE, Duration.ofSeconds(1)));
     assertProblem(client.ready(), 503, "lagging", "warming");
     ok(client.search("{}"));
-    assertThat(rehearsals).hasValue(0);
+    assertThat(looks).hasValue(0);
+    searches.set(0);
 
     service.loading = false;
     await("readiness", this::isReady);
-    assertThat(rehearsals).hasValueGreaterThan(2);
+    assertThat(searches).hasValueGreaterThan(2);
 
     service.loading = true;
     assertProblem(client.ready(), 503, "lagging", "warming");
@@ -50,6 +55,47 @@ class WarmingTest extends ServerFixture {
     service.loading = true;
     server.warm(new Warming.Limits(LARGE, Duration.ofHours(1)));
     ok(client.ready());
+  }
+
+  @Test
+  void aCatalogueThatGrowsLargeIsRehearsedAndStaysReady() throws Exception {
+    stock(LARGE - 1, 0);
+    server.warm(new Warming.Limits(LARGE, Duration.ofSeconds(1)));
+    await("a first look", () -> looks.get() > 0);
+    stock(2 * LARGE, 0);
+    await(
+        "a rehearsal",
+        () -> {
+          assertThat(isReady()).isTrue();
+          return searches.get() > 100;
+        });
+  }
+
+  @Test
+  void rehearsedSearchesCountInNoMetric() throws IOException {
+    stock(LARGE, 0);
+    server.warm(new Warming.Limits(LARGE, Duration.ofSeconds(1)));
+    await("a rehearsal", () -> searches.get() > 100);
+    assertThat(call("GET /metrics", "").text()).doesNotContain("route=\"search\"");
+    ok(client.search("{}"));
+    assertThat(call("GET /metrics", "").text()).contains("route=\"search\"");
+  }
+
+  @Test
+  void theRehearsalsListenerAdmitsNobodyElse() throws IOException {
+    stock(1, 0);
+    try (var own = new LoopbackClient(server.routes);
+        var stranger = new Wire(own.address())) {
+      assertThat(own.address().getAddress().isLoopbackAddress()).isTrue();
+      assertThat(own.search(Json.MAPPER.createObjectNode())).isPresent();
+      assertThat(stranger.send(Wire.request("GET /v1/search", "")).answer().reply().status())
+          .isEqualTo(401);
+    }
+  }
+
+  private static boolean isInASearch() {
+    return StackWalker.getInstance()
+        .walk(frames -> frames.anyMatch(frame -> frame.getClassName().endsWith("SearchScheduler")));
   }
 
   private boolean isReady() {

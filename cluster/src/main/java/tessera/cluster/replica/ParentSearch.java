@@ -182,7 +182,8 @@ final class ParentSearch {
     }
     return wellParent.isEmpty()
         || (!slowLinks.avoids(node)
-            && (shouldLeave(wellParent.get()) || (isRightful(node) && !isRightful(wellParent.get()))));
+            && (shouldLeave(wellParent.get())
+                || (isRightful(node) && !isRightful(wellParent.get()))));
   }
 
   private boolean shouldLeave(Member parent) {

@@ -4,18 +4,19 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import java.io.IOException;
 import java.lang.management.CompilationMXBean;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.cluster.ReadTerms;
 import tessera.cluster.Service;
 import tessera.index.Refusal;
-import tessera.index.io.CorruptDataException;
 import tessera.index.segment.IndexView;
 import tessera.index.segment.LiveSegment;
 import tessera.store.read.Snapshot;
@@ -24,6 +25,9 @@ import tessera.store.read.Snapshot;
  * Whether a node is fit for a full share of searches: its segments are in memory, and the JVM has
  * compiled the code that searches them. For that, a thread rehearses once, when the node first
  * serves. Only readiness waits for this. Reads are answered, and roles are taken, regardless.
+ *
+ * <p>A node that starts with a small catalogue rehearses once that has been loaded up. It stays
+ * ready meanwhile, since all the nodes reach that point together.
  */
 public final class Warming implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Warming.class);
@@ -33,6 +37,9 @@ public final class Warming implements AutoCloseable {
 
   /** The compilers have finished when they work for less than this in one act. */
   private static final long SETTLED_MILLIS = 200;
+
+  /** A catalogue is being loaded while it grows by one part in so many in an act. */
+  private static final int LOADING_PART = 200;
 
   /**
    * When to warm, and for how long.
@@ -46,71 +53,90 @@ public final class Warming implements AutoCloseable {
 
   private final Service service;
   private volatile Limits limits = Limits.DEFAULT;
-  private final Thread thread = Thread.ofPlatform().name("rehearsal").daemon().unstarted(this::run);
-  private volatile boolean rehearsed;
+  private volatile @Nullable Thread thread;
+  private volatile boolean admitted;
+  private boolean rehearsed;
+  private long lastListings;
   private volatile boolean closed;
 
   public Warming(Service service) {
     this.service = service;
   }
 
-  public void start(Limits limits) {
+  public void start(Limits limits, SelfClient.Opener self) {
     this.limits = limits;
-    thread.start();
+    thread = Thread.ofPlatform().name("rehearsal").daemon().start(() -> run(self));
   }
 
   /** Any thread, while the node serves. */
   public boolean isDone() {
-    return (rehearsed && !service.isLoading()) || withNewest(this::isSmall);
+    return (admitted && !service.isLoading()) || withNewest(this::isSmall);
   }
 
   @Override
   public void close() {
     closed = true;
-    LockSupport.unpark(thread);
+    Thread started = thread;
+    if (started == null) {
+      return;
+    }
+    LockSupport.unpark(started);
     try {
-      thread.join();
+      started.join();
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
   }
 
-  private void run() {
+  private void run(SelfClient.Opener self) {
     while (!rehearsed && !closed) {
       try {
         // Searching segments that are not yet loaded would have the wrong code compiled.
         if (service.isServing() && !service.isLoading()) {
-          if (!withNewest(this::isSmall)) {
-            rehearse();
+          if (isDue()) {
+            try (SelfClient client = self.open()) {
+              rehearse(client, limits.longest());
+            }
+            rehearsed = true;
           }
-          rehearsed = true;
+          admitted = true;
         }
-      } catch (CorruptDataException damage) {
-        service.reportDamage(damage);
-      } catch (RuntimeException failure) {
+      } catch (IOException | RuntimeException failure) {
         if (!(failure instanceof Refusal refusal && refusal.code().retryable())) {
           LOG.warn("Giving up warming", failure);
           rehearsed = true;
+          admitted = true;
         }
       }
-      LockSupport.parkNanos(POLL_NANOS);
+      LockSupport.parkNanos(admitted ? ACT_NANOS : POLL_NANOS);
     }
   }
 
-  private void rehearse() {
+  /** Not during a load, which needs the cores and leaves other segments behind. */
+  private boolean isDue() {
+    long listings = withNewest(Warming::listingsIn);
+    boolean growing = admitted && listings - lastListings > listings / LOADING_PART;
+    lastListings = listings;
+    return listings >= limits.fewestListings() && !growing;
+  }
+
+  private void rehearse(SelfClient client, Duration longest) throws IOException {
     long startNanos = System.nanoTime();
-    Rehearsal rehearsal = withNewest(Rehearsal::new);
+    var rehearsal = new Rehearsal(client, withNewest(view -> view.schema().fields()));
+    long searches = 0;
     boolean settled = false;
-    while (!settled && System.nanoTime() - startNanos < limits.longest().toNanos()) {
+    while (!settled && !closed && System.nanoTime() - startNanos < longest.toNanos()) {
       long beforeMillis = compiledMillis();
       for (long end = System.nanoTime() + ACT_NANOS; System.nanoTime() - end < 0 && !closed; ) {
-        try (Snapshot snapshot = newest()) {
-          rehearsal.runOne(snapshot.index());
-        }
+        rehearsal.runOne();
+        searches++;
       }
       settled = compiledMillis() - beforeMillis < SETTLED_MILLIS;
     }
-    LOG.info("Warm after {} ms", NANOSECONDS.toMillis(System.nanoTime() - startNanos));
+    LOG.info(
+        "Warm after {} searches in {} ms",
+        searches,
+        NANOSECONDS.toMillis(System.nanoTime() - startNanos));
   }
 
   private static long compiledMillis() {
@@ -119,8 +145,11 @@ public final class Warming implements AutoCloseable {
   }
 
   private boolean isSmall(IndexView view) {
-    return view.segments().stream().mapToLong(LiveSegment::liveCount).sum()
-        < limits.fewestListings();
+    return listingsIn(view) < limits.fewestListings();
+  }
+
+  private static long listingsIn(IndexView view) {
+    return view.segments().stream().mapToLong(LiveSegment::liveCount).sum();
   }
 
   private <T> T withNewest(Function<IndexView, T> work) {
