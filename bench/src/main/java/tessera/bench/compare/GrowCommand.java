@@ -142,11 +142,12 @@ public final class GrowCommand implements Callable<Integer> {
       subject.start();
       subject.awaitReady();
       try (var fleet = new Fleet(http, TesseraEngine.find(http, node))) {
-      var trials =
-          new Trials(
-              fleet, subject, load.catalogue().scenario(seed), classTime, System.err::println);
-      return new Run(fleet, load, seed, System.err::println).run(save -> trials.perform(save, cap));
-}
+        var trials =
+            new Trials(
+                fleet, subject, load.catalogue().scenario(seed), classTime, System.err::println);
+        return new Run(fleet, load, seed, System.err::println)
+            .run(save -> trials.perform(save, cap));
+      }
     }
   }
 }

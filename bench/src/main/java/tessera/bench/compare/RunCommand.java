@@ -71,11 +71,11 @@ public final class RunCommand implements Callable<Integer> {
   }
 
   private int drive(Engine engine, Load load) throws IOException, InterruptedException {
-      String layout =
-          ", %d replicas, slice %d of %d".formatted(engine.replicas().size(), slice, slices);
-      Runs runs = rig.open(traffic.describe() + layout);
-      rig.measure(NAME, engine, Rig.Trial.of(load), runs);
-      return rig.report(runs, Table.brief(runs));
+    String layout =
+        ", %d replicas, slice %d of %d".formatted(engine.replicas().size(), slice, slices);
+    Runs runs = rig.open(traffic.describe() + layout);
+    rig.measure(NAME, engine, Rig.Trial.of(load), runs);
+    return rig.report(runs, Table.brief(runs));
   }
 
   private static Engine alone(Http http, String node) {

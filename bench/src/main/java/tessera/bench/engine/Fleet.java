@@ -22,7 +22,8 @@ import tessera.client.Reply;
  *
  * <p>A write whose outcome is unknown is repeated with its key, on whichever node is primary by
  * then. A failed read is not repeated, but if its node has gone, later ones go to the others until
- * that node serves again, as they would behind a load balancer. Shoppers also avoid a node that is not ready.
+ * that node serves again, as they would behind a load balancer. Shoppers also avoid a node that is
+ * not ready.
  */
 public final class Fleet implements Engine, AutoCloseable {
   private static final int WRITE_TIMEOUT_SECONDS = 2;

@@ -75,7 +75,11 @@ final class Rehearsal {
       search.withObject("filter").set(field.name(), values(field, wanted));
     }
     for (Field field : someFields(6, f -> f.type().isNumeric() && wanted.has(f.name()))) {
-      search.withObject("filter").set(field.name(), range(field, wanted));
+      search
+          .withObject("filter")
+          .set(
+              field.name(),
+              field.type() == FieldType.BOOLEAN ? wanted.get(field.name()) : range(field, wanted));
     }
     for (Field field : someFields(40, Rehearsal::isKeyword)) {
       search.withObject("exclude").set(field.name(), values(field, oneOf(listings)));
