@@ -53,7 +53,7 @@ The greatest anonymous memory of two nodes, over a load of 2,000,000 listings an
 The trimmed load took 80 s against 47, which looked like its price, but the machine was busy. Two more pairs, by turns and with 600,000
 listings, showed no cost to the primary (108 and 102 processor-seconds without, 104 and 98 with) and perhaps some to the standby (49 and
 50, against 54 and 51). Page faults rose by over half. A trim took 14 to 29 ms on average and 127 at worst, on saturated cores. It runs on a
-thread of its own, but holds each arena's lock in turn, so a thread that calls `malloc` may wait. We did not measure that in any latency.
+thread of its own, but holds each arena's lock in turn, so a thread that calls `malloc` may wait. It did: see [the tail](the-tail.md).
 
 Keeping fewer arenas, or a fixed threshold for `mmap`, was not tried. Both are variables of the environment, which a node that is started
 without `bin/tessera` would lack.

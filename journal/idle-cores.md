@@ -39,3 +39,4 @@ sixth of a search, nearly all of it in TCP itself, which every transport shares.
 ## Since then
 
 The pool of spare threads has gone. An idle loop now takes reads straight from a busy loop's queue: see [rounds](rounds.md), which also measures the transports again.
+It is called from the second queued read: [the tail](the-tail.md) says why.
