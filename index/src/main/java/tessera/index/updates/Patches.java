@@ -30,12 +30,19 @@ public final class Patches {
   /** What was fetched for a larger set would have left the cache before its turn. */
   private static final int MOST_FETCHED_SET_BYTES = 256 << 10;
 
+  // The table of recent stamps fits a processor's first cache, and is small beside its segment.
+  private static final int MAX_RECENT = 1 << 12;
+  private static final int DOCS_PER_RECENT = 64;
+
   private final int segmentSize;
   private final Arena arena;
   private final PatchJournal journal;
 
   /** The stamp of each doc's newest entry. Null until there is one. */
   private volatile @Nullable Ints heads;
+
+  /** By a doc's low bits, the newest of those stamps. It spares most readers a cache miss. */
+  private final int[] recent;
 
   /** By field ordinal. */
   private volatile @Nullable PatchedColumn[] columns = {};
@@ -46,6 +53,8 @@ public final class Patches {
     this.segmentSize = segmentSize;
     this.arena = arena;
     journal = new PatchJournal(segmentSize, arena);
+    recent =
+        new int[Integer.highestOneBit(Math.clamp(segmentSize / DOCS_PER_RECENT, 1, MAX_RECENT))];
   }
 
   /**
@@ -113,7 +122,7 @@ public final class Patches {
 
   /** As {@link #mayHaveChanged(int)}, for one doc. */
   public boolean mayHaveChanged(int doc, int seen) {
-    return mayHaveChanged(seen) && head(doc) > seen;
+    return mayHaveChanged(seen) && recent[doc & (recent.length - 1)] > seen && head(doc) > seen;
   }
 
   /**
@@ -201,6 +210,7 @@ public final class Patches {
       heads = all;
     }
     int entry = journal.append(doc, head(doc), overlay);
+    recent[doc & (recent.length - 1)] = entry;
     HEAD.setRelease(all.memory(), (long) doc * Integer.BYTES, entry);
     VarHandle.storeStoreFence();
   }

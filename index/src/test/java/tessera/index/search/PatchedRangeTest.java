@@ -66,10 +66,7 @@ class PatchedRangeTest {
     String body =
         "{\"filter\":{\"stock\":{\"%s\":%d}},\"sort\":\"stock:%s\",\"limit\":50,\"count_up_to\":0}"
             .formatted(sign > 0 ? "gte" : "lte", from, sign > 0 ? "asc" : "desc");
-    var json = new BytesRefBuilder();
     var batches = new AtomicInteger();
-    var view = new IndexView(SCHEMA, List.of(snapshot.live));
-    new Searcher().search(view, RequestsTest.search(body), null, batches::incrementAndGet, json);
 
     List<String> expected =
         IntStream.range(0, LISTINGS)
@@ -81,7 +78,7 @@ class PatchedRangeTest {
             .limit(50)
             .map(Object::toString)
             .toList();
-    JsonNode answer = Json.read(("{" + json.get().utf8ToString() + "}").getBytes(UTF_8));
+    JsonNode answer = answer(snapshot, body, batches);
     assertThat(answer.path("hits").findValuesAsString("id")).isEqualTo(expected);
     return batches.get();
   }
@@ -101,17 +98,113 @@ class PatchedRangeTest {
     }
   }
 
+  @Test
+  void aListIsScannedOnlyUntilItsFirstDocsAreKept() {
+    Snapshot snapshot = unpatched();
+    checkDearest(snapshot);
+    checkDearest(snapshot);
+
+    assertThat(checkDearest(snapshot)).isLessThan(4);
+  }
+
+  @Test
+  void aListsFirstDocsAreFoundAgainWhenPatchesHaveOutdatedThem() {
+    Snapshot snapshot = unpatched();
+    for (int round = 0; round < 5; round++) {
+      checkDearest(snapshot);
+      snapshot = withStock(snapshot, dearest(snapshot).limit(1_000), -1_100 - round);
+    }
+    checkDearest(snapshot);
+    checkDearest(snapshot);
+
+    assertThat(checkDearest(snapshot)).isLessThan(4);
+  }
+
+  @Test
+  void severalListsAreSortedByTheirFirstDocs() {
+    String body =
+        "{\"filter\":{\"seller\":[\"s0\",\"s2\",\"few\"]},\"sort\":\"stock:desc\",\"count_up_to\":0}";
+    Snapshot snapshot = unpatched();
+    for (int round = 0; round < 20; round++) {
+      snapshot = round % 2 == 0 ? lessItsDearest(snapshot) : patched(snapshot);
+      var batches = new AtomicInteger();
+
+      assertThat(answer(snapshot, body, batches).path("hits").findValuesAsString("id"))
+          .isEqualTo(dearest(snapshot).limit(20).toList());
+      assertThat(round < 2 || batches.get() < 20).as("%s batches", batches).isTrue();
+    }
+  }
+
+  @Test
+  void countEachSnapshotsWideRangesWithoutAScan() {
+    List<Snapshot> snapshots = new ArrayList<>(List.of(unpatched()));
+    checkCount(snapshots.getLast());
+    for (int round = 0; round < 200; round++) {
+      Snapshot newest = snapshots.getLast();
+      Stream<String> some = random.ints(20, 0, LISTINGS).distinct().mapToObj(Integer::toString);
+      snapshots.add(
+          round % 4 == 0
+              ? lessItsDearest(newest)
+              : withStock(newest, some, random.nextInt(-1_300, 1_300)));
+      assertThat(checkCount(snapshots.getLast())).isLessThan(4);
+      checkCount(snapshots.get(Math.max(0, snapshots.size() - 1 - random.nextInt(8))));
+      if (round % 50 == 49) {
+        checkCount(snapshots.getFirst());
+      }
+    }
+  }
+
+  /** Returns how many batches the search took. */
+  private int checkCount(Snapshot snapshot) {
+    int low = random.nextInt(8) == 0 ? -1_100 : random.nextInt(-1_400, 900);
+    int high = Math.max(low, -1_000) + random.nextInt(100, 1_500);
+    String body =
+        "{\"filter\":{\"stock\":{\"gte\":%d,\"lte\":%d}},\"limit\":0,\"count_up_to\":\"all\"}"
+            .formatted(low, high);
+    var batches = new AtomicInteger();
+
+    assertThat(answer(snapshot, body, batches).at("/total/value").longValue())
+        .as(body)
+        .isEqualTo(
+            IntStream.range(0, LISTINGS)
+                .filter(id -> low <= snapshot.stock[id] && snapshot.stock[id] <= high)
+                .filter(id -> snapshot.live.find(Integer.toString(id).getBytes(UTF_8)) >= 0)
+                .count());
+    return batches.get();
+  }
+
+  private static JsonNode answer(Snapshot snapshot, String body, AtomicInteger batches) {
+    var json = new BytesRefBuilder();
+    var view = new IndexView(SCHEMA, List.of(snapshot.live));
+    new Searcher().search(view, RequestsTest.search(body), null, batches::incrementAndGet, json);
+    return Json.read(("{" + json.get().utf8ToString() + "}").getBytes(UTF_8));
+  }
+
+  private static Snapshot withStock(Snapshot before, Stream<String> ids, int value) {
+    int[] stock = before.stock.clone();
+    var set = new PatchSet.Builder();
+    ids.peek(id -> stock[Integer.parseInt(id)] = value)
+        .mapToInt(id -> before.live.find(id.getBytes(UTF_8)))
+        .filter(doc -> doc >= 0)
+        .sorted()
+        .forEach(doc -> set.add(doc, Overlay.setting(STOCK, Integer.toString(value), SCHEMA)));
+    before.live.patches().apply(set.build());
+    return new Snapshot(before.live.newest(), stock);
+  }
+
+  /** The cheap listings have two large sellers and a small one. */
+  private static String sellerOf(int id) {
+    return isCheap(id) && id % 50 == 0 ? "few" : id < 1_000 ? "s1" : "s" + id % 4;
+  }
+
   /**
    * The cheap category has none of the segment's highest values, so only its prefix spares a scan.
    */
   private int checkDearest(Snapshot snapshot) {
     String body = "{\"filter\":{\"category\":\"cheap\"},\"sort\":\"stock:desc\",\"count_up_to\":0}";
-    var json = new BytesRefBuilder();
     var batches = new AtomicInteger();
-    var view = new IndexView(SCHEMA, List.of(snapshot.live));
-    new Searcher().search(view, RequestsTest.search(body), null, batches::incrementAndGet, json);
 
-    JsonNode answer = Json.read(("{" + json.get().utf8ToString() + "}").getBytes(UTF_8));
+    JsonNode answer = answer(snapshot, body, batches);
     assertThat(answer.path("hits").findValuesAsString("id"))
         .isEqualTo(dearest(snapshot).limit(20).toList());
     return batches.get();
@@ -148,10 +241,7 @@ class PatchedRangeTest {
     String body =
         "{\"filter\":{\"stock\":[{\"gte\":%d,\"lte\":%d},%d]},\"limit\":1000,\"fields\":[]}"
             .formatted(low, low + 1, other);
-    var json = new BytesRefBuilder();
     var batches = new AtomicInteger();
-    var view = new IndexView(SCHEMA, List.of(snapshot.live));
-    new Searcher().search(view, RequestsTest.search(body), null, batches::incrementAndGet, json);
 
     int[] stock = snapshot.stock;
     List<String> expected =
@@ -160,7 +250,7 @@ class PatchedRangeTest {
             .mapToObj(Integer::toString)
             .sorted()
             .toList();
-    JsonNode answer = Json.read(("{" + json.get().utf8ToString() + "}").getBytes(UTF_8));
+    JsonNode answer = answer(snapshot, body, batches);
     assertThat(answer.path("hits").findValuesAsString("id")).isEqualTo(expected);
     assertThat(answer.at("/total/value").intValue()).isEqualTo(expected.size());
     assertThat(batches.get()).isLessThan(LISTINGS / DocBatch.CAPACITY / 2);
@@ -173,8 +263,9 @@ class PatchedRangeTest {
             IntStream.range(0, LISTINGS)
                 .mapToObj(
                     id ->
-                        "{\"id\":%d,\"stock\":%d,\"category\":\"%s\"}"
-                            .formatted(id, stock[id], isCheap(id) ? "cheap" : "any")));
+                        "{\"id\":%d,\"stock\":%d,\"category\":\"%s\",\"seller\":\"%s\"}"
+                            .formatted(
+                                id, stock[id], isCheap(id) ? "cheap" : "any", sellerOf(id))));
     LiveSegment live = view.segments().getFirst();
     live.segment().load(Arena.ofAuto());
     return new Snapshot(live, stock);

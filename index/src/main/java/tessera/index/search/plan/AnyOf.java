@@ -27,6 +27,10 @@ final class AnyOf implements Clause {
     size = (int) Math.min(segmentSize, sum);
   }
 
+  List<Postings> lists() {
+    return lists;
+  }
+
   @Override
   public int size() {
     return size;

@@ -115,7 +115,7 @@ record ConditionFilters(LiveSegment live, KeywordLists keywordLists, DocBatch ba
       return DocFilter.where(doc -> holds == (column.has(doc) && ranges.contains(column.get(doc))));
     }
     return holds
-        ? new RangeFilter(column, ranges.min(), ranges.max())
+        ? new RangeFilter(ranges.field(), column, ranges.min(), ranges.max())
         : (docs, count) -> column.removeInRange(docs, count, ranges.min(), ranges.max());
   }
 

@@ -99,6 +99,11 @@ public final class Matches {
     if (plan.matchesAllLive()) {
       return plan.live().liveCount();
     }
+    RangeFilter range = rangeForHistogram(budget);
+    long counted = range == null ? -1 : ValueHistogram.count(plan.live(), range, batch, checkpoint);
+    if (counted >= 0) {
+      return counted;
+    }
     long count = rememberedCount;
     if (plan.filters().isEmpty() && plan.lead() instanceof Bitmaps bitmaps) {
       return count + bitmaps.count(frontier, plan.end(), budget - count, batch, checkpoint);
@@ -114,12 +119,22 @@ public final class Matches {
     return count;
   }
 
-  /** Whether the largest part is so dense that {@link #count} need not list its matches. */
-  public static boolean countWithoutListing(List<Matches> parts) {
-    return !parts.isEmpty()
-        && parts.getFirst().plan.filters().isEmpty()
-        && parts.getFirst().plan.lead() instanceof Bitmaps bitmaps
-        && bitmaps.lists().size() < 2;
+  /** Whether {@link #count} need not list the largest part's matches. */
+  public static boolean countWithoutListing(List<Matches> parts, long budget) {
+    if (parts.isEmpty()) {
+      return false;
+    }
+    Plan largest = parts.getFirst().plan;
+    return largest.filters().isEmpty()
+        ? largest.lead() instanceof Bitmaps bitmaps && bitmaps.lists().size() < 2
+        : parts.getFirst().rangeForHistogram(budget) != null;
+  }
+
+  /** A count that stops at a shopper's budget is quicker without a histogram. */
+  private @Nullable RangeFilter rangeForHistogram(long budget) {
+    return budget > MAX_SWEPT && segment().size() >= ValueHistogram.MIN_SEGMENT_SIZE
+        ? plan.soleRange()
+        : null;
   }
 
   /** Those from a doc on. */

@@ -14,7 +14,7 @@ import tessera.index.segment.Segment;
  * @param end no match lies at or after this one
  * @param words the lists of the query's words
  * @param unions its words that have more than one list, which are also the lead or filters
- * @param rarest the smallest list that every match is in, if there is one
+ * @param holders the smallest list, or few lists, that hold every match; none if there are no such
  * @param likelyShare a guess at how many of the lead's docs are matches
  */
 public record Plan(
@@ -25,7 +25,7 @@ public record Plan(
     List<DocFilter> filters,
     List<Postings> words,
     List<UnionPostings> unions,
-    @Nullable Postings rarest,
+    List<Postings> holders,
     double likelyShare) {
 
   /** A guess at how often a listing that has a word has it in a headline field. */
@@ -50,8 +50,20 @@ public record Plan(
   }
 
   public boolean matchesAllLive() {
-    return filters.isEmpty()
-        && lead instanceof Bitmaps bitmaps
+    return filters.isEmpty() && listsAllLive(lead);
+  }
+
+  /** Its one filter, if that is a range and nothing else narrows the live docs. */
+  @Nullable RangeFilter soleRange() {
+    return filters.size() == 1
+            && filters.getFirst() instanceof RangeFilter range
+            && listsAllLive(lead instanceof AdaptiveLead adaptive ? adaptive.lead : lead)
+        ? range
+        : null;
+  }
+
+  private boolean listsAllLive(Clause clause) {
+    return clause instanceof Bitmaps bitmaps
         && bitmaps.lists().isEmpty()
         && bitmaps.masks().size() <= 1
         && (bitmaps.masks().isEmpty() || bitmaps.masks().getFirst() instanceof Mask.Undeleted)
@@ -122,7 +134,7 @@ public record Plan(
   /** A plan for some of these matches, none of which lies before a doc. */
   Plan of(int from, Clause otherLead, List<DocFilter> otherFilters, double share) {
     int first = Math.clamp(from, start, end);
-    return new Plan(live, first, end, otherLead, otherFilters, words, unions, rarest, share);
+    return new Plan(live, first, end, otherLead, otherFilters, words, unions, holders, share);
   }
 
   /** As {@link Clause#loadStart}, for the two lists that most docs go through. */

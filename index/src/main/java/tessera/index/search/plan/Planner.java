@@ -47,6 +47,9 @@ public final class Planner {
   /** Whether one of those leaves out the deleted docs. */
   private boolean masksDeletes;
 
+  /** The smallest of the required conditions that have a few values. */
+  private @Nullable AnyOf rarestValues;
+
   private int start;
   private int end;
 
@@ -155,7 +158,6 @@ public final class Planner {
         break;
       }
     }
-    Postings rarest = lists.isEmpty() ? null : lists.getFirst();
     return new Plan(
         live,
         start,
@@ -164,8 +166,17 @@ public final class Planner {
         all,
         opened.words(),
         unions,
-        rarest,
+        holders(lists),
         required.likelyShare() * unionsShare(unions, lists) * filtersShare());
+  }
+
+  /** See {@link Plan#holders}, given the lists that every match is in, rarest first. */
+  private List<Postings> holders(List<Postings> lists) {
+    if (rarestValues != null
+        && (lists.isEmpty() || rarestValues.size() < lists.getFirst().size())) {
+      return rarestValues.lists();
+    }
+    return lists.isEmpty() ? List.of() : List.of(lists.getFirst());
   }
 
   /** A guess at how many docs of the smallest list or union the others leave, lists aside. */
@@ -252,6 +263,9 @@ public final class Planner {
 
   private boolean requireAnyOf(List<Postings> lists) {
     AnyOf values = new AnyOf(lists, segment.size(), batch);
+    if (rarestValues == null || values.size() < rarestValues.size()) {
+      rarestValues = values;
+    }
     if (values.size() > segment.size() / MASK_MIN_SHARE) {
       masks.add(new Mask.Inside(values));
     } else {
@@ -313,7 +327,7 @@ public final class Planner {
       masksDeletes = true;
     } else {
       (column.hasBitsFor(ranges.min(), ranges.max()) ? mildFilters : filters)
-          .add(new RangeFilter(column, ranges.min(), ranges.max()));
+          .add(new RangeFilter(ranges.field(), column, ranges.min(), ranges.max()));
     }
   }
 

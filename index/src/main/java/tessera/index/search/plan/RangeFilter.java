@@ -1,9 +1,10 @@
 package tessera.index.search.plan;
 
 import tessera.index.columns.NumericColumn;
+import tessera.index.schema.Field;
 
 /** Keeps the docs whose value, as read from a column, lies from one number to another. */
-record RangeFilter(NumericColumn column, long min, long max) implements DocFilter {
+record RangeFilter(Field field, NumericColumn column, long min, long max) implements DocFilter {
   @Override
   public int keep(int[] docs, int count) {
     return column.keepInRange(docs, count, min, max);

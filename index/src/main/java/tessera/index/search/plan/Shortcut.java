@@ -105,7 +105,7 @@ sealed interface Shortcut {
     private static final int BISECTION_COST = 512;
 
     /** The most docs that are held at once. */
-    private static final int MAX_SIZE = 1 << 20;
+    static final int MAX_SIZE = 1 << 20;
 
     /** Each search that asks files the patches of so many docs, if the index lacks any. */
     private static final int CATCH_UP_COST = 32_768;
@@ -141,11 +141,16 @@ sealed interface Shortcut {
 
     @Override
     public Clause take() {
+      return new Clause.Chosen(list(index, ranges.mins(), ranges.maxes(), batch));
+    }
+
+    /** The candidates for some ranges, ascending. */
+    static int[] list(ValueIndex index, long[] mins, long[] maxes, DocBatch batch) {
       int[] docs = {};
       int count = 0;
-      for (int i = 0; i < ranges.valueCount(); i++) {
-        long max = ranges.maxes()[i];
-        for (ValueWalk walk = index.walk(ranges.mins()[i], false);
+      for (int i = 0; i < mins.length; i++) {
+        long max = maxes[i];
+        for (ValueWalk walk = index.walk(mins[i], false);
             !walk.isDone() && walk.reachedKey() <= max; ) {
           int read = walk.read(max, DocBatch.CAPACITY - ValueWalk.SLACK, batch.docs);
           docs = ArrayUtil.grow(docs, count + read);
@@ -153,7 +158,7 @@ sealed interface Shortcut {
           count += read;
         }
       }
-      return new Clause.Chosen(sortedDistinct(docs, count));
+      return sortedDistinct(docs, count);
     }
 
     private long count() {

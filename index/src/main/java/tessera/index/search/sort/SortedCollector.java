@@ -6,7 +6,6 @@ import org.jspecify.annotations.Nullable;
 import tessera.index.columns.NumericColumn;
 import tessera.index.columns.ValueIndex;
 import tessera.index.columns.ValueWalk;
-import tessera.index.postings.Postings;
 import tessera.index.search.collect.BestHits;
 import tessera.index.search.collect.Hit;
 import tessera.index.search.plan.DocBatch;
@@ -19,16 +18,22 @@ import tessera.index.segment.LiveSegment;
 /**
  * Offers one segment's matches to a {@link SortedPage}. A <i>scan</i> reads the value of every
  * match. A <i>walk</i> tests candidates in order of value until the page is closed: first those of
- * the rarest list's {@link SortedPrefix}, if it has one, and then those of the whole segment.
+ * a {@link PrefixWalk}, if there is one, and then those of the whole segment.
  *
  * <p>Few matches favour a scan and many a walk of the segment, so for a page of k neither costs
  * more than about the square root of k times the segment's size. But the matches may all be dear,
  * where that walk finds none; or tie in thousands, where a scan stops early. So the walk is given a
  * budget, and a slower scan goes on beside it.
+ *
+ * <p>Building a prefix costs what a scan of its list does. So a search builds it in place of a
+ * scan, and otherwise for only as long as it has had to walk.
  */
 final class SortedCollector {
   /** A walk's docs lie anywhere, so each costs about as much as this many of a scan. */
   private static final int WALK_COST = 2;
+
+  /** Testing a doc in a scan costs about as much as listing this many in a walk. */
+  private static final int LISTED_PER_TEST = 4;
 
   /** Starting a walk costs about as much as scanning so many docs. */
   private static final int START_COST = 1_024;
@@ -36,8 +41,11 @@ final class SortedCollector {
   /** The scan beside a walk gets one part in this many of the work. */
   private static final int SCAN_SHARE = 8;
 
-  /** One search reads no more docs than this to build a prefix, which takes about 0.3 ms. */
-  private static final int MAX_BUILT = 16_384;
+  /** So many docs are read into a prefix between checkpoints, which takes about 0.3 ms. */
+  private static final int BUILD_STEP = 16_384;
+
+  /** A scan reads only its matches' values, so with fewer than this it is quicker than a build. */
+  private static final double SHARE_FOR_WHOLE_BUILD = 0.5;
 
   /** If fewer of a list's docs match than this, its prefix would not hold a page. */
   private static final double MIN_PREFIX_SHARE = 0.04;
@@ -55,6 +63,9 @@ final class SortedCollector {
   private final NumericColumn column;
   private final @Nullable SearchAfter after;
 
+  /** The walk through prefixes that this search has yet to build. */
+  private @Nullable PrefixWalk unbuilt;
+
   /** Every match up to this mark was on an earlier page. It takes a bisection, so it is put off. */
   private @Nullable Hit start;
 
@@ -69,6 +80,9 @@ final class SortedCollector {
 
   /** Every match before this doc has been offered. */
   private int scanned;
+
+  /** No match from this doc on can get onto the page. */
+  private int end;
 
   /** About how many docs the rest of the scan would test. */
   private long scanCost;
@@ -88,32 +102,24 @@ final class SortedCollector {
         Math.max(Math.max(leastKey, firstKey), after == null ? Long.MIN_VALUE : after.key());
     onlyLowerTier = column.isEmpty() || (after != null && after.lowerTier());
     scanned = plan.start();
+    end = plan.end();
     scanCost = plan.lead().size();
   }
 
-  /** Offers the matches in the rarest list's prefix, which nearly always settles the segment. */
+  /** Offers the matches in the prefixes of their lists, which nearly always settles the segment. */
   void offerPrefix() {
-    Postings list = plan.rarest();
-    if (list == null
-        || matches.isComplete()
-        || onlyLowerTier
-        || plan.likelyShare() < MIN_PREFIX_SHARE) {
+    if (matches.isComplete() || onlyLowerTier || plan.likelyShare() < MIN_PREFIX_SHARE) {
       return;
     }
-    SortedPrefix prefix = SortedPrefixes.of(live.segment(), list, page.order);
-    ValueWalk walk =
-        prefix == null ? null : prefix.walk(live, list, leastKey, MAX_BUILT, batch, page.keys);
-    int want = page.limit + page.limit / 2;
-    for (;
-        walk != null && !walk.isDone() && !isSettled();
-        want = Math.min(MAX_WALK_WANT, 2 * want)) {
-      step(walk, Math.min(want, MAX_WALK_WANT));
+    PrefixWalk walk = PrefixWalk.of(page, live, plan.holders());
+    if (walk != null && !offerPrefix(walk, 0) && walk.isWorthBuilding() && page.startsAtEnd) {
+      unbuilt = walk;
     }
   }
 
   /** Offers the matches that the count has found already. */
   void offerKnown() {
-    int known = Math.min(matches.frontier(), plan.end());
+    int known = Math.min(matches.frontier(), end);
     while (scanned < known && !isSettled()) {
       scanned = matches.read(scanned, known, DocBatch.CAPACITY, batch);
       offerBatch(false);
@@ -122,13 +128,36 @@ final class SortedCollector {
 
   /** Offers all the others that may belong on the page. */
   void offerRest() {
+    narrowTie();
     ValueIndex index = isSettled() || onlyLowerTier || !favoursWalk() ? null : column.index();
+    long credit = 0;
     if (index != null && index.catchUp(scanCost, page.checkpoint)) {
-      walk(index.walk(leastKey ^ flip, flip != 0));
+      credit = walk(index.walk(leastKey ^ flip, flip != 0)) / WALK_COST;
+    }
+    if (!isSettled() && !onlyLowerTier) {
+      // Twice, since the scan's cost is a guess, and a build that falls short spares nothing.
+      credit += 2 * (long) (scanCost * Math.min(1, plan.likelyShare() / SHARE_FOR_WHOLE_BUILD));
+    }
+    for (; unbuilt != null && credit > 0; credit -= BUILD_STEP) {
+      page.checkpoint.run();
+      unbuilt = offerPrefix(unbuilt, (int) Math.min(credit, BUILD_STEP)) ? null : unbuilt;
     }
     for (int want = FIRST_WANT; !isSettled(); want = DocBatch.nextWant(want)) {
       scan(want);
     }
+  }
+
+  /** Builds by up to so many docs first. Returns whether the prefixes could then be walked. */
+  private boolean offerPrefix(PrefixWalk walk, int docsToRead) {
+    if (!walk.start(leastKey, docsToRead)) {
+      return false;
+    }
+    int want = Math.min(MAX_WALK_WANT, page.limit + page.limit / 2);
+    while (!walk.isDone() && !onlyLowerTier && !isSettled()) {
+      step(walk, want);
+      want = Math.min(MAX_WALK_WANT, 2 * want);
+    }
+    return true;
   }
 
   /**
@@ -140,44 +169,76 @@ final class SortedCollector {
     return START_COST + WALK_COST * likelyWalk < scanCost;
   }
 
-  private void walk(ValueWalk walk) {
+  /** Returns what it cost. */
+  private long walk(ValueWalk walk) {
     long cost = 0;
     for (int want = FIRST_WANT;
         !isSettled() && cost < scanCost;
         want = Math.min(MAX_WALK_WANT, 2 * want)) {
-      step(walk, want);
+      int tested = step(walk, want);
       if (walk.isDone()) {
         onlyLowerTier = true;
-        scanned = column.isComplete() ? plan.end() : scanned;
-        return;
+        scanned = column.isComplete() ? end : scanned;
+        break;
       }
-      cost += (long) WALK_COST * want;
+      cost += (long) WALK_COST * tested + want / LISTED_PER_TEST;
       if (want == MAX_WALK_WANT && !isSettled()) {
         scan(WALK_COST * want / SCAN_SHARE);
       }
     }
+    return cost;
   }
 
-  private void step(ValueWalk walk, int want) {
+  /** Returns how many candidates it tested. */
+  private int step(ValueWalk walk, int want) {
     page.checkpoint.run();
-    int count = walk.read(best.worstKey(), want, batch.docs);
+    narrowTie();
+    int listed = walk.read(best.worstKey(), want, batch.docs);
+    int count = 0;
+    for (int i = 0; i < listed; i++) {
+      int doc = batch.docs[i];
+      batch.docs[count] = doc;
+      count += (~(doc - scanned) & (doc - end)) >>> (Integer.SIZE - 1);
+    }
     batch.count = plan.keepMatches(batch.docs, count, DocFilter.ALL);
     offerBatch(true);
     leastKey = Math.max(leastKey, walk.reachedKey());
+    return count;
+  }
+
+  /**
+   * If what is left can at best tie with the page's last hit, only the docs before that in rank
+   * order matter. Thousands may share a price or a stock, and the rest then cost no cache miss.
+   */
+  private void narrowTie() {
+    if (leastKey != best.worstKey() || isSettled()) {
+      return;
+    }
+    int low = scanned;
+    int high = end;
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (best.isClosedFrom(new Hit(leastKey, onlyLowerTier, live, middle))) {
+        high = middle;
+      } else {
+        low = middle + 1;
+      }
+    }
+    scanCost = scanCost * (high - scanned) / (end - scanned);
+    end = high;
   }
 
   private void scan(int want) {
     int from = scanned;
-    scanned = matches.read(from, plan.end(), want, DocFilter.ALL, batch);
+    scanned = matches.read(from, end, want, DocFilter.ALL, batch);
     offerBatch(false);
     // A lead may turn out to be shorter than it first said.
-    scanCost = Math.min(scanCost, (long) want * (plan.end() - scanned) / (scanned - from));
+    scanCost = Math.min(scanCost, (long) want * (end - scanned) / (scanned - from));
   }
 
   /** Whether nothing that is still to be offered can get onto the page. */
   private boolean isSettled() {
-    return scanned >= plan.end()
-        || best.isClosedFrom(new Hit(leastKey, onlyLowerTier, live, scanned));
+    return scanned >= end || best.isClosedFrom(new Hit(leastKey, onlyLowerTier, live, scanned));
   }
 
   private void offerBatch(boolean ofWalk) {
@@ -188,7 +249,7 @@ final class SortedCollector {
     }
     long bar = best.worstKey();
     for (int i = 0; i < batch.count; i++) {
-      if (keys[i] <= bar && keys[i] >= leastKey && !(ofWalk && batch.docs[i] < scanned)) {
+      if (keys[i] <= bar && keys[i] >= leastKey) {
         offer(batch.docs[i], keys[i], ofWalk);
         bar = best.worstKey();
       }

@@ -31,6 +31,9 @@ public final class SortedPage {
   final int limit;
   private long docCount;
 
+  /** False if a filter makes it start among the field's values, which is past most prefixes. */
+  boolean startsAtEnd;
+
   /** XORed with a value, gives a key that ascends. */
   final long flip;
 
@@ -48,6 +51,7 @@ public final class SortedPage {
 
   public List<Hit> collect(List<Matches> segments, Query query, @Nullable SearchAfter after) {
     long leastKey = leastKey(query);
+    startsAtEnd = leastKey == Long.MIN_VALUE;
     List<SortedCollector> collectors = new ArrayList<>(segments.size());
     for (Matches matches : segments) {
       docCount += matches.segment().size();

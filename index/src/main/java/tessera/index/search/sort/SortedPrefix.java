@@ -21,7 +21,8 @@ import tessera.index.updates.ValueLog;
  * <p>Searches build it a piece at a time, and then keep it up to date from the field's {@link
  * ValueLog}. It holds every pair of key and doc that the list has had since, up to a limit which
  * falls as better pairs push others out. So it serves every snapshot from the one that finished it
- * on, and a reader checks each doc's value for itself.
+ * on, and a reader checks each doc's value for itself. Once outdated pairs have crowded out those
+ * that a search needs, it is built again.
  */
 final class SortedPrefix {
   private static final long ENTRY_BYTES = Long.BYTES + Integer.BYTES;
@@ -52,7 +53,10 @@ final class SortedPrefix {
   private int builtAt;
 
   /** The entries of the log before this one have been taken in, or are older than the build. */
-  private int logged;
+  private volatile int logged = Integer.MAX_VALUE;
+
+  /** Whether a walk has come to the end and wanted more. */
+  private boolean hasRunOut;
 
   SortedPrefix(Field field, long flip, MemorySegment memory) {
     this.field = field;
@@ -63,6 +67,11 @@ final class SortedPrefix {
 
   static long sizeBytes(int capacity) {
     return capacity * ENTRY_BYTES;
+  }
+
+  /** False if it has gone unused for so long that it would be out of date before its next use. */
+  boolean isWorthBuilding(LiveSegment live, Postings list) {
+    return !isFarBehind(logSize(live), list);
   }
 
   /**
@@ -81,8 +90,8 @@ final class SortedPrefix {
     }
     try {
       PatchedColumn patched = live.patches().column(field.ordinal());
-      int seen = patched == null ? 0 : patched.log().sizeAt(live.patched());
-      if (builtEnd == 0 || seen - logged > (long) ENTRIES_PER_DOC * list.size()) {
+      int seen = logSize(live);
+      if (builtEnd == 0 || isFarBehind(seen, list) || isWorn(live, batch.docs, values)) {
         restartAt(live, seen);
       }
       if (patched != null) {
@@ -96,13 +105,41 @@ final class SortedPrefix {
     }
   }
 
+  private int logSize(LiveSegment live) {
+    PatchedColumn patched = live.patches().column(field.ordinal());
+    return patched == null ? 0 : patched.log().sizeAt(live.patched());
+  }
+
   /** Building afresh is cheaper than reading a long stretch of the log. */
+  private boolean isFarBehind(int seen, Postings list) {
+    return seen - logged > (long) ENTRIES_PER_DOC * list.size();
+  }
+
+  /** Whether it has run out because most of its pairs are outdated, and not for a narrow filter. */
+  private boolean isWorn(LiveSegment live, int[] docs, long[] values) {
+    if (!hasRunOut || live.stamp() <= builtAt) {
+      return false;
+    }
+    hasRunOut = false;
+    for (int i = 0; i < size; i++) {
+      docs[i] = doc(i);
+    }
+    live.numbers(field).gather(docs, size, values, Long.MAX_VALUE ^ flip);
+    int current = 0;
+    for (int i = 0; i < size; i++) {
+      docs[current] = docs[i];
+      current += (values[i] ^ flip) == key(i) ? 1 : 0;
+    }
+    return 2 * live.keepLive(docs, current) < size;
+  }
+
   private void restartAt(LiveSegment live, int seen) {
     size = 0;
     limitKey = Long.MAX_VALUE;
     builtEnd = 0;
     builtAt = Math.max(builtAt, live.stamp());
     logged = seen;
+    hasRunOut = false;
     restarts++;
   }
 
@@ -134,14 +171,15 @@ final class SortedPrefix {
   private void build(LiveSegment live, Postings list, int docsToRead, int[] docs, long[] values) {
     int segmentSize = live.segment().size();
     // What an older snapshot sees may have been patched by an entry that was never to be read.
-    if (builtEnd == segmentSize || live.stamp() < builtAt) {
+    if (docsToRead == 0 || builtEnd == segmentSize || live.stamp() < builtAt) {
       return;
     }
     builtAt = live.stamp();
     NumericColumn column = live.numbers(field);
     for (int read = 0; read < docsToRead && builtEnd < segmentSize; read += docs.length) {
-      int count = list.decode(builtEnd, segmentSize, docs, docs.length);
-      int next = count < docs.length ? segmentSize : docs[count - 1] + 1;
+      int want = Math.min(docs.length, docsToRead - read);
+      int count = list.decode(builtEnd, segmentSize, docs, want);
+      int next = count < want ? segmentSize : docs[count - 1] + 1;
       count = live.keepLive(docs, count);
       column.gather(docs, count, values, Long.MAX_VALUE ^ flip);
       for (int i = 0; i < count; i++) {
@@ -247,6 +285,7 @@ final class SortedPrefix {
         docs[count++] = doc(at);
       }
       done = at == size;
+      hasRunOut |= done && limitKey <= lastKey;
       nextKey = done ? limitKey : key(at);
       nextDoc = done ? 0 : doc(at);
       return count;

@@ -5,6 +5,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import tessera.index.postings.Postings;
+import tessera.index.search.plan.DocBatch;
 import tessera.index.search.request.Order;
 import tessera.index.segment.Derived;
 import tessera.index.segment.Segment;
@@ -16,10 +17,11 @@ final class SortedPrefixes {
 
   private static final Derived.Key<SortedPrefixes> KEY = new Derived.Key<>();
 
-  // A prefix holds one doc in 32 of its list, and a few pages of hits at least.
-  private static final int SHARE = 32;
+  // A prefix holds a few pages of hits at least. An insertion moves half of it, so it grows with
+  // the square root of its list, which keeps the insertions cheaper than reading the list.
+  private static final int PAIRS_PER_ROOT = 4;
   private static final int MIN_CAPACITY = 192;
-  private static final int MAX_CAPACITY = 2_048;
+  private static final int MAX_CAPACITY = DocBatch.CAPACITY;
 
   /** Memory is given back only with the segment, so the lists that come later go without. */
   private static final int BYTES_PER_LISTING = 6;
@@ -66,7 +68,8 @@ final class SortedPrefixes {
 
   private synchronized @Nullable SortedPrefix add(
       Name name, Segment segment, Postings list, Order.ByValue order) {
-    int capacity = Math.clamp(list.size() / SHARE, MIN_CAPACITY, MAX_CAPACITY);
+    int capacity =
+        Math.clamp(PAIRS_PER_ROOT * (long) Math.sqrt(list.size()), MIN_CAPACITY, MAX_CAPACITY);
     // An even capacity keeps the next prefix's keys aligned.
     MemorySegment memory =
         prefixes.containsKey(name) ? null : take(SortedPrefix.sizeBytes(capacity & -2), segment);
