@@ -6,7 +6,7 @@ choices are reasoned, and not measured.
 | question | choice | instead of |
 | --- | --- | --- |
 | Where do rates come from? | The page takes differences between scrapes of `/metrics`. | A history kept in the node: a second set of counters that could disagree with the alerts. The price is that the charts start empty, and show one node. |
-| How is it built? | Seven plain modules, with no build step. | A framework, which would put npm in the product's build for some 400 lines. |
+| How is it built? | Eight plain modules, with no build step. | A framework, which would put npm in the product's build for some 400 lines. |
 | How does listing text stay text? | Strings become text nodes, and the content security policy requires trusted types, so assigning markup throws. | Escaping, which has to be remembered at each use. |
 | How does it get a key? | Its files are public and hold no data. It asks for a key, and keeps it for the tab. | A cookie, which browsers send by themselves, and which would need a defence against other sites. |
 | How often does it ask for the tree? | Each second, or every 20 ms for each node if that is longer. | Each second always. That request makes work for every node. |

@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.logging.Level;
 import java.util.regex.Pattern;
@@ -110,7 +111,7 @@ class DashboardIT {
 
       type("q", "kettel");
       await("#hits summary span", titles -> titles.size() == 2);
-      browser.findElement(By.xpath("//label[span='50 to 200']")).click();
+      tick("50 to 200");
       await("#hits summary span", List.of("Blue glass kettle")::equals);
       await("#hits summary b", List.of("75.50")::equals);
 
@@ -148,6 +149,73 @@ class DashboardIT {
           () -> browser.findElement(By.id("health")).getText().startsWith("No answer"));
       cluster.nodes().getFirst().resume();
     }
+  }
+
+  @Test
+  void pagesAndTicksAreKeptInTheAddress(@TempDir Path directory) throws Exception {
+    try (var cluster = LocalCluster.create(directory, 1, Testbed.limits(15, 300, 0));
+        var client = new NodeClient(cluster.addresses().getFirst().http())) {
+      assertThat(client.write(jugsOfThreeBrands()).isOk()).isTrue();
+      String home = "http://" + client.address() + "/";
+      browser.get(home);
+      await("#hits li", hits -> hits.size() == 10);
+      type("q", "jug");
+      tick("B&Q");
+      awaitJugs(0, 3, 6, 9, 12, 15, 18, 21, 24, 27);
+      assertThat(browser.findElement(By.id("next")).isEnabled()).isFalse();
+      tick("Bolt");
+      awaitJugs(0, 1, 3, 4, 6, 7, 9, 10, 12, 13);
+
+      // The next page is of the same snapshot, so a delete does not make it skip a listing.
+      assertThat(client.write("{\"delete\": {\"id\": 0}}").isOk()).isTrue();
+      browser.findElement(By.id("next")).click();
+      awaitJugs(15, 16, 18, 19, 21, 22, 24, 25, 27, 28);
+      assertThat(browser.getCurrentUrl())
+          .isEqualTo(home + "?q=jug&page=2&f.brand=B%26Q&f.brand=Bolt");
+
+      Await.until("the delete", PATIENCE, this::reloadShowsNineHits);
+      awaitJugs(16, 18, 19, 21, 22, 24, 25, 27, 28);
+      await("#facets :checked + span", ticks -> Set.copyOf(ticks).equals(Set.of("B&Q", "Bolt")));
+      assertThat(browser.findElement(By.id("q")).getDomProperty("value")).isEqualTo("jug");
+      browser.navigate().back();
+      awaitJugs(1, 3, 4, 6, 7, 9, 10, 12, 13, 15);
+      await("#page", List.of("Page 1")::equals);
+
+      browser.get(home + "?sort=price:desc&distinct=brand&f.price=under+10&f.price=10+to+50");
+      awaitJugs(29, 28, 27);
+      browser.get(home + "?sort=none&distinct=none&page=x&f.none=1&f.price=none&q=jug+7");
+      await("#hits summary span", titles -> titles.indexOf("Jug 7") == 0);
+      assertThat(browser.manage().logs().get(LogType.BROWSER).getAll())
+          .noneMatch(entry -> entry.getLevel().equals(Level.SEVERE));
+    }
+  }
+
+  private static String jugsOfThreeBrands() {
+    List<String> brands = List.of("B&Q", "Bolt", "Cove");
+    return IntStream.range(0, 30)
+        .mapToObj(
+            n ->
+                """
+                {"put": {"id": %1$d, "title": "Jug %1$d", "brand": "%2$s", "price": %1$d, "popularity": %3$d}}
+                """
+                    .formatted(n, brands.get(n % 3), 100 - n))
+        .collect(joining());
+  }
+
+  private void tick(String label) {
+    browser.findElement(By.xpath("//label[span='" + label + "']")).click();
+  }
+
+  private void awaitJugs(int... numbers) throws InterruptedException {
+    await("#hits summary span", IntStream.of(numbers).mapToObj(n -> "Jug " + n).toList()::equals);
+  }
+
+  private boolean reloadShowsNineHits() {
+    List<WebElement> hits = browser.findElements(By.cssSelector("#hits li"));
+    if (hits.size() == 10) {
+      browser.navigate().refresh();
+    }
+    return hits.size() == 9;
   }
 
   private void assertKeepsFocusAsItRedraws(WebElement element) throws InterruptedException {
