@@ -16,7 +16,7 @@ A fixed ten, and not the page's size, keeps the *set* of matches a function of t
 agree. Counting the words in the headline, where at first we only asked whether all were there, gained two points (`ed99342`).
 
 That matches plain BM25 among Google's short descriptions (96.2% against 96.0%), and is 6.6 points behind among Amazon's long ones.
-The whole table is in [matching.md](../docs/matching.md#ranking).
+The whole table is in [ranking.md](../docs/ranking.md#beside-bm25).
 
 ## Filters must have no say
 
@@ -61,8 +61,8 @@ the ten before the right listing gets in. With 100 and the headline first, no st
 
 That did not ship. A listing with fewer of the words would come before one with more, which is not what `most` says. A search with 10 to
 99 exact matches would be padded with worse ones, in its total, its facets and every sort by price. And each level of words lacking
-would have to be read to its end, where now the first full page stops it, in what is already the slowest feature. It is the first thing
-to try if a catalogue has long descriptions. All of this was chosen on one data set, with no part held out.
+would have to be read to its end, where now the first full page stops it, in what is already the slowest feature. It has since become
+[a sort of its own](relevance.md), which pads only a search with fewer than 10 full matches. All of this was chosen on one data set, with no part held out.
 
 ## Finding the matches
 

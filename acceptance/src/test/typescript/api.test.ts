@@ -112,6 +112,16 @@ test("a page of results", async () => {
   assert.deepEqual([got.listings.map(({ id }) => id), got.missing], [["498", "497"], ["none"]]);
 });
 
+test("a ranking that is steered and shown", async () => {
+  const boosts = [{ filter: { price: 7 }, points: 5 }];
+  const scoring = { sort: "relevance", window: 10, weights: { rank: 0 }, boosts, scores: true };
+  const body = { q: "kettle", ...scoring, pinned: ["9"], highlight: ["title"], explain: [9, "none"], ...fresh };
+  const page = await ok(api.POST("/v1/search", { body }));
+  assert.deepEqual([page.hits[0]?.id, page.scores?.[0], page.scores?.[1]?.words], ["9", null, 1]);
+  assert.match(page.highlights?.[0]?.title?.[0] ?? "", /<mark>kettle<\/mark>/i);
+  assert.deepEqual(page.explanations?.map(({ matches }) => matches), [true, false]);
+});
+
 test("an export goes on from its cursor", async () => {
   const lines = async (body: Schemas["ExportRequest"]): Promise<Schemas["ExportLine"][]> => {
     const text = await ok(api.POST("/v1/export", { body, parseAs: "text" }));

@@ -25,6 +25,7 @@ import tessera.bench.cluster.Await;
 import tessera.bench.cluster.LocalCluster;
 import tessera.bench.cluster.LocalProcess;
 import tessera.client.ExportStream;
+import tessera.client.Filter;
 import tessera.client.Listing;
 import tessera.client.NodeClient;
 import tessera.client.Page;
@@ -81,6 +82,20 @@ class ClientIT {
     assertThat(ids(session.search(sorted.offset(1)).hits())).containsExactly("j1", "j3");
     assertThat(ids(session.search(sorted.distinct("seller")).hits())).containsExactly("j2", "j3");
     assertThat(ids(session.getAll(List.of("j3", "none", "j1")))).containsExactly("j3", "j1");
+    Query scored = Query.of("jug").byRelevance().window(10).weight("rank", 0).withScores();
+    Page page =
+        session.search(
+            scored.boost(Filter.where("price", 5), 100).pin("j3").highlight("title").explain("k2"));
+    assertThat(ids(page.hits())).containsExactly("j3", "j2", "j1");
+    assertThat(page.scores().getFirst()).isEmpty();
+    assertThat(page.scores().get(1))
+        .containsEntry("boosts", 100.0)
+        .containsEntry("exact_form", 0.0);
+    assertThat(page.highlight(0, "title")).containsExactly("Oak <mark>jug</mark>");
+    assertThat(page.explanation("k2").exists()).isFalse();
+    assertThat(
+            session.search(Query.of("oak jug").where("stock", 0).explain("j1")).explanation("j1"))
+        .isEqualTo(new Page.Explanation(true, false, List.of("oak"), List.of("stock"), List.of()));
     List.of("j1", "j2", "j3").forEach(session::delete);
   }
 

@@ -1,7 +1,11 @@
 package tessera.client;
 
+import static java.util.stream.Collectors.toMap;
+
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
 import tools.jackson.databind.JsonNode;
 
 /** The answer to a search, all from one snapshot. */
@@ -15,6 +19,20 @@ public final class Page {
    */
   public record Bucket(String value, long count) {}
 
+  /**
+   * What stands between a listing and a search.
+   *
+   * @param missingWords those of the query that it lacks
+   * @param failedFilters the names of the entries of {@code filter} that do not hold for it
+   * @param excludedBy the names of the entries of {@code exclude} that do
+   */
+  public record Explanation(
+      boolean exists,
+      boolean matches,
+      List<String> missingWords,
+      List<String> failedFilters,
+      List<String> excludedBy) {}
+
   private final JsonNode json;
 
   Page(JsonNode json) {
@@ -27,6 +45,40 @@ public final class Page {
 
   public <T> List<T> hits(Class<T> type) {
     return hits().stream().map(hit -> hit.as(type)).toList();
+  }
+
+  /**
+   * For each hit, its {@code score} and the parts of that, by name. It is empty for a hit that is
+   * pinned or beyond the window. See {@link Query#withScores}.
+   */
+  public List<Map<String, Double>> scores() {
+    return json.required("scores")
+        .valueStream()
+        .map(
+            parts ->
+                parts
+                    .propertyStream()
+                    .collect(toMap(Map.Entry::getKey, part -> part.getValue().doubleValue())))
+        .toList();
+  }
+
+  /**
+   * Each value that the hit at an index has in a field, as HTML: escaped, with the query's words in
+   * {@code <mark>}. See {@link Query#highlight}.
+   */
+  public List<String> highlight(int hit, String field) {
+    JsonNode values = json.required("highlights").required(hit).path(field);
+    return values.valueStream().map(JsonNode::stringValue).toList();
+  }
+
+  /** Why a listing that {@link Query#explain} named does or does not match. */
+  public Explanation explanation(String id) {
+    return json.path("explanations")
+        .valueStream()
+        .filter(each -> each.path("id").asString().equals(id))
+        .map(Page::explanationOf)
+        .findFirst()
+        .orElseThrow(() -> new IllegalArgumentException("the query did not ask about " + id));
   }
 
   public Total total() {
@@ -85,6 +137,17 @@ public final class Page {
     if (!json.path("facets").has(field)) {
       throw new IllegalArgumentException("the query asked for no facet of " + field);
     }
+  }
+
+  private static Explanation explanationOf(JsonNode json) {
+    Function<String, List<String>> names =
+        member -> json.path(member).valueStream().map(JsonNode::stringValue).toList();
+    return new Explanation(
+        json.path("exists").asBoolean(),
+        json.path("matches").asBoolean(),
+        names.apply("missing_words"),
+        names.apply("failed_filters"),
+        names.apply("excluded_by"));
   }
 
   private static Total totalOf(JsonNode total) {

@@ -99,6 +99,52 @@ public final class Query {
     return thenBy("best_match");
   }
 
+  /** Puts the best matches in order of how well their titles answer the words, and of boosts. */
+  public Query byRelevance() {
+    return once("sort", "relevance");
+  }
+
+  /** How many matches {@link #byRelevance} scores. */
+  public Query window(int matches) {
+    return with("window", matches);
+  }
+
+  /** Adds to the score of the listings that pass a filter. The points may be negative. */
+  public Query boost(Filter filter, int points) {
+    return withMore(
+        "boosts",
+        List.of(
+            Reply.JSON
+                .createObjectNode()
+                .put("points", points)
+                .set("filter", Reply.JSON.valueToTree(filter))));
+  }
+
+  /** Sets what one part of the score, such as {@code rank}, is multiplied by. */
+  public Query weight(String part, int weight) {
+    return with("weights", entriesOf("weights").put(part, weight));
+  }
+
+  /** Asks for {@link Page#scores}. */
+  public Query withScores() {
+    return with("scores", true);
+  }
+
+  /** Puts these listings first, after those of earlier calls, if they pass the filters. */
+  public Query pin(String... ids) {
+    return withMore("pinned", List.of(ids));
+  }
+
+  /** Asks for {@link Page#highlight} of searched fields. */
+  public Query highlight(String... fields) {
+    return withMore("highlight", List.of(fields));
+  }
+
+  /** Asks for a {@link Page#explanation} of why each listing does or does not match. */
+  public Query explain(String... ids) {
+    return withMore("explain", List.of(ids));
+  }
+
   /** Shows only the first listing with each value of a field, over all pages. */
   public Query distinct(String field) {
     return once("distinct", field);

@@ -44,7 +44,13 @@ final class Shop {
           {"q": "Größe 4-slot", "facets": ["brand", "tags"], "facet_limit": 2, "count_up_to": 5}""",
           """
           {"filter": {"created": {"gt": "2020-01-01T00:00:00Z"}, "popularity": {"lte": 1e2}}, \
-          "sort": "stock:desc", "limit": 1}""");
+          "sort": "stock:desc", "limit": 1}""",
+          """
+          {"sort": ["stock:asc", "price:desc", "best_match"], "distinct": "tags", "offset": 1, "limit": 2}""",
+          """
+          {"q": "red größe", "sort": "relevance", "window": 3, "weights": {"rank": 9}, "scores": true, \
+          "boosts": [{"filter": {"stock": 1}, "points": -5}], "pinned": ["k2"], "limit": 2, \
+          "highlight": ["title", "description"], "explain": ["k1"]}""");
 
   private Shop() {}
 

@@ -39,6 +39,11 @@ paths:
         - {name: synonyms, in: query, schema: {type: boolean}}
         - {name: sort, in: query, description: One key or several with commas between them., schema: {type: string}}
         - {name: distinct, in: query, schema: {type: string}}
+        - {name: window, in: query, schema: {type: integer, minimum: 1, maximum: 1000}}
+        - {name: scores, in: query, schema: {type: boolean}}
+        - {name: pinned, in: query, explode: false, schema: {type: array, items: {type: string}}}
+        - {name: highlight, in: query, explode: false, schema: {type: array, items: {type: string}}}
+        - {name: explain, in: query, explode: false, schema: {type: array, items: {type: string}}}
         - {name: offset, in: query, schema: {type: integer, minimum: 0, maximum: 10000}}
         - {name: limit, in: query, schema: {type: integer, minimum: 0, maximum: 1000}}
         - {name: after, in: query, schema: {type: string}}
@@ -807,11 +812,26 @@ components:
           properties:
             sort:
               description: >-
-                `best_match`, which is the default, `FIELD:asc` or `FIELD:desc`. In a list, each key orders
-                the ties of those before it, and `best_match` may only be last.
+                `best_match`, which is the default, `relevance`, `FIELD:asc` or `FIELD:desc`. In a list, each
+                key orders the ties of those before it. `best_match` may only be last, and `relevance` alone.
               oneOf:
                 - {type: string}
                 - {type: array, minItems: 1, maxItems: 8, items: {type: string}}
+            window:
+              type: integer
+              minimum: 1
+              maximum: 1000
+              description: "How many matches `relevance` scores. Default: 100, or 300 if any lacks a word."
+            weights: {$ref: "#/components/schemas/Weights"}
+            boosts: {type: array, maxItems: 32, items: {$ref: "#/components/schemas/Boost"}}
+            scores: {type: boolean, description: "With `relevance`, give each hit's score and its parts."}
+            pinned:
+              $ref: "#/components/schemas/Ids"
+              description: Up to 100 listings that come first if they pass the filters, whatever `q` is.
+            highlight: {type: array, items: {type: string}, description: Searched fields in which to mark the words.}
+            explain:
+              $ref: "#/components/schemas/Ids"
+              description: Up to 20 listings, of which to say why they do or do not match.
             distinct:
               type: string
               description: A field, other than text, of which no two hits share a value, over all pages.
@@ -829,6 +849,52 @@ components:
                 - {type: string, const: all}
             facets: {type: array, items: {$ref: "#/components/schemas/Facet"}}
             facet_limit: {type: integer, minimum: 0, maximum: 1000, description: "Default: 10."}
+    Weight: {type: integer, minimum: 0, maximum: 1000}
+    Weights:
+      type: object
+      description: What each part of a score is multiplied by.
+      properties:
+        words: {$ref: "#/components/schemas/Weight"}
+        headline: {$ref: "#/components/schemas/Weight"}
+        whole_word: {$ref: "#/components/schemas/Weight"}
+        exact_form: {$ref: "#/components/schemas/Weight"}
+        adjacent: {$ref: "#/components/schemas/Weight"}
+        title_share: {$ref: "#/components/schemas/Weight"}
+        rank: {$ref: "#/components/schemas/Weight"}
+    Boost:
+      type: object
+      required: [filter, points]
+      properties:
+        filter: {$ref: "#/components/schemas/Conditions"}
+        points: {type: integer, minimum: -1000, maximum: 1000}
+    Score:
+      type: [object, "null"]
+      description: Null for a hit that is pinned or beyond the window. The parts are from 0 to 1.
+      required: [score, words, headline, whole_word, exact_form, adjacent, title_share, rank, boosts]
+      properties:
+        score: {type: number, description: "Each part times its weight, and `boosts`."}
+        words: {type: number}
+        headline: {type: number}
+        whole_word: {type: number}
+        exact_form: {type: number}
+        adjacent: {type: number}
+        title_share: {type: number}
+        rank: {type: number}
+        boosts: {type: integer}
+    Highlight:
+      type: object
+      description: For each field asked for, its values as escaped HTML, with the words in `<mark>`.
+      additionalProperties: {type: array, items: {type: string}}
+    Explanation:
+      type: object
+      required: [id, exists, matches]
+      properties:
+        id: {type: string}
+        exists: {type: boolean}
+        matches: {type: boolean}
+        missing_words: {type: array, items: {type: string}}
+        failed_filters: {type: array, items: {type: string}, description: The entries of `filter` that do not hold.}
+        excluded_by: {type: array, items: {type: string}, description: The entries of `exclude` that hold.}
     Facet:
       oneOf:
         - {type: string, description: "A keyword field, a boolean, or attributes: `FIELD` for names, `FIELD.NAME` for values."}
@@ -856,6 +922,9 @@ components:
       required: [hits, total]
       properties:
         hits: {type: array, items: {$ref: "#/components/schemas/Listing"}}
+        scores: {type: array, description: One for each hit., items: {$ref: "#/components/schemas/Score"}}
+        highlights: {type: array, description: One for each hit., items: {$ref: "#/components/schemas/Highlight"}}
+        explanations: {type: array, items: {$ref: "#/components/schemas/Explanation"}}
         total: {$ref: "#/components/schemas/Total"}
         fallback:
           type: boolean

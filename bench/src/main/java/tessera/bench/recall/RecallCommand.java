@@ -1,5 +1,6 @@
 package tessera.bench.recall;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.mapping;
 import static java.util.stream.Collectors.toSet;
@@ -14,7 +15,9 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.function.Function;
+import java.util.zip.CRC32;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(
@@ -31,6 +34,11 @@ public final class RecallCommand implements Callable<Integer> {
           "The Amazon-GoogleProducts benchmark as UTF-8: amazon.csv and google.csv (id, title,"
               + " manufacturer, description) and matches.csv (idAmazon, idGoogleBase).")
   Path directory;
+
+  @Option(
+      names = "--held-out",
+      description = "Only the half of the products that the default weights were not chosen on.")
+  boolean heldOut;
 
   @Override
   public Integer call() throws IOException {
@@ -49,9 +57,14 @@ public final class RecallCommand implements Callable<Integer> {
     Shelf shelf = new Shelf(listed);
     Bm25 lucene = new Bm25(listed);
     Map<String, Function<String, List<String>>> rankings = new LinkedHashMap<>();
-    rankings.put("Tessera, every word", q -> shelf.search(q, LIMIT, "all", false));
-    rankings.put("Tessera, most words", q -> shelf.search(q, LIMIT, "most", false));
-    rankings.put("Tessera, most words, typos", q -> shelf.search(q, LIMIT, "most", true));
+    String relevance = "'match':'most','sort':'relevance'";
+    rankings.put("Tessera, every word", q -> shelf.search(q, LIMIT, ""));
+    rankings.put("Tessera, most words", q -> shelf.search(q, LIMIT, "'match':'most'"));
+    rankings.put("Tessera, relevance", q -> shelf.search(q, LIMIT, relevance));
+    rankings.put(
+        "Tessera, relevance, typos", q -> shelf.search(q, LIMIT, relevance + ",'typos':true"));
+    rankings.put(
+        "Tessera, relevance, window 100", q -> shelf.search(q, LIMIT, relevance + ",'window':100"));
     rankings.put("BM25, all text as one field", q -> lucene.search(q, LIMIT, "all"));
     rankings.put("BM25, that plus the headline", q -> lucene.search(q, LIMIT, "all", "head"));
 
@@ -87,7 +100,14 @@ public final class RecallCommand implements Callable<Integer> {
 
   private Map<String, Set<String>> matches(String from, String to) throws IOException {
     return rows("matches.csv").stream()
+        .filter(row -> !heldOut || isHeldOut(row.getField("idAmazon")))
         .collect(groupingBy(row -> row.getField(from), mapping(row -> row.getField(to), toSet())));
+  }
+
+  private static boolean isHeldOut(String amazonId) {
+    CRC32 hash = new CRC32();
+    hash.update(amazonId.getBytes(UTF_8));
+    return hash.getValue() % 2 == 1;
   }
 
   private List<NamedCsvRecord> rows(String file) throws IOException {

@@ -38,10 +38,15 @@ final class Shelf {
     view = new IndexView(SCHEMA, List.of(live));
   }
 
-  /** The ids of the first hits. */
-  List<String> search(String text, int limit, String match, boolean typos) {
-    ObjectNode body = Json.MAPPER.createObjectNode().put("q", text).put("limit", limit);
-    body.put("match", match).put("typos", typos);
+  /**
+   * The ids of the first hits.
+   *
+   * @param members the rest of the request, in which ' stands for "
+   */
+  List<String> search(String text, int limit, String members) {
+    ObjectNode body =
+        Json.read(("{" + members.replace('\'', '"') + "}").getBytes(UTF_8)).asObject();
+    body.put("q", text).put("limit", limit);
     BytesRefBuilder json = new BytesRefBuilder();
     searcher.search(view, SearchRequest.parse(body, SCHEMA), null, () -> {}, json);
     return Json.read(("{" + json.get().utf8ToString() + "}").getBytes(UTF_8))

@@ -72,8 +72,7 @@ final class Reads {
     Answer answer;
     if (!query.has("id")) {
       boolean reordered = typed || kind == 4;
-      var orders = new RandomOrders(random, Schema.listings());
-      answer = driver.search(node, reordered ? orders.vary(request) : request, checked);
+      answer = driver.search(node, reordered ? orders(random).vary(request) : request, checked);
     } else if (kind == 5) {
       answer = driver.gets(node, withIds(request, query.path("id").stringValue(), random));
     } else {
@@ -100,18 +99,28 @@ final class Reads {
 
   private String typed(long number) {
     var random = new SplittableRandom(number);
-    Supplier<String> title =
-        () ->
-            Json.parse(workload.listing(random.nextLong(plan.listings()))).path("title").asString();
+    Supplier<String> title = () -> anyListing(random).path("title").asString();
     String members = Driver.anyOf(TYPED).apply(new Typist(title.get(), title.get(), random));
     return "{\"search\":{" + members.replace('\'', '"') + "}}";
   }
 
+  private RandomOrders orders(RandomGenerator random) {
+    var pool =
+        new RandomOrders.Pool(
+            () -> anyListing(random).path("id").stringValue(),
+            () -> anyListing(random).asObject().retain("condition"));
+    return new RandomOrders(random, Schema.listings(), pool);
+  }
+
+  private JsonNode anyListing(RandomGenerator random) {
+    return Json.parse(workload.listing(random.nextLong(plan.listings())));
+  }
+
   private ObjectNode withIds(ObjectNode request, String first, RandomGenerator random) {
     ArrayNode ids = request.putArray("ids").add(first);
-    random
-        .longs(MORE_IDS, 0, plan.listings())
-        .forEach(n -> ids.add(Json.parse(workload.listing(n)).get("id")));
+    for (int i = 0; i < MORE_IDS; i++) {
+      ids.add(anyListing(random).get("id"));
+    }
     return request;
   }
 

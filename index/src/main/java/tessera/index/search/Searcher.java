@@ -11,6 +11,8 @@ import tessera.index.memory.HeapBudget;
 import tessera.index.search.answer.HitWriter;
 import tessera.index.search.answer.JsonOutput;
 import tessera.index.search.collect.RankOrder;
+import tessera.index.search.explain.Explainer;
+import tessera.index.search.explain.Highlighter;
 import tessera.index.search.facet.FacetCounter;
 import tessera.index.search.facet.Sidebar;
 import tessera.index.search.fuzzy.MatchTiers;
@@ -93,8 +95,8 @@ public final class Searcher {
     Sidebar sidebar = new Sidebar(view, request, ranked, facets, checkpoint);
     long count = sidebar.count(request.facets.orElse(List.of()), strata);
     Pager pager =
-        new Pager(view.schema(), new Collectors(ranked, batch, values, checkpoint), budget);
-    List<Entry> hits = pager.page(request, new MatchSet(request.query, strata), after);
+        new Pager(view, request, new Collectors(ranked, batch, values, checkpoint), budget);
+    List<Entry> hits = pager.page(new MatchSet(request.query, strata), after);
 
     JsonOutput out = new JsonOutput(json);
     for (Entry entry : hits) {
@@ -102,6 +104,14 @@ public final class Searcher {
     }
     out.raw("\"hits\":");
     hitWriter.writePage(request.fields, out, json);
+    pager.writeScores(hits, out);
+    if (request.highlight.isPresent()) {
+      new Highlighter(view.schema().analysis(), strata.soughtWords(), checkpoint)
+          .write(hits.stream().map(Entry::hit).toList(), request.highlight.get(), out);
+    }
+    if (request.explain.isPresent()) {
+      new Explainer(view, strata, batch, checkpoint).write(request.explain.get(), out);
+    }
     out.raw(",\"total\":").total(count, request.countUpTo);
     if (request.query.leniency().most()) {
       out.raw(",\"fallback\":" + strata.fellBack());

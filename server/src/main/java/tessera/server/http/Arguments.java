@@ -100,16 +100,16 @@ public final class Arguments {
     return switch (name) {
       case "token", "after", "match", "distinct" ->
           text.isEmpty() ? nodes.nullNode() : nodes.stringNode(text);
-      case "facets", "sort" -> {
+      case "facets", "sort", "pinned", "explain" -> {
         if (text.startsWith("[")) {
           yield parse(name, text.getBytes(UTF_8));
         }
         yield text.isEmpty() ? nodes.nullNode() : namesIn(text);
       }
-      case "fields" -> text.isEmpty() ? nodes.nullNode() : namesIn(text);
-      case "filter", "exclude", "part" ->
+      case "fields", "highlight" -> text.isEmpty() ? nodes.nullNode() : namesIn(text);
+      case "filter", "exclude", "part", "weights", "boosts" ->
           text.isBlank() ? nodes.nullNode() : parse(name, text.getBytes(UTF_8));
-      case "at", "wait_ms", "limit", "offset", "facet_limit", "count_up_to" -> {
+      case "at", "wait_ms", "limit", "offset", "window", "facet_limit", "count_up_to" -> {
         if (DIGITS.matcher(text).matches()) {
           yield nodes.numberNode(Long.parseLong(text));
         }
@@ -120,7 +120,7 @@ public final class Arguments {
           VERSION.matcher(text).matches()
               ? nodes.numberNode(new BigInteger(text))
               : nodes.stringNode(text);
-      case "fresh", "newest", "prefix", "typos", "synonyms" ->
+      case "fresh", "newest", "prefix", "typos", "synonyms", "scores" ->
           text.equals("true") || text.equals("false")
               ? nodes.booleanNode(text.equals("true"))
               : nodes.stringNode(text);

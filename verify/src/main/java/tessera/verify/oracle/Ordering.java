@@ -7,13 +7,40 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Stream;
 import tessera.index.schema.Field;
 import tessera.index.schema.Schema;
 import tools.jackson.databind.JsonNode;
 
-/** What a request's {@code sort} and {@code distinct} make of its matches. */
-record Ordering(JsonNode request, Schema schema) {
-  Comparator<Match> comparator() {
+/**
+ * What a request's {@code sort}, {@code pinned} and {@code distinct} make of its matches.
+ *
+ * @param matcher gives the matches of another request, in the same snapshot
+ */
+record Ordering(JsonNode request, Schema schema, Function<JsonNode, List<Match>> matcher) {
+  Comparator<Placed> comparator() {
+    Comparator<Placed> unpinned =
+        Comparator.comparing(
+                Placed::score,
+                Comparator.nullsLast(
+                    Comparator.comparing(
+                        (JsonNode score) -> score.get("score").decimalValue().negate())))
+            .thenComparing(Placed::match, bySort());
+    return Comparator.comparingInt(Placed::pin)
+        .thenComparing(
+            (a, b) ->
+                a.pin() == Placed.UNPINNED
+                    ? unpinned.compare(a, b)
+                    : Match.RANK_ORDER.compare(a.match(), b.match()));
+  }
+
+  /** Those that are on some page, in any order. */
+  List<Placed> shown(List<Match> matches) {
+    return distinct(withPins(scored(matches)));
+  }
+
+  private Comparator<Match> bySort() {
     List<String> keys = Json.values(request.path("sort")).stream().map(JsonNode::asString).toList();
     Comparator<Match> order = (_, _) -> 0;
     for (String key : request.has("sort") ? keys : List.of("best_match")) {
@@ -22,19 +49,50 @@ record Ordering(JsonNode request, Schema schema) {
     return order.thenComparing(Match.RANK_ORDER);
   }
 
-  /** Those that are on some page, in any order. */
-  List<Match> shown(List<Match> matches) {
+  private List<Placed> scored(List<Match> matches) {
+    if (!Scoring.isAskedFor(request)) {
+      return matches.stream().map(Placed::new).toList();
+    }
+    boolean fellBack = matches.stream().anyMatch(match -> match.nearness().wordsLacked() > 0);
+    List<Match> window =
+        Search.first(Scoring.window(request, fellBack), bySort(), matches.stream());
+    Set<Match> inWindow = Set.copyOf(window);
+    Scoring scoring = new Scoring(request, schema);
+    return matches.stream()
+        .map(
+            match ->
+                inWindow.contains(match)
+                    ? new Placed(match, Placed.UNPINNED, scoring.score(match, window))
+                    : new Placed(match))
+        .toList();
+  }
+
+  private List<Placed> withPins(List<Placed> others) {
+    List<String> ids = request.path("pinned").valueStream().map(JsonNode::asString).toList();
+    if (ids.isEmpty()) {
+      return others;
+    }
+    Stream<Placed> pinned =
+        matcher.apply(request.deepCopy().asObject().retain("filter", "exclude")).stream()
+            .filter(match -> ids.contains(match.item().id()))
+            .map(match -> new Placed(match, ids.indexOf(match.item().id()), null));
+    return Stream.concat(
+            pinned, others.stream().filter(other -> !ids.contains(other.match().item().id())))
+        .toList();
+  }
+
+  private List<Placed> distinct(List<Placed> all) {
     if (!request.has("distinct")) {
-      return matches;
+      return all;
     }
     String name = request.path("distinct").stringValue();
     Set<Object> seen = new HashSet<>();
-    List<Match> shown = new ArrayList<>();
-    for (Match match : matches.stream().sorted(comparator()).toList()) {
-      List<?> values = valuesOf(match.item(), name);
+    List<Placed> shown = new ArrayList<>();
+    for (Placed each : all.stream().sorted(comparator()).toList()) {
+      List<?> values = valuesOf(each.match().item(), name);
       if (Collections.disjoint(seen, values)) {
         seen.addAll(values);
-        shown.add(match);
+        shown.add(each);
       }
     }
     return shown;
@@ -50,7 +108,7 @@ record Ordering(JsonNode request, Schema schema) {
   }
 
   private Comparator<Match> by(String key) {
-    if (key.equals("best_match")) {
+    if (key.equals("best_match") || key.equals("relevance")) {
       return Comparator.comparing(Match::nearness, Nearness.BEST_FIRST);
     }
     Field field = schema.field(key.substring(0, key.lastIndexOf(':'))).orElseThrow();

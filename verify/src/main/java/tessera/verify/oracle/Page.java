@@ -2,6 +2,7 @@ package tessera.verify.oracle;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -11,11 +12,14 @@ import tools.jackson.databind.node.ObjectNode;
  *
  * @param answer {@code hits}, {@code total} and the other members that were asked for
  * @param next present just when the page is full
+ * @param highlightsFault says what is wrong with the {@code highlights} of an actual answer
  */
-public record Page(ObjectNode answer, @Nullable Place next) {
+public record Page(
+    ObjectNode answer, @Nullable Place next, Function<JsonNode, Optional<String>> highlightsFault) {
   /** Says how the body of an actual answer differs from this one, if it does. */
   public Optional<String> differenceFrom(JsonNode actual) {
-    for (String member : List.of("hits", "total", "fallback", "facets", "facet_totals")) {
+    for (String member :
+        List.of("hits", "scores", "explanations", "total", "fallback", "facets", "facet_totals")) {
       JsonNode expected = answer.path(member);
       JsonNode found = member.equals("facet_totals") ? facetTotals(actual) : actual.path(member);
       boolean bothEmpty = member.startsWith("facet") && expected.isEmpty() && found.isEmpty();
@@ -26,7 +30,7 @@ public record Page(ObjectNode answer, @Nullable Place next) {
     if (actual.has("next") != (next != null)) {
       return Optional.of(next != null ? "a full page has no next" : "a short page has a next");
     }
-    return Optional.empty();
+    return highlightsFault.apply(actual.path("highlights"));
   }
 
   /**

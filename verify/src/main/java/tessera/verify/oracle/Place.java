@@ -2,9 +2,9 @@ package tessera.verify.oracle;
 
 /** Where a page ended: the oracle's counterpart of a {@code next} cursor. */
 public final class Place {
-  final Match lastHit;
+  final Placed lastHit;
 
-  Place(Match lastHit) {
+  Place(Placed lastHit) {
     this.lastHit = lastHit;
   }
 }

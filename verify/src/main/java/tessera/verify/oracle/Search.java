@@ -29,23 +29,30 @@ record Search(
 
   Pages pages(List<Match> matches) {
     ObjectNode counts = counts(matches);
-    Ordering ordering = new Ordering(request, schema);
-    List<Match> shown = ordering.shown(matches);
+    Ordering ordering = new Ordering(request, schema, matcher);
+    List<Placed> shown = ordering.shown(matches);
     return after -> page(shown, ordering.comparator(), counts, after);
   }
 
   private Page page(
-      List<Match> shown, Comparator<Match> order, ObjectNode counts, @Nullable Place after) {
+      List<Placed> shown, Comparator<Placed> order, ObjectNode counts, @Nullable Place after) {
     int limit = request.path("limit").asInt(DEFAULT_LIMIT);
     int offset = after == null ? request.path("offset").asInt(0) : 0;
-    Stream<Match> rest =
+    Stream<Placed> rest =
         shown.stream().filter(match -> after == null || order.compare(match, after.lastHit) > 0);
-    List<Match> hits = first((long) offset + limit, order, rest).stream().skip(offset).toList();
+    List<Placed> hits = first((long) offset + limit, order, rest).stream().skip(offset).toList();
 
     ObjectNode answer = Json.object();
-    answer.putArray("hits").addAll(hits.stream().map(this::project).toList());
+    answer.putArray("hits").addAll(hits.stream().map(hit -> project(hit.match())).toList());
+    if (request.path("scores").asBoolean(false)) {
+      ArrayNode scores = answer.putArray("scores");
+      hits.forEach(hit -> scores.add(hit.score()));
+    }
+    List<Item> items = hits.stream().map(hit -> hit.match().item()).toList();
+    Highlights highlights = new Highlights(request, schema, selection, items);
     boolean full = limit > 0 && hits.size() == limit;
-    return new Page(answer.setAll(counts), full ? new Place(hits.getLast()) : null);
+    return new Page(
+        answer.setAll(counts), full ? new Place(hits.getLast()) : null, highlights::faultIn);
   }
 
   /** The members that every page shares. */
@@ -55,12 +62,37 @@ record Search(
       answer.put(
           "fallback", matches.stream().anyMatch(match -> match.nearness().wordsLacked() > 0));
     }
+    if (request.has("explain")) {
+      ArrayNode all = answer.putArray("explanations");
+      request.path("explain").forEach(id -> explain(id.asString(), matches, all.addObject()));
+    }
     if (request.has("facets")) {
       answer.putObject("facets");
       answer.putObject("facet_totals");
       request.path("facets").forEach(facet -> addFacet(facet, matches, answer));
     }
     return answer;
+  }
+
+  private void explain(String id, List<Match> matches, ObjectNode explanation) {
+    ObjectNode byId = Json.object();
+    byId.putObject("filter").put("id", id);
+    List<Match> found = matcher.apply(byId);
+    explanation.put("id", id).put("exists", !found.isEmpty());
+    explanation.put("matches", matches.stream().anyMatch(match -> match.item().id().equals(id)));
+    for (Match match : found) {
+      selection.missingWords(match.item()).forEach(explanation.putArray("missing_words")::add);
+      addEntries("filter", false, match.item(), explanation.putArray("failed_filters"));
+      addEntries("exclude", true, match.item(), explanation.putArray("excluded_by"));
+    }
+  }
+
+  private void addEntries(String member, boolean holding, Item item, ArrayNode names) {
+    for (Map.Entry<String, JsonNode> entry : request.path(member).properties()) {
+      if (new Filters(schema).entry(entry.getKey(), entry.getValue()).test(item) == holding) {
+        names.add(entry.getKey());
+      }
+    }
   }
 
   ObjectNode project(Match match) {
@@ -126,8 +158,8 @@ record Search(
   }
 
   /** The same as sorting and then cutting, without sorting a million matches for twenty. */
-  private static List<Match> first(long count, Comparator<Match> order, Stream<Match> items) {
-    PriorityQueue<Match> lastOnTop = new PriorityQueue<>(order.reversed());
+  static <T> List<T> first(long count, Comparator<T> order, Stream<T> items) {
+    PriorityQueue<T> lastOnTop = new PriorityQueue<>(order.reversed());
     items.forEach(
         item -> {
           if (lastOnTop.size() < count) {

@@ -10,6 +10,7 @@ import java.util.stream.Stream;
 import tessera.index.schema.Field;
 import tessera.index.schema.FieldType;
 import tessera.index.schema.Schema;
+import tessera.index.text.Analysis;
 import tools.jackson.databind.JsonNode;
 
 /** Which listings a request's {@code q}, {@code filter} and {@code exclude} select. */
@@ -22,6 +23,11 @@ final class Selection {
   private final Wording wording;
   private final List<Wanted> words;
   private final boolean most;
+  private final Analysis analysis;
+
+  /** Once a word is given up, more are until so many listings have the rest. */
+  private final int candidates;
+
   private final List<Predicate<Item>> conditions = new ArrayList<>();
 
   /** Every listing that bears on the answer has at least one term of each of these lists. */
@@ -41,6 +47,9 @@ final class Selection {
     wording = new Wording(request, synonyms, schema, vocabulary, listings);
     words = wording.words();
     most = request.path("match").asString("all").equals("most") && !words.isEmpty();
+    analysis = schema.analysis();
+    candidates =
+        Math.max(ENOUGH_MATCHES, Scoring.isAskedFor(request) ? Scoring.window(request, true) : 0);
     if (words.isEmpty() && !query.isBlank()) {
       conditions.add(_ -> false);
       required.add(List.of());
@@ -69,6 +78,31 @@ final class Selection {
     return wording.unknownWords();
   }
 
+  /** As typed. */
+  List<String> missingWords(Item item) {
+    List<Term> terms = wording.terms(item, searchedFields);
+    return words.stream().filter(word -> !word.isIn(terms)).map(Wanted::typed).toList();
+  }
+
+  /** Whether some text of a field has, by itself, any of the words. */
+  boolean hasAWord(String text, Field field) {
+    List<Term> terms = termsOf(text, field);
+    return words.stream().anyMatch(word -> word.isIn(terms));
+  }
+
+  /** The same, but part of a phrase will do. */
+  boolean hasPartOfAWord(String text, Field field) {
+    List<Term> terms = termsOf(text, field);
+    return words.stream().anyMatch(word -> word.isPartlyIn(terms));
+  }
+
+  private List<Term> termsOf(String text, Field field) {
+    List<Term> terms = new ArrayList<>();
+    analysis.indexWords(
+        text, field.language(), word -> terms.add(vocabulary.word(word.utf8ToString())));
+    return terms;
+  }
+
   /** Takes every listing that might match. */
   List<Match> select(Stream<Item> candidates) {
     List<Item> items = candidates.toList();
@@ -81,12 +115,16 @@ final class Selection {
 
   /** The filters have no say in this, so they can only take matches away. */
   private int wordsGivenUp(List<Item> items) {
+    return givenUpFor(ENOUGH_MATCHES, items) == 0 ? 0 : givenUpFor(candidates, items);
+  }
+
+  private int givenUpFor(int enough, List<Item> items) {
     int allButOne = words.size() - 1;
     return items.stream()
         .mapToInt(this::lacked)
         .filter(lacked -> lacked <= allButOne)
         .sorted()
-        .skip(ENOUGH_MATCHES - 1)
+        .skip(enough - 1)
         .findFirst()
         .orElse(allButOne);
   }

@@ -104,6 +104,12 @@ final class Wanted {
         || (!guesses.isEmpty() && guesses.stream().anyMatch(terms::containsAll));
   }
 
+  boolean isPartlyIn(List<Term> terms) {
+    return isIn(terms)
+        || Stream.concat(alternatives.stream(), guesses.stream())
+            .anyMatch(phrase -> !Collections.disjoint(phrase, terms));
+  }
+
   /** A listing that has this word has one of these. */
   List<Term> clues() {
     Stream<Term> firsts =

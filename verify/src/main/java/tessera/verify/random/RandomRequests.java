@@ -114,7 +114,15 @@ public final class RandomRequests {
     ObjectNode search = search();
     // A generator of its own keeps a seed's other draws as they are.
     var own = new SplittableRandom(search.toString().hashCode() + pageCount++);
-    return new RandomOrders(own, Schema.listings()).vary(search);
+    var other = new RandomRequests(own, values.idCount());
+    var pool = new RandomOrders.Pool(other::id, other::filter);
+    return new RandomOrders(own, Schema.listings(), pool).vary(search);
+  }
+
+  private JsonNode filter() {
+    ObjectNode filter = Json.object();
+    addEntries(filter);
+    return filter;
   }
 
   /** The body of a get of many ids. */

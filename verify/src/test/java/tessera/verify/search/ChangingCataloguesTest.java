@@ -255,10 +255,13 @@ class ChangingCataloguesTest {
     comparison.search(searches.search(), 4, () -> values.pick(snapshots));
     // A generator of its own keeps a seed's other draws as they are.
     var own = new SplittableRandom(snapshots.getLast().token().seq());
-    RandomOrders orders = new RandomOrders(own, snapshots.getFirst().index().schema());
+    var pool =
+        new RandomOrders.Pool(
+            () -> FieldValues.id(own.nextInt(LOAD_BATCH)),
+            () -> asked.get(own.nextInt(asked.size())).deepCopy().withObjectProperty("filter"));
+    RandomOrders orders = new RandomOrders(own, snapshots.getLast().index().schema(), pool);
     for (ObjectNode search : asked) {
-      Snapshot snapshot = snapshots.get(own.nextInt(snapshots.size()));
-      comparison.search(orders.vary(search.deepCopy()), 6, () -> snapshot);
+      comparison.search(orders.vary(search.deepCopy()), 6, snapshots::getLast);
     }
     if (values.oneIn(4)) {
       ObjectNode export = searches.selection();

@@ -17,6 +17,7 @@ import tessera.index.schema.Schema;
 import tessera.store.read.Snapshot;
 import tessera.verify.oracle.Json;
 import tessera.verify.random.RandomFilters;
+import tessera.verify.random.RandomOrders;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -91,6 +92,12 @@ class FilterKindsTest {
       ObjectNode export = Json.object().set("filter", filters.nested(2));
       export.putArray("fields").add("specs").add("gift");
       comparison.export(export, 2, 5_000, () -> newest);
+    }
+    var pool =
+        new RandomOrders.Pool(() -> FieldValues.id(random.nextInt(LISTINGS)), this::plainFilter);
+    RandomOrders orders = new RandomOrders(random, values.schema(), pool);
+    for (int i = 0; i < 200; i++) {
+      comparison.search(orders.vary(search()), 3, catalogue::snapshot);
     }
     comparison.check();
   }

@@ -15,6 +15,7 @@ import tessera.index.schema.Schema;
 import tessera.store.read.Snapshot;
 import tessera.verify.oracle.Json;
 import tessera.verify.random.RandomLeniency;
+import tessera.verify.random.RandomOrders;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
@@ -68,6 +69,17 @@ class SpellingCataloguesTest {
         Snapshot snapshot = history.get(random.nextInt(history.size()));
         comparison.search(search(), 3, () -> snapshot);
         comparison.export(query(), 2, 7, () -> snapshot);
+      }
+      RandomOrders orders =
+          new RandomOrders(
+              random,
+              schema,
+              new RandomOrders.Pool(
+                  () -> "SKU-" + random.nextInt(idCount),
+                  () -> query().withObjectProperty("filter")));
+      for (int i = 0; i < 300; i++) {
+        Snapshot snapshot = history.get(random.nextInt(history.size()));
+        comparison.search(orders.vary(search()), 3, () -> snapshot);
       }
       comparison.check();
     }

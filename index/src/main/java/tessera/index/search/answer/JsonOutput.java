@@ -3,6 +3,7 @@ package tessera.index.search.answer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static tessera.index.Refusal.Code.TOO_LARGE;
 
+import java.util.List;
 import org.apache.lucene.util.BytesRefBuilder;
 import tools.jackson.core.io.JsonStringEncoder;
 
@@ -49,6 +50,14 @@ public final class JsonOutput {
     json.append(escaped, 0, escaped.length);
     json.append((byte) '"');
     return this;
+  }
+
+  public JsonOutput strings(List<String> texts) {
+    raw("[");
+    for (int i = 0; i < texts.size(); i++) {
+      commaUnlessFirst(i).string(texts.get(i));
+    }
+    return raw("]");
   }
 
   /** Takes UTF-8. Few strings need an escape, and the others are just copied. */

@@ -72,6 +72,14 @@ final class Forms {
     named = listings;
   }
 
+  /** Adds those of a text's words that have a start, or that make up a whole phrase. */
+  void addAmong(Set<String> ofText, Set<String> found) {
+    phrases.stream().filter(ofText::containsAll).forEach(found::addAll);
+    if (!starts.isEmpty()) {
+      ofText.stream().filter(word -> hasStartOf(Term.word(new BytesRef(word)))).forEach(found::add);
+    }
+  }
+
   boolean hasStartOf(Term word) {
     for (Term start : starts) {
       if (start.covers(word)) {

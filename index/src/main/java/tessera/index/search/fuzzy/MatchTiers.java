@@ -41,6 +41,9 @@ public final class MatchTiers {
   private @Nullable List<Near> near;
   private boolean fellBack;
 
+  /** Whether typos and guesses count. It is known once {@link #near} is. */
+  private boolean isLoose;
+
   /** There are at least so many exact matches. */
   private long exactCount;
 
@@ -130,6 +133,11 @@ public final class MatchTiers {
     return !hasExact(ENOUGH) && !near().isEmpty() && fellBack;
   }
 
+  public SoughtWords soughtWords() {
+    var _ = near();
+    return new SoughtWords(wording.segments(), wording.words(), isLoose, batch);
+  }
+
   private List<Near> findNear() {
     Leniency leniency = query.leniency();
     boolean extended = view.schema().analysis().isExtended();
@@ -137,15 +145,18 @@ public final class MatchTiers {
     if (!guessed && (!leniency.admitsNear() || (extended && hasEnoughWithoutFilters()))) {
       return List.of();
     }
+    isLoose = true;
     List<Near> found = leniency.typos() || guessed ? lacking(0) : new ArrayList<>();
     if (leniency.most()) {
       long count = count(exact, ENOUGH - 1) + count(matchesOf(found), ENOUGH - 1);
+      int enough = ENOUGH;
       for (int missing = 1;
-          missing < wording.wordCount() && count < ENOUGH && mayLack(missing);
+          missing < wording.wordCount() && count < enough && mayLack(missing);
           missing++) {
+        enough = Math.max(ENOUGH, leniency.candidates());
         givenUp = missing;
         List<Near> level = lacking(missing);
-        long more = count(matchesOf(level), ENOUGH - 1);
+        long more = count(matchesOf(level), enough - 1);
         level.removeIf(part -> part.matches().isKnownEmpty());
         found.addAll(level);
         fellBack |= more > 0;

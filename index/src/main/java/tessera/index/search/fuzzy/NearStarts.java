@@ -3,6 +3,7 @@ package tessera.index.search.fuzzy;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.StringHelper;
 import tessera.index.postings.Postings;
 import tessera.index.search.plan.UnionScratch;
 import tessera.index.segment.IndexView;
@@ -18,6 +19,12 @@ final class NearStarts extends Expansion {
   NearStarts(IndexView view, List<String> starts, UnionScratch scratch) {
     super(view, scratch);
     this.starts = starts.stream().map(BytesRef::new).toList();
+  }
+
+  boolean includes(String word) {
+    BytesRef utf8 = new BytesRef(word);
+    return word.chars().noneMatch(letter -> letter >= '0' && letter <= '9')
+        && starts.stream().anyMatch(start -> StringHelper.startsWith(utf8, start));
   }
 
   @Override

@@ -1,7 +1,9 @@
 package tessera.index.search.fuzzy;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 import tessera.index.search.plan.DocBatch;
@@ -87,13 +89,30 @@ final class QueryTerm {
         nearStarts.addLater(holders, index);
       }
     }
-    if (!mayHaveTypos) {
-      return holders;
+    return mayHaveTypos ? slips(batch).with(holders, index) : holders;
+  }
+
+  /** Those of a text's words that count as having it. */
+  Set<String> formsAmong(Set<String> ofText, boolean loosely, DocBatch batch) {
+    Set<String> found = new HashSet<>();
+    exact.addAmong(ofText, found);
+    if (loosely) {
+      guessed.addAmong(ofText, found);
+      for (String other : ofText) {
+        if ((mayHaveTypos && slips(batch).includes(other))
+            || (nearStarts != null && nearStarts.includes(other))) {
+          found.add(other);
+        }
+      }
     }
+    return found;
+  }
+
+  private Slips slips(DocBatch batch) {
     if (slips == null) {
       slips = new Slips(view, typos(), batch.aside());
     }
-    return slips.with(holders, index);
+    return slips;
   }
 
   /** Leaves out what counts as having the word exactly. */

@@ -34,9 +34,9 @@ public final class SegmentTerms {
   private static final int COST_PER_PROBE = 8;
 
   // A grade's parts. Each is more than all that a query can add up to in the parts before it.
-  private static final int OUTSIDE_HEADLINE = 1 << 13;
-  private static final int TYPO = 1 << 20;
-  private static final int MISSING_WORD = 1 << 21;
+  static final int OUTSIDE_HEADLINE = 1 << 13;
+  static final int TYPO = 1 << 20;
+  static final int MISSING_WORD = 1 << 21;
 
   // A score counts letters, words in the headline and exact words.
   private static final int HEADLINE_SHIFT = 16;
@@ -86,6 +86,13 @@ public final class SegmentTerms {
       all.add(exact(word));
     }
     return hasLead(all) ? new Demand(all, List.of()) : null;
+  }
+
+  /** Whether one listing has a word. */
+  boolean has(int doc, int word, boolean loosely) {
+    UnionPostings holders = loosely ? loose(word) : exact(word);
+    batch.docs[0] = doc;
+    return !holders.isEmpty() && holders.keep(batch.docs, 1) == 1;
   }
 
   /** Whether any listing that is not deleted has a word with no typo. */

@@ -1,6 +1,7 @@
 package tessera.index.search.fuzzy;
 
 import java.util.List;
+import org.apache.lucene.util.BytesRef;
 import tessera.index.postings.Postings;
 import tessera.index.search.plan.UnionPostings;
 import tessera.index.search.plan.UnionScratch;
@@ -13,13 +14,19 @@ final class Slips extends Expansion {
   /** So few are looked up in every segment at once, which lets most segments be ruled out. */
   private static final int FEW = 5;
 
+  private final List<Term> terms;
   private final int count;
   private final TermFinder finder;
 
   Slips(IndexView view, List<Term> terms, UnionScratch scratch) {
     super(view, scratch);
+    this.terms = terms;
     count = terms.size();
     finder = count > FEW ? TermFinder.of(view, terms) : TermFinder.ofEach(view, terms);
+  }
+
+  boolean includes(String word) {
+    return terms.contains(Term.word(new BytesRef(word)));
   }
 
   /** Those who have the word exactly or with a typo: {@code exact} itself if that is the same. */

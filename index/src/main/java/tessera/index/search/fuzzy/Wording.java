@@ -63,13 +63,18 @@ final class Wording {
 
   /** One for each segment. */
   List<SegmentTerms> segments() {
-    if (byPlace.isEmpty()) {
+    if (byPlace.isEmpty() && segments.isEmpty()) {
       makeTerms();
       for (LiveSegment live : view.segments()) {
         segments.add(new SegmentTerms(live, segments.size(), distinct, batch, checkpoint));
       }
     }
     return segments;
+  }
+
+  /** The distinct ones, once there are {@link #segments}. */
+  List<QueryTerm> words() {
+    return distinct;
   }
 
   int wordCount() {

@@ -51,6 +51,6 @@ record OneKey(Order order, Schema schema, Collectors collectors, boolean isWhole
 
   static SortKey keyOf(Hit hit, Order.ByValue order) {
     OptionalLong value = hit.live().numbers(order.field()).value(hit.doc());
-    return value.isEmpty() ? SortKey.ABSENT : new SortKey(order.flipped(value.getAsLong()), false);
+    return value.isEmpty() ? SortKey.LAST : new SortKey(order.flipped(value.getAsLong()), false);
   }
 }

@@ -3,36 +3,73 @@ package tessera.index.search.page;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tessera.index.memory.HeapBudget;
-import tessera.index.schema.Schema;
+import tessera.index.search.answer.JsonOutput;
+import tessera.index.search.relevance.Scorer;
 import tessera.index.search.request.Order;
+import tessera.index.search.request.Relevance;
 import tessera.index.search.request.SearchAfter;
 import tessera.index.search.request.SearchRequest;
+import tessera.index.segment.IndexView;
 
 /** Builds the sequence that a request asks for, and takes one page of it. */
-public record Pager(Schema schema, Collectors collectors, HeapBudget budget) {
-  public List<Entry> page(SearchRequest request, MatchSet matches, @Nullable SearchAfter after) {
+public final class Pager {
+  private final IndexView view;
+  private final SearchRequest request;
+  private final Collectors collectors;
+  private final HeapBudget budget;
+  private @Nullable Reranked reranked;
+
+  public Pager(IndexView view, SearchRequest request, Collectors collectors, HeapBudget budget) {
+    this.view = view;
+    this.request = request;
+    this.collectors = collectors;
+    this.budget = budget;
+  }
+
+  public List<Entry> page(MatchSet matches, @Nullable SearchAfter after) {
     if (request.limit == 0) {
       return List.of();
     }
     // A request is repeated whole with its cursor, which is past the offset already.
     int skipped = after == null ? request.offset : 0;
-    List<Entry> entries = sequence(request).first(skipped + request.limit, matches, after);
+    List<Entry> entries = sequence(matches).first(skipped + request.limit, matches, after);
     return entries.subList(Math.min(skipped, entries.size()), entries.size());
   }
 
-  private Sequence sequence(SearchRequest request) {
-    boolean isPlain = request.sort.size() == 1 && request.distinct.isEmpty();
-    Sequence sorted = sort(request.sort, isPlain);
-    return request
-        .distinct
-        .<Sequence>map(field -> new Distinct(sorted, new ShownValues(field, budget)))
-        .orElse(sorted);
+  /** Appends {@code ,"scores":[...]} for the page that was taken, if the request asks for that. */
+  public void writeScores(List<Entry> page, JsonOutput out) {
+    if (request.relevance.filter(relevance -> relevance.showsScores).isEmpty()) {
+      return;
+    }
+    out.raw(",\"scores\":[");
+    for (int i = 0; reranked != null && i < page.size(); i++) {
+      reranked.writeScore(page.get(i).hit(), out.commaUnlessFirst(i));
+    }
+    out.raw("]");
+  }
+
+  private Sequence sequence(MatchSet matches) {
+    Sequence sequence = sort(request.sort, request.hasPlainOrder());
+    if (request.relevance.isPresent()) {
+      Relevance relevance = request.relevance.get();
+      Scorer scorer = new Scorer(view, collectors.batch, collectors.checkpoint);
+      reranked = new Reranked(sequence, matches, relevance, scorer);
+      sequence = reranked;
+    }
+    if (request.pins.isPresent()) {
+      sequence = new Pinned(sequence, request.keyCount() - 1, request.pins.get(), view, collectors);
+    }
+    if (request.distinct.isPresent()) {
+      sequence = new Distinct(sequence, new ShownValues(request.distinct.get(), budget));
+    }
+    return sequence;
   }
 
   private Sort sort(List<Order> keys, boolean isWhole) {
     if (keys.size() > 1 && keys.getFirst() instanceof Order.ByValue first) {
-      return new SeveralKeys(first, sort(keys.subList(1, keys.size()), false), schema, collectors);
+      Sort rest = sort(keys.subList(1, keys.size()), false);
+      return new SeveralKeys(first, rest, view.schema(), collectors);
     }
-    return new OneKey(keys.getFirst(), schema, collectors, isWhole);
+    return new OneKey(keys.getFirst(), view.schema(), collectors, isWhole);
   }
 }

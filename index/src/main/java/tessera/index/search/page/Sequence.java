@@ -9,7 +9,7 @@ public interface Sequence {
   /**
    * The first hits after a place: fewer than were asked for only if there are no more.
    *
-   * @param count from 1 to {@link tessera.index.search.request.SearchRequest#MAX_HITS}
+   * @param count from 1 to about {@link tessera.index.search.request.SearchRequest#MAX_HITS}
    * @param matches the search's own, or some of them
    */
   List<Entry> first(int count, MatchSet matches, @Nullable SearchAfter after);

@@ -85,11 +85,10 @@ final class SeveralKeys implements Sort {
       SortKey key, int count, MatchSet matches, @Nullable SearchAfter after, List<Entry> page) {
     long value = order.flipped(key.value());
     MatchSet tie =
-        key.equals(SortKey.ABSENT)
+        key.equals(SortKey.LAST)
             ? matches.andNot(between(Long.MIN_VALUE, Long.MAX_VALUE))
             : matches.and(between(value, value));
-    SearchAfter within =
-        after != null && after.firstKey().equals(key) ? after.withoutFirstKey() : null;
+    SearchAfter within = SearchAfter.among(key, after);
     rest.first(count, tie, within).forEach(entry -> page.add(entry.under(key)));
   }
 
@@ -109,6 +108,6 @@ final class SeveralKeys implements Sort {
       return startOf(new SortKey(key.value() + 1, false));
     }
     // Every listing has a rank.
-    return key.lowerTier() || isRankOrder ? null : startOf(SortKey.ABSENT);
+    return key.lowerTier() || isRankOrder ? null : startOf(SortKey.LAST);
   }
 }

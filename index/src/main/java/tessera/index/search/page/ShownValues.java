@@ -2,7 +2,6 @@ package tessera.index.search.page;
 
 import static tessera.index.Refusal.Code.TOO_LARGE;
 
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -19,8 +18,8 @@ import tessera.index.search.request.Query;
 
 /** The values of one field that the hits so far have had, over all pages. */
 final class ShownValues {
-  /** The planner skips so many values by their lists, and more only by reading a column. */
-  private static final int SKIPPED_BY_LIST = 8;
+  /** So many values are excluded one by one, which the planner does by lists or by batches. */
+  private static final int SKIPPED_QUICKLY = 8;
 
   private final Field field;
   private final HeapBudget budget;
@@ -70,21 +69,17 @@ final class ShownValues {
 
   /** Those of a query's matches that have none of the values. */
   Query excludedFrom(Query query) {
-    if (field.type().isNumeric()) {
-      long[] numbers = new long[values.size()];
-      Arrays.setAll(numbers, this::number);
-      Arrays.sort(numbers);
-      return query.andNot(new Condition.Ranges(field, numbers, numbers));
-    }
     List<Integer> commonestFirst =
         IntStream.range(0, values.size())
             .boxed()
             .sorted(Comparator.comparingInt(value -> -repeats[value]))
             .toList();
-    int few = Math.min(SKIPPED_BY_LIST, values.size());
-    return query
-        .andNot(keywords(commonestFirst.subList(0, few)))
-        .andNot(keywords(commonestFirst.subList(few, values.size())));
+    int few = Math.min(SKIPPED_QUICKLY, values.size());
+    Query unshown = query;
+    for (int value : commonestFirst.subList(0, few)) {
+      unshown = unshown.andNot(anyOf(List.of(value)));
+    }
+    return unshown.andNot(anyOf(commonestFirst.subList(few, values.size())));
   }
 
   private long number(int index) {
@@ -92,7 +87,11 @@ final class ShownValues {
     return NumericUtils.sortableBytesToLong(value.bytes, value.offset);
   }
 
-  private Condition keywords(List<Integer> indexes) {
+  private Condition anyOf(List<Integer> indexes) {
+    if (field.type().isNumeric()) {
+      long[] numbers = indexes.stream().mapToLong(this::number).sorted().toArray();
+      return new Condition.Ranges(field, numbers, numbers);
+    }
     Set<BytesRef> some = new HashSet<>();
     indexes.forEach(index -> some.add(values.get(index, new BytesRef())));
     return new Condition.Keywords(field, some);

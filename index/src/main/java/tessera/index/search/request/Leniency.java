@@ -12,8 +12,10 @@ import tools.jackson.databind.JsonNode;
  *
  * @param prefix the last word may be the start of a word
  * @param most listings that lack some words may match, if few have them all
+ * @param candidates once a word is given up, more are until so many listings have the rest
  */
-public record Leniency(boolean prefix, boolean typos, boolean most, boolean synonyms) {
+public record Leniency(
+    boolean prefix, boolean typos, boolean most, boolean synonyms, int candidates) {
   public static final int MAX_NEAR_WORDS = 64;
   private static final int MAX_WORDS_OF_TWO_EDITS = 16;
 
@@ -22,7 +24,8 @@ public record Leniency(boolean prefix, boolean typos, boolean most, boolean syno
         body.read("prefix", RequestBody::flag).orElse(false),
         body.read("typos", RequestBody::flag).orElse(false),
         body.read("match", Leniency::isMost).orElse(false),
-        body.read("synonyms", RequestBody::flag).orElse(true));
+        body.read("synonyms", RequestBody::flag).orElse(true),
+        Relevance.candidates(body));
   }
 
   /** Whether there may be matches that do not have every word exactly. */

@@ -52,9 +52,11 @@ public sealed interface Order {
     if (sort.equals("best_match")) {
       return new BestMatch();
     }
+    RequestBody.require(!sort.equals(Relevance.SORT), "relevance must be the only key");
     boolean descending = sort.endsWith(":desc");
     RequestBody.require(
-        descending || sort.endsWith(":asc"), "must be best_match, FIELD:asc or FIELD:desc");
+        descending || sort.endsWith(":asc"),
+        "must be best_match, relevance, FIELD:asc or FIELD:desc");
     Field field = RequestBody.field(sort.substring(0, sort.lastIndexOf(':')), schema);
     if (!field.type().isNumeric()) {
       throw RequestBody.badField(

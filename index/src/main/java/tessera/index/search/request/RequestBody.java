@@ -15,6 +15,7 @@ import tessera.index.schema.Attributes;
 import tessera.index.schema.Field;
 import tessera.index.schema.Schema;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /** The members of a request. One that is {@code null} is as good as absent. */
 final class RequestBody {
@@ -43,6 +44,12 @@ final class RequestBody {
     } catch (Refusal refusal) {
       throw refusal.at(name);
     }
+  }
+
+  /** The same request with just some of its members. */
+  RequestBody only(String... names) {
+    ObjectNode some = Json.MAPPER.createObjectNode().setAll((ObjectNode) object);
+    return new RequestBody(some.retain(names), List.of(names));
   }
 
   Projection fields(Schema schema) {

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.apache.lucene.util.BytesRef;
+import org.jspecify.annotations.Nullable;
 import tessera.index.segment.Segment;
 
 /**
@@ -82,9 +83,16 @@ public final class SearchAfter implements Comparable<SearchAfter> {
     return firstKey().lowerTier();
   }
 
-  /** The same place among the listings that share its first key, in order of the other keys. */
-  public SearchAfter withoutFirstKey() {
-    return new SearchAfter(fingerprint, keys.subList(1, keys.size()), rank, id);
+  /**
+   * A place as it is among the listings with one first key, in order of their other keys. Null
+   * unless the place has that key.
+   */
+  public static @Nullable SearchAfter among(SortKey first, @Nullable SearchAfter place) {
+    if (place == null || !place.firstKey().equals(first)) {
+      return null;
+    }
+    List<SortKey> others = place.keys.subList(1, place.keys.size());
+    return new SearchAfter(place.fingerprint, others, place.rank, place.id);
   }
 
   /** The first doc of a segment that comes after this place in rank order. */

@@ -22,10 +22,17 @@ public final class SearchRequest {
           "filter",
           "exclude",
           "sort",
+          "window",
+          "weights",
+          "boosts",
+          "scores",
+          "pinned",
           "distinct",
           "limit",
           "offset",
           "fields",
+          "highlight",
+          "explain",
           "facets",
           "facet_limit",
           "count_up_to");
@@ -39,6 +46,7 @@ public final class SearchRequest {
 
   // What a shopper's page stays within.
   static final int LIGHT_LIMIT = 200;
+  private static final int LIGHT_WINDOW = 500;
   private static final int LIGHT_OFFSET = 2_000;
   private static final int LIGHT_NEAR_WORDS = 16;
   private static final int LIGHT_VALUES = 200;
@@ -46,12 +54,22 @@ public final class SearchRequest {
   public final Query query;
   public final List<Order> sort;
 
+  /** If present, the first hits of {@link #sort} are put in order of score. */
+  public final Optional<Relevance> relevance;
+
+  public final Optional<Pins> pins;
+
   /** The field of which no two hits share a value. */
   public final Optional<Field> distinct;
 
   public final int limit;
   public final int offset;
   public final Projection fields;
+
+  /** Present if the answer is to have a {@code highlights} member. */
+  public final Optional<List<Field>> highlight;
+
+  public final Optional<Explain> explain;
 
   /** Present if the answer is to have a {@code facets} member. */
   public final Optional<List<Facet>> facets;
@@ -61,13 +79,20 @@ public final class SearchRequest {
 
   private SearchRequest(RequestBody body, Schema schema) {
     query = new Query(body, schema, Slice.WHOLE);
-    sort = body.read("sort", keys -> Order.parseAll(keys, schema)).orElse(BEST_MATCH);
+    relevance = Relevance.read(body, schema);
+    sort =
+        relevance.isPresent()
+            ? BEST_MATCH
+            : body.read("sort", keys -> Order.parseAll(keys, schema)).orElse(BEST_MATCH);
+    pins = Pins.read(body, schema);
     distinct =
         body.read("distinct", name -> distinctField(name, schema))
             .filter(field -> field.type() != FieldType.ID);
     offset = body.read("offset", value -> RequestBody.integer(value, 0, MAX_OFFSET)).orElse(0);
     limit = body.read("limit", value -> RequestBody.integer(value, 0, MAX_LIMIT)).orElse(20);
     fields = body.fields(schema);
+    highlight = body.read("highlight", names -> searchedFields(names, schema));
+    explain = Explain.read(body, schema);
     facets = body.read("facets", list -> Facet.parseAll(list, schema));
     facetLimit =
         body.read("facet_limit", value -> RequestBody.integer(value, 0, MAX_FACET_LIMIT))
@@ -92,7 +117,8 @@ public final class SearchRequest {
   public boolean isHeavy() {
     return limit > LIGHT_LIMIT
         || offset > LIGHT_OFFSET
-        || query.valueCount() > LIGHT_VALUES
+        || relevance.filter(scoring -> scoring.window(false) > LIGHT_WINDOW).isPresent()
+        || query.valueCount() + relevance.map(Relevance::valueCount).orElse(0) > LIGHT_VALUES
         || (query.leniency().admitsNear() && query.words().size() > LIGHT_NEAR_WORDS);
   }
 
@@ -102,12 +128,22 @@ public final class SearchRequest {
    * @throws Refusal if the bytes are no place, or one of another query or sort
    */
   public SearchAfter place(byte[] encoded) {
-    return SearchAfter.decode(encoded, fingerprint(), sort.size());
+    return SearchAfter.decode(encoded, fingerprint(), keyCount());
+  }
+
+  /** Whether the hits are just the matches in order of one key. */
+  public boolean hasPlainOrder() {
+    return keyCount() == 1 && distinct.isEmpty();
+  }
+
+  /** How many keys put a hit in its place. Its pin and its score are one each. */
+  public int keyCount() {
+    return sort.size() + (relevance.isPresent() ? 1 : 0) + (pins.isPresent() ? 1 : 0);
   }
 
   public long fingerprint() {
     long ofFirstKey = query.fingerprint(sort.getFirst());
-    if (sort.size() == 1 && distinct.isEmpty()) {
+    if (hasPlainOrder()) {
       // Nodes of an earlier release take this cursor too.
       return ofFirstKey;
     }
@@ -115,6 +151,8 @@ public final class SearchRequest {
     fingerprint.add(ofFirstKey);
     sort.forEach(key -> fingerprint.add(key.code()));
     fingerprint.add(distinct.map(Field::name).orElse("").hashCode());
+    relevance.ifPresent(scoring -> scoring.addTo(fingerprint));
+    pins.ifPresent(pinned -> pinned.addTo(fingerprint));
     return fingerprint.value();
   }
 
@@ -124,6 +162,20 @@ public final class SearchRequest {
       throw RequestBody.badField(field.name(), "is text, which has no values to compare");
     }
     return field;
+  }
+
+  private static List<Field> searchedFields(JsonNode names, Schema schema) {
+    List<Field> fields =
+        RequestBody.names(names).stream()
+            .distinct()
+            .map(name -> RequestBody.field(name, schema))
+            .toList();
+    for (Field field : fields) {
+      if (!field.searched()) {
+        throw RequestBody.badField(field.name(), "is not searched");
+      }
+    }
+    return fields;
   }
 
   private static long countUpTo(JsonNode value) {

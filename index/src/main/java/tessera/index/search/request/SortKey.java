@@ -8,8 +8,8 @@ import java.util.List;
  * @param lowerTier whether it comes after the others of its value
  */
 public record SortKey(long value, boolean lowerTier) implements Comparable<SortKey> {
-  /** That of a listing without the field that is sorted by. */
-  public static final SortKey ABSENT = new SortKey(Long.MAX_VALUE, true);
+  /** That of a listing that lacks the field sorted by, or is not scored, or is not pinned. */
+  public static final SortKey LAST = new SortKey(Long.MAX_VALUE, true);
 
   /** Compares two listings' keys in one sort, the first key first. */
   public static int compare(List<SortKey> a, List<SortKey> b) {

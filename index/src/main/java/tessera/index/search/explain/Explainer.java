@@ -1,0 +1,59 @@
+package tessera.index.search.explain;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import tessera.index.search.answer.JsonOutput;
+import tessera.index.search.fuzzy.MatchTiers;
+import tessera.index.search.plan.DocBatch;
+import tessera.index.search.plan.Membership;
+import tessera.index.search.request.Explain;
+import tessera.index.search.request.Query;
+import tessera.index.segment.IdFinder;
+import tessera.index.segment.IndexView;
+import tessera.index.segment.LiveSegment;
+
+/** Says, of chosen listings, which words they lack and which entries keep them out. */
+public record Explainer(IndexView view, MatchTiers matches, DocBatch batch, Runnable checkpoint) {
+  /** Appends {@code ,"explanations":[...]}. */
+  public void write(Explain asked, JsonOutput out) {
+    List<String> ids = asked.ids();
+    IdFinder finder =
+        new IdFinder(view.segments(), ids.stream().map(id -> id.getBytes(UTF_8)).toList());
+    out.raw(",\"explanations\":[");
+    for (int i = 0; i < ids.size(); i++) {
+      out.commaUnlessFirst(i).raw("{\"id\":").string(ids.get(i));
+      if (finder.segment(i) == IdFinder.NOWHERE) {
+        out.raw(",\"exists\":false,\"matches\":false");
+      } else {
+        writeReasons(asked, finder.segment(i), finder.doc(i), out);
+      }
+      out.raw("}");
+    }
+    out.raw("]");
+  }
+
+  private void writeReasons(Explain asked, int segment, int doc, JsonOutput out) {
+    LiveSegment live = view.segments().get(segment);
+    boolean isMatch =
+        matches.all().stream().anyMatch(part -> Membership.isIn(part.plan, live, doc, batch));
+    out.raw(",\"exists\":true,\"matches\":" + isMatch);
+    out.raw(",\"missing_words\":").strings(matches.soughtWords().lackedBy(segment, doc));
+    out.raw(",\"failed_filters\":").strings(entries(asked.filter(), false, live, doc));
+    out.raw(",\"excluded_by\":").strings(entries(asked.exclude(), true, live, doc));
+  }
+
+  /** The names of those that hold for a listing, or of those that do not. */
+  private List<String> entries(Map<String, Query> all, boolean holding, LiveSegment live, int doc) {
+    List<String> names = new ArrayList<>();
+    all.forEach(
+        (name, entry) -> {
+          if (new Membership(view, entry, batch, checkpoint).includes(live, doc) == holding) {
+            names.add(name);
+          }
+        });
+    return names;
+  }
+}

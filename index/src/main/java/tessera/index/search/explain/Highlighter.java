@@ -1,0 +1,57 @@
+package tessera.index.search.explain;
+
+import java.util.BitSet;
+import java.util.List;
+import org.apache.lucene.util.BytesRef;
+import tessera.index.listing.StoredText;
+import tessera.index.schema.Field;
+import tessera.index.search.answer.JsonOutput;
+import tessera.index.search.collect.Hit;
+import tessera.index.search.fuzzy.SoughtWords;
+import tessera.index.segment.ListingReader;
+import tessera.index.text.Analysis;
+
+/** Writes hits' text as HTML that is safe to show, with the query's words marked. */
+public record Highlighter(Analysis analysis, SoughtWords sought, Runnable checkpoint) {
+  /** Appends {@code ,"highlights":[...]}, with an object for each hit. */
+  public void write(List<Hit> hits, List<Field> fields, JsonOutput out) {
+    StoredText text = new StoredText();
+    ListingReader listings = new ListingReader();
+    hits.forEach(hit -> listings.add(hit.live(), hit.doc()));
+    out.raw(",\"highlights\":[");
+    for (int hit = 0; listings.next(); hit++) {
+      BytesRef stored = listings.written();
+      out.commaUnlessFirst(hit).raw("{");
+      for (int i = 0; i < fields.size(); i++) {
+        Field field = fields.get(i);
+        out.commaUnlessFirst(i).string(field.name()).raw(":");
+        out.strings(text.of(stored, field).stream().map(value -> html(value, field)).toList());
+        out.requireRoom();
+      }
+      out.raw("}");
+    }
+    out.raw("]");
+  }
+
+  private String html(String text, Field field) {
+    BitSet marked = new Occurrences(text, field, analysis, checkpoint).of(sought);
+    StringBuilder html = new StringBuilder(text.length() + 32);
+    for (int at = 0; at < text.length(); at++) {
+      if (marked.get(at) && (at == 0 || !marked.get(at - 1))) {
+        html.append("<mark>");
+      }
+      switch (text.charAt(at)) {
+        case '<' -> html.append("&lt;");
+        case '>' -> html.append("&gt;");
+        case '&' -> html.append("&amp;");
+        case '"' -> html.append("&quot;");
+        case '\'' -> html.append("&#39;");
+        default -> html.append(text.charAt(at));
+      }
+      if (marked.get(at) && !marked.get(at + 1)) {
+        html.append("</mark>");
+      }
+    }
+    return html.toString();
+  }
+}

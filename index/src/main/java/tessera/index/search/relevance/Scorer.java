@@ -1,0 +1,88 @@
+package tessera.index.search.relevance;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.apache.lucene.util.BytesRef;
+import tessera.index.listing.StoredText;
+import tessera.index.schema.Field;
+import tessera.index.schema.FieldType;
+import tessera.index.search.collect.Hit;
+import tessera.index.search.fuzzy.Nearness;
+import tessera.index.search.plan.DocBatch;
+import tessera.index.search.plan.Membership;
+import tessera.index.search.request.Query;
+import tessera.index.search.request.Relevance;
+import tessera.index.search.request.Signal;
+import tessera.index.segment.IndexView;
+import tessera.index.segment.ListingReader;
+
+/** Scores a window of matches. */
+public record Scorer(IndexView view, DocBatch batch, Runnable checkpoint) {
+  /**
+   * A score for each, in their order.
+   *
+   * @param window with the keys of {@code best_match}
+   */
+  public List<Score> score(List<Hit> window, Query query, Relevance relevance) {
+    List<Score> scores = new ArrayList<>(window.size());
+    window.forEach(_ -> scores.add(new Score()));
+    HeadlineMatcher matcher = new HeadlineMatcher(query.text(), query.leniency().prefix());
+    if (matcher.wordCount() > 0) {
+      addNearness(window, matcher.wordCount(), scores);
+      addHeadlines(window, matcher, scores);
+    }
+    addRanks(window, scores);
+    for (Relevance.Boost boost : relevance.boosts) {
+      Membership holders = new Membership(view, boost.holders(), batch, checkpoint);
+      for (int i = 0; i < window.size(); i++) {
+        if (holders.includes(window.get(i).live(), window.get(i).doc())) {
+          scores.get(i).boost(boost.points());
+        }
+      }
+    }
+    return scores;
+  }
+
+  /** It counts in half words, since that is what any typos cost. */
+  private static void addNearness(List<Hit> window, int wordCount, List<Score> scores) {
+    for (int i = 0; i < window.size(); i++) {
+      Nearness nearness = Nearness.of(window.get(i).key(), window.get(i).lowerTier());
+      int halves = 2 * (wordCount - nearness.wordsLacked()) - (nearness.hasTypo() ? 1 : 0);
+      scores.get(i).set(Signal.WORDS, Math.max(0, halves), 2L * wordCount);
+      scores.get(i).set(Signal.HEADLINE, nearness.hasAllInHeadline() ? 1 : 0, 1);
+    }
+  }
+
+  private void addHeadlines(List<Hit> window, HeadlineMatcher matcher, List<Score> scores) {
+    List<Field> headline = view.schema().fields().stream().filter(Field::headline).toList();
+    StoredText text = new StoredText();
+    ListingReader listings = new ListingReader();
+    window.forEach(hit -> listings.add(hit.live(), hit.doc()));
+    for (int i = 0; listings.next(); i++) {
+      checkpoint.run();
+      BytesRef stored = listings.written();
+      for (Field field : headline) {
+        for (String value : text.of(stored, field)) {
+          matcher.add(value, field.type() == FieldType.TEXT);
+        }
+      }
+      matcher.finish(scores.get(i));
+    }
+  }
+
+  /** Only the order of the ranks counts, so the field may have any scale. */
+  private static void addRanks(List<Hit> window, List<Score> scores) {
+    long[] ranks = new long[window.size()];
+    Arrays.setAll(ranks, i -> window.get(i).segment().rank(window.get(i).doc()));
+    long[] sorted = ranks.clone();
+    Arrays.sort(sorted);
+    for (int i = 0; i < ranks.length; i++) {
+      int lesser = Arrays.binarySearch(sorted, ranks[i]);
+      while (lesser > 0 && sorted[lesser - 1] == ranks[i]) {
+        lesser--;
+      }
+      scores.get(i).set(Signal.RANK, lesser, ranks.length - 1L);
+    }
+  }
+}

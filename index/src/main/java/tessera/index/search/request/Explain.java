@@ -1,0 +1,42 @@
+package tessera.index.search.request;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import tessera.index.Json;
+import tessera.index.schema.Schema;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * The listings of which a search is to say why they do or do not match.
+ *
+ * @param filter for each entry of the search's, by name, the listings for which it holds
+ * @param exclude the same
+ */
+public record Explain(List<String> ids, Map<String, Query> filter, Map<String, Query> exclude) {
+  private static final int MAX_IDS = 20;
+
+  static Optional<Explain> read(RequestBody body, Schema schema) {
+    return body.read("explain", list -> RequestBody.ids(list, MAX_IDS))
+        .map(
+            ids ->
+                new Explain(
+                    ids,
+                    body.read("filter", entries -> eachOf(entries, schema)).orElse(Map.of()),
+                    body.read("exclude", entries -> eachOf(entries, schema)).orElse(Map.of())));
+  }
+
+  private static Map<String, Query> eachOf(JsonNode entries, Schema schema) {
+    Map<String, Query> each = new LinkedHashMap<>();
+    for (Map.Entry<String, JsonNode> entry : entries.properties()) {
+      ObjectNode alone = Json.MAPPER.createObjectNode();
+      alone.putObject("filter").set(entry.getKey(), entry.getValue());
+      each.put(
+          entry.getKey(),
+          new Query(new RequestBody(alone, List.of("filter")), schema, Slice.WHOLE));
+    }
+    return each;
+  }
+}

@@ -1,0 +1,146 @@
+package tessera.index.search.request;
+
+import static tessera.index.Refusal.Code.INVALID_REQUEST;
+import static tessera.index.Refusal.Code.TOO_LARGE;
+
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+import tessera.index.Refusal;
+import tessera.index.schema.Schema;
+import tools.jackson.databind.JsonNode;
+
+/** How a search with {@code "sort": "relevance"} scores its best matches. Immutable. */
+public final class Relevance {
+  static final String SORT = "relevance";
+  private static final List<String> MEMBERS = List.of("window", "weights", "boosts", "scores");
+
+  private static final int DEFAULT_WINDOW = 100;
+
+  /** Long descriptions have most of anyone's words, so the right listing may be far down. */
+  private static final int DEFAULT_FALLBACK_WINDOW = 300;
+
+  private static final int MAX_WINDOW = 1_000;
+  private static final int MAX_BOOSTS = 32;
+  private static final int MAX_POINTS = 1_000;
+  private static final List<String> SIGNALS =
+      Stream.of(Signal.values()).map(signal -> signal.jsonName).toList();
+
+  /** Points for the listings that match a query, which has a filter and no words. */
+  public record Boost(Query holders, int points) {}
+
+  public final List<Boost> boosts;
+
+  /** Whether the answer is to have each hit's score and its parts. */
+  public final boolean showsScores;
+
+  private final Optional<Integer> window;
+  private final Map<Signal, Integer> weights = new EnumMap<>(Signal.class);
+
+  private Relevance(RequestBody body, Schema schema) {
+    window = readWindow(body);
+    boosts = body.read("boosts", list -> readBoosts(list, schema)).orElse(List.of());
+    showsScores = body.read("scores", RequestBody::flag).orElse(false);
+    for (Signal signal : Signal.values()) {
+      body.read("weights", given -> readWeight(given, signal))
+          .ifPresent(weight -> weights.put(signal, weight));
+    }
+  }
+
+  /** Empty if the request has another sort. */
+  static Optional<Relevance> read(RequestBody body, Schema schema) {
+    if (isAskedFor(body)) {
+      return Optional.of(new Relevance(body, schema));
+    }
+    for (String member : MEMBERS) {
+      if (body.read(member, value -> value).isPresent()) {
+        throw INVALID_REQUEST.because(member + ": needs \"sort\": \"relevance\"");
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** How many near matches a request needs to fill its window; 0 if it has another sort. */
+  static int candidates(RequestBody body) {
+    return isAskedFor(body) ? readWindow(body).orElse(DEFAULT_FALLBACK_WINDOW) : 0;
+  }
+
+  /**
+   * How many matches are scored.
+   *
+   * @param fellBack whether some match lacks a word
+   */
+  public int window(boolean fellBack) {
+    return window.orElse(fellBack ? DEFAULT_FALLBACK_WINDOW : DEFAULT_WINDOW);
+  }
+
+  public int weight(Signal signal) {
+    return weights.getOrDefault(signal, signal.defaultWeight);
+  }
+
+  int valueCount() {
+    return boosts.stream().mapToInt(boost -> boost.holders.valueCount()).sum();
+  }
+
+  void addTo(Fingerprint fingerprint) {
+    fingerprint.add(window.orElse(0));
+    for (Signal signal : Signal.values()) {
+      fingerprint.add(weight(signal));
+    }
+    for (Boost boost : boosts) {
+      fingerprint.add(boost.holders.fingerprint(new Order.ByRank()));
+      fingerprint.add(boost.points);
+    }
+  }
+
+  private static Optional<Integer> readWindow(RequestBody body) {
+    return body.read("window", value -> RequestBody.integer(value, 1, MAX_WINDOW));
+  }
+
+  private static boolean isAskedFor(RequestBody body) {
+    return body.read("sort", Relevance::isNamedBy).orElse(false);
+  }
+
+  private static boolean isNamedBy(JsonNode sort) {
+    JsonNode key = sort.isArray() && sort.size() == 1 ? sort.get(0) : sort;
+    return key.isString() && key.stringValue().equals(SORT);
+  }
+
+  private static int readWeight(JsonNode given, Signal signal) {
+    RequestBody.require(
+        given.isObject(), "must be an object that maps parts of a score to weights");
+    return new RequestBody(given, SIGNALS)
+        .read(signal.jsonName, value -> RequestBody.integer(value, 0, MAX_POINTS))
+        .orElse(signal.defaultWeight);
+  }
+
+  private static List<Boost> readBoosts(JsonNode list, Schema schema) {
+    RequestBody.require(list.isArray(), "must be a list");
+    if (list.size() > MAX_BOOSTS) {
+      throw TOO_LARGE.because("may hold up to " + MAX_BOOSTS);
+    }
+    List<Boost> boosts = new ArrayList<>(list.size());
+    for (JsonNode boost : list) {
+      try {
+        boosts.add(readBoost(boost, schema));
+      } catch (Refusal refusal) {
+        throw refusal.at("boost " + (boosts.size() + 1));
+      }
+    }
+    return boosts;
+  }
+
+  private static Boost readBoost(JsonNode boost, Schema schema) {
+    RequestBody.require(
+        boost.hasNonNull("filter") && boost.hasNonNull("points"),
+        "must be an object with filter and points");
+    RequestBody body = new RequestBody(boost, List.of("filter", "points"));
+    return new Boost(
+        new Query(body, schema, Slice.WHOLE),
+        body.read("points", value -> RequestBody.integer(value, -MAX_POINTS, MAX_POINTS))
+            .orElseThrow());
+  }
+}

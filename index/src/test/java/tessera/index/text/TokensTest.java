@@ -1,0 +1,24 @@
+package tessera.index.text;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class TokensTest {
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          Men’s Shorts, CAFÉ    | mens shorts cafe
+          iPhone13 X-1234 5.5mm | iphone 13 x 1234 5 5 mm
+          防水カメラ2個 ＵＳＢ    | 防 水 カ メ ラ 2 個 usb
+          Чайник (синий)        | чаиник синии
+          ?! 👍                 | ``
+          """)
+  void cutsTextIntoRunsOfLettersAndOfDigits(String text, String tokens) {
+    assertThat(String.join(" ", Tokens.of(text))).isEqualTo(tokens);
+  }
+}

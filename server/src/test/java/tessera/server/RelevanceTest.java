@@ -1,0 +1,141 @@
+package tessera.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import tessera.client.Reply;
+import tools.jackson.databind.JsonNode;
+
+/** Scores, boosts, pins, highlights and explanations, by example. In requests, ' stands for ". */
+class RelevanceTest extends ServerFixture {
+  private static final String SHORTS = "'q':'shorts','sort':'relevance'";
+
+  @BeforeEach
+  void stockClothes() {
+    service.commit(
+        """
+        {"put":{"id":"dress","title":"Short sleeve dress","stock":1,"popularity":900}}
+        {"put":{"id":"belt","title":"Belt","description":"For denim shorts and a linen shirt","popularity":800}}
+        {"put":{"id":"denim","title":"Blue denim shorts for men","stock":0,"popularity":20}}
+        {"put":{"id":"linen","title":"Linen shorts","brand":"Acme","stock":2,"popularity":10}}
+        {"put":{"id":"odd","title":"<b>Wi-Fi</b> & \\"iPhone13\\" 防水カメラ","description":["Kettles","café"]}}
+        """);
+  }
+
+  @Test
+  void theWordAsTypedComesBeforeAPopularOtherForm() throws IOException {
+    assertThat(hits("'q':'shorts'")).containsExactly("dress", "denim", "linen", "belt");
+    assertThat(hits(SHORTS)).containsExactly("linen", "denim", "dress", "belt");
+  }
+
+  @Test
+  void partOfATitleComesBeforeWordsScatteredThroughADescription() throws IOException {
+    String search = "'q':'denim shorts shirt','match':'most'";
+    assertThat(hits(search)).startsWith("belt", "denim");
+    assertThat(hits(search + ",'sort':'relevance'")).startsWith("denim").endsWith("belt");
+  }
+
+  @Test
+  void aScoreIsTheSumOfItsWeightedParts() throws IOException {
+    String boost = "'boosts':[{'filter':{'stock':0},'points':-7}]";
+    assertThat(
+            answer("'q':'denim shorts','sort':'relevance','scores':true,'window':1," + boost)
+                .get("scores"))
+        .hasToString(
+            """
+            [{"score":164.000,"words":1.000,"headline":1.000,"whole_word":1.000,"exact_form":1.000,\
+            "adjacent":1.000,"title_share":0.400,"rank":0.000,"boosts":-7},null]\
+            """);
+  }
+
+  @Test
+  void boostsWeightsAndPinsSteerTheOrder() throws IOException {
+    assertThat(hits(SHORTS + ",'boosts':[{'filter':{'stock':0},'points':-200}]")).endsWith("denim");
+    assertThat(hits(SHORTS + ",'weights':{'rank':100}")).startsWith("dress");
+    String pins = SHORTS + ",'pinned':['odd','gone','belt']";
+    assertThat(hits(pins)).containsExactly("odd", "belt", "linen", "denim", "dress");
+    assertThat(hits(pins + ",'filter':{'stock':{'gt':0}}")).containsExactly("linen", "dress");
+  }
+
+  @Test
+  void pagesCrossTheEdgeOfTheWindowExactly() throws IOException {
+    String search = SHORTS + ",'window':2,'limit':1";
+    List<String> ids = new ArrayList<>();
+    for (JsonNode page = answer(search); page.has("next"); ) {
+      ids.addAll(page.get("hits").findValuesAsString("id"));
+      String after = ",'after':" + page.get("next");
+      assertInvalid(send(SHORTS + after), "another request");
+      page = answer(search + after);
+    }
+    assertThat(ids).containsExactly("denim", "dress", "linen", "belt");
+  }
+
+  @Test
+  void aHighlightIsEscapedAndMarksWhatMatched() throws IOException {
+    String search =
+        "'q':'wifi カメラ iphone13 cafe kett','prefix':true,'highlight':['title','description','brand']";
+    assertThat(answer(search).get("highlights"))
+        .hasToString(
+            """
+            [{"title":["&lt;b&gt;<mark>Wi</mark>-<mark>Fi</mark>&lt;/b&gt; &amp; &quot;<mark>iPhone13</mark>&quot; \
+            防水<mark>カメラ</mark>"],"description":["<mark>Kettles</mark>","<mark>café</mark>"],"brand":[]}]\
+            """);
+    assertThat(
+            answer("'q':'sleave','typos':true,'highlight':['title']")
+                .at("/highlights/0/title/0")
+                .stringValue())
+        .isEqualTo("Short <mark>sleeve</mark> dress");
+  }
+
+  @Test
+  void anExplanationNamesEveryReason() throws IOException {
+    String search =
+        "'q':'Linen shorts','filter':{'stock':{'gt':0}},'exclude':{'popularity':20},"
+            + "'explain':['denim','linen','gone']";
+    assertThat(answer(search).get("explanations"))
+        .hasToString(
+            """
+            [{"id":"denim","exists":true,"matches":false,"missing_words":["linen"],\
+            "failed_filters":["stock"],"excluded_by":["popularity"]},\
+            {"id":"linen","exists":true,"matches":true,"missing_words":[],\
+            "failed_filters":[],"excluded_by":[]},{"id":"gone","exists":false,"matches":false}]\
+            """);
+  }
+
+  @Test
+  void aUrlTakesThem() throws IOException {
+    String url =
+        "/v1/search?q=shorts&sort=relevance&window=3&scores=true&pinned=odd,belt&highlight=title&explain=odd";
+    assertThat(ok(client.send("GET", url, "")).propertyNames())
+        .contains("scores", "highlights", "explanations");
+  }
+
+  @Test
+  void refusalsNameTheMember() throws IOException {
+    assertInvalid(send("'boosts':[]"), "boosts: needs \"sort\": \"relevance\"");
+    assertInvalid(send("'sort':['relevance','price:asc']"), "sort: relevance must be the only key");
+    assertInvalid(send(SHORTS + ",'window':1001"), "window: must be an integer from 1 to 1000");
+    assertInvalid(send(SHORTS + ",'weights':{'colour':1}"), "weights: unknown member");
+    assertInvalid(send(SHORTS + ",'boosts':[7]"), "boosts: boost 1: must be an object");
+    assertInvalid(send(SHORTS + ",'boosts':[{'filter':{'a':1},'points':1}]"), "boost 1: filter");
+    assertInvalid(send("'highlight':['seller']"), "highlight: field \"seller\": is not searched");
+    assertProblem(send("'pinned':[" + "1,".repeat(100) + "1]"), 413, "too_large", "pinned");
+    assertProblem(send("'explain':[" + "1,".repeat(20) + "1]"), 413, "too_large", "explain");
+  }
+
+  private List<String> hits(String members) throws IOException {
+    return answer(members).get("hits").findValuesAsString("id");
+  }
+
+  private JsonNode answer(String members) throws IOException {
+    return ok(send(members));
+  }
+
+  private Reply send(String members) throws IOException {
+    return client.search("{" + members.replace('\'', '"') + "}");
+  }
+}

@@ -1,0 +1,154 @@
+package tessera.verify.oracle;
+
+import static java.util.stream.Collectors.toSet;
+
+import java.math.BigDecimal;
+import java.math.RoundingMode;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.IntStream;
+import tessera.index.schema.Field;
+import tessera.index.schema.FieldType;
+import tessera.index.schema.Schema;
+import tessera.index.text.Plurals;
+import tessera.index.text.Tokens;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** The scores of {@code "sort": "relevance"}, worked out from the manual's definitions. */
+final class Scoring {
+  private static final Map<String, Integer> DEFAULT_WEIGHTS =
+      Map.of(
+          "words", 40,
+          "headline", 20,
+          "whole_word", 50,
+          "exact_form", 30,
+          "adjacent", 15,
+          "title_share", 40,
+          "rank", 15);
+
+  private final JsonNode request;
+  private final Schema schema;
+  private final List<String> typed;
+  private final List<String> words;
+  private final boolean unfinished;
+
+  Scoring(JsonNode request, Schema schema) {
+    this.request = request;
+    this.schema = schema;
+    String q = request.path("q").asString("");
+    typed = Tokens.of(q);
+    words = typed.stream().map(Plurals::fold).toList();
+    unfinished = request.path("prefix").asBoolean(false) && q.equals(q.stripTrailing());
+  }
+
+  static boolean isAskedFor(JsonNode request) {
+    return Json.values(request.path("sort")).stream()
+        .anyMatch(key -> key.asString().equals("relevance"));
+  }
+
+  static int window(JsonNode request, boolean fellBack) {
+    return request.path("window").asInt(fellBack ? 300 : 100);
+  }
+
+  ObjectNode score(Match match, List<Match> window) {
+    ObjectNode parts = Json.object();
+    DEFAULT_WEIGHTS.keySet().forEach(name -> parts.put(name, BigDecimal.ZERO));
+    if (!words.isEmpty()) {
+      addNearness(match.nearness(), parts);
+      addHeadline(match.item(), parts);
+      addTitle(match.item(), parts);
+    }
+    BigDecimal rank = rankOf(match);
+    long lesser = window.stream().filter(other -> rankOf(other).compareTo(rank) < 0).count();
+    parts.put("rank", share(lesser, window.size() - 1L));
+
+    int boosts = 0;
+    for (JsonNode boost : request.path("boosts")) {
+      boolean holds = new Filters(schema).of(boost.path("filter")).test(match.item());
+      boosts += holds ? boost.path("points").intValue() : 0;
+    }
+    BigDecimal total = BigDecimal.valueOf(boosts);
+    for (Map.Entry<String, Integer> usual : DEFAULT_WEIGHTS.entrySet()) {
+      int weight = request.path("weights").path(usual.getKey()).asInt(usual.getValue());
+      total = total.add(parts.get(usual.getKey()).decimalValue().multiply(new BigDecimal(weight)));
+    }
+    return parts.put("boosts", boosts).put("score", total);
+  }
+
+  private BigDecimal rankOf(Match match) {
+    return Objects.requireNonNull(match.item().number(schema.rank()));
+  }
+
+  private void addNearness(Nearness nearness, ObjectNode parts) {
+    int count = Set.copyOf(words).size();
+    int halves = 2 * (count - nearness.wordsLacked()) - (nearness.typo() ? 1 : 0);
+    parts.put("words", share(Math.max(0, halves), 2L * count));
+    parts.put("headline", nearness.wordsLacked() + nearness.outsideHeadline() == 0 ? 1 : 0);
+  }
+
+  private void addHeadline(Item item, ObjectNode parts) {
+    List<String> held = headline(item, false).stream().flatMap(List::stream).toList();
+    parts.put("exact_form", weightedShare(typed, held));
+    parts.put("whole_word", weightedShare(words, held.stream().map(Plurals::fold).toList()));
+  }
+
+  private void addTitle(Item item, ObjectNode parts) {
+    List<List<String>> titles =
+        headline(item, true).stream()
+            .map(each -> each.stream().map(this::asWord).toList())
+            .toList();
+    List<String> all = titles.stream().flatMap(List::stream).toList();
+    parts.put("title_share", share(all.stream().filter(words::contains).count(), all.size()));
+    Set<List<String>> held = new HashSet<>();
+    titles.forEach(title -> held.addAll(pairs(title)));
+    held.retainAll(pairs(words));
+    parts.put("adjacent", share(held.size(), pairs(words).size()));
+  }
+
+  /** A completion stands for the query's last word. */
+  private String asWord(String token) {
+    String word = Plurals.fold(token);
+    boolean completes = unfinished && !words.contains(word) && token.startsWith(typed.getLast());
+    return completes ? words.getLast() : word;
+  }
+
+  /** The tokens of each value. */
+  private List<List<String>> headline(Item item, boolean onlyText) {
+    List<List<String>> values = new ArrayList<>();
+    for (Field field : schema.fields()) {
+      if (field.headline() && (!onlyText || field.type() == FieldType.TEXT)) {
+        new Filters(schema)
+            .values(item, field.name())
+            .forEach(value -> values.add(Tokens.of(value.stringValue())));
+      }
+    }
+    return values;
+  }
+
+  private static Set<List<String>> pairs(List<String> sequence) {
+    return IntStream.range(1, sequence.size())
+        .mapToObj(i -> sequence.subList(i - 1, i + 1))
+        .collect(toSet());
+  }
+
+  private static BigDecimal weightedShare(List<String> wanted, List<String> held) {
+    return share(
+        wanted.stream().distinct().filter(held::contains).mapToLong(Scoring::weight).sum(),
+        wanted.stream().distinct().mapToLong(Scoring::weight).sum());
+  }
+
+  private static long weight(String token) {
+    return token.codePoints().limit(8).count() + (token.matches("[0-9].*") ? 4 : 0);
+  }
+
+  private static BigDecimal share(long part, long whole) {
+    return whole == 0
+        ? BigDecimal.ZERO
+        : BigDecimal.valueOf(part).divide(BigDecimal.valueOf(whole), 3, RoundingMode.DOWN);
+  }
+}
