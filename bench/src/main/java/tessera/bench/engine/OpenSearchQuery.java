@@ -1,6 +1,7 @@
 package tessera.bench.engine;
 
 import java.util.Map;
+import java.util.stream.Stream;
 import tessera.verify.oracle.Json;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
@@ -69,10 +70,37 @@ record OpenSearchQuery(JsonNode search) {
   }
 
   private static ObjectNode condition(Map.Entry<String, JsonNode> entry) {
+    String name = entry.getKey();
     JsonNode value = entry.getValue();
-    String kind = value.isObject() ? "range" : value.isArray() ? "terms" : "term";
+    if (name.equals("$not")) {
+      return bool("must_not", Stream.of(allOf(value)));
+    }
+    if (name.startsWith("$")) {
+      return bool(
+          name.equals("$or") ? "should" : "filter",
+          value.valueStream().map(OpenSearchQuery::allOf));
+    }
+    if (value.has("all")) {
+      return bool(
+          "filter", value.path("all").valueStream().map(one -> condition(Map.entry(name, one))));
+    }
     ObjectNode clause = Json.object();
-    clause.putObject(kind).set(entry.getKey(), value);
+    if (value.has("exists")) {
+      clause.putObject("exists").put("field", name);
+      return value.path("exists").asBoolean() ? clause : bool("must_not", Stream.of(clause));
+    }
+    String kind = value.isObject() ? "range" : value.isArray() ? "terms" : "term";
+    clause.putObject(kind).set(name, value);
     return clause;
+  }
+
+  private static ObjectNode allOf(JsonNode filter) {
+    return bool("filter", filter.propertyStream().map(OpenSearchQuery::condition));
+  }
+
+  private static ObjectNode bool(String occurrence, Stream<ObjectNode> clauses) {
+    ObjectNode bool = Json.object();
+    clauses.forEach(bool.putObject("bool").putArray(occurrence)::add);
+    return bool;
   }
 }

@@ -23,9 +23,16 @@ public record Catalogue(Mix mix, Set<Variant> variants, long listings) {
   }
 
   public Schema schema() {
-    return variants.contains(Variant.INDEXED)
-        ? Schema.listings().with("{\"updated_at\":{\"type\":\"time\"}}")
-        : Schema.listings();
+    Schema schema = Schema.listings();
+    if (variants.contains(Variant.INDEXED)) {
+      schema = schema.with("{\"updated_at\":{\"type\":\"time\"}}");
+    }
+    if (variants.contains(Variant.SPECS)) {
+      schema =
+          schema.with(
+              "{\"free_shipping\":{\"type\":\"boolean\"},\"specs\":{\"type\":\"attributes\"}}");
+    }
+    return schema;
   }
 
   /** Such as {@code market [long, sale]}. */

@@ -31,6 +31,10 @@ final class Features {
     scenario.classes().forEach(name -> all.add(new Feature.OfMix(name)));
     all.addAll(words());
     all.addAll(filters());
+    all.addAll(nestedFilters());
+    if (scenario.draw(0).listing().line().contains("\"free_shipping\":")) {
+      all.addAll(specs());
+    }
     all.addAll(sorts());
     all.addAll(pagesAndCounts());
     Typist.searches().forEach((name, members) -> all.add(typed(name, members)));
@@ -58,12 +62,44 @@ final class Features {
             "50-categories",
             d -> aWord(d) + ",'filter':{'category':" + d.numbered("category", 50, 2_000) + "}"),
         page("10-ids", d -> "'filter':{'id':" + d.values("id", 10) + "}"),
-        page("price-range", Features::tenCents),
+        page("price-range", d -> filter(tenCents(d))),
         page("created-range", Features::anHour),
         page("exclude", d -> aWord(d) + ",'exclude':{'condition':'new','stock':{'lt':3}}"),
         page(
             "exclude-50",
             d -> aWord(d) + ",'exclude':{'seller':" + d.numbered("seller", 50, 500) + "}"));
+  }
+
+  private static List<Feature> nestedFilters() {
+    return List.of(
+        page(
+            "or", d -> filter("'$or':[{" + same(d, "seller") + "},{" + same(d, "category") + "}]")),
+        page("word-or-range", d -> aWord(d) + "," + filter(offers(d))),
+        page("or-range", d -> filter(offers(d))),
+        page(
+            "or-of-rare-range",
+            d -> filter("'$or':[{" + same(d, "id") + "},{" + tenCents(d) + "}]")),
+        page("or-count-all", d -> filter(offers(d)) + ",'count_up_to':'all'").heavy(),
+        page(
+            "not-both",
+            d -> aWord(d) + "," + filter("'$not':{'condition':'new','stock':{'lt':3}}")),
+        page("all-tags", d -> filter("'tags':{'all':" + someTags(d) + "}")),
+        page("exists", d -> aWord(d) + "," + filter("'brand':{'exists':true}")),
+        page("lacks", d -> filter(same(d, "category") + ",'brand':{'exists':false}")));
+  }
+
+  /** For the {@code specs} variant. */
+  private static List<Feature> specs() {
+    String free = "'free_shipping':true";
+    return List.of(
+        page("boolean", d -> aWord(d) + "," + filter(free)),
+        page("boolean-count-all", d -> filter(free + "," + colour(d)) + ",'count_up_to':'all'")
+            .heavy(),
+        page("attribute", d -> filter(same(d, "category") + "," + colour(d))),
+        page("attribute-exists", d -> filter("'" + ownAttribute(d) + "':{'exists':true}")),
+        page(
+            "attribute-facets",
+            d -> aisle(d) + ",'facets':['specs.colour','specs.size','" + ownAttribute(d) + "']"));
   }
 
   private static List<Feature> sorts() {
@@ -126,6 +162,34 @@ final class Features {
     return q(draw.words(1, "title"));
   }
 
+  private static String filter(String entries) {
+    return "'filter':{" + entries + "}";
+  }
+
+  /** The entry for the drawn listing's value. */
+  private static String same(Draw draw, String field) {
+    return "'" + field + "':'" + draw.text(field) + "'";
+  }
+
+  /** A seller's listings, and the cheap used ones of all others. */
+  private static String offers(Draw draw) {
+    return "'$or':[{%s},{'condition':'used','price':{'lt':%d.%d}}]"
+        .formatted(same(draw, "seller"), draw.random().nextInt(5, 50), draw.random().nextInt(100));
+  }
+
+  private static String someTags(Draw draw) {
+    return "['t%d','t%d']".formatted(draw.random().nextInt(10), draw.random().nextInt(200));
+  }
+
+  private static String colour(Draw draw) {
+    return "'specs.colour':'v" + draw.random().nextInt(40) + "'";
+  }
+
+  /** One that half the listings of the drawn category have. */
+  private static String ownAttribute(Draw draw) {
+    return "specs.a" + draw.text("category").substring(1);
+  }
+
   private static String aisle(Draw draw) {
     return "'filter':{'category':'" + draw.text("category") + "'}";
   }
@@ -136,7 +200,7 @@ final class Features {
 
   private static String tenCents(Draw draw) {
     String whole = Integer.toString(draw.random().nextInt(1, 500));
-    return "'filter':{'price':{'gte':" + whole + ",'lt':" + whole + ".10}}";
+    return "'price':{'gte':" + whole + ",'lt':" + whole + ".10}";
   }
 
   private static String anHour(Draw draw) {

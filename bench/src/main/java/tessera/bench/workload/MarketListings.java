@@ -28,6 +28,7 @@ final class MarketListings {
       Instant.parse("2026-01-01T00:00:00Z").getEpochSecond();
   private static final long UPDATES_PER_MILLISECOND = 60;
   private static final int TAGS = 2_000;
+  private static final int ATTRIBUTES = 2_000;
   private static final double WATCHED_WORDS_SHARE = 0.2;
 
   /**
@@ -143,6 +144,9 @@ final class MarketListings {
     if (!variants.contains(Variant.SHORT)) {
       json.append(",\"tags\":").append(tags(chance.of(13, product.number, revision)));
     }
+    if (variants.contains(Variant.SPECS)) {
+      appendSpecs(json, product);
+    }
     if (product.priced) {
       json.append(",\"price\":").append(price(cents));
     }
@@ -200,6 +204,23 @@ final class MarketListings {
         generation == 0
             ? OPENING_SECONDS - chance.of(15, product.number, 0).nextLong(90_000_000)
             : OPENING_SECONDS + ((generation - 1) * count + product.number) / 3_000);
+  }
+
+  /** Two attributes are common to all categories, and each has six others that it favours. */
+  private void appendSpecs(StringBuilder json, Product product) {
+    SplittableRandom r = chance.of(19, product.number, 0);
+    json.append(",\"free_shipping\":").append(happens(r, 0.3));
+    if (happens(r, 0.8)) {
+      json.append(",\"specs\":{\"colour\":\"v").append(zipf(r, 40, 1.0));
+      json.append("\",\"size\":\"v").append(zipf(r, 200, 1.0)).append('"');
+      for (int i = 0; i < 6; i++) {
+        if (happens(r, 0.5)) {
+          json.append(",\"a").append((product.category + 331 * i) % ATTRIBUTES);
+          json.append("\":\"v").append(zipf(r, 30, 1.0)).append('"');
+        }
+      }
+      json.append('}');
+    }
   }
 
   private void appendDescription(StringBuilder json, Product product, long revision) {

@@ -8,6 +8,8 @@ public enum Variant {
   SHORT,
   /** {@code updated_at} is a field of the schema, and some searches sort by it. */
   INDEXED,
+  /** Listings have a boolean, and most have a few of 2,000 attributes. */
+  SPECS,
   /** Searches from the search box have whole words, for builds without prefixes and typos. */
   PLAIN,
   /** Half the updates are a seller's, who deletes a tenth of the catalogue and lists it again. */
