@@ -10,6 +10,8 @@ import tessera.index.memory.HeapBudget;
  * @param inlineMergeBytes the largest merge output that rides inside its record
  * @param mergeWidth how many segments of one size are merged at once
  * @param snapshotHeapBytes the heap that old snapshots may take, past which the node gives some up
+ * @param bulkStepListings how many listings of a bulk batch are worked on at a time, and are worth
+ *     a job
  */
 public record Tuning(
     Duration flushInterval,
@@ -17,7 +19,11 @@ public record Tuning(
     long inlineMergeBytes,
     int mergeWidth,
     long checkpointBytes,
-    long snapshotHeapBytes) {
+    long snapshotHeapBytes,
+    int bulkStepListings) {
+  private static final int USUAL_BULK_STEP = 4096;
+  private static final long INLINE_BYTES_PER_LISTING = 4096;
+
   public static final Tuning DEFAULT =
       new Tuning(Duration.ofMillis(20), 32 << 20, 1 << 20, 8, 64 << 20);
 
@@ -37,18 +43,48 @@ public record Tuning(
         HeapBudget.OF_THIS_JVM.snapshotBytes());
   }
 
-  /** How many listings of a bulk batch are worked on at a time, and are worth a job. */
-  public int bulkStepListings() {
-    return Math.clamp(inlineMergeBytes >> 8, 1, 4096);
+  /** Bulk batches are divided as usual. */
+  public Tuning(
+      Duration flushInterval,
+      long logFileBytes,
+      long inlineMergeBytes,
+      int mergeWidth,
+      long checkpointBytes,
+      long snapshotHeapBytes) {
+    this(
+        flushInterval,
+        logFileBytes,
+        inlineMergeBytes,
+        mergeWidth,
+        checkpointBytes,
+        snapshotHeapBytes,
+        USUAL_BULK_STEP);
   }
 
   /** The heap for what a bulk batch indexes while other writes wait. More is indexed ahead. */
   public long bulkInlineBytes() {
-    return 16 * inlineMergeBytes;
+    return bulkStepListings * INLINE_BYTES_PER_LISTING;
   }
 
   public Tuning withSnapshotHeapBytes(long bytes) {
     return new Tuning(
-        flushInterval, logFileBytes, inlineMergeBytes, mergeWidth, checkpointBytes, bytes);
+        flushInterval,
+        logFileBytes,
+        inlineMergeBytes,
+        mergeWidth,
+        checkpointBytes,
+        bytes,
+        bulkStepListings);
+  }
+
+  public Tuning withBulkStepListings(int listings) {
+    return new Tuning(
+        flushInterval,
+        logFileBytes,
+        inlineMergeBytes,
+        mergeWidth,
+        checkpointBytes,
+        snapshotHeapBytes,
+        listings);
   }
 }

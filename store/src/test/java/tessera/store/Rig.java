@@ -34,7 +34,8 @@ import tessera.store.write.Writer;
 final class Rig implements AutoCloseable {
   static final long CLUSTER = 77;
   static final Schema SCHEMA = Schema.listings();
-  static final Tuning SMALL = new Tuning(Duration.ofMillis(25), 32 << 10, 16 << 10, 4, 32 << 10);
+  static final Tuning SMALL =
+      new Tuning(Duration.ofMillis(25), 32 << 10, 16 << 10, 4, 32 << 10).withBulkStepListings(64);
 
   final Path path;
   final SteppedLoop loop = new SteppedLoop();

@@ -24,7 +24,8 @@ public final class CatalogueOptions {
   @Option(
       names = "--variant",
       split = ",",
-      description = "Of market: any of long, short, indexed, specs, plain, relist, sale and refresh.")
+      description =
+          "Of market: any of long, short, indexed, specs, plain, relist, sale and refresh.")
   Set<Variant> variants = EnumSet.noneOf(Variant.class);
 
   @Option(names = "--listings", description = "The size of the catalogue.")

@@ -32,6 +32,8 @@ public final class ClusterSimulation {
                   "changes of synonyms",
                   "merges replayed",
                   "commits with patches in place",
+                  "commits with a segment that was built ahead",
+                  "writes: precondition_failed",
                   "merges that carry patches over",
                   "images installed",
                   "files copied",
@@ -74,6 +76,9 @@ public final class ClusterSimulation {
       world.after(dice.millis(1, 1_000), machine::start);
     }
     Clients clients = new Clients(cluster);
+    if (rollout == null) {
+      clients.allowDependentLines();
+    }
     Storm storm = new Storm(cluster, clients);
     storm.start();
     world.runFor(Duration.ofSeconds(dice.between(8, 25)));

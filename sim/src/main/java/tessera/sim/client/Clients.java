@@ -42,6 +42,11 @@ public final class Clients {
     new Shopper(market).start();
   }
 
+  /** For a cluster that is on this release's formats, and will stay on them. */
+  public void allowDependentLines() {
+    market.allowDependentLines();
+  }
+
   /** They begin nothing new, and go on repeating the batches whose outcome they do not know. */
   public void stop() {
     market.open = false;
@@ -76,6 +81,13 @@ public final class Clients {
                 && exporters.stream().allMatch(Exporter::isDone));
     cluster.await("every request is answered", () -> !isAnswerOwed());
     cluster.awaitHealthy();
+    while (sellers.stream().anyMatch(Seller::hasDoubts)) {
+      sellers.forEach(Seller::askAgain);
+      cluster.await(
+          "every doubt is settled",
+          () -> sellers.stream().allMatch(Seller::isDone) && !isAnswerOwed());
+      cluster.awaitHealthy();
+    }
     cluster.running().forEach(this::exportEverything);
     Verdict verdict = check();
     if (!verdict.isClean() || !verdict.coverage().endStateCompared()) {

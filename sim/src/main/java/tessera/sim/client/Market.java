@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 import tessera.cluster.ReadTerms;
 import tessera.index.Refusal;
@@ -21,6 +20,7 @@ import tessera.verify.history.History;
 import tessera.verify.oracle.Json;
 import tessera.verify.random.RandomBatches;
 import tessera.verify.random.RandomRequests;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /** What all clients share: the listings that they draw on, and the tokens that they were given. */
@@ -81,18 +81,26 @@ final class Market {
     }
   }
 
+  /** Lets some batches have filters, amounts and preconditions from now on. */
+  void allowDependentLines() {
+    batches.withDependentLines(
+        dice.pick(List.of(0.0, 0.15, 0.5)), true, part -> suits(part, cluster.layout().schema()));
+  }
+
   /** Takes out of a query what names a field that the schema lacks. */
   static ObjectNode suit(ObjectNode query, Schema schema) {
-    Predicate<String> lacking =
-        name -> schema.field(name).isEmpty() && Schema.listings().field(name).isPresent();
     for (String member : List.copyOf(query.propertyNames())) {
-      String text = query.get(member).toString();
-      if (!Set.of("q", "fields").contains(member)
-          && Stream.of(text.split("[^a-z]+")).anyMatch(lacking)) {
+      if (!Set.of("q", "fields").contains(member) && !suits(query.get(member), schema)) {
         query.remove(member);
       }
     }
     return query;
+  }
+
+  private static boolean suits(JsonNode part, Schema schema) {
+    return Stream.of(part.toString().split("[^a-z]+"))
+        .noneMatch(
+            name -> schema.field(name).isEmpty() && Schema.listings().field(name).isPresent());
   }
 
   /** Connects to any machine that has a process, even a paused or deposed one. */

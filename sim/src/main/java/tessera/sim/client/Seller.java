@@ -1,7 +1,9 @@
 package tessera.sim.client;
 
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +22,12 @@ final class Seller {
   private final int maxPauseMillis;
   private final Duration patience;
   private final List<SentBatch> saved = new ArrayList<>();
+
+  /**
+   * Those that were refused for what the listings held, while an earlier try could still commit.
+   */
+  private final Deque<SentBatch> doubtful = new ArrayDeque<>();
+
   private int batchCount;
   private @Nullable SentBatch batch;
   private boolean mayBeApplied;
@@ -37,6 +45,16 @@ final class Seller {
 
   boolean isDone() {
     return batch == null;
+  }
+
+  boolean hasDoubts() {
+    return !doubtful.isEmpty();
+  }
+
+  /** Repeats a doubtful batch, if it has one. No earlier try may still be on its way. */
+  void askAgain() {
+    batch = doubtful.poll();
+    mayBeApplied = false;
   }
 
   private void goOn() {
@@ -98,6 +116,8 @@ final class Seller {
     mayBeApplied |= answer.leavesOutcomeUnknown();
     if (answer.isOk()) {
       saved.add(sent);
+    } else if (mayBeApplied && !answer.retryable() && sent.isValid()) {
+      doubtful.add(sent);
     }
     if (!answer.retryable() || (!mayBeApplied && market.dice.chance(0.3))) {
       batch = null;

@@ -19,6 +19,7 @@ import tessera.store.log.Epoch;
 import tessera.store.log.LogId;
 import tessera.store.log.LogRecord;
 import tessera.store.log.Position;
+import tessera.store.part.Part;
 
 /**
  * No two nodes ever commit different records at one position. Only a forced recovery gives records
@@ -141,6 +142,9 @@ final class OneHistory implements Invariant {
   }
 
   private void countPatches(Edit edit) {
+    if (edit instanceof Edit.Commit && !edit.parts().stream().allMatch(Part::inline)) {
+      cluster.world().coverage().count("commits with a segment that was built ahead");
+    }
     if (edit instanceof Edit.Commit commit && !commit.patchings().isEmpty()) {
       cluster.world().coverage().count("commits with patches in place");
     } else if (edit instanceof Edit.Merge merge && merge.patches().bytes().length > 0) {

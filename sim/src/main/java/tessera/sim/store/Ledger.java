@@ -127,7 +127,9 @@ final class Ledger {
     for (Entry next; (next = bySeq.get(oracle.seq() + 1)) != null; ) {
       Oracle.Outcome due = oracle.apply(next.body);
       if (next.answer == null
-          || !due.equals(new Oracle.Outcome(next.answer.missing(), next.answer.stale()))) {
+          || !due.equals(
+              new Oracle.Outcome(
+                  next.answer.missing(), next.answer.stale(), next.answer.matched()))) {
         throw new Violation("%s should get %s but got %s", next.key, due, next.answer);
       }
     }

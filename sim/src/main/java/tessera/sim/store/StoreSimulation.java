@@ -71,7 +71,9 @@ public final class StoreSimulation {
     batches =
         new RandomBatches(dice.nextLong(), idCount)
             .withVersions(dice.pick(List.of(0.0, 0.5, 0.9)))
-            .withRepeatedPuts(dice.pick(List.of(0.0, 0.6)));
+            .withRepeatedPuts(dice.pick(List.of(0.0, 0.6)))
+            // What is indexed ahead needs the lane of merges.
+            .withDependentLines(merging ? dice.pick(List.of(0.0, 0.3)) : 0, false, _ -> true);
     ledger = new Ledger(world, SCHEMA);
     examiner =
         new Examiner(

@@ -10,7 +10,7 @@ public final class Tunings {
   private static final long AMPLE_HEAP_BYTES = 512 << 20;
 
   public static final Tuning SMALL =
-      new Tuning(Duration.ofMillis(10), 32 << 10, 8 << 10, 4, 32 << 10, AMPLE_HEAP_BYTES);
+      new Tuning(Duration.ofMillis(10), 32 << 10, 8 << 10, 4, 32 << 10, AMPLE_HEAP_BYTES, 32);
 
   private Tunings() {}
 
@@ -21,6 +21,7 @@ public final class Tunings {
         dice.spread(1 << 10, 32 << 10),
         dice.pick(mergeWidths),
         dice.spread(8 << 10, 128 << 10),
-        AMPLE_HEAP_BYTES);
+        AMPLE_HEAP_BYTES,
+        dice.pick(List.of(1, 1, 2, 8)));
   }
 }

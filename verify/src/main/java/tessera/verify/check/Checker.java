@@ -48,7 +48,7 @@ public final class Checker {
     commits.checkOrder(reads);
     checkTerms(writes, reads, commits, handles);
 
-    Contents contents = replay(commits, handles);
+    Contents contents = replay(commits, handles, new Refusals(writes, commits, oracle, findings));
     // The newest first: a history ends with its largest export, which should not start last.
     forEach(reads.reversed(), contents::compare);
 
@@ -66,7 +66,10 @@ public final class Checker {
     Forms forms = new Forms(findings);
     Freshness freshness = new Freshness(reads, history.restarts(), rules, commits, findings);
     Pins pins = new Pins(reads, history.faults(), rules, commits, findings);
-    forms.checkWrites(writes, batch -> !oracle.fits(oracle.prepare(batch.body()), Long.MAX_VALUE));
+    forms.checkWrites(
+        writes,
+        batch -> !oracle.fits(oracle.prepare(batch.body()), Long.MAX_VALUE),
+        batch -> oracle.prepare(batch.body()).isDependent());
     forEach(
         reads,
         read -> {
@@ -85,7 +88,7 @@ public final class Checker {
         });
   }
 
-  private Contents replay(Commits commits, Handles handles) {
+  private Contents replay(Commits commits, Handles handles, Refusals refusals) {
 
     Contents contents = new Contents(oracle, handles, findings);
     for (List<Commit> window :
@@ -96,10 +99,12 @@ public final class Checker {
       List<Oracle.Prepared> batches =
           stream.map(commit -> oracle.prepare(commit.firstAck().batch().body())).toList();
       for (int i = 0; i < window.size(); i++) {
+        refusals.checkState(window.get(i).earliestNanos());
         contents.apply(window.get(i), batches.get(i));
       }
     }
     oracle.skipTo(commits.gaplessSeq());
+    refusals.checkState(commits.supersededNanos(oracle.seq()).orElse(Long.MAX_VALUE));
     return contents;
   }
 

@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.toList;
 
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -31,6 +32,7 @@ final class Commits {
   private final Findings findings;
   private final NavigableMap<Long, Commit> bySeq = new TreeMap<>();
   private final NavigableMap<Long, Long> newestSeqByAckNanos = new TreeMap<>();
+  private final Map<SentBatch, Long> firstAckNanos = new HashMap<>();
   private final List<SentBatch> unresolved = new ArrayList<>();
   private final List<Commit> gapless = new ArrayList<>();
   private final Set<Long> configSeqs;
@@ -70,6 +72,10 @@ final class Commits {
   long newestAckedBefore(long nanos) {
     Map.Entry<Long, Long> entry = newestSeqByAckNanos.lowerEntry(nanos);
     return entry == null ? 0 : entry.getValue();
+  }
+
+  boolean wasAckedBefore(SentBatch batch, long nanos) {
+    return firstAckNanos.getOrDefault(batch, Long.MAX_VALUE) < nanos;
   }
 
   /** The earliest that a snapshot can have stopped being the newest; empty if it still is. */
@@ -145,6 +151,7 @@ final class Commits {
       return;
     }
     Write first = acks.getFirst();
+    firstAckNanos.put(batch, first.call().receivedNanos());
     for (Write repeat : acks.subList(1, acks.size())) {
       if (!Json.same(first.answer().json(), repeat.answer().json())) {
         findings.add(

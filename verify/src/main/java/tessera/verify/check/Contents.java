@@ -40,20 +40,19 @@ final class Contents {
       findings.add(
           Promise.WELL_FORMED, commit.firstAck(), "was saved with a value that the schema refuses");
     }
+    if (oracle.refuses(batch)) {
+      findings.add(Promise.PRECONDITION, commit.firstAck(), "was saved, but should be refused");
+    }
     Oracle.Outcome due = oracle.apply(batch, commit.seq());
-    compareIds(commit, "missing", due.missing(), Promise.MISSING);
-    compareIds(commit, "stale", due.stale(), Promise.STALE);
+    compareList(commit, "missing", due.missing(), Promise.MISSING);
+    compareList(commit, "stale", due.stale(), Promise.STALE);
+    compareList(commit, "matched", due.matched(), Promise.MATCHED);
   }
 
   /** An answer has no such member just when none is due. */
-  private void compareIds(
-      Commit commit, String member, @Nullable List<String> due, Promise promise) {
+  private void compareList(Commit commit, String member, @Nullable List<?> due, Promise promise) {
     JsonNode claimed = commit.firstAck().answer().json().path(member);
-    boolean agrees =
-        due == null
-            ? claimed.isMissingNode()
-            : claimed.isArray()
-                && claimed.valueStream().map(id -> id.stringValue(null)).toList().equals(due);
+    boolean agrees = due == null ? claimed.isMissingNode() : Json.same(claimed, Json.tree(due));
     if (!agrees) {
       findings.add(promise, commit.firstAck(), claimed + " should be " + due);
     }

@@ -22,6 +22,7 @@ record Forms(Findings findings) {
           entry("invalid_request", 400),
           entry("not_found", 404),
           entry("snapshot_expired", 410),
+          entry("precondition_failed", 412),
           entry("too_large", 413),
           entry("key_reused", 422),
           entry("overloaded", 429),
@@ -35,8 +36,12 @@ record Forms(Findings findings) {
       Set.of("overloaded", "lagging", "snapshot_expired");
   private static final Pattern URL_SAFE = Pattern.compile("[A-Za-z0-9._~-]+");
 
-  /** A batch that is {@code outgrown} was valid at first, and is not under the last schema. */
-  void checkWrites(List<Write> writes, Predicate<SentBatch> outgrown) {
+  /**
+   * A batch that is {@code outgrown} was valid at first, and is not under the last schema. The
+   * refusals of one that is {@code dependent} are left to {@link Refusals}.
+   */
+  void checkWrites(
+      List<Write> writes, Predicate<SentBatch> outgrown, Predicate<SentBatch> dependent) {
     Map<String, SentBatch> committedByKey = new HashMap<>();
     Set<@Nullable String> sharedKeys = new HashSet<>();
     Map<String, SentBatch> firstByKey = new HashMap<>();
@@ -59,7 +64,10 @@ record Forms(Findings findings) {
       boolean fits =
           switch (code) {
             case "" -> valid;
-            case "invalid_request", "too_large" -> !valid || outgrown.test(write.batch());
+            case "invalid_request" ->
+                !valid || outgrown.test(write.batch()) || dependent.test(write.batch());
+            case "too_large" -> !valid || outgrown.test(write.batch());
+            case "precondition_failed" -> valid && dependent.test(write.batch());
             case "key_reused" -> sharedKeys.contains(write.batch().key());
             default -> ANY_WRITE_MAY_GET.contains(code);
           };

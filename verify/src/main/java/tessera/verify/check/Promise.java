@@ -12,6 +12,10 @@ public enum Promise {
   MISSING,
   /** {@code stale} names just the operations that were newer in no field, in line order. */
   STALE,
+  /** {@code matched} counts just the listings that each filter selected. */
+  MATCHED,
+  /** A batch is refused for an {@code if} or a sum just when the state at its turn refuses it. */
+  PRECONDITION,
   /** A get or search is the oracle's answer at the snapshot that it names. */
   ONE_PREFIX,
   /** An export is the oracle's, or a prefix of it that nobody could take for whole. */

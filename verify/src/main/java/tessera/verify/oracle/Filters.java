@@ -31,6 +31,20 @@ record Filters(Schema schema) {
     };
   }
 
+  /** Whether a filter holds where there is no listing, and so no value in any field. */
+  boolean holdsForNoListing(JsonNode filter) {
+    return filter
+        .propertyStream()
+        .allMatch(
+            entry ->
+                switch (entry.getKey()) {
+                  case "$and" -> entry.getValue().valueStream().allMatch(this::holdsForNoListing);
+                  case "$or" -> entry.getValue().valueStream().anyMatch(this::holdsForNoListing);
+                  case "$not" -> !holdsForNoListing(entry.getValue());
+                  default -> !entry.getValue().path("exists").booleanValue(true);
+                });
+  }
+
   /** A listing's values under a field's name, or under {@code FIELD.NAME}. */
   List<JsonNode> values(Item item, String name) {
     Field field = fieldOf(name);

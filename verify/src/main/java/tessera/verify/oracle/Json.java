@@ -39,6 +39,10 @@ public final class Json {
     return MAPPER.writeValueAsBytes(value);
   }
 
+  public static JsonNode tree(Object value) {
+    return MAPPER.valueToTree(value);
+  }
+
   public static ObjectNode object() {
     return MAPPER.createObjectNode();
   }

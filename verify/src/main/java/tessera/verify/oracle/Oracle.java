@@ -12,6 +12,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -33,12 +34,29 @@ public final class Oracle {
     private Prepared(List<Line> lines) {
       this.lines = lines;
     }
+
+    /** Whether what the listings hold can have it refused. */
+    public boolean isDependent() {
+      return lines.stream().anyMatch(line -> line.dependent != null);
+    }
   }
 
-  /** What a batch is answered. {@code stale} is null unless an operation had a version. */
-  public record Outcome(List<String> missing, @Nullable List<String> stale) {}
+  /**
+   * What a batch is answered.
+   *
+   * @param stale null unless an operation had a version
+   * @param matched null unless one had a filter
+   */
+  public record Outcome(
+      List<String> missing, @Nullable List<String> stale, @Nullable List<Integer> matched) {}
 
-  private record Line(String verb, List<String> names, Item members, OptionalLong version) {}
+  /** If it is {@code dependent}, the other components are those of its plain form. */
+  private record Line(
+      String verb,
+      List<String> names,
+      Item members,
+      OptionalLong version,
+      @Nullable DependentLine dependent) {}
 
   /**
    * The widest, for which every listing is analysed. A read uses the fields of its own snapshot.
@@ -92,7 +110,7 @@ public final class Oracle {
   /** Any thread may call this at any time. */
   public Prepared prepare(byte[] ndjson) {
     Stream<String> lines = new String(ndjson, UTF_8).lines().filter(line -> !line.isBlank());
-    return new Prepared(lines.map(this::line).toList());
+    return new Prepared(lines.map(text -> line(Json.parse(text).asObject())).toList());
   }
 
   /** Applies a valid batch as the next seq. */
@@ -106,22 +124,83 @@ public final class Oracle {
       throw new IllegalArgumentException("seq " + batchSeq + " is not after " + seq);
     }
     seq = batchSeq;
-    List<String> missing = new ArrayList<>();
-    List<String> stale = new ArrayList<>();
-    for (Line line : batch.lines) {
+    return new Application(batch, _ -> {}).outcome();
+  }
+
+  /** Whether a valid batch would be refused now, for an {@code if} or a sum. It changes nothing. */
+  public boolean refuses(Prepared batch) {
+    if (!batch.isDependent()) {
+      return false;
+    }
+    Map<String, Stamps> before = new HashMap<>();
+    seq++;
+    Application trial =
+        new Application(
+            batch, id -> before.putIfAbsent(id, stampsById.getOrDefault(id, new Stamps()).copy()));
+    before.keySet().stream()
+        .map(byId::get)
+        .filter(Objects::nonNull)
+        .forEach(versions -> versions.dropFrom(seq));
+    stampsById.putAll(before);
+    seq--;
+    return trial.isRefused;
+  }
+
+  /** One batch, applied at the present seq as if nothing could refuse it. */
+  private final class Application {
+    private final Prepared batch;
+    private final Consumer<String> beforeChanging;
+    private final List<String> missing = new ArrayList<>();
+    private final List<String> stale = new ArrayList<>();
+    private final List<Integer> matched = new ArrayList<>();
+    boolean isRefused;
+
+    Application(Prepared batch, Consumer<String> beforeChanging) {
+      this.batch = batch;
+      this.beforeChanging = beforeChanging;
+      batch.lines.forEach(this::run);
+    }
+
+    Outcome outcome() {
+      boolean versioned = batch.lines.stream().anyMatch(line -> line.version().isPresent());
+      return new Outcome(missing, versioned ? stale : null, matched.isEmpty() ? null : matched);
+    }
+
+    private void run(Line line) {
+      DependentLine dependent = line.dependent();
       String id = line.members().id();
+      if (dependent == null || dependent.where().isEmpty()) {
+        if (!runPlain(dependent == null ? line : resolve(dependent, id))) {
+          stale.add(id);
+        }
+        return;
+      }
+      JsonNode request = Json.object().set("filter", dependent.where().orElseThrow());
+      List<Match> selected = matches(seq, selection(seq, request));
+      selected.forEach(match -> runPlain(resolve(dependent, match.item().id())));
+      matched.add(selected.size());
+    }
+
+    private Line resolve(DependentLine dependent, String id) {
+      ObjectNode plain = dependent.plain(id);
+      isRefused |= !dependent.addSums(plain, find(seq, id)) || !dependent.admits(find(seq, id));
+      return line(plain);
+    }
+
+    /** Returns false if it is stale. */
+    private boolean runPlain(Line line) {
+      String id = line.members().id();
+      beforeChanging.accept(id);
       Item current = find(seq, id);
       if (current == null && !line.verb().equals("put")) {
         missing.add(id);
       }
-      if (line.version().isEmpty()) {
-        apply(line.verb(), line.names(), line.members(), current);
-      } else if (!applyIfNewer(line, line.version().getAsLong(), current)) {
-        stale.add(id);
+      if (line.version().isPresent()) {
+        return applyIfNewer(line, line.version().getAsLong(), current);
       }
+      apply(line.verb(), line.names(), line.members(), current);
+      return true;
     }
-    boolean versioned = batch.lines.stream().anyMatch(line -> line.version().isPresent());
-    return new Outcome(missing, versioned ? stale : null);
   }
 
   private void apply(String verb, List<String> names, Item members, @Nullable Item current) {
@@ -227,8 +306,12 @@ public final class Oracle {
         new Snapshot(snapshot));
   }
 
-  private Line line(String text) {
-    ObjectNode line = (ObjectNode) Json.parse(text);
+  private Line line(ObjectNode line) {
+    if (DependentLine.isOne(line)) {
+      DependentLine dependent = new DependentLine(line, widest);
+      Line plain = line(dependent.plain(""));
+      return new Line(plain.verb, plain.names, plain.members, plain.version, dependent);
+    }
     JsonNode version = line.remove("version");
     Map.Entry<String, JsonNode> operation = line.properties().iterator().next();
     JsonNode object = operation.getValue();
@@ -238,7 +321,8 @@ public final class Oracle {
         Item.of(object, widest, vocabulary),
         version == null || version.isNull()
             ? OptionalLong.empty()
-            : OptionalLong.of(version.longValue()));
+            : OptionalLong.of(version.longValue()),
+        null);
   }
 
   private void addVersion(Item written, @Nullable Item result) {

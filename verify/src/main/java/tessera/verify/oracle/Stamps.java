@@ -12,6 +12,13 @@ final class Stamps {
   private long ofEveryField = -1;
   private final Map<String, Long> byField = new HashMap<>();
 
+  Stamps copy() {
+    Stamps copy = new Stamps();
+    copy.ofEveryField = ofEveryField;
+    copy.byField.putAll(byField);
+    return copy;
+  }
+
   /** Those of a patch's fields in which it is newer. */
   List<String> olderThan(long version, List<String> fields) {
     return fields.stream()

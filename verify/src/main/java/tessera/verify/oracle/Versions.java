@@ -21,6 +21,11 @@ final class Versions {
     oldestFirst.add(new Version(seq, item));
   }
 
+  /** Forgets what it has been from a seq on. */
+  void dropFrom(long seq) {
+    oldestFirst.removeIf(version -> version.seq() >= seq);
+  }
+
   /** What it is, or was before it was deleted. */
   Item lastLive() {
     return oldestFirst.reversed().stream()

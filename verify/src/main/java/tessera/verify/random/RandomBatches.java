@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import tessera.verify.oracle.Json;
@@ -23,6 +24,8 @@ public final class RandomBatches {
 
   private static final List<List<String>> PRICE_OR_STOCK =
       List.of(List.of("price"), List.of("stock"), List.of("price", "stock"));
+  private static final List<String> WHOLE_AMOUNTS = List.of("-1", "1", "0", "2.0");
+  private static final List<String> AMOUNTS = List.of("-1", "0.1", "2.50", "1e1");
   private static final List<String> NOTES =
       List.of(
           "123456789012345678901234567890",
@@ -49,6 +52,9 @@ public final class RandomBatches {
   private double versionedShare;
   private double repeatedShare;
   private long versionsDrawn;
+  private double dependentShare;
+  private boolean mayBeRefused;
+  private Predicate<JsonNode> isInSchema = _ -> true;
 
   /** Draws on {@code idCount} ids, of which about three quarters come to exist at any time. */
   public RandomBatches(long seed, int idCount) {
@@ -72,6 +78,20 @@ public final class RandomBatches {
   /** Makes this share of the puts repeat their id's last, with at most its numbers changed. */
   public RandomBatches withRepeatedPuts(double share) {
     repeatedShare = share;
+    return this;
+  }
+
+  /**
+   * Gives this share of the lines a filter or an {@code add}.
+   *
+   * @param refusable whether there may also be an {@code if}, or a sum that is out of range
+   * @param suitsSchema passes the filters and amounts that name only fields of the schema
+   */
+  public RandomBatches withDependentLines(
+      double share, boolean refusable, Predicate<JsonNode> suitsSchema) {
+    dependentShare = share;
+    mayBeRefused = refusable;
+    isInSchema = suitsSchema;
     return this;
   }
 
@@ -104,7 +124,43 @@ public final class RandomBatches {
     if (versionedShare > 0 && random.nextDouble() < versionedShare) {
       operation.put("version", Math.max(0, versionsDrawn++ / 8 - random.nextInt(12)));
     }
+    if (dependentShare > 0 && random.nextDouble() < dependentShare) {
+      makeDependent(operation, listing);
+    }
     return operation;
+  }
+
+  private void makeDependent(ObjectNode operation, ObjectNode listing) {
+    if (operation.has("patch") && values.oneIn(2)) {
+      String field = values.pick(List.of("price", "popularity", mayBeRefused ? "stock" : "price"));
+      JsonNode amount = Json.parse(values.pick(field.equals("stock") ? WHOLE_AMOUNTS : AMOUNTS));
+      ObjectNode add = Json.object().set(field, amount);
+      if (isInSchema.test(add)) {
+        listing.remove(field);
+        operation.set("add", add);
+      }
+    }
+    if (mayBeRefused && values.oneIn(3)) {
+      operation.set("if", filter());
+    }
+    if (!operation.has("put") && values.oneIn(2)) {
+      // An empty filter is refused, and this entry holds for every listing.
+      ObjectNode where = Json.object();
+      where.putArray("$and").add(filter()).addObject().putObject("id").put("exists", true);
+      if (operation.remove("patch") != null) {
+        operation.set("patch_where", where).set("set", listing.without("id"));
+      } else {
+        operation.set("delete_where", where).remove("delete");
+      }
+    }
+  }
+
+  private ObjectNode filter() {
+    RandomRequests filters = new RandomRequests(random, values.idCount());
+    return Stream.generate(() -> filters.filter(random.nextInt(3)))
+        .filter(isInSchema)
+        .findFirst()
+        .orElseThrow();
   }
 
   /** Sets the price, the stock or both of a listing or a patch that has its id. */

@@ -75,6 +75,36 @@ class CheckerTest {
   }
 
   @TestFactory
+  List<DynamicTest> dependentLines() {
+    SentBatch ifAbsent = batch("if", "{'put':{'id':'b'},'if':{'id':{'exists':false}}}");
+    SentBatch ifPresent = batch("if", "{'delete':{'id':'b'},'if':{'popularity':2}}");
+    SentBatch sweep = batch("where", "{'delete_where':{'popularity':{'gt':0}}}");
+    Answer failed = refused(412, "precondition_failed");
+    return List.of(
+        allowed("a precondition that holds", s -> s.write(ifAbsent, acked(3, "[]"))),
+        allowed("one that fails", s -> s.write(ifPresent, failed)),
+        breaks(Promise.PRECONDITION, "it is ignored", s -> s.write(ifPresent, acked(3, "['b']"))),
+        breaks(Promise.PRECONDITION, "it fails in an old state", s -> s.write(ifAbsent, failed)),
+        breaks(
+            Promise.PRECONDITION,
+            "it fails in a later state",
+            s -> {
+              s.write(ifAbsent, failed);
+              s.write(batch("3", "{'put':{'id':'b'}}"), acked(3, "[]"));
+            }),
+        breaks(
+            Promise.IDEMPOTENCY,
+            "a repeat is judged again",
+            s -> {
+              s.write(ifAbsent, acked(3, "[]"));
+              s.write(ifAbsent, failed);
+            }),
+        breaks(Promise.WELL_FORMED, "a plain batch fails one", s -> s.write(deleteA, failed)),
+        allowed("a count of matches", s -> s.write(sweep, acked(3, "[],'matched':[2]"))),
+        breaks(Promise.MATCHED, "a wrong one", s -> s.write(sweep, acked(3, "[],'matched':[3]"))));
+  }
+
+  @TestFactory
   List<DynamicTest> order() {
     return List.of(
         breaks(Promise.ONE_ORDER, "a gap", s -> s.write(deleteA, acked(4, "[]"))),

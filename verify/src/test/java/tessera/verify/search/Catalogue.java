@@ -100,9 +100,16 @@ final class Catalogue implements AutoCloseable {
   /** Writes a valid batch, which must get the oracle's answer. */
   void apply(byte[] ndjson) {
     Schema schema = oracle.schemaAt(oracle.seq());
-    WriteOutcome.Saved saved = save(done -> writer.submit(Batch.parse(ndjson, null, schema), done));
-    Oracle.Outcome expected = oracle.apply(oracle.prepare(ndjson), saved.token().seq());
-    assertThat(new Oracle.Outcome(saved.missing(), saved.stale())).isEqualTo(expected);
+    Batch batch = Batch.parse(ndjson, null, schema);
+    Oracle.Prepared prepared = oracle.prepare(ndjson);
+    if (oracle.refuses(prepared)) {
+      assertThat(((WriteOutcome.Refused) outcomeOf(done -> writer.submit(batch, done))).code())
+          .isIn(Refusal.Code.PRECONDITION_FAILED, Refusal.Code.INVALID_REQUEST);
+      return;
+    }
+    WriteOutcome.Saved saved = save(done -> writer.submit(batch, done));
+    assertThat(new Oracle.Outcome(saved.missing(), saved.stale(), saved.matched()))
+        .isEqualTo(oracle.apply(prepared, saved.token().seq()));
   }
 
   void setSynonyms(JsonNode rules) {
@@ -168,7 +175,8 @@ final class Catalogue implements AutoCloseable {
 
   private void open(int mergeWidth) {
     Tuning tuning =
-        new Tuning(Duration.ofMillis(20), 4 << 20, INLINE_MERGE_BYTES, mergeWidth, 8 << 20);
+        new Tuning(Duration.ofMillis(20), 4 << 20, INLINE_MERGE_BYTES, mergeWidth, 8 << 20)
+            .withBulkStepListings(4);
     store =
         Store.open(
             disk,
@@ -203,20 +211,26 @@ final class Catalogue implements AutoCloseable {
   }
 
   private WriteOutcome.Saved save(Consumer<Consumer<WriteOutcome>> request) {
+    WriteOutcome outcome = outcomeOf(request);
+    assertThat(outcome).isInstanceOf(WriteOutcome.Saved.class);
+    return (WriteOutcome.Saved) outcome;
+  }
+
+  /** Tries again while it is told that merges are behind. */
+  private WriteOutcome outcomeOf(Consumer<Consumer<WriteOutcome>> request) {
     for (int tries = 0; tries < MAX_STEPS; tries++) {
       CompletableFuture<WriteOutcome> outcome = new CompletableFuture<>();
       request.accept(outcome::complete);
       step();
-      assertThat(outcome).as("the write's outcome").isDone();
-      switch (outcome.resultNow()) {
-        case WriteOutcome.Saved saved -> {
-          return saved;
-        }
-        case WriteOutcome.Refused refused -> {
-          assertThat(refused.code()).as(refused.detail()).isEqualTo(Refusal.Code.OVERLOADED);
-          mergeOnce();
-        }
+      if (!outcome.isDone()) {
+        mergeOnce(); // What a bulk batch has indexed ahead is offered as a merge is.
       }
+      assertThat(outcome).as("the write's outcome").isDone();
+      if (!(outcome.resultNow() instanceof WriteOutcome.Refused refused
+          && refused.code() == Refusal.Code.OVERLOADED)) {
+        return outcome.resultNow();
+      }
+      mergeOnce();
     }
     throw new AssertionError("merges never caught up with writes");
   }

@@ -99,7 +99,7 @@ record ConditionFilters(LiveSegment live, KeywordLists keywordLists, DocBatch ba
     if (lists.isEmpty()) {
       return constant(!holds);
     }
-    if (lists.size() == 1) {
+    if (lists.size() == 1 && (holds || lists.getFirst().isDense())) {
       return holds ? new Clause.Listed(lists.getFirst()) : lists.getFirst()::remove;
     }
     AnyOf values = new AnyOf(lists, live.segment().size(), batch);

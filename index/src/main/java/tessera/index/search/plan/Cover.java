@@ -2,8 +2,11 @@ package tessera.index.search.plan;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.ToLongFunction;
 import org.apache.lucene.util.IntsRefBuilder;
 import org.jspecify.annotations.Nullable;
+import tessera.index.columns.NumericColumn;
+import tessera.index.columns.ValueIndex;
 import tessera.index.postings.PostingList;
 import tessera.index.postings.Postings;
 import tessera.index.search.request.Condition;
@@ -11,97 +14,158 @@ import tessera.index.search.request.Condition;
 /**
  * Some lists and docs of one segment, among which are all the docs for which a condition holds.
  * With it an {@code $or} of rare values costs what their lists do, and not a scan.
+ *
+ * <p>Ranges and long lists of values cost something to list. A cover with any of those is itself
+ * only a {@link Shortcut}.
  */
-final class Cover {
+final class Cover implements Shortcut {
   final List<Postings> lists = new ArrayList<>();
 
-  /** Docs that were found by their ids. */
-  private final IntsRefBuilder pool = new IntsRefBuilder();
+  private final ConditionFilters segment;
 
-  private long size;
+  /** Docs that were found by their ids. */
+  private final List<Clause.Chosen> chosen = new ArrayList<>(0);
+
+  private final List<Shortcut> costly = new ArrayList<>(0);
+
+  /** That of the lists and the chosen docs. */
+  private long knownSize;
+
   private boolean isExact = true;
 
-  private Cover() {}
+  private Cover(ConditionFilters segment) {
+    this.segment = segment;
+  }
 
-  /** Null if the condition may hold for docs that are in no list, as a range or a negation may. */
+  /** Null if the condition may hold for docs that nothing lists, as a negation may. */
   static @Nullable Cover of(Condition condition, ConditionFilters segment) {
-    Cover cover = new Cover();
-    return cover.add(condition, segment) ? cover : null;
+    Cover cover = new Cover(segment);
+    return cover.add(condition) ? cover : null;
   }
 
-  /** No fewer than its docs. */
-  long size() {
-    return size;
-  }
-
-  /** Whether the condition holds for all its docs. */
-  boolean isExact() {
-    return isExact;
+  /** Whether it costs nothing to {@link #take}. */
+  boolean isReady() {
+    return costly.isEmpty();
   }
 
   /** Whether it is just a few lists, which are quick to probe one by one. */
   boolean isFewLists() {
-    return pool.length() == 0 && lists.size() <= KeywordLists.MAX_VALUES;
+    return isReady() && chosen.isEmpty() && lists.size() <= KeywordLists.MAX_VALUES;
   }
 
-  Clause toClause(int segmentSize, DocBatch batch) {
-    UnionPostings union = new UnionPostings(segmentSize, batch);
+  /** Whether it is ready, and the condition holds for all its docs. */
+  boolean isExact() {
+    return isExact && isReady();
+  }
+
+  @Override
+  public long surveyCost() {
+    return sumOfCostly(Shortcut::surveyCost);
+  }
+
+  @Override
+  public long size() {
+    return knownSize + sumOfCostly(Shortcut::size);
+  }
+
+  @Override
+  public long cost() {
+    return size() - knownSize > Values.MAX_SIZE ? Long.MAX_VALUE : sumOfCostly(Shortcut::cost);
+  }
+
+  @Override
+  public Clause take() {
+    UnionPostings union = new UnionPostings(segment.live().segment().size(), segment.batch());
     lists.forEach(union::add);
+    IntsRefBuilder pool = new IntsRefBuilder();
+    chosen.forEach(docs -> addToPool(docs, pool));
+    for (Shortcut shortcut : costly) {
+      if (shortcut instanceof Lists many) {
+        many.lists().forEach(union::add);
+      } else if (shortcut instanceof Values values) {
+        addToPool(values.take(), pool);
+      }
+    }
     union.addPool(pool.get());
     return union;
   }
 
-  private boolean add(Condition condition, ConditionFilters segment) {
+  private static void addToPool(Clause.Chosen docs, IntsRefBuilder pool) {
+    for (int doc : docs.members()) {
+      pool.append(PostingList.posting(doc, 0));
+    }
+  }
+
+  private long sumOfCostly(ToLongFunction<Shortcut> measure) {
+    long sum = 0;
+    for (int i = 0; i < costly.size(); i++) {
+      sum += measure.applyAsLong(costly.get(i));
+    }
+    return sum;
+  }
+
+  private boolean add(Condition condition) {
     return switch (condition) {
-      case Condition.Any any -> any.parts().stream().allMatch(part -> add(part, segment));
-      case Condition.All all -> addSmallest(all.parts(), segment);
-      case Condition.Keywords keywords -> addLists(keywords, segment);
-      case Condition.Ids ids -> {
-        for (int doc : segment.find(ids).members()) {
-          pool.append(PostingList.posting(doc, 0));
-          size++;
-        }
+      case Condition.Any any -> any.parts().stream().allMatch(this::add);
+      case Condition.All all -> addSmallest(all.parts());
+      case Condition.Keywords keywords -> {
+        addLists(keywords);
         yield true;
       }
-      case Condition.Ranges ranges ->
-          !ConditionFilters.overlap(ranges, segment.live().numbers(ranges.field()));
+      case Condition.Ids ids -> {
+        chosen.add(segment.find(ids));
+        knownSize += chosen.getLast().size();
+        yield true;
+      }
+      case Condition.Ranges ranges -> addValues(ranges);
       case Condition.Exists _, Condition.Not _ -> false;
     };
   }
 
-  private boolean addLists(Condition.Keywords keywords, ConditionFilters segment) {
-    List<Postings> found;
-    if (keywords.valueCount() <= KeywordLists.MAX_VALUES) {
-      found = segment.keywordLists().of(keywords, segment.live());
-    } else {
-      Shortcut.Lists many = new Shortcut.Lists(keywords, segment.live(), segment.batch());
-      if (many.surveyCost() > segment.live().segment().size()) {
-        return false;
-      }
-      found = many.lists();
+  private void addLists(Condition.Keywords keywords) {
+    if (keywords.valueCount() > KeywordLists.MAX_VALUES) {
+      costly.add(new Lists(keywords, segment.live(), segment.batch()));
+      return;
     }
-    lists.addAll(found);
-    found.forEach(list -> size += list.size());
+    for (Postings list : segment.keywordLists().of(keywords, segment.live())) {
+      lists.add(list);
+      knownSize += list.size();
+    }
+  }
+
+  private boolean addValues(Condition.Ranges ranges) {
+    NumericColumn column = segment.live().numbers(ranges.field());
+    if (!ConditionFilters.overlap(ranges, column)) {
+      return true;
+    }
+    ValueIndex index = column.index();
+    if (index != null) {
+      costly.add(new Values(ranges, index, segment.batch()));
+    }
+    return index != null;
+  }
+
+  /** One that is ready is preferred, since the size of any other is not yet known. */
+  private boolean addSmallest(List<Condition> parts) {
+    Cover best = null;
+    for (Condition part : parts) {
+      Cover cover = of(part, segment);
+      if (cover != null && (best == null || cover.isBetterThan(best))) {
+        best = cover;
+      }
+    }
+    if (best == null) {
+      return false;
+    }
+    lists.addAll(best.lists);
+    chosen.addAll(best.chosen);
+    costly.addAll(best.costly);
+    knownSize += best.knownSize;
+    isExact &= best.isReady() && best.knownSize == 0;
     return true;
   }
 
-  private boolean addSmallest(List<Condition> parts, ConditionFilters segment) {
-    Cover smallest = null;
-    for (Condition part : parts) {
-      Cover cover = of(part, segment);
-      if (cover != null && (smallest == null || cover.size < smallest.size)) {
-        smallest = cover;
-      }
-    }
-    if (smallest == null) {
-      return false;
-    }
-    lists.addAll(smallest.lists);
-    for (int i = 0; i < smallest.pool.length(); i++) {
-      pool.append(smallest.pool.intAt(i));
-    }
-    size += smallest.size;
-    isExact &= smallest.size == 0;
-    return true;
+  private boolean isBetterThan(Cover other) {
+    return isReady() == other.isReady() ? knownSize < other.knownSize : isReady();
   }
 }

@@ -239,8 +239,10 @@ public final class Planner {
       }
       return requireAnyOf(cover.lists);
     }
-    if (cover != null && cover.size() < segment.size()) {
-      addClause(cover.toClause(segment.size(), batch));
+    if (cover != null && !cover.isReady()) {
+      shortcuts.add(cover);
+    } else if (cover != null && cover.size() < segment.size()) {
+      addClause(cover.take());
       if (cover.isExact()) {
         return true;
       }
