@@ -94,6 +94,29 @@ public final class KeywordColumn {
     }
   }
 
+  /** As {@link #ordinals}, for those from one up to an end. The column must be multi-valued. */
+  public void ordinalsBetween(
+      int first, int end, long[] places, int from, int to, IntsRefBuilder into) {
+    int sum = 0;
+    for (int i = from; i < to; i++) {
+      sum += entries.load((int) places[i]);
+    }
+    Loads.keep(sum);
+    for (int i = from; i < to; i++) {
+      int start = (int) places[i];
+      int length = Objects.checkIndex(lengthOf(places[i]), MAX_PER_DOC + 1);
+      for (int entry = start; entry < start + length; entry++) {
+        int ordinal = (int) entries.get(entry);
+        if (ordinal >= end) {
+          break;
+        }
+        if (ordinal >= first) {
+          into.append(ordinal);
+        }
+      }
+    }
+  }
+
   /** Loads what {@link #locate} reads of some docs, and returns a sum to {@code Loads.keep}. */
   public int load(int[] docs, int count) {
     Packed first = starts == null ? entries : starts;

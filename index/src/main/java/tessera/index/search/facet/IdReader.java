@@ -48,9 +48,8 @@ final class IdReader {
     ends = ArrayUtil.growNoCopy(ends, runs.count());
     for (int run = 0; run < runs.count(); run++) {
       KeywordColumn column = runs.segment(run).keywords(field);
-      int before = ordinals.length();
-      column.ordinals(places, runs.start(run), runs.end(run), ordinals);
-      OrdinalRange.of(runs.segment(run), field).retain(ordinals, before, column);
+      OrdinalRange.of(runs.segment(run), field)
+          .read(column, places, runs.start(run), runs.end(run), ordinals);
       ends[run] = ordinals.length();
     }
     sizeIds();

@@ -43,19 +43,13 @@ record OrdinalRange(int first, int end) {
     return end - first;
   }
 
-  /** Drops, from an index on, the ordinals of the column that are not in this range. */
-  void retain(IntsRefBuilder ordinals, int from, KeywordColumn column) {
+  /** As {@link KeywordColumn#ordinals}, for those in this range. */
+  void read(KeywordColumn column, long[] places, int from, int to, IntsRefBuilder into) {
     if (size() == column.valueCount()) {
-      return;
+      column.ordinals(places, from, to, into);
+    } else if (size() > 0) {
+      column.ordinalsBetween(first, end, places, from, to, into);
     }
-    int[] each = ordinals.ints();
-    int kept = from;
-    for (int i = from, count = ordinals.length(); i < count; i++) {
-      int ordinal = each[i];
-      each[kept] = ordinal;
-      kept += (~(ordinal - first) & (ordinal - end)) >>> (Integer.SIZE - 1);
-    }
-    ordinals.setLength(kept);
   }
 
   private static OrdinalRange find(KeywordColumn column, Field field) {

@@ -69,9 +69,8 @@ final class SegmentCounter {
         KeywordColumn column = live.segment().keywords(facet.field());
         column.locate(docs, 0, count, values);
         ordinals.clear();
-        column.ordinals(values, 0, count, ordinals);
         OrdinalRange range = OrdinalRange.of(live.segment(), facet.field());
-        range.retain(ordinals, 0, column);
+        range.read(column, values, 0, count, ordinals);
         add(ordinals.ints(), ordinals.length(), bases[i] - range.first(), weight);
       } else {
         RangeCounts.add(facet, live, docs, count, weight, values, bySlot, bases[i]);
