@@ -122,18 +122,19 @@ final class BulkFlush {
 
   private Made run(BulkShare share, List<LiveSegment> ahead, PartId segmentId, PartId versionsId)
       throws IOException {
-    Prebuilt.Reuse reuse =
-        ahead.isEmpty() ? null : new Prebuilt.Reuse(ahead.getFirst(), base.schema());
     List<Document> documents = new ArrayList<>();
-    share.run(
+    BulkShare.Indexer inline =
         listing -> {
-          if (reuse == null || !reuse.keep(listing)) {
-            documents.add(Document.of(listing, base.schema()));
-            if (spareBytes.addAndGet(-documents.getLast().buildBytes()) < 0) {
-              throw new TooMuchToIndex();
-            }
+          documents.add(Document.of(listing, base.schema()));
+          if (spareBytes.addAndGet(-documents.getLast().buildBytes()) < 0) {
+            throw new TooMuchToIndex();
           }
-        });
+        };
+    Prebuilt.Reuse reuse =
+        prebuilt == null
+            ? null
+            : new Prebuilt.Reuse(prebuilt, ahead.getFirst(), base.schema(), inline);
+    share.run(reuse == null ? inline : reuse);
     Map<Part, byte[]> parts = new LinkedHashMap<>();
     if (!documents.isEmpty()) {
       byte[] segment = ListingChanges.build(documents, base);

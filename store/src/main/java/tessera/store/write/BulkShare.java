@@ -33,6 +33,11 @@ final class BulkShare {
   @FunctionalInterface
   interface Indexer {
     void add(Listing listing);
+
+    /** Takes a doc without reading it, if it has what the batch made of the doc as it is now. */
+    default boolean addIfKnown(Id id, LiveSegment live, int doc) {
+      return false;
+    }
   }
 
   /** By line, the ids that the answer lists. */
@@ -99,6 +104,7 @@ final class BulkShare {
   /** Few enough listings that their versions can be held at once. */
   private final class Step {
     private final List<Target> own;
+    private final List<LiveSegment> readers;
     private final Updater updater;
     private final Versioning versioning;
     private final Versioning.Pending versions;
@@ -108,6 +114,7 @@ final class BulkShare {
           IntStream.range(first, Math.min(to, first + stepSize))
               .mapToObj(index -> targets.get(index, readers))
               .toList();
+      this.readers = readers;
       updater = new Updater(base, readers);
       // The deletes of one moment expire in one commit, so each step's get a moment of their own.
       int laterMillis = first < targets.namedCount() ? 0 : first / stepSize;
@@ -121,7 +128,9 @@ final class BulkShare {
         versioning.begin(Stream.of(versioning.lookUpAll(ids)));
       }
       for (Target target : own) {
-        keep(apply(target), indexer);
+        if (!isKnown(target, indexer)) {
+          keep(apply(target), indexer);
+        }
         if (rowBytes + versions.sizeBytes() > maxRowBytes) {
           throw TOO_LARGE.because(
               "the versions that this batch changes come to more than %d MiB; narrow its filters"
@@ -136,6 +145,19 @@ final class BulkShare {
 
     private static boolean needsVersions(Target target) {
       return target.lines().stream().anyMatch(Versioning::needsEntry);
+    }
+
+    /** With one line and no versions, a listing alone decides what the batch makes of it. */
+    private boolean isKnown(Target target, Indexer indexer) {
+      Change original = target.original();
+      if (target.lines().size() > 1
+          || needsVersions(target)
+          || !indexer.addIfKnown(target.id(), readers.get(original.segment()), original.doc())) {
+        return false;
+      }
+      matched[0]++;
+      removals.add(original.segment(), original.doc());
+      return true;
     }
 
     private Change apply(Target target) {

@@ -1,5 +1,7 @@
 package tessera.store.write;
 
+import static java.util.stream.Collectors.toMap;
+
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.util.ArrayList;
@@ -130,7 +132,10 @@ final class Prebuild {
     Journals journals = Objects.requireNonNull(file.journals());
     Segment segment = Segment.open(journals.bytes(), base.schema());
     return new Prebuilt(
-        file, new LiveSegment(segment, journals.deletes(), 0, journals.patches(), 0));
+        file,
+        new LiveSegment(segment, journals.deletes(), 0, journals.patches(), 0),
+        Targets.segmentsOf(base).stream()
+            .collect(toMap(LiveSegment::patches, LiveSegment::patched)));
   }
 
   private int format() {

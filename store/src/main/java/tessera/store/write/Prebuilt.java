@@ -1,7 +1,9 @@
 package tessera.store.write;
 
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.lucene.util.BytesRefBuilder;
@@ -11,6 +13,7 @@ import tessera.index.schema.Schema;
 import tessera.index.segment.LiveSegment;
 import tessera.index.segment.PatchPolicy;
 import tessera.index.updates.PatchSet;
+import tessera.index.updates.Patches;
 import tessera.store.blob.SealedFile;
 import tessera.store.log.Edit;
 
@@ -20,23 +23,49 @@ import tessera.store.log.Edit;
  * same listing, or to one that differs by an overlay, and deletes the others.
  *
  * @param live the file's segment, with no deletes or patches
+ * @param seenStamps how far the earlier state saw into each of its segments' patches
  */
-record Prebuilt(SealedFile file, LiveSegment live) {
+record Prebuilt(SealedFile file, LiveSegment live, Map<Patches, Integer> seenStamps) {
   /** What one job keeps of it. */
-  static final class Reuse {
+  static final class Reuse implements BulkShare.Indexer {
+    private final Map<Patches, Integer> seenStamps;
+    private final BulkShare.Indexer otherwise;
     private final LiveSegment reader;
     private final Schema schema;
     private final BytesRefBuilder stored = new BytesRefBuilder();
     private final IntStream.Builder kept = IntStream.builder();
     private final PatchSet.Builder patches = new PatchSet.Builder();
 
-    Reuse(LiveSegment reader, Schema schema) {
+    Reuse(Prebuilt of, LiveSegment reader, Schema schema, BulkShare.Indexer otherwise) {
+      this.seenStamps = of.seenStamps;
+      this.otherwise = otherwise;
       this.reader = reader;
       this.schema = schema;
     }
 
+    @Override
+    public void add(Listing listing) {
+      if (!keep(listing)) {
+        otherwise.add(listing);
+      }
+    }
+
+    @Override
+    public boolean addIfKnown(Id id, LiveSegment live, int doc) {
+      Integer seen = seenStamps.get(live.patches());
+      boolean isUnchanged =
+          seen != null
+              && Arrays.equals(
+                  live.patches().overlay(doc, seen).bytes(), live.overlay(doc).bytes());
+      int own = isUnchanged ? reader.find(id.bytes()) : -1;
+      if (own >= 0) {
+        kept.add(own);
+      }
+      return own >= 0;
+    }
+
     /** Keeps the doc that can stand for this listing, and returns false if there is none. */
-    boolean keep(Listing listing) {
+    private boolean keep(Listing listing) {
       int doc = reader.find(listing.id());
       if (doc < 0) {
         return false;
