@@ -20,6 +20,7 @@ import tessera.bench.cluster.Address;
 import tessera.client.Export;
 import tessera.client.NodeClient;
 import tessera.client.Reply;
+import tessera.store.Formats;
 import tessera.verify.history.Answer;
 import tessera.verify.history.Call;
 import tessera.verify.history.ExportTrace;
@@ -110,6 +111,11 @@ public final class Driver implements AutoCloseable {
                     .filter(status -> List.of(roles).contains(status.path("role").asString()))
                     .isPresent())
         .toList();
+  }
+
+  /** Whether the cluster is on the formats that writes by filter and amounts need. */
+  public boolean takesDependentLines() throws InterruptedException {
+    return insist("GET", "/v1/cluster", "").at("/formats/log").asInt(0) > Formats.FIRST_LOG;
   }
 
   /** One try of a batch. */

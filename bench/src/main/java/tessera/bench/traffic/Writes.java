@@ -7,6 +7,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
+import tessera.bench.engine.Update;
 import tessera.bench.load.Arrivals;
 import tessera.bench.load.Flow;
 import tessera.bench.load.Timings;
@@ -19,12 +20,18 @@ final class Writes {
   private static final int LOAD_BATCH_LINES = 1000;
   private static final int LOAD_BATCHES_IN_FLIGHT = 8;
   private static final int BATCHES_PER_NEEDLESS_REPEAT = 50;
+  private static final int BATCHES_PER_SUM = 5;
+
+  /** Three of so many have a filter instead of an id. */
+  private static final int SUMS_PER_CYCLE = 40;
 
   private final Driver driver;
   private final Plan plan;
   private final Workload workload;
   private final Timings latencies = new Timings(Timings.Window.fromNow());
   private final AtomicReference<@Nullable String> latestToken = new AtomicReference<>();
+
+  private volatile boolean hasDependentLines;
 
   Writes(Driver driver, Plan plan, Workload workload) {
     this.driver = driver;
@@ -34,6 +41,7 @@ final class Writes {
 
   /** Puts the whole catalogue, as fast as the cluster takes it. */
   void load() throws InterruptedException {
+    hasDependentLines = driver.takesDependentLines();
     Flow.Task put =
         (number, _) -> {
           long from = number * LOAD_BATCH_LINES;
@@ -49,7 +57,9 @@ final class Writes {
 
   void send(long number, long dueNanos) throws InterruptedException {
     long from = number * plan.batchLines();
-    LongFunction<String> line = number % 2 == 0 ? workload::write : workload::versionedWrite;
+    LongFunction<String> usual = number % 2 == 0 ? workload::write : workload::versionedWrite;
+    LongFunction<String> line =
+        n -> hasDependentLines && n == from ? dependentLine(number, n, usual) : usual.apply(n);
     SentBatch batch = batch("write-" + number, from, from + plan.batchLines(), line);
     Answer ack = driver.commit(batch);
     latencies.record(dueNanos, true);
@@ -57,6 +67,25 @@ final class Writes {
     if (number % BATCHES_PER_NEEDLESS_REPEAT == 0) {
       driver.commit(batch);
     }
+  }
+
+  /** Unlike the other lines, a sum shows if it is applied twice. No such line can be refused. */
+  private String dependentLine(long batch, long n, LongFunction<String> otherwise) {
+    if (batch % BATCHES_PER_SUM != 0) {
+      return otherwise.apply(n);
+    }
+    Update listing = Update.put(workload.listing(n % plan.listings()));
+    String seller = "{'seller':'" + listing.text("seller") + "'";
+    String line =
+        switch ((int) (batch / BATCHES_PER_SUM % SUMS_PER_CYCLE)) {
+          case 1 -> "{'patch_where':" + seller + "},'add':{'stock':1}}";
+          case 2 -> "{'patch_where':" + seller + "},'set':{'condition':'batch " + batch + "'}}";
+          case 3 -> "{'delete_where':" + seller + ",'stock':0,'price':{'lt':5}}}";
+          default ->
+              "{'patch':{'id':'%s'},'add':{'stock':1},'if':{'$not':{'seller':'nobody'}}}"
+                  .formatted(listing.id());
+        };
+    return line.replace('\'', '"');
   }
 
   Timings latencies() {
