@@ -40,6 +40,11 @@ public final class Http implements AutoCloseable {
   private static final int MAX_ANSWER_BYTES = 64 << 20;
   private static final int CALL_TIMEOUT_SECONDS = 120;
 
+  // A slow server draws all the requests in flight to itself. If each kept those connections, a
+  // few slow moments would use up the driver's file descriptors.
+  private static final int MOST_IDLE = 6_000;
+  private static final int LEAST_IDLE_EACH = 16;
+
   /** The driver has better uses for its time than checking each character of each header. */
   private static final HttpDecoderConfig UNVALIDATED =
       new HttpDecoderConfig().setValidateHeaders(false);
@@ -94,6 +99,10 @@ public final class Http implements AutoCloseable {
     loops.shutdownGracefully(0, 1, SECONDS).awaitUninterruptibly();
   }
 
+  private boolean hasRoom(Deque<Connection> idle) {
+    return idle.size() < Math.max(LEAST_IDLE_EACH, MOST_IDLE / idleByAddress.size());
+  }
+
   private final class Connection extends SimpleChannelInboundHandler<FullHttpResponse> {
     private final Deque<Connection> idle;
     private final ChannelFuture connected;
@@ -142,7 +151,11 @@ public final class Http implements AutoCloseable {
       var _ =
           connected.addListener(
               _ -> {
-                var _ = connected.channel().writeAndFlush(request).addListener(giveUpOnFailure);
+                if (connected.isSuccess()) {
+                  var _ = connected.channel().writeAndFlush(request).addListener(giveUpOnFailure);
+                } else {
+                  reply.complete(NO_ANSWER);
+                }
               });
       return reply;
     }
@@ -151,7 +164,7 @@ public final class Http implements AutoCloseable {
     protected void channelRead0(ChannelHandlerContext context, FullHttpResponse response) {
       CompletableFuture<Reply> reply = awaited;
       awaited = null;
-      if (HttpUtil.isKeepAlive(response)) {
+      if (HttpUtil.isKeepAlive(response) && hasRoom(idle)) {
         idle.addFirst(this);
       } else {
         var _ = context.close();

@@ -41,6 +41,8 @@ public final class Subscription {
    */
   private static final Duration OVERTAKEN = Duration.ofMillis(500);
 
+  private static final Duration LONG_WAIT = Duration.ofMillis(250);
+
   private final Self self;
   private final Member parent;
   private final Runnable onCommit;
@@ -59,6 +61,7 @@ public final class Subscription {
   private final Map<Position, Append> early = new HashMap<>();
 
   private OptionalLong gapSince = OptionalLong.empty();
+  private OptionalLong awaitedSince = OptionalLong.empty();
   private LogId received;
   private Position matched;
   private Position committedAbove = Position.START;
@@ -226,8 +229,10 @@ public final class Subscription {
       return true;
     }
     if (awaited().isPresent()) {
+      awaitedSince = OptionalLong.of(awaitedSince.orElse(self.now()));
       return false;
     }
+    noteWait(record);
     try {
       if (store.last().position().isAfter(matched)) {
         LOG.info(
@@ -244,6 +249,18 @@ public final class Subscription {
       return true;
     } catch (DiskFullException full) {
       return false;
+    }
+  }
+
+  private void noteWait(LogRecord record) {
+    long waitedNanos = self.now() - awaitedSince.orElse(self.now());
+    awaitedSince = OptionalLong.empty();
+    if (waitedNanos > LONG_WAIT.toNanos()) {
+      LOG.info(
+          "The log waited {} ms for a merge's file of {} MiB from {}",
+          waitedNanos / 1_000_000,
+          record.needs().map(Blob::lengthBytes).orElse(0L) >> 20,
+          parent.name());
     }
   }
 

@@ -74,7 +74,7 @@ final class Rehearsal {
     for (Field field : someFields(search.has("q") ? 8 : 4, Rehearsal::isKeyword)) {
       search.withObject("filter").set(field.name(), values(field, wanted));
     }
-    for (Field field : someFields(6, f -> f.type().isNumeric() && wanted.has(f.name()))) {
+    for (Field field : someFields(10, f -> f.type().isNumeric() && wanted.has(f.name()))) {
       search
           .withObject("filter")
           .set(
@@ -84,13 +84,13 @@ final class Rehearsal {
     for (Field field : someFields(40, Rehearsal::isKeyword)) {
       search.withObject("exclude").set(field.name(), values(field, oneOf(listings)));
     }
-    for (Field field : someFields(12, f -> f.type().isNumeric())) {
+    for (Field field : someFields(20, f -> f.type().isNumeric())) {
       search.put("sort", field.name() + (oneIn(2) ? ":asc" : ":desc"));
     }
     for (Field field : oneIn(3) ? someFields(3, Rehearsal::isKeyword) : List.<Field>of()) {
       search.withArray("facets").add(field.name());
     }
-    if (search.has("q") && oneIn(30)) {
+    if (search.has("q") && !search.has("prefix") && oneIn(30)) {
       search.put("count_up_to", "all");
     }
     if (oneIn(3)) {

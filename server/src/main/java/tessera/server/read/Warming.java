@@ -5,18 +5,23 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.management.CompilationMXBean;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.cluster.ReadTerms;
 import tessera.cluster.Service;
 import tessera.index.Refusal;
+import tessera.index.schema.Field;
 import tessera.index.segment.IndexView;
 import tessera.index.segment.LiveSegment;
 import tessera.store.read.Snapshot;
@@ -33,12 +38,16 @@ public final class Warming implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Warming.class);
 
   private static final long POLL_NANOS = MILLISECONDS.toNanos(50);
+  private static final long GROWTH_POLL_NANOS = SECONDS.toNanos(3);
   private static final long ACT_NANOS = SECONDS.toNanos(1);
+
+  /** They leave the compilers half of the cores. The JDK's client keeps five connections. */
+  private static final int SHOPPERS = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 5);
 
   /** The compilers have finished when they work for less than this in one act. */
   private static final long SETTLED_MILLIS = 200;
 
-  /** A catalogue is being loaded while it grows by one part in so many in an act. */
+  /** A catalogue is being loaded while it grows by one part in so many between two looks. */
   private static final int LOADING_PART = 200;
 
   /**
@@ -108,7 +117,7 @@ public final class Warming implements AutoCloseable {
           admitted = true;
         }
       }
-      LockSupport.parkNanos(admitted ? ACT_NANOS : POLL_NANOS);
+      LockSupport.parkNanos(admitted ? GROWTH_POLL_NANOS : POLL_NANOS);
     }
   }
 
@@ -120,23 +129,38 @@ public final class Warming implements AutoCloseable {
     return listings >= limits.fewestListings() && !growing;
   }
 
-  private void rehearse(SelfClient client, Duration longest) throws IOException {
+  private void rehearse(SelfClient client, Duration longest) {
     long startNanos = System.nanoTime();
-    var rehearsal = new Rehearsal(client, withNewest(view -> view.schema().fields()));
+    List<Field> fields = withNewest(view -> view.schema().fields());
+    List<Rehearsal> shoppers =
+        Stream.generate(() -> new Rehearsal(client, fields)).limit(SHOPPERS).toList();
     long searches = 0;
     boolean settled = false;
     while (!settled && !closed && System.nanoTime() - startNanos < longest.toNanos()) {
       long beforeMillis = compiledMillis();
-      for (long end = System.nanoTime() + ACT_NANOS; System.nanoTime() - end < 0 && !closed; ) {
-        rehearsal.runOne();
-        searches++;
-      }
+      searches +=
+          shoppers.stream()
+              .gather(Gatherers.mapConcurrent(SHOPPERS, this::act))
+              .mapToLong(count -> count)
+              .sum();
       settled = compiledMillis() - beforeMillis < SETTLED_MILLIS;
     }
-    LOG.info(
-        "Warm after {} searches in {} ms",
-        searches,
-        NANOSECONDS.toMillis(System.nanoTime() - startNanos));
+    long tookMillis = NANOSECONDS.toMillis(System.nanoTime() - startNanos);
+    LOG.info("Warm after {} searches in {} ms", searches, tookMillis);
+  }
+
+  /** Returns how many searches it sent. */
+  private long act(Rehearsal shopper) {
+    long searches = 0;
+    try {
+      for (long end = System.nanoTime() + ACT_NANOS; System.nanoTime() - end < 0 && !closed; ) {
+        shopper.runOne();
+        searches++;
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return searches;
   }
 
   private static long compiledMillis() {
