@@ -16,7 +16,7 @@ import tessera.store.Blob;
  *
  * <p>A replica that lacks the file stops replaying until it has fetched it. But while a merge
  * waits, every node searches its inputs. So the wait is in proportion to the file, and only the
- * largest is awaited for long.
+ * large ones are awaited for long.
  */
 final class MergeGate {
   /**
@@ -30,6 +30,12 @@ final class MergeGate {
    * seconds that it takes at this rate.
    */
   private static final long SLOW_BYTES_PER_SECOND = 8 << 20;
+
+  /**
+   * Any other offer of this size gets half of that time. A replica that lacked it would stall for a
+   * second or so, and such merges are too few to leave many segments waiting.
+   */
+  private static final long LARGE_BYTES = 32 << 20;
 
   private static final Duration STANDBY_GRACE = Duration.ofSeconds(1);
   private static final Duration BUSY = Duration.ofSeconds(2);
@@ -91,7 +97,10 @@ final class MergeGate {
     long offeredAt = children.offeredAt(offer);
     long heldAt = firstHeldAt(offer);
     boolean largest = offers.stream().allMatch(other -> other.lengthBytes() <= offer.lengthBytes());
-    Duration slowly = Duration.ofSeconds(largest ? offer.lengthBytes() / SLOW_BYTES_PER_SECOND : 0);
+    long slowSeconds = offer.lengthBytes() / SLOW_BYTES_PER_SECOND;
+    Duration slowly =
+        Duration.ofSeconds(
+            largest ? slowSeconds : offer.lengthBytes() < LARGE_BYTES ? 0 : slowSeconds / 2);
     return self.passed(Duration.ofNanos(GRACE_FACTOR * (heldAt - offeredAt)), heldAt)
         && self.passed(slowly, offeredAt);
   }
