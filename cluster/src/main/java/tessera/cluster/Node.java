@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tessera.cluster.env.Congestion;
 import tessera.cluster.env.Coordination;
 import tessera.cluster.env.Coordinator.Versioned;
 import tessera.cluster.env.Message;
@@ -96,13 +97,15 @@ public final class Node implements Network.Listener, AutoCloseable {
     Freshness freshness = new Freshness(self);
     LatestQueries latest = new LatestQueries(self, id -> post().askLatest(id));
     Polls polls = new Polls(self, this::opinion);
-    fitness = new Fitness(self, freshness, polls, TICK);
+    var congestion = new Congestion(self);
+    fitness = new Fitness(self, freshness, polls, congestion, TICK);
     parts =
         new Parts(
             new Transitions(),
             self,
             new Coordination(self, environment.coordinator()),
             polls,
+            congestion,
             freshness,
             latest,
             new Children(self, freshness, this::post, fitness::condition, this::onDamage),

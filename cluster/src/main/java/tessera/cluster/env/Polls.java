@@ -16,7 +16,10 @@ import tessera.cluster.group.Member;
 /** Asks nodes for their opinions, and gathers what comes back in time. */
 public final class Polls {
   private record Poll(
-      List<Member> asked, Map<Member, Opinion> opinions, Consumer<Map<Member, Opinion>> done) {}
+      List<Member> asked,
+      Map<Member, Opinion> opinions,
+      Runnable onFirstAnswer,
+      Consumer<Map<Member, Opinion>> done) {}
 
   private final Self self;
   private final Function<Long, Opinion> own;
@@ -32,8 +35,17 @@ public final class Polls {
    * too.
    */
   public void ask(List<Member> nodes, Duration patience, Consumer<Map<Member, Opinion>> done) {
+    ask(nodes, patience, () -> {}, done);
+  }
+
+  /** The same, for a caller that times its link by the quickest answer. */
+  public void ask(
+      List<Member> nodes,
+      Duration patience,
+      Runnable onFirstAnswer,
+      Consumer<Map<Member, Opinion>> done) {
     long id = self.nextId();
-    open.put(id, new Poll(nodes, new LinkedHashMap<>(), done));
+    open.put(id, new Poll(nodes, new LinkedHashMap<>(), onFirstAnswer, done));
     nodes.forEach(node -> self.send(node, new Ask(id)));
     self.loop().schedule(patience, () -> finish(id));
   }
@@ -47,6 +59,9 @@ public final class Polls {
     Poll poll = open.get(opinion.id());
     if (poll == null) {
       return;
+    }
+    if (poll.opinions().isEmpty()) {
+      poll.onFirstAnswer().run();
     }
     poll.opinions().put(from, opinion);
     Set<String> answered =

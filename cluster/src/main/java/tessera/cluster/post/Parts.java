@@ -1,5 +1,6 @@
 package tessera.cluster.post;
 
+import tessera.cluster.env.Congestion;
 import tessera.cluster.env.Coordination;
 import tessera.cluster.env.Polls;
 import tessera.cluster.env.Self;
@@ -14,6 +15,7 @@ public record Parts(
     Self self,
     Coordination coordination,
     Polls polls,
+    Congestion congestion,
     Freshness freshness,
     LatestQueries latest,
     Children children,

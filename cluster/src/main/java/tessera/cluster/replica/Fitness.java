@@ -12,6 +12,7 @@ import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tessera.cluster.env.Congestion;
 import tessera.cluster.env.Front;
 import tessera.cluster.env.Message.Condition;
 import tessera.cluster.env.Message.Health;
@@ -51,6 +52,7 @@ public final class Fitness {
   private final Self self;
   private final Freshness freshness;
   private final Polls polls;
+  private final Congestion congestion;
   private final Strain strain;
   private final Pace polling;
   private volatile Front front = Front.NONE;
@@ -68,11 +70,13 @@ public final class Fitness {
   private long returnedAt = -RELAPSE.toNanos();
 
   /** {@link #tick} is to be called once in each {@code tick}. */
-  public Fitness(Self self, Freshness freshness, Polls polls, Duration tick) {
+  public Fitness(
+      Self self, Freshness freshness, Polls polls, Congestion congestion, Duration tick) {
+    this.congestion = congestion;
     this.self = self;
     this.freshness = freshness;
     this.polls = polls;
-    this.strain = new Strain(self, freshness, tick);
+    this.strain = new Strain(self, freshness, congestion, tick);
     this.polling = new Pace(self, BETWEEN_POLLS);
   }
 
@@ -113,11 +117,16 @@ public final class Fitness {
       pollsAgainst = 0;
     }
     if (serving
-        && (level >= 1 || catchingUp || leftBecause != null)
+        && (level >= 1 || congestion.isSuspected() || catchingUp || leftBecause != null)
         && !asking
         && polling.isDue()) {
       asking = true;
-      polls.ask(sample(), patience, this::polled);
+      long askedAt = self.now();
+      polls.ask(
+          sample(),
+          patience,
+          () -> congestion.quickestAnswerTook(self.now() - askedAt),
+          this::polled);
     }
     if (leftBecause != null || self.isLeaving(self.member())) {
       condition = Condition.WITHDRAWN;

@@ -49,6 +49,7 @@ public final class Replica implements Post {
   private final Pace heartbeat;
   private final Deque<Optional<Position>> recentPins = new ArrayDeque<>();
   private @Nullable Uplink uplink;
+  private long lastAnswered;
   private Report reported = Report.EMPTY;
 
   public Replica(Parts parts) {
@@ -242,6 +243,12 @@ public final class Replica implements Post {
       } else {
         search.heardFromParent(pulse);
         uplink.onPulse(pulse, ageNanos);
+        // A parent answers a probe again when it has a new offer, and that says nothing of the
+        // link.
+        if (pulse.id() > lastAnswered) {
+          lastAnswered = pulse.id();
+          parts.congestion().pulseTook(probeAgeNanos.getAsLong());
+        }
         if (!uplink.isCopying()) {
           slowLinks.observe(from, pulse.lagNanos(), parts.freshness().lagNanos());
         }

@@ -4,12 +4,13 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import tessera.cluster.env.Congestion;
 import tessera.cluster.env.Front;
 import tessera.cluster.env.Self;
 import tessera.cluster.fresh.Freshness;
 
 /**
- * How hard pressed a node is, by the worst of three signs. Each is scaled so that 1 is too much for
+ * How hard pressed a node is, by the worst of four signs. Each is scaled so that 1 is too much for
  * a node that shoppers are sent to. On the loop, but for {@link #ofLag}.
  */
 final class Strain {
@@ -33,6 +34,7 @@ final class Strain {
 
   private final Self self;
   private final Freshness freshness;
+  private final Congestion congestion;
   private final Duration tick;
   private volatile int depth;
   private long sampledAt;
@@ -41,7 +43,8 @@ final class Strain {
   private double late;
   private double shed;
 
-  Strain(Self self, Freshness freshness, Duration tick) {
+  Strain(Self self, Freshness freshness, Congestion congestion, Duration tick) {
+    this.congestion = congestion;
     this.self = self;
     this.freshness = freshness;
     this.tick = tick;
@@ -76,6 +79,7 @@ final class Strain {
     return Collections.max(
         List.of(
             new Sign(ofLag(), "is falling behind"),
+            new Sign(congestion.level(), "has a full link"),
             new Sign(late / TOO_OFTEN_LATE, "is short of CPU"),
             new Sign(shed / TOO_MUCH_SHED, "is shedding reads")),
         Comparator.comparingDouble(Sign::level));

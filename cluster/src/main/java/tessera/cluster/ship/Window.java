@@ -1,6 +1,7 @@
 package tessera.cluster.ship;
 
 import java.time.Duration;
+import tessera.cluster.env.Quickest;
 import tessera.cluster.env.Self;
 
 /**
@@ -13,17 +14,13 @@ final class Window {
 
   private static final Duration MOST_QUEUEING = Duration.ofMillis(4);
 
-  /** The quickest time is forgotten after one or two of these, in case the link has changed. */
   private static final Duration MEMORY = Duration.ofSeconds(10);
 
-  private final Self self;
-  private long quickestNanos = Long.MAX_VALUE;
-  private long quickestBeforeNanos = Long.MAX_VALUE;
-  private long rememberedAt;
+  private final Quickest quickest;
   private double chunks = 1;
 
   Window(Self self) {
-    this.self = self;
+    quickest = new Quickest(self, MEMORY);
   }
 
   int chunks() {
@@ -32,13 +29,7 @@ final class Window {
 
   /** A whole chunk has come, this long after it was asked for. */
   void arrivedAfter(long nanos) {
-    if (self.passed(MEMORY, rememberedAt)) {
-      rememberedAt = self.now();
-      quickestBeforeNanos = quickestNanos;
-      quickestNanos = nanos;
-    }
-    quickestNanos = Math.min(quickestNanos, nanos);
-    long queuedNanos = nanos - Math.min(quickestNanos, quickestBeforeNanos);
+    long queuedNanos = quickest.queuedOf(nanos);
     double step = queuedNanos > MOST_QUEUEING.toNanos() ? -0.5 : 0.5 / chunks;
     chunks = Math.clamp(chunks + step, 1, MOST_CHUNKS);
   }

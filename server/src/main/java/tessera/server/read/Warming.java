@@ -42,7 +42,8 @@ public final class Warming implements AutoCloseable {
   private static final long ACT_NANOS = SECONDS.toNanos(1);
 
   /** They leave the compilers half of the cores. The JDK's client keeps five connections. */
-  private static final int SHOPPERS = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 5);
+  private static final int SHOPPERS =
+      Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 5);
 
   /** The compilers have finished when they work for less than this in one act. */
   private static final long SETTLED_MILLIS = 200;

@@ -3,6 +3,7 @@ package tessera.sim.scenario;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
+import static tessera.sim.cluster.Cluster.sentBy;
 import static tessera.sim.cluster.Cluster.sentTo;
 
 import java.time.Duration;
@@ -38,6 +39,26 @@ class RotationTest extends Scenario {
     writeFor(ofSeconds(8));
     assertThat(r.isServing()).isTrue();
     assertThat(unready()).containsExactly(r);
+  }
+
+  @Test
+  void aNodeWhoseLinkQueuesLeavesThoughItHardlyLags() {
+    settle();
+    var queue = cluster.network().slow(sentTo(r), ofMillis(250));
+    writeFor(ofSeconds(2));
+    assertThat(r.service().unready()).contains("has a full link");
+    assertThat(unready()).containsExactly(r);
+
+    queue.lift();
+    writeFor(ofSeconds(4));
+    assertThat(unready()).isEmpty();
+  }
+
+  @Test
+  void aQueueInItsParentsLinkIsNoReasonToLeave() {
+    settle();
+    cluster.network().slow(sentBy(parentOf(r)).and(sentTo(r)), ofMillis(250));
+    assertNoneLeavesFor(ofSeconds(5));
   }
 
   @Test
