@@ -81,8 +81,8 @@ final class NodeCommand implements Callable<Integer> {
       names = "--index-memory",
       paramLabel = "SIZE",
       description =
-          "For the searched parts of segments; any that do not fit are cached block by block."
-              + " Default: half of the memory that the heap leaves.")
+          "For the index, outside the heap. What does not fit stays on the disk, stored listings"
+              + " first. Default: about 7/8 of the memory that the heap leaves.")
   Units.Size indexMemory = new Units.Size(ThreadLoop.usualIndexMemoryBytes());
 
   @Option(

@@ -144,6 +144,8 @@ final class Administration {
   private static Response describeStorage(Inventory inventory) {
     ObjectNode json =
         Json.MAPPER.createObjectNode().put("index_memory_bytes", inventory.indexMemoryBytes());
+    json.put("index_memory_limit_bytes", inventory.memory().limit());
+    json.putPOJO("index_memory_use_bytes", inventory.memory().byName());
     json.putPOJO("segments", inventory.segments());
     ArrayNode pins = json.putArray("pins");
     for (Inventory.Pin pin : inventory.pins()) {

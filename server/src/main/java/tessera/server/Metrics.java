@@ -22,6 +22,7 @@ import java.lang.management.ManagementFactory;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -116,7 +117,12 @@ final class Metrics {
             "short_of_disk",
             "1 while, as primary, it would take only deletes",
             store.shortOfDisk() ? 1 : 0),
-        gauge("index_memory_bytes", "Taken by verified copies", inventory.indexMemoryBytes()),
+        gauge(
+            "index_memory_bytes",
+            "The process's own memory for the index, outside the heap",
+            inventory.indexMemoryBytes()),
+        gauge("index_memory_limit_bytes", "What --index-memory allows", inventory.memory().limit()),
+        gauges("index_memory_use_bytes", "What takes that", "use", inventory.memory().byName()),
         gauge(
             "unloaded_segments",
             "Segments that are not held whole in memory",
@@ -171,13 +177,20 @@ final class Metrics {
 
   /** A gauge of 0 or 1 for each value of a label. */
   static MetricSnapshot flags(String name, String help, String label, Map<String, Boolean> values) {
+    Map<String, Long> numbers = new HashMap<>();
+    values.forEach((value, holds) -> numbers.put(value, holds ? 1L : 0L));
+    return gauges(name, help, label, numbers);
+  }
+
+  private static MetricSnapshot gauges(
+      String name, String help, String label, Map<String, Long> values) {
     var gauge = GaugeSnapshot.builder().name("tessera_" + name).help(help);
     values.forEach(
-        (value, holds) ->
+        (value, number) ->
             gauge.dataPoint(
                 GaugeDataPointSnapshot.builder()
                     .labels(Labels.of(label, value))
-                    .value(holds ? 1 : 0)
+                    .value(number.doubleValue())
                     .build()));
     return gauge.build();
   }

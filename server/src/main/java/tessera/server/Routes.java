@@ -25,7 +25,6 @@ import tessera.server.http.Problem;
 import tessera.server.http.Response;
 import tessera.server.read.Configs;
 import tessera.server.read.Exports;
-import tessera.server.read.Gets;
 import tessera.server.read.Searches;
 import tessera.server.read.Warming;
 
@@ -50,7 +49,7 @@ final class Routes implements Application {
     this.gate = gate;
     this.front = new ServerFront(warming);
     service.watch(front);
-    var gets = new Gets(service);
+    var gets = searches.newGets();
     var writes = new Writes(service);
     // The prefix stands for every path that goes on from it with an id.
     for (String path : List.of(ListingIds.PREFIX, ListingIds.PATH)) {

@@ -1172,6 +1172,11 @@ components:
       required: [index_memory_bytes, segments, pins]
       properties:
         index_memory_bytes: {type: integer, format: int64}
+        index_memory_limit_bytes: {type: integer, format: int64}
+        index_memory_use_bytes:
+          type: object
+          description: What takes that limit, by use.
+          additionalProperties: {type: integer, format: int64}
         segments:
           type: array
           items:

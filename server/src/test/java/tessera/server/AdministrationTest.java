@@ -45,7 +45,9 @@ class AdministrationTest extends ServerFixture {
   void storageListsSegmentsAndPins() throws IOException {
     String expected =
         """
-        {"index_memory_bytes":4096,
+        {"index_memory_bytes":4096,"index_memory_limit_bytes":9000,
+         "index_memory_use_bytes":{"segments":2048,"tables":1024,"journals":512,"merges":256,
+           "old_snapshots":128,"listings":3000,"listing_cache":96,"block_cache":32},
          "segments":[{"name":"segment-3-1","listings":5,"deleted":2,"bytes":700,"loaded":false,
                       "merging":true}],
          "pins":[{"snapshot":1000,"age_ms":2000,"bytes":900,"readers":1}]}

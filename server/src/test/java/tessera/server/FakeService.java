@@ -51,6 +51,7 @@ import tessera.store.ConfigChange;
 import tessera.store.Formats;
 import tessera.store.Inventory;
 import tessera.store.Limits;
+import tessera.store.MemoryUse;
 import tessera.store.StoreStats;
 import tessera.store.Token;
 import tessera.store.log.Epoch;
@@ -88,6 +89,11 @@ final class FakeService implements Service {
   private final Map<String, Listing> listings = new HashMap<>();
   private final List<IndexView> views = new ArrayList<>(List.of(new IndexView(SCHEMA, List.of())));
   private CompletableFuture<Void> nextCommit = new CompletableFuture<>();
+
+  /** Opens the segment of each commit. */
+  volatile Function<MemorySegment, Segment> opener =
+      bytes -> Segment.open("segment " + views.size(), bytes, SCHEMA);
+
   private MemorySegment newestBytes = MemorySegment.NULL;
   private volatile long oldestSeq;
 
@@ -131,7 +137,7 @@ final class FakeService implements Service {
     newestBytes =
         arena.allocateFrom(
             ValueLayout.JAVA_BYTE, SegmentBuilder.build(documents, SCHEMA, Segment.FORMAT));
-    Segment segment = Segment.open("segment " + views.size(), newestBytes, SCHEMA);
+    Segment segment = opener.apply(newestBytes);
     return new LiveSegment(segment, Deletes.allocate(segment.size(), arena), 0);
   }
 
@@ -218,7 +224,7 @@ final class FakeService implements Service {
         new Inventory(
             List.of(new Inventory.Segment("segment-3-1", 5, 2, 700, false, true)),
             List.of(new Inventory.Pin(1000, Duration.ofSeconds(2), 900, 1)),
-            4096);
+            new MemoryUse(9000, 2048, 1024, 512, 256, 128, 3000, 96, 32));
     return completedFuture(
         new NodeStatus("n1", role, EPOCH, serving, lagMillis, store, inventory, true));
   }

@@ -10,10 +10,14 @@ import tessera.store.part.StoredSegment;
  *
  * @param segments those of the newest snapshot, largest first
  * @param pins the oldest kept state, and any others before the newest that are being read
- * @param indexMemoryBytes taken by loaded segments and cached blocks, of old snapshots too
  */
-public record Inventory(List<Segment> segments, List<Pin> pins, long indexMemoryBytes) {
-  public static final Inventory EMPTY = new Inventory(List.of(), List.of(), 0);
+public record Inventory(List<Segment> segments, List<Pin> pins, MemoryUse memory) {
+  public static final Inventory EMPTY = new Inventory(List.of(), List.of(), MemoryUse.NONE);
+
+  /** See {@link MemoryUse#privateBytes}. */
+  public long indexMemoryBytes() {
+    return memory.privateBytes();
+  }
 
   /** One segment. Only a primary knows that it is {@code merging}. */
   public record Segment(
@@ -25,7 +29,7 @@ public record Inventory(List<Segment> segments, List<Pin> pins, long indexMemory
           live.liveCount(),
           live.deleted(),
           stored.part().lengthBytes(),
-          live.segment().bytes().isLoaded(),
+          stored.bytes().isLoaded(),
           merging);
     }
   }

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.index.io.CorruptDataException;
+import tessera.index.segment.Derived;
 import tessera.store.blob.BlobStore;
 import tessera.store.blob.Recipes;
 import tessera.store.env.Disk;
@@ -86,7 +87,12 @@ public final class Store implements AutoCloseable {
             tuning,
             damage -> report(damage, onDamage));
     blobs = new BlobStore(host, () -> ledger().committed().parts());
-    kept = new KeptStates(identity::clusterId, loop::nanos, tuning.snapshotHeapBytes());
+    kept =
+        new KeptStates(
+            identity::clusterId,
+            loop::nanos,
+            tuning.snapshotHeapBytes(),
+            new Derived(host.directory().memoryBudget()::newSharedArena));
     recovery = new Recovery(host, identity, blobs, kept, random);
     if (identity.diskId() == 0) {
       recovery.switchToEmpty();
@@ -403,7 +409,7 @@ public final class Store implements AutoCloseable {
             .map(segment -> Inventory.Segment.of(segment, merging.contains(segment.id())))
             .toList(),
         kept.pins(),
-        host.directory().copyBudget().usedBytes());
+        host.directory().memoryUse(ledger().committed().files()));
   }
 
   /** Releases files and memory without writing anything, as the end of the process would. */

@@ -110,6 +110,11 @@ final class QuotaDisk implements Disk {
     }
 
     @Override
+    public int directDescriptor() {
+      return file.directDescriptor();
+    }
+
+    @Override
     public MemorySegment map(Arena arena) {
       return file.map(arena);
     }

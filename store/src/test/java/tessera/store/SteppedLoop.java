@@ -25,7 +25,10 @@ public final class SteppedLoop implements Loop {
           16, Comparator.comparingLong(Task::dueNanos).thenComparingLong(Task::order));
   private final Map<Lane, Queue<Runnable>> heldUp = new EnumMap<>(Lane.class);
   private final AtomicLong order = new AtomicLong();
-  private final long indexMemoryBytes;
+
+  /** What a store is next opened with. */
+  long indexMemoryBytes;
+
   private volatile long nanos;
 
   SteppedLoop() {

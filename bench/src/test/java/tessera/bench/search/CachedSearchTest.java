@@ -19,8 +19,16 @@ import org.junit.jupiter.api.io.TempDir;
 import tessera.bench.search.Contestant.Search;
 import tessera.index.Json;
 import tessera.index.io.BlockCache;
+import tessera.index.io.CheckedBytes;
+import tessera.index.io.DiskRead;
+import tessera.index.io.Home;
+import tessera.index.io.HugePages;
+import tessera.index.io.ListingCache;
+import tessera.index.io.Paging;
+import tessera.index.io.Visits;
 import tessera.index.search.Searcher;
 import tessera.index.search.request.SearchRequest;
+import tessera.index.segment.Segment;
 
 /**
  * A block that is not in the cache reads as zeros. So with the cache emptied before each search, a
@@ -66,6 +74,23 @@ class CachedSearchTest {
     }
   }
 
+  /** What an earlier search left behind must not count on the blocks that it had required. */
+  @Test
+  void aSharedReaderRequiresAllThatItsTablesPointTo() throws IOException {
+    TesseraIndex shared = new TesseraIndex(CATALOGUE, home, this::leaveOnDisk);
+    Features actual = new Features(CATALOGUE, shared);
+    for (var kind : new Features(CATALOGUE, loaded).kinds.entrySet()) {
+      for (int n = 0; n < 40 && !kind.getKey().startsWith("export"); n++) {
+        Search search = actual.kinds.getOrDefault(kind.getKey(), kind.getValue()).get();
+        String expected = answer(kind.getValue().get());
+        for (int repeat = 0; repeat < 3; repeat++) {
+          empty();
+          assertThat(answer(search)).as(kind.getKey()).isEqualTo(expected);
+        }
+      }
+    }
+  }
+
   @Test
   void evictionSparesWhatOtherThreadsAreReading() {
     limitBytes.set(4 << 20);
@@ -73,6 +98,16 @@ class CachedSearchTest {
         .forEach(request -> assertThat(answer(cached, request)).isEqualTo(answer(loaded, request)));
     cache.trim();
     assertThat(cache.usedBytes()).isBetween(1L, limitBytes.get());
+  }
+
+  private void leaveOnDisk(Segment segment) {
+    CheckedBytes bytes = segment.bytes();
+    DiskRead.File file =
+        (offset, into) -> into.copyFrom(bytes.file().asSlice(offset, into.byteSize()));
+    CheckedBytes.Memory tables = (sizeBytes, _) -> HugePages.allocate(sizeBytes, Arena.ofAuto());
+    bytes.cacheIn(cache, Arena.global());
+    bytes.paging().settleIn(new Home(file, 0, new Visits(), new ListingCache(0, () -> 0), tables));
+    bytes.paging().leaveOnDisk(Paging.OnDisk.EVERYTHING);
   }
 
   private void empty() {

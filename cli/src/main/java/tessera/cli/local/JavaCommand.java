@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.regex.Pattern;
 import tessera.cli.local.Layout.Server;
+import tessera.store.env.ThreadLoop;
 
 /**
  * The command lines of servers that share this machine. They run the JVM and jars that this does.
@@ -42,7 +43,7 @@ final class JavaCommand {
         .filter(option -> !option.isEmpty())
         .forEach(options::add);
     List<String> command = new ArrayList<>(java(options, node));
-    long indexMib = Math.max(1, (memoryMib / nodes - heapMib) / 2);
+    long indexMib = Math.max(1, ThreadLoop.indexShareOf((memoryMib / nodes - heapMib) << 20) >> 20);
     command.addAll(List.of("--index-memory", indexMib + "MiB"));
     return command;
   }

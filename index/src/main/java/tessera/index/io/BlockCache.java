@@ -5,23 +5,24 @@ import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.LongSupplier;
-import java.util.stream.Stream;
 
 /**
  * Verified copies of the blocks in use, for segments that there is no room to load whole. Any
  * thread.
  *
  * <p>Readers pin nothing: finding a block <i>hot</i> is one load. To evict, the cache marks every
- * block <i>cool</i>, waits until each {@link Visit} that began before then has ended, and frees
- * blocks that are still cool. A reader that finds a block cool makes it hot again. So no block goes
- * while a visit that has required it lasts, and those that go are the ones not used of late.
+ * block <i>cool</i>, waits until each {@linkplain Visits visit} that began before then has ended,
+ * and frees blocks that are still cool. A reader that finds a block cool makes it hot again. So no
+ * block goes while a visit that has required it lasts, and those that go are the ones not used of
+ * late.
  */
 public final class BlockCache {
   private static final VarHandle STATE = MethodHandles.arrayElementVarHandle(byte[].class);
@@ -29,24 +30,25 @@ public final class BlockCache {
   private static final byte COOL = 1;
   private static final byte HOT = 2;
 
+  /** One thread is filling it or emptying it, and any other that wants it waits. */
+  private static final byte BUSY = 3;
+
+  /** About as long as a fast disk takes. */
+  private static final long BUSY_NANOS = 50_000;
+
   /** A reader that has to make room frees no more than this, and goes on with its own work. */
   private static final int BATCH_BLOCKS = 64;
 
   private final LongSupplier limitBytes;
   private final AtomicLong usedBytes = new AtomicLong();
 
-  /** A block changes its state under one of these, except from hot to cool. */
-  private final List<Object> blockLocks = Stream.generate(Object::new).limit(256).toList();
-
-  /** Counts the visits that began since the blocks were last cooled. */
-  private volatile AtomicInteger visitors = new AtomicInteger();
-
+  private final Visits visits = new Visits();
   private final List<Copy> copies = new CopyOnWriteArrayList<>();
 
   // The rest is guarded by this lock.
   private final ReentrantLock evicting = new ReentrantLock(/* fair= */ true);
   private final Deque<Copy> unswept = new ArrayDeque<>();
-  private AtomicInteger earlierVisitors = new AtomicInteger();
+  private long cooledAt;
 
   /** The limit may change. Visits under way can take it past that, by about a quarter. */
   public BlockCache(LongSupplier limitBytes) {
@@ -107,26 +109,29 @@ public final class BlockCache {
   private boolean evictBatch() {
     int freed = 0;
     boolean cooled = false;
-    while (freed < BATCH_BLOCKS && earlierVisitors.get() == 0 && isNearlyFull()) {
+    while (freed < BATCH_BLOCKS && visits.haveEnded(cooledAt) && excessBlocks() > 0) {
       if (unswept.isEmpty()) {
         if (cooled) {
           break;
         }
         coolAll();
         cooled = true;
-      } else if (unswept.getFirst().evictNext()) {
-        freed++;
       } else {
-        unswept.removeFirst();
+        int count = unswept.getFirst().evictNext(Math.min(BATCH_BLOCKS - freed, excessBlocks()));
+        freed += count;
+        if (count == 0) {
+          unswept.removeFirst();
+        }
       }
     }
     return freed == BATCH_BLOCKS;
   }
 
   /** With some slack, so that a reader evicts a batch and the next ones need not. */
-  private boolean isNearlyFull() {
+  private int excessBlocks() {
     long limit = limitBytes.getAsLong();
-    return usedBytes() > limit - limit / 256;
+    long excessBytes = usedBytes() - (limit - limit / 256);
+    return Math.clamp(Math.ceilDiv(excessBytes, SegmentOutput.BLOCK_BYTES), 0, BATCH_BLOCKS);
   }
 
   private boolean isOverfull() {
@@ -137,15 +142,7 @@ public final class BlockCache {
   private void coolAll() {
     copies.forEach(Copy::cool);
     unswept.addAll(copies);
-    earlierVisitors = visitors;
-    visitors = new AtomicInteger();
-  }
-
-  /** A time during which the blocks that a reader requires stay. It must be short. */
-  record Visit(Copy copy, AtomicInteger among) {
-    void end() {
-      among.decrementAndGet();
-    }
+    cooledAt = visits.mark();
   }
 
   /** One segment's blocks, each at its own offset of memory that is otherwise empty. */
@@ -172,34 +169,61 @@ public final class BlockCache {
       return !isOverfull();
     }
 
-    Visit visit() {
-      while (true) {
-        AtomicInteger among = visitors;
-        among.incrementAndGet();
-        if (among.equals(visitors)) {
-          return new Visit(this, among);
+    /** Begins a time during which the blocks that a reader requires stay. */
+    Visits.Visit visit() {
+      return visits.begin();
+    }
+
+    /** Makes some blocks readable in {@link #memory} until the caller's visit ends. */
+    void require(int first, int last) {
+      for (int block = first; block <= last; block++) {
+        if (state(block) != HOT) {
+          warm(block, last);
+          return;
         }
-        among.decrementAndGet();
       }
     }
 
-    /** Makes a block readable in {@link #memory} until the caller's visit ends. */
-    void require(int block) {
-      if (state(block) != HOT) {
-        warm(block);
+    /** A long list is many blocks, and the disk is given all that are absent together. */
+    private void warm(int first, int last) {
+      for (boolean mustWait = true; mustWait; ) {
+        mustWait = false;
+        List<Blocks.Run> claimed = new ArrayList<>();
+        for (int block = first; block <= last; block++) {
+          if (change(block, ABSENT, BUSY)) {
+            Blocks.Run.extend(claimed, block);
+          } else if (!change(block, COOL, HOT)) {
+            mustWait |= state(block) != HOT;
+          }
+        }
+        if (!claimed.isEmpty()) {
+          fill(claimed);
+        } else if (mustWait) {
+          LockSupport.parkNanos(BUSY_NANOS);
+        }
+      }
+      // One batch for each batch that it may have added.
+      for (int left = last - first; makeRoom() && left >= BATCH_BLOCKS; ) {
+        left -= BATCH_BLOCKS;
       }
     }
 
-    private void warm(int block) {
-      synchronized (lockOf(block)) {
-        if (state(block) == ABSENT) {
-          blocks.expect(block);
-          blocks.copy(block, memory);
-          account(SegmentOutput.BLOCK_BYTES);
+    private void fill(List<Blocks.Run> claimed) {
+      boolean filled = false;
+      try {
+        claimed.forEach(run -> HugePages.populate(blocks.sliceOf(memory, run)));
+        blocks.copyScattered(claimed, memory);
+        filled = true;
+      } finally {
+        for (Blocks.Run run : claimed) {
+          if (filled) {
+            account(run.count());
+            setStates(run, HOT);
+          } else {
+            discard(run);
+          }
         }
-        STATE.setVolatile(states, block, HOT);
       }
-      makeRoom();
     }
 
     private void cool() {
@@ -211,30 +235,31 @@ public final class BlockCache {
       }
     }
 
-    /** Frees the next block that is still cool, or returns false. */
-    private boolean evictNext() {
-      while (sweptUpTo < states.length) {
-        int block = sweptUpTo++;
-        if (state(block) == COOL && evictIfCool(block)) {
-          return true;
-        }
+    /** Frees the next blocks in a row that are still cool, up to so many, and returns how many. */
+    private int evictNext(int most) {
+      while (sweptUpTo < states.length && !change(sweptUpTo, COOL, BUSY)) {
+        sweptUpTo++;
       }
-      return false;
+      if (sweptUpTo == states.length) {
+        return 0;
+      }
+      int first = sweptUpTo++;
+      while (sweptUpTo < Math.min(states.length, first + most) && change(sweptUpTo, COOL, BUSY)) {
+        sweptUpTo++;
+      }
+      Blocks.Run run = new Blocks.Run(first, sweptUpTo);
+      discard(run);
+      account(-run.count());
+      return run.count();
     }
 
-    private boolean evictIfCool(int block) {
-      synchronized (lockOf(block)) {
-        if (state(block) != COOL) {
-          return false;
-        }
-        STATE.setVolatile(states, block, ABSENT);
-        HugePages.discard(blocks.sliceOf(memory, block));
-        account(-SegmentOutput.BLOCK_BYTES);
-        return true;
-      }
+    private void discard(Blocks.Run run) {
+      HugePages.discard(blocks.sliceOf(memory, run));
+      setStates(run, ABSENT);
     }
 
-    private void account(long bytes) {
+    private void account(int moreBlocks) {
+      long bytes = (long) moreBlocks * SegmentOutput.BLOCK_BYTES;
       usedBytes.addAndGet(bytes);
       BlockCache.this.usedBytes.addAndGet(bytes);
     }
@@ -243,8 +268,14 @@ public final class BlockCache {
       return (byte) STATE.getVolatile(states, block);
     }
 
-    private Object lockOf(int block) {
-      return blockLocks.get(block % blockLocks.size());
+    private boolean change(int block, byte from, byte to) {
+      return state(block) == from && STATE.compareAndSet(states, block, from, to);
+    }
+
+    private void setStates(Blocks.Run run, byte state) {
+      for (int block = run.first(); block < run.end(); block++) {
+        STATE.setVolatile(states, block, state);
+      }
     }
   }
 }

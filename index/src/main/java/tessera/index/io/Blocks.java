@@ -4,6 +4,8 @@ import static tessera.index.io.CheckedBytes.U32;
 import static tessera.index.io.CheckedBytes.U64;
 
 import java.lang.foreign.MemorySegment;
+import java.util.List;
+import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 
 /**
@@ -20,6 +22,29 @@ record Blocks(
     long contentsOffset,
     long checksumsOffset) {
   private static final int OFFSETS_BYTES = SegmentOutput.TRAILER_BYTES - Integer.BYTES;
+
+  /** Some blocks in a row, from the first up to an end. */
+  record Run(int first, int end) {
+    /**
+     * So many are read at a time, and are still in the processor's cache when they are verified.
+     */
+    private static final int MAX_COUNT = 16;
+
+    /** Adds a block that follows those of some runs. */
+    static void extend(List<Run> runs, int block) {
+      boolean joins =
+          !runs.isEmpty() && runs.getLast().end == block && runs.getLast().count() < MAX_COUNT;
+      runs.add(new Run(joins ? runs.removeLast().first : block, block + 1));
+    }
+
+    int count() {
+      return end - first;
+    }
+
+    private IntStream blocks() {
+      return IntStream.range(first, end);
+    }
+  }
 
   /** Checks the header and the trailer, and no block. */
   static Blocks of(String name, MemorySegment file) {
@@ -70,15 +95,11 @@ record Blocks(
   }
 
   void verify(int block) {
-    try {
-      verifyIn(file, block);
-    } catch (InternalError fault) {
-      throw MappedReads.damage(name, fault);
-    }
+    verifyCopy(block, file);
   }
 
   /** Copies a block to the same offset of other memory, and verifies what arrived. */
-  void copy(int block, MemorySegment to) {
+  private void copy(int block, MemorySegment to) {
     try {
       MemorySegment.copy(file, offsetOf(block), to, offsetOf(block), lengthOf(block));
       verifyIn(to, block);
@@ -87,22 +108,58 @@ record Blocks(
     }
   }
 
-  /** Readies a block for a read that is not part of a scan. */
-  void expect(int block) {
-    if (paging.isDue()) {
-      paging.fetch(offsetOf(block), lengthOf(block));
-      paging.fetch(checksumOffsetOf(block), Integer.BYTES);
+  /** As {@link #copy}, for runs that are not part of a scan. */
+  void copyScattered(List<Run> runs, MemorySegment to) {
+    if (paging.onDisk() == Paging.OnDisk.EVERYTHING) {
+      DiskRead.all(runs.stream().map(run -> readOf(run, to)).toList());
+      runs.forEach(run -> run.blocks().forEach(block -> verifyCopy(block, to)));
+      return;
+    }
+    for (Run run : runs) {
+      paging.expect(checksumOffsetOf(run.first), (long) run.count() * Integer.BYTES);
+      paging.expect(offsetOf(run.first), sliceOf(to, run).byteSize());
+      run.blocks().forEach(block -> copy(block, to));
     }
   }
 
-  /** The block, in memory that is laid out as the file is. */
-  MemorySegment sliceOf(MemorySegment memory, int block) {
-    return memory.asSlice(offsetOf(block), lengthOf(block));
+  /**
+   * As {@link #copy}, for a scan. A large file is read and not mapped, which spares a page fault
+   * for every few blocks, and the page tables afterwards.
+   */
+  void copyAll(int from, int to, MemorySegment copy) {
+    for (int first = from; first < to; first += Run.MAX_COUNT) {
+      Run run = new Run(first, Math.min(to, first + Run.MAX_COUNT));
+      if (paging.mayBeOnDisk()) {
+        DiskRead read = readOf(run, copy);
+        read.file().read(read.offset(), read.into());
+        run.blocks().forEach(block -> verifyCopy(block, copy));
+      } else {
+        run.blocks().forEach(block -> copy(block, copy));
+      }
+    }
+  }
+
+  /** The run, in memory that is laid out as the file is. */
+  MemorySegment sliceOf(MemorySegment memory, Run run) {
+    long start = offsetOf(run.first);
+    return memory.asSlice(start, Math.min(offsetOf(run.end), checksumsOffset) - start);
+  }
+
+  private DiskRead readOf(Run run, MemorySegment to) {
+    return paging.read(offsetOf(run.first), sliceOf(to, run));
+  }
+
+  private void verifyCopy(int block, MemorySegment copy) {
+    try {
+      verifyIn(copy, block);
+    } catch (InternalError fault) {
+      throw MappedReads.damage(name, fault);
+    }
   }
 
   private void verifyIn(MemorySegment memory, int block) {
     int expected = file.get(U32, checksumOffsetOf(block));
-    if (checksum(sliceOf(memory, block)) != expected) {
+    if (checksum(memory.asSlice(offsetOf(block), lengthOf(block))) != expected) {
       throw new CorruptDataException(
           name, "the block at byte " + offsetOf(block) + " fails its checksum");
     }

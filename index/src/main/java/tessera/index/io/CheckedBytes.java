@@ -5,7 +5,10 @@ import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.nio.ByteOrder;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.IntSupplier;
+import java.util.stream.IntStream;
 import org.apache.lucene.search.DocIdSetIterator;
 import org.apache.lucene.util.BytesRefBuilder;
 import org.apache.lucene.util.SparseFixedBitSet;
@@ -38,12 +41,20 @@ public final class CheckedBytes {
   public static final ValueLayout.OfLong U64 =
       ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
 
-  /** Gives the memory for a copy. */
+  /** Gives the memory for a copy, and for what is derived from it. */
   @FunctionalInterface
   public interface Memory {
     /** {@link HugePages} of this size, or null if what they will cost cannot be spared. */
     @Nullable MemorySegment take(long sizeBytes, long costBytes);
+
+    /** The same, for a table that is derived. */
+    default @Nullable MemorySegment takeForTable(long sizeBytes) {
+      return take(sizeBytes, sizeBytes);
+    }
   }
+
+  /** What one thread loads at a time, when several are at it. */
+  private static final int BLOCKS_PER_SHARE = 2048;
 
   private final Blocks blocks;
   private final MemorySegment file;
@@ -59,8 +70,14 @@ public final class CheckedBytes {
   private volatile BlockCache.@Nullable Copy cached;
 
   /** Null unless this is a reader of cached blocks that has not ended. */
-  private BlockCache.@Nullable Visit visit;
+  private BlockCache.@Nullable Copy visited;
 
+  private Visits.@Nullable Visit visit;
+
+  /** How many long readers rely on the loaded copy. */
+  private final AtomicInteger holders = new AtomicInteger();
+
+  private volatile boolean wasUnloaded;
   private MemorySegment memory;
   private @Nullable Memory source;
 
@@ -94,20 +111,83 @@ public final class CheckedBytes {
    * Copies and verifies all but the stored listings, unless that is done or memory is short. If it
    * meets damage it keeps the memory for the next try, since an arena cannot take any back.
    */
-  public synchronized void load(Memory from) {
-    if (reserved == null) {
+  public void load(Memory from) {
+    load(from, /* onAllCores= */ false);
+  }
+
+  /** The same, and faster if it may take every core for a while. */
+  public synchronized void load(Memory from, boolean onAllCores) {
+    if (reserved == null && !wasUnloaded) {
       reserved = from.take(file.byteSize(), loadedBytes());
     }
     MemorySegment copy = reserved;
     if (!loaded && copy != null) {
-      for (int block = Blocks.at(blocks.indexOffset()); block < blocks.count(); block++) {
-        blocks.copy(block, copy);
-      }
+      copyInto(copy, onAllCores);
       memory = copy;
       source = from;
       readsCopy = true;
       loaded = true;
     }
+  }
+
+  private void copyInto(MemorySegment copy, boolean onAllCores) {
+    int first = Blocks.at(blocks.indexOffset());
+    int shareCount = Math.ceilDiv(blocks.count() - first, BLOCKS_PER_SHARE);
+    IntStream shares = IntStream.range(0, shareCount).map(i -> first + i * BLOCKS_PER_SHARE);
+    // A stream that throws does not wait for its other threads, which would go on using the file.
+    var damage = new AtomicReference<CorruptDataException>();
+    (onAllCores && shareCount > 1 ? shares.parallel() : shares)
+        .filter(_ -> damage.get() == null)
+        .forEach(
+            from -> {
+              try {
+                blocks.copyAll(from, Math.min(blocks.count(), from + BLOCKS_PER_SHARE), copy);
+              } catch (CorruptDataException found) {
+                damage.set(found);
+              }
+            });
+    if (damage.get() != null) {
+      throw damage.get();
+    }
+  }
+
+  /**
+   * Turns new readers away from the loaded copy, for good. Its memory stays in use until the {@link
+   * Home#visits} under way have ended, and it is not {@linkplain #isHeld held}.
+   */
+  public synchronized void unload() {
+    wasUnloaded = true;
+    loaded = false;
+    reserved = null;
+  }
+
+  /** Call it before the memory of an {@linkplain #unload unloaded} copy is freed. */
+  public synchronized void forgetCopy() {
+    readsCopy = false;
+    memory = file;
+    source = null;
+  }
+
+  public boolean wasUnloaded() {
+    return wasUnloaded;
+  }
+
+  /** Keeps the loaded copy until {@link #release}, or returns false if there is none. */
+  public boolean hold() {
+    holders.incrementAndGet();
+    if (!loaded) {
+      release();
+      return false;
+    }
+    return true;
+  }
+
+  public void release() {
+    holders.decrementAndGet();
+  }
+
+  public boolean isHeld() {
+    return holders.get() > 0;
   }
 
   /** Whether it has taken the memory for its copy, and so needs no more to load. */
@@ -117,7 +197,7 @@ public final class CheckedBytes {
 
   /** Lets brief readers use a cache for as long as this is not loaded. */
   public void cacheIn(BlockCache cache, Arena arena) {
-    if (!loaded && BlockCache.suits(blocks)) {
+    if (cached == null && BlockCache.suits(blocks)) {
       cached = cache.add(blocks, arena);
     }
   }
@@ -126,13 +206,28 @@ public final class CheckedBytes {
     return loaded;
   }
 
+  /** Whether it reads a verified copy. Otherwise what it reads may yet prove to be damaged. */
+  public boolean isVerified() {
+    return readsCopy || visited != null;
+  }
+
+  /**
+   * Whether it {@link #isVerified}, and the same object will serve later searches. Only then may
+   * anything that is derived from it be kept. Unless it is also loaded, a later search must
+   * {@linkplain #require require} again whatever bytes that points to.
+   */
+  public boolean isLasting() {
+    return source != null;
+  }
+
   /**
    * Zeroed memory for something that is derived from the segment. It counts in the node's budget,
-   * and lasts as long as the segment does. Null if the segment is not loaded, or the budget is
-   * spent.
+   * and lasts as long as the segment does. Null if this is not {@linkplain #isLasting lasting}, or
+   * the budget is spent.
    */
   public @Nullable MemorySegment takeMemory(long sizeBytes) {
-    return loaded && source != null ? source.take(sizeBytes, sizeBytes) : null;
+    Memory from = source;
+    return from == null ? null : from.takeForTable(sizeBytes);
   }
 
   /** Reads what was {@linkplain #takeMemory derived} from these bytes, which needs no checks. */
@@ -150,6 +245,16 @@ public final class CheckedBytes {
     return HugePages.isLazy(size) ? size - Blocks.offsetOf(Blocks.at(blocks.indexOffset())) : size;
   }
 
+  /** The size of the stored listings, with the header before them. */
+  public long storedBytes() {
+    return blocks.indexOffset();
+  }
+
+  /** Waits until the stored listings are in the page cache, and mapped. */
+  public void fetchStored() {
+    blocks.paging().fetch(0, storedBytes());
+  }
+
   /** The same bytes in place, for one thread at a time. */
   public CheckedBytes reader() {
     return new CheckedBytes(blocks, mendings, new SparseFixedBitSet(blocks.count()));
@@ -161,8 +266,29 @@ public final class CheckedBytes {
     if (copy == null || !copy.admitsVisits()) {
       return reader();
     }
-    CheckedBytes reader = new CheckedBytes(blocks, mendings, null);
+    CheckedBytes reader = readerOf(copy);
     reader.visit = copy.visit();
+    return reader;
+  }
+
+  /** Whether this is a {@link #briefReader} that reads from the cache. */
+  public boolean isVisiting() {
+    return visit != null;
+  }
+
+  /**
+   * A {@linkplain #isLasting lasting} reader of the cache, which threads may share. Each must
+   * meanwhile have a brief reader of its own that {@link #isVisiting}.
+   */
+  public CheckedBytes sharedReader(Memory tables) {
+    CheckedBytes reader = readerOf(Objects.requireNonNull(cached));
+    reader.source = tables;
+    return reader;
+  }
+
+  private CheckedBytes readerOf(BlockCache.Copy copy) {
+    CheckedBytes reader = new CheckedBytes(blocks, mendings, null);
+    reader.visited = copy;
     reader.memory = copy.memory;
     return reader;
   }
@@ -172,12 +298,13 @@ public final class CheckedBytes {
     if (visit != null) {
       visit.end();
       visit = null;
+      visited = null;
       memory = file;
     }
   }
 
   public boolean isReader() {
-    return used != null || visit != null;
+    return used != null || visited != null;
   }
 
   /** Throws unless every block that this reader has used is still sound. */
@@ -272,10 +399,12 @@ public final class CheckedBytes {
   }
 
   private void requireBlocks(int first, int last) {
+    if (visited != null) {
+      visited.require(first, last);
+      return;
+    }
     for (int block = first; block <= last; block++) {
-      if (visit != null) {
-        visit.copy().require(block);
-      } else if (used == null || !used.getAndSet(block)) {
+      if (used == null || !used.getAndSet(block)) {
         blocks.verify(block);
       }
     }

@@ -40,6 +40,9 @@ public final class HugePages {
     if (!isLazy(sizeBytes)) {
       return arena.allocate(sizeBytes, Long.BYTES);
     }
+    if (arena instanceof CountedArena counted) {
+      counted.taken().accept(sizeBytes);
+    }
     if (sizeBytes < MIN_HUGE_BYTES && sizeBytes % HUGE_PAGE_BYTES != 0) {
       return Linux.map(sizeBytes, arena);
     }
@@ -81,6 +84,11 @@ public final class HugePages {
     return memory;
   }
 
+  /** Backs a piece of sparse memory in one call, where writing it would fault for each page. */
+  static void populate(MemorySegment piece) {
+    Linux.advise(piece, Linux.ABOUT_TO_BE_WRITTEN);
+  }
+
   /** Gives a piece of sparse memory back to the system. */
   static void discard(MemorySegment piece) {
     Linux.advise(piece, Linux.NOT_NEEDED);
@@ -93,6 +101,7 @@ public final class HugePages {
     private static final int NOT_NEEDED = 4;
     private static final int HUGE_PAGES = 14;
     private static final int NO_HUGE_PAGES = 15;
+    private static final int ABOUT_TO_BE_WRITTEN = 23;
     private static final long FAILED = -1;
 
     private static final MethodHandle MMAP =

@@ -66,6 +66,11 @@ public abstract sealed class ListedPostings extends Postings permits DensePostin
   }
 
   @Override
+  public final void requireAgain() {
+    bytes.require(offset, endOffset - offset);
+  }
+
+  @Override
   public final int size() {
     return size;
   }

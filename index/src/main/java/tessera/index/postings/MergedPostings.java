@@ -9,8 +9,8 @@ import org.jspecify.annotations.Nullable;
 import tessera.index.io.SegmentOutput;
 
 /**
- * Merges lists of a loaded segment into one, which is laid out as the segment's own are, in memory
- * that lasts as long as the segment.
+ * Merges lists of a segment into one, which is laid out as the segment's own are, in memory that
+ * lasts as long as the segment.
  */
 public final class MergedPostings {
   private static final int MIN_DENSE_SHARE = 10;

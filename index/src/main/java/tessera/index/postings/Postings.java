@@ -10,6 +10,9 @@ public abstract sealed class Postings permits InlinePostings, ListedPostings {
 
   public abstract int size();
 
+  /** Call it before reading a list that an earlier search opened. */
+  public void requireAgain() {}
+
   /** What tells it from the other lists in these bytes; {@link #NO_ADDRESS} if it is not one. */
   public long addressIn(CheckedBytes segment) {
     return NO_ADDRESS;

@@ -21,7 +21,7 @@ import tessera.index.segment.Reading;
 
 /**
  * Every match of a request, in rank order. It holds one batch for each segment, however many
- * listings match. Any thread may use it, one at a time.
+ * listings match. Any thread may use it, one at a time, during a {@link Reading#visit}.
  */
 public final class Export {
   /** What one {@link #advance()} came to. */
@@ -51,6 +51,9 @@ public final class Export {
 
   /** Moves to the next match, or as far towards it as one batch of candidates goes. */
   public Step advance() {
+    if (reading.isStale()) {
+      confirm();
+    }
     if (merge == null) {
       merge = plan();
     }
@@ -89,7 +92,7 @@ public final class Export {
       reading.confirm();
     }
     // Starting afresh keeps the next confirmation from checking all this again.
-    if (reading.isInPlace() && last != null) {
+    if ((reading.isInPlace() && last != null) || reading.isStale()) {
       merge = null;
       reading = new Reading(view.segments());
     }

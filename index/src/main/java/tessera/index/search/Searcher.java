@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import tessera.index.Refusal;
 import tessera.index.listing.Projection;
 import tessera.index.memory.HeapBudget;
+import tessera.index.search.answer.Gaps;
 import tessera.index.search.answer.HitWriter;
 import tessera.index.search.answer.JsonOutput;
 import tessera.index.search.collect.RankOrder;
@@ -44,6 +45,11 @@ public final class Searcher {
   Searcher(HeapBudget budget) {
     this.budget = budget;
     facets = new FacetCounter(batch, values, budget);
+  }
+
+  /** See {@link HitWriter#leaveGaps}. */
+  public void leaveGaps(@Nullable Gaps into) {
+    hitWriter.leaveGaps(into);
   }
 
   /**

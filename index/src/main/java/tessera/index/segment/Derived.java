@@ -1,5 +1,6 @@
 package tessera.index.segment;
 
+import java.lang.foreign.Arena;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.Supplier;
@@ -21,6 +22,22 @@ public final class Derived {
 
   private final AtomicReferenceArray<@Nullable Object> values =
       new AtomicReferenceArray<>(MAX_KEYS);
+
+  private final Supplier<Arena> arenas;
+
+  public Derived() {
+    this(Arena::ofAuto);
+  }
+
+  /** Takes what {@link #newArena} is to give. */
+  public Derived(Supplier<Arena> arenas) {
+    this.arenas = arenas;
+  }
+
+  /** For a table about a whole index. The collector frees it, and the node's budget counts it. */
+  public Arena newArena() {
+    return arenas.get();
+  }
 
   /** The key's value. Threads that race for the first may each make one, and all get the same. */
   @SuppressWarnings("unchecked")

@@ -2,6 +2,7 @@ package tessera.index.segment;
 
 import java.util.List;
 import java.util.function.Function;
+import tessera.index.io.CheckedBytes;
 import tessera.index.schema.Schema;
 import tessera.index.text.Synonyms;
 
@@ -23,6 +24,22 @@ public record IndexView(
   /** The same snapshot, through other readers of its segments. */
   public IndexView with(List<LiveSegment> readers) {
     return new IndexView(schema, readers, synonyms, derived);
+  }
+
+  /** False if a search may have to wait for the disk before it has found its hits. */
+  public boolean isSearchedInMemory() {
+    for (LiveSegment live : segments) {
+      CheckedBytes bytes = live.segment().bytes();
+      if (!bytes.isLoaded() && bytes.paging().mayBeOnDisk()) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** False if reading a stored listing may have to wait for the disk. */
+  public boolean hasListingsInMemory() {
+    return segments.stream().noneMatch(live -> live.segment().bytes().paging().hasMissedLately());
   }
 
   /** Does some brief work within a {@link Reading} of this snapshot. */

@@ -15,7 +15,8 @@ import tessera.index.listing.Overlay;
  * One thread reuses it.
  *
  * <p>A listing is two cache misses away, one for its address and one for its bytes, and so is its
- * overlay. Taking each step for a group of listings at a time lets those misses overlap.
+ * overlay. Taking each step for a group of listings at a time lets those misses overlap. So do the
+ * reads of those that are on the disk.
  */
 public final class ListingReader {
   /** Few enough that what is fetched for them stays in the processor's first cache. */
@@ -28,6 +29,11 @@ public final class ListingReader {
   private final BytesRefBuilder written = new BytesRefBuilder();
   private @Nullable LiveSegment[] segments = new LiveSegment[GROUP];
   private int[] docs = new int[GROUP];
+
+  /** For each listing of the present group, null if it is in memory. */
+  private final @Nullable ColdListing[] cold = new ColdListing[GROUP];
+
+  private boolean hasUnread;
   private int count;
   private int current = -1;
 
@@ -48,8 +54,15 @@ public final class ListingReader {
     if (current % GROUP == 0) {
       fetchOrThrow(current, Math.min(count, current + GROUP), true);
     }
-    segment(current).segment().stored(docs[current], written);
     return true;
+  }
+
+  /**
+   * Null if the present listing is in memory. Otherwise a caller that must not wait can have it
+   * read later, in place of asking for it as {@link #written}.
+   */
+  public @Nullable ColdListing cold() {
+    return cold[current % GROUP];
   }
 
   /**
@@ -60,11 +73,18 @@ public final class ListingReader {
    */
   public void fetchAhead(boolean whole) {
     fetchOrThrow(0, count, whole);
+    readColdFrom(0);
     clear();
   }
 
-  /** The present listing as its segment has it, until the next move. */
+  /** The present listing as its segment has it, until the next call. It may wait for the disk. */
   public BytesRef written() {
+    ColdListing own = cold();
+    if (own != null) {
+      readColdFrom(current % GROUP);
+      return own.written();
+    }
+    segment(current).segment().stored(docs[current], written);
     return written.get();
   }
 
@@ -76,12 +96,23 @@ public final class ListingReader {
   /** Forgets the listings, and lets go of their segments. */
   public void clear() {
     Arrays.fill(segments, 0, count, null);
+    Arrays.fill(cold, null);
     loads.clear();
     count = 0;
     current = -1;
   }
 
+  /** Reads the rest of the group's cold listings together, unless that has been done. */
+  private void readColdFrom(int first) {
+    if (hasUnread) {
+      hasUnread = false;
+      ColdListing.readAll(Arrays.stream(cold, first, GROUP).filter(Objects::nonNull).toList());
+    }
+  }
+
   private void fetchOrThrow(int from, int to, boolean whole) {
+    Arrays.fill(cold, null);
+    hasUnread = false;
     try {
       fetch(from, to, whole);
     } catch (InternalError fault) {
@@ -100,7 +131,10 @@ public final class ListingReader {
     for (int i = from; i < to; i++) {
       // The first line of each comes first, since it also misses the page tables.
       if (whole) {
-        segment(i).segment().listings().addLines(docs[i], 0, 1, loads);
+        StoredListings listings = segment(i).segment().listings();
+        cold[i - from] = listings.cold(docs[i]);
+        hasUnread |= cold[i - from] != null;
+        listings.addLines(docs[i], 0, 1, loads);
       }
       segment(i).patches().addOverlay(docs[i], loads);
     }

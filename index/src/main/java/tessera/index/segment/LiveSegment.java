@@ -64,7 +64,7 @@ public record LiveSegment(
     return patched == 0 || patches.column(field.ordinal()) == null
         ? written
         : new PatchedNumbers(
-            written, segment.bytes().isLoaded(), patches, field.ordinal(), patched);
+            written, segment.bytes().isVerified(), patches, field.ordinal(), patched);
   }
 
   /** As {@link Segment#stored}, with this snapshot's overlay. */
@@ -83,8 +83,8 @@ public record LiveSegment(
     return Patches.journalBytes(patched);
   }
 
-  /** See {@link Segment#reader}. */
-  LiveSegment reader() {
-    return new LiveSegment(segment.reader(), deletes, deleted, patches, patched);
+  /** The same snapshot, through another reader of its segment. */
+  LiveSegment through(Segment reader) {
+    return new LiveSegment(reader, deletes, deleted, patches, patched);
   }
 }

@@ -2,13 +2,26 @@ package tessera.index.segment;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import tessera.index.io.CheckedBytes;
+import tessera.index.io.Home;
+import tessera.index.io.Paging;
+import tessera.index.io.Visits;
 
 /**
  * One thread's use of some segments, whose result counts only once it is {@linkplain #confirm
  * confirmed}. Of segments that are all {@linkplain CheckedBytes#load loaded} it costs nothing.
+ *
+ * <p>It also keeps their copies from being {@linkplain CheckedBytes#unload freed} meanwhile: long
+ * work holds each of them, and short work counts as one of the store's {@link Visits}.
  */
 public final class Reading {
+  private static final Derived.Key<Segment> SHARED_READER = new Derived.Key<>();
+
+  /** Nothing is ever unloaded of segments that are in no store. */
+  private static final Visits UNWATCHED = new Visits();
+
   /** What is done with the segments. */
   @FunctionalInterface
   public interface Work<T, E extends Exception> {
@@ -17,38 +30,50 @@ public final class Reading {
 
   private final List<LiveSegment> segments;
   private final boolean inPlace;
+  private final Visits visits;
+  private long lastMark;
 
+  /** Use it only during a {@link #visit}, and in a later one only unless it {@link #isStale}. */
   public Reading(List<LiveSegment> of) {
-    inPlace = !areLoaded(of);
-    segments = inPlace ? of.stream().map(LiveSegment::reader).toList() : of;
+    this(of, CheckedBytes::isLoaded);
+  }
+
+  private Reading(List<LiveSegment> of, Predicate<CheckedBytes> readsCopy) {
+    visits = visitsOf(of);
+    lastMark = visits.lastMark();
+    segments = of.stream().map(live -> readerUnless(readsCopy, live)).toList();
+    inPlace = segments.stream().anyMatch(live -> bytesOf(live).isReader());
   }
 
   /** Does the work and confirms it. */
   public static <T, E extends Exception> T of(List<LiveSegment> segments, Work<T, E> work)
       throws E {
-    Reading reading = new Reading(segments);
+    List<CheckedBytes> held =
+        segments.stream().map(Reading::bytesOf).filter(CheckedBytes::hold).toList();
     try {
-      return work.apply(reading.segments);
+      return new Reading(segments, held::contains).confirmed(work);
     } finally {
-      // Damaged bytes can make the work throw anything, and the damage is then the true cause.
-      reading.confirm();
+      held.forEach(CheckedBytes::release);
     }
   }
 
   /**
    * As {@link #of}, for work that is short enough to use the {@link tessera.index.io.BlockCache}.
+   * Nothing that it is given may be used afterwards.
    */
   public static <T, E extends Exception> T briefly(List<LiveSegment> segments, Work<T, E> work)
       throws E {
-    if (areLoaded(segments)) {
-      return work.apply(segments);
-    }
-    List<CheckedBytes> begun = new ArrayList<>();
+    Visits.Visit visit = visit(segments);
     try {
-      return of(segments.stream().map(live -> briefReader(live, begun)).toList(), work);
+      return areLoaded(segments) ? work.apply(segments) : throughCache(segments, work);
     } finally {
-      begun.forEach(CheckedBytes::end);
+      visit.end();
     }
+  }
+
+  /** Begins a short time during which no copy that is loaded now is freed, in their whole store. */
+  public static Visits.Visit visit(List<LiveSegment> segments) {
+    return visitsOf(segments).begin();
   }
 
   /** The segments to read, in the order given. */
@@ -61,32 +86,94 @@ public final class Reading {
     return inPlace;
   }
 
+  /** Whether a segment has been unloaded under it, so that it must be replaced. Cheap. */
+  public boolean isStale() {
+    long mark = visits.lastMark();
+    if (mark != lastMark && segments.stream().anyMatch(live -> bytesOf(live).wasUnloaded())) {
+      return true;
+    }
+    lastMark = mark;
+    return false;
+  }
+
   /**
    * Throws {@link tessera.index.io.CorruptDataException} unless all that has been read so far was
    * sound.
    */
   public void confirm() {
     if (inPlace) {
-      segments.forEach(live -> live.segment().bytes().confirm());
+      segments.forEach(live -> bytesOf(live).confirm());
+    }
+  }
+
+  private <T, E extends Exception> T confirmed(Work<T, E> work) throws E {
+    try {
+      return work.apply(segments);
+    } finally {
+      // Damaged bytes can make the work throw anything, and the damage is then the true cause.
+      confirm();
+    }
+  }
+
+  private static <T, E extends Exception> T throughCache(
+      List<LiveSegment> segments, Work<T, E> work) throws E {
+    List<CheckedBytes> begun = new ArrayList<>();
+    try {
+      List<LiveSegment> readers = segments.stream().map(live -> briefReader(live, begun)).toList();
+      return new Reading(readers, _ -> true).confirmed(work);
+    } finally {
+      begun.forEach(CheckedBytes::end);
     }
   }
 
   private static LiveSegment briefReader(LiveSegment live, List<CheckedBytes> begun) {
-    CheckedBytes bytes = live.segment().bytes();
+    CheckedBytes bytes = bytesOf(live);
     if (bytes.isLoaded() || bytes.isReader()) {
       return live;
     }
-    begun.add(bytes.briefReader());
-    Segment reader = Segment.open(begun.getLast(), live.segment().schema());
-    return new LiveSegment(reader, live.deletes(), live.deleted(), live.patches(), live.patched());
+    CheckedBytes reader = bytes.briefReader();
+    begun.add(reader);
+    Segment shared = reader.isVisiting() ? sharedReader(live.segment()) : null;
+    return live.through(shared != null ? shared : Segment.open(reader, live.segment().schema()));
+  }
+
+  /**
+   * A segment that is to stay in the cache gets one reader for all searches, so that it has the
+   * same derived tables as a loaded one. Null for any other, which would soon have to drop them.
+   */
+  private static @Nullable Segment sharedReader(Segment segment) {
+    Paging paging = segment.bytes().paging();
+    Home home = paging.home();
+    if (home == null || paging.onDisk() != Paging.OnDisk.EVERYTHING) {
+      return null;
+    }
+    return segment
+        .derived()
+        .get(
+            SHARED_READER,
+            () -> Segment.open(segment.bytes().sharedReader(home.tables()), segment.schema()));
+  }
+
+  private static LiveSegment readerUnless(Predicate<CheckedBytes> readsCopy, LiveSegment live) {
+    CheckedBytes bytes = bytesOf(live);
+    return bytes.isReader() || readsCopy.test(bytes) ? live : live.through(live.segment().reader());
   }
 
   private static boolean areLoaded(List<LiveSegment> segments) {
     for (LiveSegment live : segments) {
-      if (!live.segment().bytes().isLoaded()) {
+      if (!bytesOf(live).isLoaded()) {
         return false;
       }
     }
     return true;
+  }
+
+  private static Visits visitsOf(List<LiveSegment> segments) {
+    Home home = segments.isEmpty() ? null : bytesOf(segments.getFirst()).paging().home();
+    return home == null ? UNWATCHED : home.visits();
+  }
+
+  private static CheckedBytes bytesOf(LiveSegment live) {
+    return live.segment().bytes();
   }
 }

@@ -238,9 +238,9 @@ public final class Segment {
     return this;
   }
 
-  /** This if it is loaded or a reader already; otherwise a {@link CheckedBytes#reader}. */
+  /** The same, through a {@link CheckedBytes#reader}. */
   Segment reader() {
-    return bytes.isLoaded() || bytes.isReader() ? this : new Segment(bytes.reader(), schema);
+    return new Segment(bytes.reader(), schema);
   }
 
   /** See {@link Listing#isLarge}. */
@@ -257,9 +257,8 @@ public final class Segment {
   }
 
   /**
-   * What searches keep about this segment. It lasts only if the segment is {@linkplain
-   * CheckedBytes#isLoaded loaded}: each reader of any other has its own, since what it reads may
-   * yet prove to be damaged.
+   * What searches keep about this segment. It is kept only if its bytes are {@linkplain
+   * CheckedBytes#isLasting lasting}: each reader of any other has its own.
    */
   public Derived derived() {
     return derived;

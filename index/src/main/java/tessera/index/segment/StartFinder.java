@@ -40,7 +40,7 @@ public final class StartFinder {
   }
 
   private static @Nullable BlockTree treeOf(Segment segment) {
-    return segment.bytes().isLoaded() && segment.dictionary().blockCount() > 0
+    return segment.bytes().isLasting() && segment.dictionary().blockCount() > 0
         ? segment.derived().get(TREE, () -> new BlockTree(segment.dictionary()))
         : null;
   }

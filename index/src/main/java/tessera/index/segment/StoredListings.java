@@ -3,23 +3,28 @@ package tessera.index.segment;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
+import java.util.List;
 import java.util.function.IntFunction;
 import java.util.zip.CRC32C;
 import org.apache.lucene.util.BitUtil;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
+import org.jspecify.annotations.Nullable;
 import tessera.index.io.CheckedBytes;
 import tessera.index.io.CorruptDataException;
 import tessera.index.io.Loads;
 import tessera.index.io.Longs;
 import tessera.index.io.MappedReads;
 import tessera.index.io.Packed;
+import tessera.index.io.Paging;
 import tessera.index.io.SegmentOutput;
 import tessera.index.io.Varints;
 
 /**
  * The stored listings. They are most of a segment and a search reads few, so they stay in the file
  * when the rest is {@linkplain CheckedBytes#load loaded}, and each is verified as it is copied out.
+ * If memory is short even for that, those in use are kept in a {@link
+ * tessera.index.io.ListingCache}.
  *
  * <pre>
  * section   each listing and its u32 CRC32C; {@link Packed} offset of each, and the end of the last
@@ -28,11 +33,13 @@ import tessera.index.io.Varints;
 public final class StoredListings {
   private final CheckedBytes bytes;
   private final MemorySegment file;
+  private final Paging paging;
   private final Packed starts;
 
   StoredListings(Varints.Reader contents) {
     bytes = contents.bytes();
     file = bytes.file();
+    paging = bytes.paging();
     starts = Packed.open(contents);
   }
 
@@ -50,22 +57,35 @@ public final class StoredListings {
     Packed.write(out, size + 1, starts.get(size), starts::get);
   }
 
+  /** It waits for the disk if the listing is {@linkplain #cold cold}, as suits a scan. */
   void get(int doc, BytesRefBuilder into) {
-    long start = starts.get(doc);
-    int length = lengthOf(doc, start);
-    into.growNoCopy(length + Integer.BYTES);
-    // A copy that faults writes nothing, and the last listing must not pass for this one.
-    BitUtil.VH_LE_INT.set(into.bytes(), length, 0);
     try {
-      MemorySegment.copy(
-          file, ValueLayout.JAVA_BYTE, start, into.bytes(), 0, length + Integer.BYTES);
-      if (checksum(into.bytes(), 0, length) != (int) BitUtil.VH_LE_INT.get(into.bytes(), length)) {
-        throw new CorruptDataException(bytes.name(), "listing " + doc + " fails its checksum");
+      if (!paging.hasMissedLately() || !paging.cache().get(paging.keyOf(doc), into)) {
+        copyFromFile(doc, into);
       }
+      verify(bytes.name(), doc, into.bytes(), into.length());
     } catch (InternalError fault) {
       throw MappedReads.damage(bytes.name(), fault);
     }
-    into.setLength(length);
+    into.setLength(into.length() - Integer.BYTES);
+  }
+
+  private void copyFromFile(int doc, BytesRefBuilder into) {
+    long start = starts.get(doc);
+    int length = lengthOf(doc, start);
+    into.growNoCopy(length + Integer.BYTES);
+    into.setLength(length + Integer.BYTES);
+    // A copy that faults writes nothing, and the last listing must not pass for this one.
+    BitUtil.VH_LE_INT.set(into.bytes(), length, 0);
+    MemorySegment.copy(file, ValueLayout.JAVA_BYTE, start, into.bytes(), 0, into.length());
+  }
+
+  /** Throws unless the bytes before an end are a listing and its checksum. */
+  static void verify(String segmentName, int doc, byte[] listing, int end) {
+    int length = end - Integer.BYTES;
+    if (checksum(listing, 0, length) != (int) BitUtil.VH_LE_INT.get(listing, length)) {
+      throw new CorruptDataException(segmentName, "listing " + doc + " fails its checksum");
+    }
   }
 
   /** Where a listing starts in the segment, which is where the checksum of the one before ends. */
@@ -73,21 +93,42 @@ public final class StoredListings {
     return starts.get(doc);
   }
 
-  void expect(int doc) {
-    if (bytes.paging().isDue()) {
-      long start = starts.get(doc);
-      bytes.paging().fetch(start, lengthOf(doc, start) + Integer.BYTES);
+  /** What reads the listing from the disk, or null if it is in memory. */
+  @Nullable ColdListing cold(int doc) {
+    if (!paging.mayBeOnDisk() || isCached(doc)) {
+      return null;
     }
+    long start = starts.get(doc);
+    int sizeBytes = lengthOf(doc, start) + Integer.BYTES;
+    if (!bytes.isVerified()) {
+      // A damaged start could name another listing, which must not be cached as this one.
+      paging.expect(start, sizeBytes);
+      return null;
+    }
+    return paging.isCold(start, sizeBytes)
+        ? new ColdListing(bytes.name(), paging, doc, start, sizeBytes)
+        : null;
+  }
+
+  void expect(int doc) {
+    ColdListing cold = cold(doc);
+    if (cold != null) {
+      ColdListing.readAll(List.of(cold));
+    }
+  }
+
+  private boolean isCached(int doc) {
+    return paging.hasMissedLately() && paging.cache().contains(paging.keyOf(doc));
   }
 
   void addStart(int doc, Loads loads) {
     starts.addTo(loads, doc);
   }
 
-  /** Adds some of a listing's cache lines, numbered from 0. With the first it gets the pages in. */
+  /** Adds some of a listing's cache lines, numbered from 0, unless they may be on the disk. */
   void addLines(int doc, int from, int to, Loads loads) {
-    if (from == 0) {
-      expect(doc);
+    if (paging.hasMissedLately()) {
+      return;
     }
     long start = starts.get(doc);
     long end = start + lengthOf(doc, start) + Integer.BYTES;

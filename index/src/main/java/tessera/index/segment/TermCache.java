@@ -1,6 +1,5 @@
 package tessera.index.segment;
 
-import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.lang.invoke.VarHandle;
@@ -87,7 +86,7 @@ final class TermCache {
       isComplete &= columns[i] != NO_COLUMN || !deservesColumn(segment);
     }
     if (!isComplete && ++holder.votes >= VOTES) {
-      advance(holder, view.segments().subList(0, columns.length));
+      advance(holder, view.segments().subList(0, columns.length), view.derived());
     } else if (isComplete && holder.votes != 0) {
       holder.votes = 0;
     }
@@ -165,11 +164,11 @@ final class TermCache {
   }
 
   private static boolean deservesColumn(Segment segment) {
-    return segment.size() >= MIN_SEGMENT_SIZE && segment.bytes().isLoaded();
+    return segment.size() >= MIN_SEGMENT_SIZE && segment.bytes().isLasting();
   }
 
   /** Starts a generation in which just these segments have columns. */
-  private static void advance(Holder holder, List<LiveSegment> largest) {
+  private static void advance(Holder holder, List<LiveSegment> largest, Derived derived) {
     synchronized (holder) {
       TermCache old = holder.current;
       int generation = old == null ? 1 : Math.incrementExact(old.generation);
@@ -183,7 +182,7 @@ final class TermCache {
           since[column] = old.since[column];
         }
       }
-      TermCache next = new TermCache(rowsFor(largest, old), generation, serials, since);
+      TermCache next = new TermCache(rowsFor(largest, old, derived), generation, serials, since);
       for (LiveSegment live : largest) {
         if (deservesColumn(live.segment()) && next.columnOf(live.segment().serial()) == NO_COLUMN) {
           serials[next.columnOf(0)] = live.segment().serial();
@@ -195,13 +194,14 @@ final class TermCache {
   }
 
   /** The table grows with the index, up to its budget. The collector frees the one before. */
-  private static MemorySegment rowsFor(List<LiveSegment> largest, @Nullable TermCache old) {
+  private static MemorySegment rowsFor(
+      List<LiveSegment> largest, @Nullable TermCache old, Derived derived) {
     long listings = largest.stream().mapToLong(live -> live.segment().size()).sum();
     long wanted = listings / LISTINGS_PER_ROW * ROW_BYTES;
     long sizeBytes = Long.highestOneBit(Math.min(wanted, HeapBudget.OF_THIS_JVM.termCacheBytes()));
     return old != null && old.rows.byteSize() >= sizeBytes
         ? old.rows
-        : HugePages.allocate(sizeBytes, Arena.ofAuto());
+        : HugePages.allocate(sizeBytes, derived.newArena());
   }
 
   private long rowOf(Term term) {

@@ -66,7 +66,7 @@ public final class Location {
     return (location & KIND_MASK) == ENTRY ? location >>> ENTRY_SHIFT : 0;
   }
 
-  /** Null unless the term is present. Its entry's block must have been verified. */
+  /** Null unless the term is present. */
   public static @Nullable Postings open(long location, ListContext context) {
     return switch ((int) location & KIND_MASK) {
       case LIST -> ListedPostings.open(sizeAndHeadline(location), location >>> LIST_SHIFT, context);
@@ -79,6 +79,8 @@ public final class Location {
   private static Postings openEntry(long location, ListContext context) {
     Varints.Reader payload = new Varints.Reader(context.bytes(), location >>> ENTRY_SHIFT);
     long length = ((location >>> KIND_BITS) & 0xFF) >>> TermDictionary.LENGTH_SHIFT;
+    // The location may have been found by an earlier search.
+    context.bytes().require(payload.offset(), length);
     return isExternal(location)
         ? ListedPostings.open(payload.nextLong(), payload.nextLong(), context)
         : InlinePostings.open(payload, payload.offset() + length);

@@ -7,12 +7,14 @@ import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
 import org.jspecify.annotations.Nullable;
 import tessera.index.Json;
+import tessera.index.io.Visits;
 import tessera.index.listing.FieldVersions;
 import tessera.index.search.Export;
 import tessera.index.search.request.ExportRequest;
 import tessera.index.search.request.SearchAfter;
 import tessera.index.segment.IndexView;
 import tessera.index.segment.LiveSegment;
+import tessera.index.segment.Reading;
 import tessera.server.read.ExportVersions.Tombstone;
 import tessera.store.Token;
 
@@ -66,6 +68,15 @@ final class ExportLines {
 
   /** The next whole lines, if any were found in time. Valid until the next call. */
   Answer nextSlice(IndexView view, List<LiveSegment> versionRows) {
+    Visits.Visit visit = Reading.visit(view.segments().isEmpty() ? versionRows : view.segments());
+    try {
+      return produce(view, versionRows);
+    } finally {
+      visit.end();
+    }
+  }
+
+  private Answer produce(IndexView view, List<LiveSegment> versionRows) {
     if (export == null) {
       export = new Export(view, request, sent.place());
     }

@@ -11,18 +11,21 @@ import tessera.cluster.Service;
 import tessera.index.Json;
 import tessera.index.listing.Projection;
 import tessera.index.schema.Schema;
+import tessera.index.search.answer.Gaps;
 import tessera.server.http.Arguments;
 import tessera.server.http.Exchange;
 import tessera.server.http.Problem;
 import tessera.server.http.Response;
 import tessera.store.Token;
 
-/** Answers requests for one listing, on the event loop. */
+/** Answers requests for one listing, on the event loop unless they need the disk. */
 public final class Gets {
   private final Service service;
+  private final DiskWaits disk;
 
-  public Gets(Service service) {
+  Gets(Service service, DiskWaits disk) {
     this.service = service;
+    this.disk = disk;
   }
 
   public void get(Exchange exchange, BiFunction<Exchange, Arguments, String> takeId) {
@@ -31,17 +34,30 @@ public final class Gets {
     ReadTerms terms = Terms.take(arguments, null, /* newest= */ false);
     List<String> fields = arguments.takeTexts("fields");
     arguments.refuseRest();
-    Read.start(service, exchange, terms, read -> answer(read, id, fields));
+    Read.start(service, exchange, terms, read -> schedule(read, id, fields));
   }
 
-  private static void answer(Read read, String id, @Nullable List<String> fields) {
+  private void schedule(Read read, String id, @Nullable List<String> fields) {
+    if (read.index().isSearchedInMemory()) {
+      answer(read, id, fields);
+    } else {
+      disk.run(read, _ -> answer(read, id, fields));
+    }
+  }
+
+  private void answer(Read read, String id, @Nullable List<String> fields) {
     Schema schema = read.index().schema();
     Projection projection = fields == null ? Projection.all(schema) : Projection.of(fields, schema);
     try (Workspace workspace = Workspace.ofThisThread()) {
+      Gaps gaps = workspace.leaveGaps();
       Answer answer = workspace.answer().open(read.token()).append(",\"listing\":");
       boolean found =
           workspace.searcher().get(read.index(), id.getBytes(UTF_8), projection, answer.json());
-      read.answer(found ? answer.append("}").toResponse() : notFound(id, read.token()));
+      if (found) {
+        disk.send(read, answer.append("}"), gaps);
+      } else {
+        read.answer(notFound(id, read.token()));
+      }
     }
   }
 

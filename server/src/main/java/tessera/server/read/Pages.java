@@ -11,6 +11,7 @@ import tessera.index.memory.HeapBudget;
 import tessera.index.search.request.GetsRequest;
 import tessera.index.search.request.SearchAfter;
 import tessera.index.search.request.SearchRequest;
+import tessera.index.segment.IndexView;
 import tools.jackson.databind.JsonNode;
 
 /** The valid searches of one request, or its many gets, and the shape of their answer. */
@@ -97,6 +98,18 @@ final class Pages {
 
   int count() {
     return pages.size();
+  }
+
+  /** Whether a thread that answers them may have to wait for the disk, other than for the hits. */
+  boolean needDisk(IndexView view) {
+    for (Page page : pages) {
+      if (page instanceof Hits hits
+          && hits.request.readsStoredText()
+          && !view.hasListingsInMemory()) {
+        return true;
+      }
+    }
+    return !view.isSearchedInMemory();
   }
 
   boolean isHeavy() {

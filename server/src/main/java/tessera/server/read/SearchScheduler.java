@@ -4,10 +4,13 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static tessera.index.Refusal.Code.OVERLOADED;
 
 import java.util.function.LongPredicate;
+import tessera.index.search.answer.Gaps;
 
 /**
  * Chooses the thread for a search. One that looks cheap is tried on the event loop. If it outlasts
- * its slice it starts again among the {@link LongSearches}, where heavy ones go at once.
+ * its slice it starts again among the {@link LongSearches}, where heavy ones go at once. What needs
+ * the disk goes to {@link DiskWaits}: the hits that are cold, or the whole search if segments are
+ * not loaded.
  */
 final class SearchScheduler implements AutoCloseable {
   /** Unwinds a search that may not go on where it is. */
@@ -22,6 +25,9 @@ final class SearchScheduler implements AutoCloseable {
   /** A search that looked light takes no turns until it has run this long. */
   private static final long LIGHT_NANOS = MILLISECONDS.toNanos(10);
 
+  /** A search that waits for blocks, even hundreds on a cold node, takes no longer than this. */
+  private static final long DISK_SLICE_NANOS = MILLISECONDS.toNanos(500);
+
   /** So many searches of one request share one slice. */
   private static final int SEARCHES_PER_SLICE = 8;
 
@@ -29,9 +35,11 @@ final class SearchScheduler implements AutoCloseable {
   private final ReadLimits limits;
   private final HeavyShare share;
   private final LongSearches longSearches;
+  private final DiskWaits disk;
   private final SlowLog slowLog = new SlowLog();
 
-  SearchScheduler(ReadLimits limits, HeavyShare share) {
+  SearchScheduler(ReadLimits limits, HeavyShare share, DiskWaits disk) {
+    this.disk = disk;
     this.limits = limits;
     this.leastSliceNanos = limits.loopSlice().toNanos();
     this.share = share;
@@ -43,8 +51,18 @@ final class SearchScheduler implements AutoCloseable {
     long startNanos = System.nanoTime();
     if (pages.isHeavy()) {
       longSearches.submit(0, new LongSearch(read, pages, startNanos, 0));
+    } else if (pages.needDisk(read.index())) {
+      disk.run(read, _ -> answerFromDisk(read, pages, startNanos));
     } else if (!answerOnLoop(read, pages, startNanos)) {
       longSearches.submit(0, new LongSearch(read, pages, startNanos, LIGHT_NANOS));
+    }
+  }
+
+  /** This thread may wait for the hits too, so it leaves no gaps. */
+  private void answerFromDisk(Read read, Pages pages, long startNanos) {
+    long endNanos = System.nanoTime() + DISK_SLICE_NANOS;
+    if (!answerWhile(read, pages, new Gaps(), now -> now - endNanos < 0)) {
+      longSearches.submit(0, new LongSearch(read, pages, startNanos, 0));
     }
   }
 
@@ -53,7 +71,8 @@ final class SearchScheduler implements AutoCloseable {
     Slice slice = workspace.slice();
     long sliceNanos =
         slice.nanos(leastSliceNanos) * Math.ceilDiv(pages.count(), SEARCHES_PER_SLICE);
-    boolean answered = answerWhile(read, pages, workspace, now -> now - startNanos <= sliceNanos);
+    boolean answered =
+        answerWhile(read, pages, workspace.leaveGaps(), now -> now - startNanos <= sliceNanos);
     long heldNanos = Math.min(sliceNanos, System.nanoTime() - startNanos);
     slice.record(heldNanos / Math.max(1, pages.count()));
     share.recordShopper(heldNanos);
@@ -61,8 +80,7 @@ final class SearchScheduler implements AutoCloseable {
   }
 
   /** Answers the read, or returns false once it may not go on at the time given to the test. */
-  private static boolean answerWhile(
-      Read read, Pages pages, Workspace workspace, LongPredicate mayGoOn) {
+  private boolean answerWhile(Read read, Pages pages, Gaps gaps, LongPredicate mayGoOn) {
     Runnable checkpoint =
         () -> {
           read.check();
@@ -70,8 +88,8 @@ final class SearchScheduler implements AutoCloseable {
             throw new OutOfTime();
           }
         };
-    try (workspace) {
-      read.answer(pages.answer(read, workspace, checkpoint).toResponse());
+    try (Workspace workspace = Workspace.ofThisThread()) {
+      disk.send(read, pages.answer(read, workspace, checkpoint), gaps);
       return true;
     } catch (OutOfTime e) {
       read.exchange().reserveAnswer(0);
@@ -108,8 +126,8 @@ final class SearchScheduler implements AutoCloseable {
       boolean answered = false;
       boolean requeued = false;
       try (turns) {
-        answered =
-            answerWhile(read, pages, Workspace.ofThisThread(), now -> mayGoOn(slot, turns, now));
+        Gaps gaps = Workspace.ofThisThread().leaveGaps();
+        answered = answerWhile(read, pages, gaps, now -> mayGoOn(slot, turns, now));
         if (!answered) {
           longSearches.submit(slot.level() + 1, new LongSearch(read, pages, startNanos, 0));
           requeued = true;

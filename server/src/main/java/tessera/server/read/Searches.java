@@ -15,11 +15,17 @@ public final class Searches implements AutoCloseable {
   private static final int MAX_SEARCHES = 32;
 
   private final Service service;
+  private final DiskWaits disk = new DiskWaits();
   private final SearchScheduler scheduler;
 
   public Searches(Service service, ReadLimits limits, HeavyShare share) {
     this.service = service;
-    this.scheduler = new SearchScheduler(limits, share);
+    this.scheduler = new SearchScheduler(limits, share, disk);
+  }
+
+  /** Those share its threads for the disk. */
+  public Gets newGets() {
+    return new Gets(service, disk);
   }
 
   public void search(Exchange exchange) {
@@ -66,6 +72,7 @@ public final class Searches implements AutoCloseable {
 
   @Override
   public void close() {
+    disk.close();
     scheduler.close();
   }
 }

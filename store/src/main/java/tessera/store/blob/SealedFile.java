@@ -31,11 +31,13 @@ public record SealedFile(Part part, Extent extent, @Nullable Journals journals) 
     file.sync();
     directory.sync();
     PartId id = PartId.parse(file.name()).orElseThrow();
-    if (extent.bytes().isMapped()) {
-      // Or the first searches would each pay for some of its page faults.
+    Journals journals = id.kind().isSegment() ? StoredSegment.loadJournals(extent) : null;
+    // Or the first searches would each pay for some of its page faults.
+    if (journals != null && directory.memoryBudget().shares().listingsOnDiskBytes() == 0) {
+      journals.bytes().fetchStored();
+    } else if (journals == null && extent.bytes().isMapped()) {
       extent.bytes().load();
     }
-    Journals journals = id.kind().isSegment() ? StoredSegment.loadJournals(extent) : null;
     return new SealedFile(Part.filling(id, extent), extent, journals);
   }
 

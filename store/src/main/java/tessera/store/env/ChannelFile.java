@@ -8,7 +8,9 @@ import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
+import tessera.index.io.DirectReads;
 
 /**
  * An open file of a {@link FileDisk}. Heap memory passes through a small native buffer: left to
@@ -24,12 +26,15 @@ final class ChannelFile implements Disk.File {
   private final RandomAccessFile file;
   private final FileChannel channel;
   private final LongAdder writtenBytes;
+  private final AtomicInteger directDescriptor;
 
   ChannelFile(Path path, RandomAccessFile file, LongAdder writtenBytes) {
     this.path = path;
     this.file = file;
     this.channel = file.getChannel();
     this.writtenBytes = writtenBytes;
+    // Later the name might be another file's.
+    this.directDescriptor = new AtomicInteger(DirectReads.open(path));
   }
 
   @Override
@@ -63,6 +68,11 @@ final class ChannelFile implements Disk.File {
         step.copyFrom(target);
       }
     }
+  }
+
+  @Override
+  public int directDescriptor() {
+    return directDescriptor.get();
   }
 
   private static MemorySegment stagingFor(MemorySegment step) {
@@ -101,6 +111,7 @@ final class ChannelFile implements Disk.File {
 
   @Override
   public void close() {
+    DirectReads.close(directDescriptor.getAndSet(DirectReads.NO_DESCRIPTOR));
     FileCalls.run(path, file::close);
   }
 }

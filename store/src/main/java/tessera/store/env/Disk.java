@@ -4,6 +4,7 @@ import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.util.List;
 import java.util.Optional;
+import tessera.index.io.DiskRead;
 
 /**
  * One flat directory. Thread-safe. After a power cut a file's content is certain only up to its
@@ -31,19 +32,13 @@ public interface Disk {
   long freeBytes();
 
   /** An open file. */
-  interface File extends AutoCloseable {
+  interface File extends DiskRead.File, AutoCloseable {
     long length();
 
     /** Cuts the file, or extends it with a hole that reads as zeros and takes no room. */
     void setLength(long length);
 
     void write(long offset, MemorySegment bytes);
-
-    /**
-     * Fills {@code into}, which must not reach past the end. A sector that cannot be read is a
-     * {@link tessera.index.io.CorruptDataException}, and is cured by writing all of it.
-     */
-    void read(long offset, MemorySegment into);
 
     /**
      * Maps the file's present length read-only, until the arena closes. Later writes show through.

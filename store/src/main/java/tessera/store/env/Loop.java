@@ -55,7 +55,7 @@ public interface Loop {
     return new SlabArena();
   }
 
-  /** The most memory that loaded segments may take. Any others are read in place, more slowly. */
+  /** The most memory that the index may take outside the heap. The rest stays on the disk. */
   default long indexMemoryBytes() {
     return Long.MAX_VALUE;
   }

@@ -34,6 +34,9 @@ public final class ThreadLoop implements Loop, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ThreadLoop.class);
   private static final Duration CLOSE_PATIENCE = Duration.ofSeconds(2);
 
+  /** What a JVM takes beside its heap: code, stacks, sockets' buffers and the collector's own. */
+  private static final long JVM_BYTES = 1L << 30;
+
   private final long startNanos = System.nanoTime();
   private final ElapsedClock elapsed =
       new ElapsedClock(this::nanos, () -> MILLISECONDS.toNanos(System.currentTimeMillis()));
@@ -120,10 +123,18 @@ public final class ThreadLoop implements Loop, AutoCloseable {
     return indexMemoryBytes;
   }
 
-  /** Half of what the heap leaves of the machine's memory, or the container's. */
+  /**
+   * Most of what the heap and the JVM leave of the machine's memory, or the container's. The rest
+   * is for the page cache of the log and of merges.
+   */
   public static long usualIndexMemoryBytes() {
     var system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
-    return Math.max(0, system.getTotalMemorySize() - HeapBudget.OF_THIS_JVM.heapBytes()) / 2;
+    return indexShareOf(system.getTotalMemorySize() - HeapBudget.OF_THIS_JVM.heapBytes());
+  }
+
+  /** The same, of the memory that one node has beside its heap. */
+  public static long indexShareOf(long bytes) {
+    return Math.max(0, Math.max(bytes / 2, (bytes - JVM_BYTES) / 8 * 7));
   }
 
   @Override

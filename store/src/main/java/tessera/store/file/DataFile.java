@@ -6,8 +6,6 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import tessera.index.io.CheckedBytes;
-import tessera.index.io.HugePages;
 import tessera.index.io.Unmapping;
 import tessera.store.env.Disk;
 import tessera.store.env.DiskFullException;
@@ -20,8 +18,8 @@ public final class DataFile {
   private final String name;
   private final Disk.File file;
   private final Supplier<Arena> newArena;
-  private final CopyBudget budget;
-  private long copiedBytes;
+  private final MemoryBudget budget;
+  private volatile @Nullable FileMemory memory;
   private @Nullable Arena arena;
   private @Nullable MemorySegment mapping;
   private boolean closed;
@@ -33,7 +31,7 @@ public final class DataFile {
   int leases;
   boolean swept;
 
-  DataFile(String name, Disk.File file, Supplier<Arena> newArena, CopyBudget budget) {
+  DataFile(String name, Disk.File file, Supplier<Arena> newArena, MemoryBudget budget) {
     this.name = name;
     this.file = file;
     this.newArena = newArena;
@@ -133,18 +131,16 @@ public final class DataFile {
     return arena;
   }
 
-  /** See {@link CheckedBytes.Memory}. It lasts as long as the mapping. */
-  public synchronized @Nullable MemorySegment takeMemory(long sizeBytes, long costBytes) {
-    if (!budget.take(costBytes)) {
-      return null;
+  /** For the segments that it holds. */
+  public synchronized FileMemory memory() {
+    if (memory == null) {
+      memory = new FileMemory(budget, file, arena(), newArena);
     }
-    copiedBytes += costBytes;
-    return HugePages.allocate(sizeBytes, arena());
+    return memory;
   }
 
-  /** Has the blocks of a segment in this file cached, for as long as the mapping lasts. */
-  public void cache(CheckedBytes segment) {
-    segment.cacheIn(budget.cache(), arena());
+  boolean hasMemory() {
+    return memory != null;
   }
 
   public boolean isLeased() {
@@ -166,10 +162,11 @@ public final class DataFile {
       Unmapping.prepare(mapping);
     }
     file.close();
+    if (memory != null) {
+      memory.close();
+    }
     if (arena != null) {
-      budget.cache().forget(arena);
       arena.close();
     }
-    budget.giveBack(copiedBytes);
   }
 }

@@ -2,6 +2,7 @@ package tessera.store.file;
 
 import java.lang.foreign.Arena;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -10,6 +11,7 @@ import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import tessera.index.io.CorruptDataException;
+import tessera.store.MemoryUse;
 import tessera.store.env.Disk;
 import tessera.store.env.Loop.Lane;
 
@@ -23,7 +25,7 @@ public final class Directory {
 
   private final Disk disk;
   private final Jobs jobs;
-  private final CopyBudget copyBudget;
+  private final MemoryBudget memoryBudget;
   private final List<DataFile> open = new ArrayList<>();
   private final List<Arena> scratch = new ArrayList<>();
   private final List<Arena> spentScratch = new ArrayList<>();
@@ -35,7 +37,7 @@ public final class Directory {
   public Directory(Disk disk, Jobs jobs) {
     this.disk = disk;
     this.jobs = jobs;
-    this.copyBudget = new CopyBudget(jobs.indexMemoryBytes());
+    this.memoryBudget = new MemoryBudget(jobs.indexMemoryBytes());
     names().forEach(this::open);
   }
 
@@ -67,13 +69,39 @@ public final class Directory {
     disk.syncDirectory();
   }
 
-  public CopyBudget copyBudget() {
-    return copyBudget;
+  public MemoryBudget memoryBudget() {
+    return memoryBudget;
+  }
+
+  /** The open files whose segments take memory. */
+  public List<DataFile> filesWithMemory() {
+    return open.stream().filter(DataFile::hasMemory).toList();
+  }
+
+  /** Takes the files of the newest snapshot. */
+  public MemoryUse memoryUse(Collection<DataFile> newest) {
+    List<FileMemory> live =
+        filesWithMemory().stream().filter(newest::contains).map(DataFile::memory).toList();
+    long segments = live.stream().mapToLong(FileMemory::segmentBytes).sum();
+    long tables =
+        memoryBudget.sharedTables.bytes() + live.stream().mapToLong(FileMemory::tableBytes).sum();
+    long journals = live.stream().mapToLong(FileMemory::journalBytes).sum();
+    long merges = memoryBudget.merges.bytes();
+    return new MemoryUse(
+        memoryBudget.limitBytes(),
+        segments,
+        tables,
+        journals,
+        merges,
+        Math.max(0, memoryBudget.held.bytes() - segments - tables - journals - merges),
+        memoryBudget.shares().mappedBytes(),
+        memoryBudget.listings.usedBytes(),
+        memoryBudget.blocks.usedBytes());
   }
 
   /** Memory that threads may share, until it is given to {@link #free}. */
   public Arena newScratch() {
-    Arena arena = jobs.newArena();
+    Arena arena = memoryBudget.merges.count(jobs.newArena());
     scratch.add(arena);
     return arena;
   }
@@ -147,7 +175,7 @@ public final class Directory {
   }
 
   private DataFile track(String name, Disk.File file) {
-    DataFile tracked = new DataFile(name, file, jobs::newArena, copyBudget);
+    DataFile tracked = new DataFile(name, file, jobs::newArena, memoryBudget);
     open.add(tracked);
     return tracked;
   }

@@ -3,7 +3,9 @@ package tessera.store.part;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.lang.foreign.MemorySegment;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import tessera.index.io.CheckedBytes;
 import tessera.index.schema.Schema;
 import tessera.store.file.Stamp;
 
@@ -16,7 +18,7 @@ import tessera.store.file.Stamp;
  * editions = segment segment stamp(the length of the first, the fingerprint of the second's schema)
  * </pre>
  */
-public record Editions(MemorySegment first, MemorySegment second, long secondSchema) {
+public record Editions(CheckedBytes first, CheckedBytes second, long secondSchema) {
   private static final Stamp FOOTER = new Stamp(0x44455354, 1, 2); // "TSED"
 
   /** Ends the two segments that have just been written. */
@@ -25,15 +27,15 @@ public record Editions(MemorySegment first, MemorySegment second, long secondSch
   }
 
   /** Null if the bytes are just one segment. */
-  static @Nullable Editions of(MemorySegment bytes) {
+  static @Nullable Editions of(MemorySegment bytes, Function<MemorySegment, CheckedBytes> open) {
     long end = bytes.byteSize() - FOOTER.sizeBytes();
     return FOOTER
         .decodeFooter(bytes)
         .map(
             footer ->
                 new Editions(
-                    bytes.asSlice(0, footer[0]),
-                    bytes.asSlice(footer[0], end - footer[0]),
+                    open.apply(bytes.asSlice(0, footer[0])),
+                    open.apply(bytes.asSlice(footer[0], end - footer[0])),
                     footer[1]))
         .orElse(null);
   }

@@ -4,6 +4,7 @@ import static tessera.store.file.Layouts.INT;
 
 import java.io.IOException;
 import java.io.OutputStream;
+import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.util.PrimitiveIterator;
@@ -55,7 +56,7 @@ public record StoredSegment(Part part, Extent extent, LiveSegment live, @Nullabl
   /** Does the slow part of opening, and loads it if there is memory for that. Any thread. */
   public static Journals loadJournals(Extent extent) {
     Journals journals = readJournals(extent.file().name(), extent);
-    journals.bytes().load(extent.file()::takeMemory);
+    load(journals.bytes(), journals.editions(), extent);
     return journals;
   }
 
@@ -66,20 +67,21 @@ public record StoredSegment(Part part, Extent extent, LiveSegment live, @Nullabl
     if (Checksums.of(bytes) != trailer.checksum) {
       throw new CorruptDataException(extent.file().name(), "a segment's trailer has changed");
     }
-    Deletes deletes = Deletes.allocate(trailer.listings, extent.file().arena());
+    Arena arena = extent.file().memory().journals();
+    Deletes deletes = Deletes.allocate(trailer.listings, arena);
     for (int i = 0; i < trailer.deletes; i++) {
       deletes.add(bytes.getAtIndex(INT, i));
     }
-    Patches patches = Patches.allocate(trailer.listings, extent.file().arena());
+    Patches patches = Patches.allocate(trailer.listings, arena);
     MemorySegment patchBytes = bytes.asSlice((long) trailer.deletes * Integer.BYTES);
     PatchSet set = new PatchSet(patchBytes.toArray(ValueLayout.JAVA_BYTE));
     if (!set.isLegacy()) {
       patches.apply(set);
     }
     MemorySegment segment = extent.bytes().asSlice(0, trailer.offset);
-    Editions editions = Editions.of(segment);
+    Editions editions = Editions.of(segment, edition -> checked(name, edition, extent));
     return new Journals(
-        checked(name, editions == null ? segment : editions.first(), extent),
+        editions == null ? checked(name, segment, extent) : editions.first(),
         editions,
         deletes,
         patches,
@@ -95,9 +97,9 @@ public record StoredSegment(Part part, Extent extent, LiveSegment live, @Nullabl
     Editions editions = journals.editions();
     Segment segment =
         editions != null && editions.secondIsFor(schema)
-            ? Segment.open(checked(part.id().name(), editions.second(), extent), schema)
+            ? Segment.open(editions.second(), schema)
             : Segment.open(journals.bytes(), schema);
-    extent.file().cache(segment.bytes());
+    extent.file().memory().cache(segment.bytes());
     LiveSegment asWritten = new LiveSegment(segment, journals.deletes(), 0, journals.patches(), 0);
     return new StoredSegment(part, extent, asWritten.newest(), editions)
         .patch(journals.untranslated());
@@ -105,13 +107,18 @@ public record StoredSegment(Part part, Extent extent, LiveSegment live, @Nullabl
 
   /** See {@link CheckedBytes#load}. Any thread, while its file is leased. */
   public StoredSegment load() {
-    live.segment().bytes().load(extent.file()::takeMemory);
+    load(bytes(), editions, extent);
     return this;
+  }
+
+  /** The edition that is in use. */
+  public CheckedBytes bytes() {
+    return live.segment().bytes();
   }
 
   /** Where the edition that is in use starts, within the part. */
   public long segmentOffset() {
-    return live.segment().bytes().file().address() - extent.bytes().address();
+    return bytes().file().address() - extent.bytes().address();
   }
 
   /** Whether it has been indexed for a schema that was to follow the one it was written under. */
@@ -131,8 +138,8 @@ public record StoredSegment(Part part, Extent extent, LiveSegment live, @Nullabl
     if (editions == null || !editions.secondIsFor(next)) {
       throw new IllegalStateException(id().name() + " is not indexed for the next schema");
     }
-    Segment second = Segment.open(checked(id().name(), editions.second(), extent), next);
-    extent.file().cache(second.bytes());
+    Segment second = Segment.open(editions.second(), next);
+    extent.file().memory().cache(second.bytes());
     return new StoredSegment(
         part,
         extent,
@@ -162,7 +169,17 @@ public record StoredSegment(Part part, Extent extent, LiveSegment live, @Nullabl
   }
 
   private static CheckedBytes checked(String name, MemorySegment segment, Extent within) {
-    return new CheckedBytes(name, segment, within.file()::mendings);
+    CheckedBytes bytes = new CheckedBytes(name, segment, within.file()::mendings);
+    within.file().memory().settle(bytes, segment.address() - within.file().bytes().address());
+    return bytes;
+  }
+
+  /** A second edition too, since the record that brings it into use may come next. */
+  private static void load(CheckedBytes inUse, @Nullable Editions editions, Extent within) {
+    within.file().memory().load(inUse, /* onAllCores= */ false);
+    if (editions != null && inUse.isLoaded()) {
+      within.file().memory().load(editions.second(), /* onAllCores= */ false);
+    }
   }
 
   private void requireNewest() {

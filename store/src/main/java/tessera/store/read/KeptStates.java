@@ -49,7 +49,7 @@ public final class KeptStates implements Snapshots {
 
   private final LongSupplier clusterId;
   private final LongSupplier nanos;
-  private final Derived derived = new Derived();
+  private final Derived derived;
   private final ConcurrentNavigableMap<Position, State> byPosition = new ConcurrentSkipListMap<>();
   private final ConcurrentNavigableMap<Long, State> newestBySeq = new ConcurrentSkipListMap<>();
   private final List<State> revokedButRead = new ArrayList<>();
@@ -67,7 +67,9 @@ public final class KeptStates implements Snapshots {
    */
   private volatile long expiredBeforeSeq;
 
-  public KeptStates(LongSupplier clusterId, LongSupplier nanos, long maxHeapBytes) {
+  public KeptStates(
+      LongSupplier clusterId, LongSupplier nanos, long maxHeapBytes, Derived derived) {
+    this.derived = derived;
     this.maxHeapBytes = maxHeapBytes;
     this.clusterId = clusterId;
     this.nanos = nanos;

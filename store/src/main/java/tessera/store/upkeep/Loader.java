@@ -3,15 +3,18 @@ package tessera.store.upkeep;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Executors;
+import java.util.function.Consumer;
 import tessera.index.io.CheckedBytes;
 import tessera.index.io.CorruptDataException;
 import tessera.store.env.Loop.Lane;
 import tessera.store.file.Host;
-import tessera.store.manifest.Manifest;
 import tessera.store.part.PartId;
-import tessera.store.part.StoredSegment;
 
 /**
  * Loads the segments that were not loaded as they arrived: those that the node started with, and
@@ -26,7 +29,9 @@ final class Loader {
 
   private final Host host;
   private final Map<PartId, Long> failedAtNanos = new HashMap<>();
-  private boolean loading;
+  private final Set<PartId> warmed = new HashSet<>();
+  private List<CheckedBytes> loading = List.of();
+  private boolean warming;
   private boolean stopped;
   private volatile boolean caughtUp;
 
@@ -34,40 +39,49 @@ final class Loader {
     this.host = host;
   }
 
-  /** Starts on those of a manifest that there is room for, unless it is still at work. */
-  void consider(Manifest manifest) {
+  /** Starts on those that there is room for, given largest first, unless it is still at work. */
+  void load(List<Edition> segments) {
     failedAtNanos.values().removeIf(nanos -> host.jobs().nanos() - nanos >= RETRY.toNanos());
-    List<StoredSegment> all = manifest.allSegments();
-    host.directory()
-        .copyBudget()
-        .expect(all.stream().mapToLong(segment -> bytesOf(segment).loadedBytes()).sum());
-    List<StoredSegment> wanted = all.stream().filter(this::isWanted).toList();
-    if (!loading && wanted.isEmpty()) {
-      caughtUp = true;
-    }
-    if (loading || wanted.isEmpty()) {
+    if (!loading.isEmpty()) {
       return;
     }
-    loading = true;
-    host.jobs()
-        .run(
-            Lane.UPKEEP,
-            wanted.stream().map(segment -> segment.extent().file()).toList(),
-            // Every search visits every segment, so the smallest give most for their memory.
-            () -> loadAll(wanted.reversed()),
-            failures -> {
-              loading = false;
-              caughtUp = true;
-              if (!stopped) {
-                failures.forEach(this::setAside);
-              }
-            },
-            failure -> {
-              loading = false;
-              if (!stopped) {
-                host.absorb(failure);
-              }
-            });
+    List<Edition> wanted = segments.stream().filter(this::isWanted).toList();
+    if (wanted.isEmpty()) {
+      caughtUp = true;
+      return;
+    }
+    loading = wanted.stream().map(Edition::bytes).toList();
+    // A node that is not yet ready has few searches to leave its cores to.
+    boolean onAllCores = !caughtUp;
+    run(
+        wanted,
+        // Every search visits every segment, so the smallest give most for their memory.
+        () -> loadAll(wanted.reversed(), onAllCores),
+        () -> loading = List.of(),
+        failures -> {
+          caughtUp = true;
+          failures.forEach(this::setAside);
+        });
+  }
+
+  /** The segments of the present job. */
+  List<CheckedBytes> atWork() {
+    return loading;
+  }
+
+  /** Brings these segments' stored listings into the page cache, once each, a segment at a time. */
+  void warm(List<Edition> mapped) {
+    warmed.retainAll(mapped.stream().map(Edition::id).toList());
+    for (Edition segment : mapped.reversed()) {
+      if (caughtUp && !warming && warmed.add(segment.id())) {
+        warming = true;
+        run(
+            List.of(segment),
+            Executors.callable(segment.bytes()::fetchStored),
+            () -> warming = false,
+            _ -> {});
+      }
+    }
   }
 
   /** Whether it has once loaded all that there was room for. Any thread. */
@@ -79,12 +93,32 @@ final class Loader {
     stopped = true;
   }
 
+  private <T> void run(List<Edition> uses, Callable<T> job, Runnable ended, Consumer<T> done) {
+    host.jobs()
+        .run(
+            Lane.UPKEEP,
+            uses.stream().map(Edition::file).toList(),
+            job,
+            result -> {
+              ended.run();
+              if (!stopped) {
+                done.accept(result);
+              }
+            },
+            failure -> {
+              ended.run();
+              if (!stopped) {
+                host.absorb(failure);
+              }
+            });
+  }
+
   /** Goes on past a damaged segment. */
-  private static List<Failure> loadAll(List<StoredSegment> segments) {
+  private static List<Failure> loadAll(List<Edition> segments, boolean onAllCores) {
     List<Failure> failures = new ArrayList<>();
-    for (StoredSegment segment : segments) {
+    for (Edition segment : segments) {
       try {
-        segment.load();
+        segment.file().memory().load(segment.bytes(), onAllCores);
       } catch (CorruptDataException damage) {
         failures.add(new Failure(segment.id(), damage));
       }
@@ -97,14 +131,11 @@ final class Loader {
     host.absorb(failure.damage());
   }
 
-  private boolean isWanted(StoredSegment segment) {
-    CheckedBytes bytes = bytesOf(segment);
+  private boolean isWanted(Edition segment) {
+    CheckedBytes bytes = segment.bytes();
     return !bytes.isLoaded()
+        && !bytes.wasUnloaded()
         && !failedAtNanos.containsKey(segment.id())
-        && (bytes.hasMemory() || host.directory().copyBudget().allows(bytes.loadedBytes()));
-  }
-
-  private static CheckedBytes bytesOf(StoredSegment segment) {
-    return segment.live().segment().bytes();
+        && (bytes.hasMemory() || host.directory().memoryBudget().allows(bytes.loadedBytes()));
   }
 }

@@ -43,7 +43,7 @@ public final class Upkeep implements Holdings {
   private final Checkpointer checkpointer;
   private final Images images;
   private final Scrubber scrubber;
-  private final Loader loader;
+  private final Residence residence;
   private final DiskWatch diskWatch;
   private long ticks;
   private boolean stopped;
@@ -63,7 +63,7 @@ public final class Upkeep implements Holdings {
         new Checkpointer(host, diskId, ledger.log(), checkpoint, this::checkpointed);
     this.images = new Images(host, blobs);
     this.scrubber = new Scrubber(host, () -> durablePieces().stream().map(Piece::extent).toList());
-    this.loader = new Loader(host);
+    this.residence = new Residence(host, ledger, kept);
     this.diskWatch = new DiskWatch(host, ledger);
   }
 
@@ -78,13 +78,13 @@ public final class Upkeep implements Holdings {
     sweep();
     diskWatch.measure(true);
     scrubber.start();
-    loader.consider(ledger.committed());
+    residence.review();
     host.jobs().after(TICK, () -> tick(leads));
   }
 
   /** Whether the segments that it started with are still being loaded. Any thread. */
   public boolean isLoading() {
-    return !loader.hasCaughtUp();
+    return !residence.hasCaughtUp();
   }
 
   /** The ledger has committed further records. */
@@ -151,7 +151,7 @@ public final class Upkeep implements Holdings {
     checkpointer.stop();
     images.stop();
     scrubber.stop();
-    loader.stop();
+    residence.stop();
     ledger.log().abandon();
   }
 
@@ -160,7 +160,7 @@ public final class Upkeep implements Holdings {
       return;
     }
     host.jobs().after(TICK, () -> tick(leads));
-    loader.consider(ledger.committed());
+    residence.review();
     boolean settled = !checkpointer.isWriting() && !host.directory().isSweeping();
     // Or the ballast could take back the room that it gave to the checkpoint.
     diskWatch.measure(!checkpointer.isWriting());

@@ -1,13 +1,21 @@
 package tessera.index.search.answer;
 
 import org.apache.lucene.util.BytesRefBuilder;
+import org.jspecify.annotations.Nullable;
 import tessera.index.listing.Projection;
+import tessera.index.segment.ColdListing;
 import tessera.index.segment.ListingReader;
 import tessera.index.segment.LiveSegment;
 
 /** Writes listings as JSON, one at a time or as a page of hits. One thread reuses it. */
 public final class HitWriter {
   private final ListingReader listings = new ListingReader();
+  private @Nullable Gaps gaps;
+
+  /** From now on leaves out the hits that are on the disk; or, given null, waits for them. */
+  public void leaveGaps(@Nullable Gaps into) {
+    gaps = into;
+  }
 
   /** Adds a hit to the page. */
   public void add(LiveSegment live, int doc) {
@@ -20,7 +28,7 @@ public final class HitWriter {
       out.raw("[");
       for (int i = 0; listings.next(); i++) {
         out.commaUnlessFirst(i);
-        fields.write(listings.written(), listings.overlay(), json);
+        writePresent(fields, json);
         out.requireRoom();
       }
       out.raw("]");
@@ -34,9 +42,18 @@ public final class HitWriter {
     try {
       listings.add(live, doc);
       listings.next();
-      fields.write(listings.written(), listings.overlay(), json);
+      writePresent(fields, json);
     } finally {
       listings.clear();
+    }
+  }
+
+  private void writePresent(Projection fields, BytesRefBuilder json) {
+    ColdListing cold = listings.cold();
+    if (cold == null
+        || gaps == null
+        || !gaps.leave(json.length(), cold, listings.overlay(), fields)) {
+      fields.write(listings.written(), listings.overlay(), json);
     }
   }
 }

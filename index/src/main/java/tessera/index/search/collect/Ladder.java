@@ -36,7 +36,7 @@ final class Ladder {
 
   /** There is at least one segment, and the largest comes first. */
   Ladder(List<LiveSegment> segments) {
-    source = largestLoaded(segments);
+    source = largestLasting(segments);
     top = rungAtDepth(source.size());
   }
 
@@ -131,10 +131,10 @@ final class Ladder {
     return (doublings << STEP_BITS) + Math.ceilDiv(depth, 1 << doublings);
   }
 
-  /** What is found through a segment that is not loaded cannot be kept. */
-  private static Segment largestLoaded(List<LiveSegment> segments) {
+  /** What is found through a reader that does not last cannot be kept. */
+  private static Segment largestLasting(List<LiveSegment> segments) {
     for (LiveSegment live : segments) {
-      if (live.segment().bytes().isLoaded()) {
+      if (live.segment().bytes().isLasting()) {
         return live.segment();
       }
     }

@@ -72,10 +72,10 @@ final class KeptCounts {
     }
   }
 
-  /** Null if the segment is not loaded, since what is read from it may yet prove damaged. */
+  /** Null unless the reader lasts, since what is read in place may yet prove damaged. */
   @SuppressWarnings("ReferenceEquality") // Places mean nothing in other journals.
   private static @Nullable Key keyOf(LiveSegment live, Question question) {
-    if (!live.segment().bytes().isLoaded()) {
+    if (!live.segment().bytes().isLasting()) {
       return null;
     }
     Journals first =

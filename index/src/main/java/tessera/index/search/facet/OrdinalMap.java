@@ -62,9 +62,9 @@ final class OrdinalMap {
     this.firstSerial = firstSerial;
   }
 
-  /** It remembers nothing if the segment is not loaded, or the table is not shared. */
+  /** It remembers nothing if the reader does not last, or the table is not shared. */
   static OrdinalMap of(Segment segment, Field field, ValueTable table) {
-    if (!table.isShared() || !segment.bytes().isLoaded()) {
+    if (!table.isShared() || !segment.bytes().isLasting()) {
       return NONE;
     }
     Shelf shelf = segment.derived().get(KEY, Shelf::new);

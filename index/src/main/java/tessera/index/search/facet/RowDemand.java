@@ -50,7 +50,7 @@ final class RowDemand {
 
   /** Hears that some facets are counted over so many docs. Returns the segment's rows, if any. */
   static @Nullable Rows rowsOf(Segment segment, List<Facet> facets, int docCount) {
-    if (!segment.bytes().isLoaded()) {
+    if (!segment.bytes().isLasting()) {
       return null;
     }
     RowDemand demand = segment.derived().get(KEY, RowDemand::new);

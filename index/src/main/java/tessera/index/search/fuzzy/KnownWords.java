@@ -51,9 +51,8 @@ final class KnownWords implements WordFilter {
   private final AtomicInteger load = new AtomicInteger();
 
   /** The capacity is a power of two. The collector frees the memory, which is off the heap. */
-  KnownWords(int capacity) {
+  KnownWords(int capacity, Arena arena) {
     this.capacity = capacity;
-    Arena arena = Arena.ofAuto();
     slots = Longs.allocateHuge((long) SLOTS_PER_WORD * capacity, arena);
     text = Longs.allocateHuge((long) TEXT_LONGS_PER_WORD * capacity, arena);
     filter = Longs.allocateHuge((long) FILTER_LONGS_PER_WORD * capacity, arena);

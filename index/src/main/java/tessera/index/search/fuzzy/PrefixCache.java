@@ -78,15 +78,19 @@ final class PrefixCache {
         BYTES_PER_LISTING * size + Math.min(MAX_EXTRA_BYTES, EXTRA_BYTES_PER_LISTING * size);
   }
 
-  /** Null unless the segment is loaded, since what is read in place may prove to be damaged. */
+  /** Null unless the segment's reader lasts: what is read in place may prove to be damaged. */
   static @Nullable PrefixCache of(Segment segment) {
-    return SearchCaches.ARE_ON && segment.bytes().isLoaded()
+    return SearchCaches.ARE_ON && segment.bytes().isLasting()
         ? segment.derived().get(KEY, () -> new PrefixCache(segment))
         : null;
   }
 
   @Nullable WordLists get(Term start) {
-    return entries.get(start);
+    WordLists kept = entries.get(start);
+    if (kept != null) {
+      kept.lists().forEach(Postings::requireAgain);
+    }
+    return kept;
   }
 
   /**
@@ -156,6 +160,7 @@ final class PrefixCache {
     boolean step() {
       int merged = 0;
       while (merged < POSTINGS_PER_STEP && !unmerged.isEmpty()) {
+        unmerged.getFirst().requireAgain();
         int count = unmerged.getFirst().decodePostings(nextDoc, batch);
         rest.add(batch, count);
         merged += count + POSTINGS_PER_VISIT;

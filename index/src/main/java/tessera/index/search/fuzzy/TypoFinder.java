@@ -78,7 +78,7 @@ final class TypoFinder {
       KnownWords known = Vocabulary.covering(live.segment());
       if (known == null) {
         filters.add(new DictionaryFilter(live));
-        unlearntCount += live.segment().bytes().isLoaded() ? 1 : 0;
+        unlearntCount += live.segment().bytes().isLasting() ? 1 : 0;
       } else if (!filters.contains(known)) {
         filters.add(known);
       }

@@ -1,9 +1,11 @@
 package tessera.index.search.fuzzy;
 
+import java.lang.foreign.Arena;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
 import org.jspecify.annotations.Nullable;
@@ -60,18 +62,28 @@ final class Vocabulary {
   }
 
   private final long minAllowanceBytes;
+  private final Supplier<Arena> arenas;
   private final AtomicBoolean replacing = new AtomicBoolean();
   private final AtomicInteger lessonsWhileFull = new AtomicInteger();
-  private volatile KnownWords current = new KnownWords(FIRST_CAPACITY);
+  private volatile KnownWords current;
 
   /** It may take so many bytes, or more beside a large index. */
   Vocabulary(long minAllowanceBytes) {
+    this(minAllowanceBytes, Arena::ofAuto);
+  }
+
+  private Vocabulary(long minAllowanceBytes, Supplier<Arena> arenas) {
+    this.arenas = arenas;
+    current = new KnownWords(FIRST_CAPACITY, arenas.get());
     this.minAllowanceBytes = minAllowanceBytes;
   }
 
   static Vocabulary of(IndexView view) {
     return view.derived()
-        .get(OF_INDEX, () -> new Vocabulary(HeapBudget.OF_THIS_JVM.knownWordsBytes()));
+        .get(
+            OF_INDEX,
+            () ->
+                new Vocabulary(HeapBudget.OF_THIS_JVM.knownWordsBytes(), view.derived()::newArena));
   }
 
   /** A set that has all the segment's words, if there is one yet. */
@@ -92,7 +104,7 @@ final class Vocabulary {
       Segment segment = segments.get(i).segment();
       // What is read in place may prove to be damaged, and a word that was missed would stay
       // missed.
-      if (segment.bytes().isLoaded() && covering(segment) != words) {
+      if (segment.bytes().isLasting() && covering(segment) != words) {
         work = new Lesson(segment, words, work).learn();
       }
     }
@@ -119,7 +131,7 @@ final class Vocabulary {
     long loadedBytes = 0;
     for (LiveSegment live : segments) {
       CheckedBytes bytes = live.segment().bytes();
-      loadedBytes += bytes.isLoaded() ? bytes.loadedBytes() : 0;
+      loadedBytes += bytes.isLasting() ? bytes.loadedBytes() : 0;
     }
     long words = Math.max(minAllowanceBytes, loadedBytes / INDEX_SHARE) / KnownWords.BYTES_PER_WORD;
     return Integer.highestOneBit(Math.clamp(words, FIRST_CAPACITY, MAX_CAPACITY));
@@ -129,7 +141,7 @@ final class Vocabulary {
     if (replacing.compareAndSet(false, true)) {
       try {
         if (current == full) {
-          current = new KnownWords(capacity);
+          current = new KnownWords(capacity, arenas.get());
           lessonsWhileFull.set(0);
         }
       } finally {

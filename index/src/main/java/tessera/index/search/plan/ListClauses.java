@@ -73,7 +73,7 @@ record ListClauses(List<Clause> clauses, boolean hasMasks, double likelyShare) {
     if (lists.size() < 2
         || lists.getFirst().size() < MIN_CACHED_LEAD
         || !SearchCaches.ARE_ON
-        || !segment.bytes().isLoaded()) {
+        || !segment.bytes().isLasting()) {
       return 0;
     }
     double share = 1;

@@ -87,7 +87,7 @@ final class RangeBitmap {
     reached = latest;
   }
 
-  /** Null if the segment is tiny or not loaded, or if no memory can be had. */
+  /** Null if the segment is tiny or its reader does not last, or if no memory can be had. */
   @SuppressWarnings("ReferenceEquality") // Stamps mean nothing in other journals.
   static @Nullable RangeBitmap of(LiveSegment live, Range range) {
     if (live.segment().size() < MIN_SEGMENT_SIZE) {

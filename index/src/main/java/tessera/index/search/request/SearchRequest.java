@@ -123,6 +123,13 @@ public final class SearchRequest {
   }
 
   /**
+   * Whether it reads stored listings for more than its hits, and so cannot leave them for later.
+   */
+  public boolean readsStoredText() {
+    return relevance.isPresent() || highlight.isPresent() || explain.isPresent();
+  }
+
+  /**
    * Reads back what {@link SearchAfter#encode()} gave.
    *
    * @throws Refusal if the bytes are no place, or one of another query or sort

@@ -49,7 +49,7 @@ final class SortedPrefixes {
     long address = list.addressIn(segment.bytes());
     if (list.size() < MIN_LIST_SIZE
         || address == Postings.NO_ADDRESS
-        || !segment.bytes().isLoaded()) {
+        || !segment.bytes().isLasting()) {
       return null;
     }
     SortedPrefixes all = segment.derived().get(KEY, () -> new SortedPrefixes(segment));

@@ -2,6 +2,7 @@ package tessera.index.search.fuzzy;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.lang.foreign.Arena;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -66,7 +67,7 @@ class TyposTest {
       batch.addUnlessDigit(Arrays.copyOf(key, key.length + Long.BYTES), key.length);
     }
     Arrays.fill(batch.hashes, 7);
-    KnownWords known = new KnownWords(16);
+    KnownWords known = new KnownWords(16, Arena.ofAuto());
 
     for (int i = 0; i < words.size(); i++) {
       assertThat(batch.word(i)).isEqualTo(words.get(i));

@@ -1,0 +1,56 @@
+package tessera.index.segment;
+
+import java.lang.foreign.MemorySegment;
+import java.util.List;
+import org.apache.lucene.util.BytesRef;
+import tessera.index.io.DiskRead;
+import tessera.index.io.Paging;
+
+/**
+ * A stored listing that is not in memory. It needs nothing of its segment but the file, so any
+ * thread may read it for as long as a snapshot keeps that open.
+ */
+public final class ColdListing {
+  private final String segmentName;
+  private final Paging paging;
+  private final int doc;
+  private final long offset;
+
+  /** The listing and its checksum. */
+  private final byte[] bytes;
+
+  private boolean isRead;
+
+  ColdListing(String segmentName, Paging paging, int doc, long offset, int sizeBytes) {
+    this.segmentName = segmentName;
+    this.paging = paging;
+    this.doc = doc;
+    this.offset = offset;
+    bytes = new byte[sizeBytes];
+  }
+
+  /** Waits while the disk reads them together, verifies them, and caches them for later readers. */
+  public static void readAll(List<ColdListing> listings) {
+    DiskRead.all(
+        listings.stream()
+            .map(each -> each.paging.read(each.offset, MemorySegment.ofArray(each.bytes)))
+            .toList());
+    for (ColdListing each : listings) {
+      StoredListings.verify(each.segmentName, each.doc, each.bytes, each.bytes.length);
+      each.isRead = true;
+      each.paging.cache().put(each.paging.keyOf(each.doc), new BytesRef(each.bytes));
+    }
+  }
+
+  public int sizeBytes() {
+    return bytes.length;
+  }
+
+  /** The listing as its segment has it, once it has been {@linkplain #readAll read}. */
+  public BytesRef written() {
+    if (!isRead) {
+      throw new IllegalStateException("listing " + doc + " has not been read");
+    }
+    return new BytesRef(bytes, 0, bytes.length - Integer.BYTES);
+  }
+}

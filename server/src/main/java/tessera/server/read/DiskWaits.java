@@ -1,0 +1,49 @@
+package tessera.server.read;
+
+import java.util.function.Consumer;
+import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.BytesRefBuilder;
+import tessera.index.search.answer.Gaps;
+import tessera.server.http.Response;
+
+/**
+ * The threads that wait for the disk, so that no event loop does. There are several for each core,
+ * since they are mostly asleep. They start when needed, and a node with memory enough has none.
+ */
+final class DiskWaits implements AutoCloseable {
+  private static final int THREADS =
+      Math.clamp(4L * Runtime.getRuntime().availableProcessors(), 16, 128);
+
+  private static final int QUEUED = 512;
+
+  private final Pool pool = new Pool("disk reads", THREADS, QUEUED);
+
+  /** Passes a read on to one of the threads, or throws {@code overloaded}. */
+  void run(Read read, Consumer<Read> stage) {
+    pool.execute(() -> read.run(stage));
+  }
+
+  /** Ends a read with an answer, once its gaps have been filled. The answer may then be cleared. */
+  void send(Read read, Answer answer, Gaps gaps) {
+    if (gaps.isEmpty()) {
+      read.answer(answer.toResponse());
+    } else if (gaps.mayWait(answer.length())) {
+      BytesRef written = answer.json().toBytesRef();
+      run(read, _ -> fillAndSend(read, written, gaps));
+    } else {
+      fillAndSend(read, answer.json().get(), gaps);
+    }
+  }
+
+  private static void fillAndSend(Read read, BytesRef written, Gaps gaps) {
+    BytesRefBuilder json = new BytesRefBuilder();
+    json.grow(2 * written.length);
+    gaps.fill(written, json);
+    read.answer(Response.json(json.bytes(), json.length()));
+  }
+
+  @Override
+  public void close() {
+    pool.close();
+  }
+}
