@@ -4,8 +4,11 @@ import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.Deque;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -17,8 +20,9 @@ import tessera.cluster.NodeStatus;
 import tessera.cluster.ReadTerms;
 import tessera.cluster.Role;
 import tessera.cluster.Service;
-import tessera.index.schema.Schema;
+import tessera.cluster.env.Front;
 import tessera.index.io.CorruptDataException;
+import tessera.index.schema.Schema;
 import tessera.server.Entrance;
 import tessera.server.HttpServer;
 import tessera.store.Config;
@@ -29,7 +33,9 @@ import tessera.store.Tuning;
 import tessera.store.env.FileDisk;
 import tessera.store.env.ThreadLoop;
 import tessera.store.log.Epoch;
+import tessera.store.log.Position;
 import tessera.store.read.Snapshot;
+import tessera.store.read.Snapshots;
 import tessera.store.write.Batch;
 import tessera.store.write.WriteOutcome;
 import tessera.store.write.Writer;
@@ -38,14 +44,19 @@ import tessera.store.write.Writer;
  * One store behind the real HTTP server, with no standby: a record is committed once it is synced.
  * It lets one disk hold a catalogue three times as large as a cluster's. It takes a node's command
  * line, of which it reads {@code --data=} and {@code --http=}, so that it can be the {@code
- * --wrapper} of {@code tessera-bench grow}; see docs/growth.md. Old snapshots go at once unless
- * they are being read, and a read waits for no token.
+ * --wrapper} of {@code tessera-bench grow}; see large-catalogue.sh. A write is searchable before it
+ * is acknowledged, so a read waits for no token.
  */
 public final class LoneStore implements Service {
   private static final Schema SCHEMA = Schema.listings();
-  private static final Duration TICK = Duration.ofMillis(100);
+  private static final Duration TICK = Duration.ofMillis(20);
 
-  private final Executor parsers = Executors.newFixedThreadPool(4);
+  private final Executor parsers =
+      Executors.newFixedThreadPool(Runtime.getRuntime().availableProcessors());
+
+  /** The oldest state that was used in each tick of the last lease. */
+  private final Deque<Position> used = new ArrayDeque<>();
+
   private final String http;
   private final ThreadLoop loop;
   private final Store store;
@@ -60,10 +71,7 @@ public final class LoneStore implements Service {
       store.join(1);
     }
     store.promise(new Epoch(store.promised().value() + 1));
-    Duration lease = Limits.DEFAULT.pinLease();
-    long pinnedBytes = Long.getLong("pinned", 0);
-    var limits = new Limits(Duration.ofSeconds(5), lease, Duration.ofMinutes(5), pinnedBytes, 1);
-    writer = store.lead(new Config(SCHEMA.toJson(), limits), false, this::commit);
+    writer = store.lead(new Config(SCHEMA.toJson(), Limits.DEFAULT), false, this::commit);
     writer.start();
     commit();
     loop.schedule(TICK, this::tend);
@@ -97,13 +105,19 @@ public final class LoneStore implements Service {
 
   private void tend() {
     writer.offers().forEach(writer::logMerge);
-    writer.reclaim(store.snapshots().takeOldestUsed());
+    used.add(store.snapshots().takeOldestUsed());
+    if (used.size() > Limits.DEFAULT.pinLease().dividedBy(TICK)) {
+      used.remove();
+    }
+    writer.reclaim(used.stream().reduce(Position::min).orElseThrow());
     loop.schedule(TICK, this::tend);
   }
 
   @Override
   public CompletableFuture<Snapshot> read(ReadTerms terms) {
-    return CompletableFuture.supplyAsync(store.snapshots()::newest, Runnable::run);
+    Snapshots snapshots = store.snapshots();
+    return completedFuture(
+        terms.at().isPresent() ? snapshots.at(terms.at().getAsLong()) : snapshots.newest());
   }
 
   @Override

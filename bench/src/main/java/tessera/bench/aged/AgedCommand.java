@@ -15,6 +15,7 @@ import tessera.bench.compare.CatalogueOptions;
 import tessera.bench.measure.Catalogue;
 import tessera.bench.measure.Scenario;
 import tessera.index.schema.Schema;
+import tessera.store.env.ThreadLoop;
 
 /** {@code tessera-bench aged}. */
 @Command(
@@ -49,6 +50,9 @@ public final class AgedCommand implements Callable<Integer> {
 
   @Option(names = "--duration", description = "How long they are timed for each table.")
   Duration duration = Duration.ofSeconds(10);
+
+  @Option(names = "--index-memory-mib", description = "As a node's --index-memory.")
+  long memoryMib = ThreadLoop.usualIndexMemoryBytes() >> 20;
 
   @Option(names = "--scratch", description = "Where the store is made.")
   Path scratch = Path.of(System.getProperty("java.io.tmpdir"));
@@ -86,7 +90,9 @@ public final class AgedCommand implements Callable<Integer> {
     Schema schema = catalogue.schema();
     // It says how many updates the store has had, and exists once the load is complete.
     Path count = directory.resolve("updates.txt");
-    try (var store = LocalStore.open(Files.createDirectories(directory.resolve("store")), schema)) {
+    try (var store =
+        LocalStore.open(
+            Files.createDirectories(directory.resolve("store")), schema, memoryMib << 20)) {
       if (!Files.exists(count)) {
         long startNanos = System.nanoTime();
         try (var load =
@@ -124,11 +130,12 @@ public final class AgedCommand implements Callable<Integer> {
     for (int threads : threadCounts) {
       String table = shoppers.time(threads, duration);
       System.out.printf(
-          "%n%s; %d threads, %s; %s%n%s",
+          "%n%s; %d threads, %s; %s%n%s%n%s",
           workload.describe(),
           threads,
           writing ? updatesPerSecond + " updates/s" : "no updates",
           store.describe(),
+          store.describeMemory(),
           table);
     }
   }

@@ -1,5 +1,7 @@
 package tessera.bench.aged;
 
+import static java.util.stream.Collectors.joining;
+
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -47,9 +49,9 @@ final class LocalStore implements AutoCloseable {
   }
 
   /** Opens what the directory holds, if anything, and returns once it can be searched. */
-  static LocalStore open(Path directory, Schema schema) throws IOException {
+  static LocalStore open(Path directory, Schema schema, long memoryBytes) throws IOException {
     FileDisk disk = FileDisk.open(directory);
-    var loop = new ThreadLoop("store", ThreadLoop.usualIndexMemoryBytes(), ThreadLoop::halt);
+    var loop = new ThreadLoop("store", memoryBytes, ThreadLoop::halt);
     LocalStore opened =
         CompletableFuture.supplyAsync(() -> new LocalStore(disk, loop, schema), loop::execute)
             .join();
@@ -87,6 +89,16 @@ final class LocalStore implements AutoCloseable {
     }
     return "%d segments, %d%% dead, %,d MiB"
         .formatted(inventory.segments().size(), 100 * dead / Math.max(1, live + dead), bytes >> 20);
+  }
+
+  /** Such as "bytes a listing: segments 220, tables 12". */
+  String describeMemory() {
+    Inventory inventory = onLoop(store::inventory);
+    long listings = inventory.segments().stream().mapToLong(Inventory.Segment::listings).sum();
+    return inventory.memory().byName().entrySet().stream()
+        .filter(use -> use.getValue() > 0)
+        .map(use -> "%s %.1f".formatted(use.getKey(), (double) use.getValue() / (double) listings))
+        .collect(joining(", ", "bytes a listing: ", ""));
   }
 
   /** Stops the loop. The files are left as a crash would leave them, which loses nothing saved. */

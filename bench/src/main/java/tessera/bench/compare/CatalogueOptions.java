@@ -25,7 +25,7 @@ public final class CatalogueOptions {
       names = "--variant",
       split = ",",
       description =
-          "Of market: any of long, short, indexed, specs, plain, relist, sale and refresh.")
+          "Of market: any of long, short, tiny, indexed, specs, plain, relist, sale and refresh.")
   Set<Variant> variants = EnumSet.noneOf(Variant.class);
 
   @Option(names = "--listings", description = "The size of the catalogue.")

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -72,6 +73,9 @@ final class Rig {
   @Option(names = "--java-options", description = "For this checkout's nodes, after -Xmx4g.")
   String javaOptions = "";
 
+  @Option(names = "--replica-option", description = "For each replica's command line.")
+  List<String> replicaOptions = new ArrayList<>();
+
   @Option(
       names = "--first-port",
       description = "The servers take free ones from here on; 0 for anywhere.")
@@ -99,7 +103,8 @@ final class Rig {
         options,
         secrets.security(),
         (http, site) ->
-            TesseraEngine.start(http, site, checkout, replicas, options, catalogue.schema()));
+            TesseraEngine.start(
+                http, site, checkout, replicas, options, replicaOptions, catalogue.schema()));
   }
 
   /** Runs each in turn, so many times, each time on a new cluster. */

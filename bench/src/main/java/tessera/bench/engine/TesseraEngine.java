@@ -32,9 +32,19 @@ public record TesseraEngine(
   /** An acknowledgement waits for a flush, so several flushes' worth must be on their way. */
   private static final int SATURATING_UPDATES = 32_000;
 
-  /** Starts a new cluster with the launcher of the given checkout. */
+  /**
+   * Starts a new cluster with the launcher of the given checkout.
+   *
+   * @param replicaOptions for the command of each node but the first
+   */
   public static Engine start(
-      Http http, Site site, Path checkout, int replicas, String javaOptions, Schema schema)
+      Http http,
+      Site site,
+      Path checkout,
+      int replicas,
+      String javaOptions,
+      List<String> replicaOptions,
+      Schema schema)
       throws IOException, InterruptedException {
     String launcher = checkout.resolve("bin/tessera").toAbsolutePath().toString();
     String coordinators = startCoordinators(site, launcher, http.security(), schema);
@@ -42,14 +52,16 @@ public record TesseraEngine(
     for (int i = 0; i <= replicas; i++) {
       int port = site.ports(2);
       List<String> command =
-          List.of(
-              launcher,
-              "node",
-              "--name=" + nodeName(i),
-              "--data=" + site.data(nodeName(i)),
-              "--coordinators=" + coordinators,
-              "--http=" + Site.loopback(port),
-              "--peer=" + Site.loopback(port + 1));
+          new ArrayList<>(
+              List.of(
+                  launcher,
+                  "node",
+                  "--name=" + nodeName(i),
+                  "--data=" + site.data(nodeName(i)),
+                  "--coordinators=" + coordinators,
+                  "--http=" + Site.loopback(port),
+                  "--peer=" + Site.loopback(port + 1)));
+      command.addAll(i == 0 ? List.of() : replicaOptions);
       long pid = site.startServer(i, "-Xmx4g " + javaOptions, http.security().addTo(command));
       nodes.add(new Server(Site.loopback(port), OptionalLong.of(pid)));
       if (i == 1) {

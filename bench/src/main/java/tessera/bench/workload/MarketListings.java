@@ -27,6 +27,7 @@ final class MarketListings {
   private static final long OPENING_SECONDS =
       Instant.parse("2026-01-01T00:00:00Z").getEpochSecond();
   private static final long UPDATES_PER_MILLISECOND = 60;
+  private static final long TINY_ID_MASK = (1L << 36) - 1;
   private static final int TAGS = 2_000;
   private static final int ATTRIBUTES = 2_000;
   private static final double WATCHED_WORDS_SHARE = 0.2;
@@ -60,6 +61,8 @@ final class MarketListings {
   private final Vocabulary vocabulary;
   private final Watchlist watchlist;
   private final Set<Variant> variants;
+  private final boolean tiny;
+  private final boolean brief;
 
   MarketListings(
       Chance chance,
@@ -74,6 +77,8 @@ final class MarketListings {
     this.watchlist = watchlist;
     this.count = count;
     this.variants = variants;
+    tiny = variants.contains(Variant.TINY);
+    brief = tiny || variants.contains(Variant.SHORT);
     hotCount = Math.max(1, (long) ((double) count * traits.hotListings));
   }
 
@@ -111,7 +116,12 @@ final class MarketListings {
 
   String id(Product product, long generation) {
     long scrambled = (generation * count + product.number + 1) * 0x9E3779B97F4A7C15L;
-    return "L" + Long.toUnsignedString(scrambled, 36) + (product.watched ? Watchlist.ID_MARK : "");
+    // The multiplier is odd, so the low bits alone are distinct too.
+    String id =
+        tiny
+            ? Long.toString(scrambled & TINY_ID_MASK, 36)
+            : "L" + Long.toUnsignedString(scrambled, 36);
+    return product.watched ? id + Watchlist.ID_MARK : id;
   }
 
   /**
@@ -128,7 +138,7 @@ final class MarketListings {
     if (!product.brand.isEmpty()) {
       json.append("\",\"brand\":\"").append(product.brand);
     }
-    if (!variants.contains(Variant.SHORT)) {
+    if (!brief) {
       json.append("\",\"description\":\"");
       appendDescription(json, product, revision);
     }
@@ -139,9 +149,11 @@ final class MarketListings {
       json.append("[\"c").append(product.category);
       json.append("\",\"c").append(product.secondCategory).append("\"]");
     }
-    json.append(",\"seller\":\"s").append(product.seller);
-    json.append("\",\"condition\":\"").append(product.condition).append('"');
-    if (!variants.contains(Variant.SHORT)) {
+    json.append(",\"seller\":\"s").append(product.seller).append('"');
+    if (!tiny) {
+      json.append(",\"condition\":\"").append(product.condition).append('"');
+    }
+    if (!brief) {
       json.append(",\"tags\":").append(tags(chance.of(13, product.number, revision)));
     }
     if (variants.contains(Variant.SPECS)) {
@@ -151,15 +163,17 @@ final class MarketListings {
       json.append(",\"price\":").append(price(cents));
     }
     json.append(",\"stock\":").append(stock(r));
-    json.append(",\"created\":\"").append(created(product, generation));
-    json.append("\",\"popularity\":").append((long) product.usualPopularity);
+    if (!tiny) {
+      json.append(",\"created\":\"").append(created(product, generation)).append('"');
+    }
+    json.append(",\"popularity\":").append((long) product.usualPopularity);
     return json.append(updatedAt(now)).append('}').toString();
   }
 
   /** A revision changes one word and adds another. */
   List<String> title(Product product, long revision) {
     SplittableRandom r = chance.of(14, product.number, 0);
-    int length = variants.contains(Variant.SHORT) ? 4 + r.nextInt(4) : 6 + r.nextInt(10);
+    int length = tiny ? 2 + r.nextInt(2) : brief ? 4 + r.nextInt(4) : 6 + r.nextInt(10);
     List<String> words = new ArrayList<>(length + 2);
     while (words.size() < length) {
       words.add(word(r, product, traits.topicalWords));
@@ -169,7 +183,7 @@ final class MarketListings {
       words.set(edit.nextInt(length), word(edit, product, traits.topicalWords));
       words.add(word(edit, product, traits.topicalWords));
     }
-    if (happens(r, 0.3)) {
+    if (!tiny && happens(r, 0.3)) {
       words.add("m" + Integer.toHexString(r.nextInt()) + "0");
     }
     return words;
@@ -192,7 +206,10 @@ final class MarketListings {
   }
 
   /** The member that every write ends with, after its comma. */
-  static String updatedAt(long now) {
+  String updatedAt(long now) {
+    if (tiny) {
+      return "";
+    }
     return ",\"updated_at\":\""
         + Instant.ofEpochMilli(OPENING_SECONDS * 1_000 + now / UPDATES_PER_MILLISECOND)
         + '"';

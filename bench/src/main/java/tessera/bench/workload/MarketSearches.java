@@ -77,7 +77,10 @@ final class MarketSearches {
     this.listings = listings;
     plain = variants.contains(Variant.PLAIN);
     String latest = variants.contains(Variant.INDEXED) ? "updated_at:desc" : "created:desc";
-    sorts = List.of("price:asc", "price:asc", "price:asc", "price:desc", "created:desc", latest);
+    sorts =
+        variants.contains(Variant.TINY)
+            ? List.of("price:asc", "price:asc", "price:asc", "price:desc")
+            : List.of("price:asc", "price:asc", "price:asc", "price:desc", "created:desc", latest);
   }
 
   Search search(long n) {

@@ -162,7 +162,7 @@ final class MarketWrites {
           + listings.id(product, generation(product))
           + "\","
           + members
-          + MarketListings.updatedAt(n)
+          + listings.updatedAt(n)
           + "}}";
     }
 

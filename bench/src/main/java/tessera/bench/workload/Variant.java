@@ -6,6 +6,11 @@ public enum Variant {
   LONG,
   /** Listings have a short title and no description or tags, so that hundreds of millions fit. */
   SHORT,
+  /**
+   * Shorter still, so that 400M fit on a small disk: an id of seven characters, a title of about
+   * three words, and no condition and no times.
+   */
+  TINY,
   /** {@code updated_at} is a field of the schema, and some searches sort by it. */
   INDEXED,
   /** Listings have a boolean, and most have a few of 2,000 attributes. */
