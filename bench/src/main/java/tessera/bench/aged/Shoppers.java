@@ -1,10 +1,12 @@
 package tessera.bench.aged;
 
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import tessera.bench.engine.Query;
@@ -23,6 +25,12 @@ final class Shoppers {
   private final Schema schema;
   private final LongFunction<Query> queries;
   private final AtomicLong next = new AtomicLong();
+
+  /**
+   * Of the threads that have ended. It includes making the searches up, and not waiting for the
+   * disk.
+   */
+  private final LongAdder cpuNanos = new LongAdder();
 
   Shoppers(LocalStore store, Schema schema, LongFunction<Query> queries) {
     this.store = store;
@@ -54,7 +62,11 @@ final class Shoppers {
         "%-9s %7s %7s %8s %8s %8s %9s%n"
             .formatted("class", "count %", "time %", "mean us", "p50 us", "p99 us", "p99.9 us"));
     timings.parts().forEach((kind, ofClass) -> table.append(row(kind, ofClass, all)));
-    return table.append(row(MIX, all, all)).toString();
+    double cpuMicros = (double) cpuNanos.sumThenReset() / 1e3 / (double) all.served();
+    return table
+        .append(row(MIX, all, all))
+        .append("CPU us a search: %.1f%n".formatted(cpuMicros))
+        .toString();
   }
 
   private Slowest searchUntil(long endNanos, Breakdown timings) {
@@ -68,6 +80,7 @@ final class Shoppers {
         slowest = nanos > slowest.nanos ? new Slowest(nanos, query) : slowest;
       }
     }
+    cpuNanos.add(ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime());
     return slowest;
   }
 
