@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
  * @param alternatives other spellings, which count as the words themselves do
  * @param fallbacks those that count only if no listing matches without them, besides the joined
  *     words of {@link #allFallbacks}
+ * @param wholeWords a listing is a better match if its headline has all these too: each code that
+ *     was typed with links, as one word, and the unfinished word as it stands
  * @param ids a listing with one of these ids has every word
  */
 public record ParsedQuery(
@@ -19,6 +21,7 @@ public record ParsedQuery(
     List<String> starts,
     List<Alternative> alternatives,
     List<Alternative> fallbacks,
+    List<String> wholeWords,
     List<String> ids) {
   private static final int MIN_JOINED_LETTERS = 5;
 

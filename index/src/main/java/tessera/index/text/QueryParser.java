@@ -1,5 +1,7 @@
 package tessera.index.text;
 
+import static java.util.stream.Collectors.joining;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -20,6 +22,12 @@ final class QueryParser {
   /** "1,250,0" is on the way to a million, and is no list. */
   private static final Pattern LONG_GROUPED =
       Pattern.compile("(?<![\\w.,])[1-9]\\d{0,2}(?:,\\d{3})++,\\d{1,2}$");
+
+  /** A shorter start is seldom meant as the word that it happens to be. */
+  private static final int MIN_WHOLE_LETTERS = 3;
+
+  /** A query with more codes than this is no search for one part. */
+  private static final int MAX_WHOLE_WORDS = 8;
 
   private final Analysis analysis;
   private final String text;
@@ -43,7 +51,7 @@ final class QueryParser {
       starts.add(words.getLast().typed());
     }
     if (!analysis.isExtended() || words.isEmpty()) {
-      return new ParsedQuery(words, starts, List.of(), List.of(), List.of());
+      return new ParsedQuery(words, starts, List.of(), List.of(), List.of(), List.of());
     }
     QuerySpellings spellings = new QuerySpellings(query, unfinished);
     if (!starts.isEmpty() && !query.isPlain()) {
@@ -54,7 +62,33 @@ final class QueryParser {
         starts,
         spellings.alternatives(),
         spellings.fallbacks(),
+        wholeWords(query, !starts.isEmpty()),
         query.isPlain() ? List.of() : ids());
+  }
+
+  private static List<String> wholeWords(QueryText query, boolean endsUnfinished) {
+    List<String> whole = new ArrayList<>(0);
+    List<Piece> pieces = query.pieces();
+    for (int first = 0, last; first < pieces.size(); first = last + 1) {
+      for (last = first;
+          last + 1 < pieces.size() && areLinked(pieces.get(last), pieces.get(last + 1)); ) {
+        last++;
+      }
+      if (last > first) {
+        whole.add(
+            Plurals.fold(
+                pieces.subList(first, last + 1).stream().map(Piece::typed).collect(joining())));
+      } else if (endsUnfinished
+          && last == pieces.size() - 1
+          && pieces.get(last).text().length() >= MIN_WHOLE_LETTERS) {
+        whole.add(query.words().getLast().word());
+      }
+    }
+    return whole.size() > MAX_WHOLE_WORDS ? List.of() : whole;
+  }
+
+  private static boolean areLinked(Piece left, Piece right) {
+    return left.isLinked() && left.kind() == Kind.WORD && right.kind() == Kind.WORD;
   }
 
   private void addOtherStarts(Piece last, List<String> starts) {

@@ -46,14 +46,14 @@ class LenientSearchTest {
           batteri | AA batteries
           batterie | AA batteries
           glasse | Wine glasses
-          glass | Glassware, Wine glasses
+          glass | Wine glasses, Glassware
           kniv | Knives
           wome | Women's hoodie
           women's hoodi | Women's hoodie
           childr | Children
           mic | Microphone
           cats | Cats
-          cat | Catalog, Cats
+          cat | Cats, Catalog
           "cat " | Cats
           re ket | ""
           red k | Red kettle

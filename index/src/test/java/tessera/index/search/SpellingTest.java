@@ -80,6 +80,17 @@ class SpellingTest {
         .startsWith("Bike rack");
   }
 
+  @Test
+  void aWholeCodeOrWordComesBeforeItsPartsOrCompletions() {
+    List<String> filters = List.of("Filter HF-20, 35 mm", "Filter HF-35", "Filter HF35");
+    List<String> mats = List.of("Mattress", "Yoga mats");
+
+    assertThat(search(schema(2, null), filters, "hf-35 filter", ""))
+        .containsExactly("Filter HF-35", "Filter HF35", "Filter HF-20, 35 mm");
+    assertThat(search(schema(2, null), mats, "mat", "\"prefix\": true")).startsWith("Yoga mats");
+    assertThat(search(schema(1, null), mats, "mat", "\"prefix\": true")).startsWith("Mattress");
+  }
+
   private static List<String> tablets(int count) {
     return Stream.concat(Stream.generate(() -> "Tablet").limit(count), Stream.of("Table")).toList();
   }

@@ -157,7 +157,10 @@ final class Selection {
     return words.isEmpty()
         ? Nearness.PERFECT
         : Nearness.of(
-            words, wording.terms(item, searchedFields), wording.terms(item, headlineFields));
+            words,
+            wording.wholeWords,
+            wording.terms(item, searchedFields),
+            wording.terms(item, headlineFields));
   }
 
   private List<Term> keywords(Field field, JsonNode wanted) {

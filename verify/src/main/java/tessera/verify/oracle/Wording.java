@@ -25,6 +25,7 @@ final class Wording {
 
   private static final int MAX_WORDS_GUESSED = 64;
 
+  final List<Term> wholeWords;
   private final ParsedQuery query;
   private final SynonymRules rules;
   private final Listings listings;
@@ -46,6 +47,7 @@ final class Wording {
         schema
             .analysis()
             .parse(request.path("q").asString(""), request.path("prefix").asBoolean(false));
+    wholeWords = query.wholeWords().stream().map(vocabulary::word).toList();
     boolean applies = request.path("synonyms").asBoolean(true);
     rules = new SynonymRules(applies ? synonyms : MissingNode.getInstance(), schema.analysis());
     Map<String, Wanted> byWord = new LinkedHashMap<>();

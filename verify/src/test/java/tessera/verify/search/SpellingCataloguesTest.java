@@ -26,7 +26,7 @@ class SpellingCataloguesTest {
   private static final List<String> PHRASES =
       List.of(
           """
-          car,pet,carpet,car pet,air fryer,airfryer,wi-fi,WiFi,wood,wooden,table,tablet,tables,lamp,\
+          car,pet,carpet,car pet,air fryer,airfryer,wi-fi,WiFi,fi wi,wood,wooden,table,tablet,tables,lamp,\
           lamb,iPhone13,iphone 13,iphone13,55in,55 inch,1/2",2",H&M,h & m,C++,c,for,the,de,sofa,couch,\
           couches,t shirt,tshirt,tee,Lederjacke,Jacken,Stühle,stuhl,d'olive,olive,无线蓝牙耳机,无线耳机,\
           革財布,革の財布,마우스,망,30x40,30 * 40,2.50,2.5,<b>pet</b>,sku-1,SKU-2,headphones,headband\
@@ -114,6 +114,9 @@ class SpellingCataloguesTest {
       request.put("typos", true).put("prefix", random.nextBoolean());
       String q = new RandomLeniency(random).misspell(request.path("q").stringValue());
       request.put("q", q.substring(0, Math.max(1, q.length() - random.nextInt(3))));
+    }
+    if (random.nextInt(4) == 0) {
+      request.put("prefix", true);
     }
     if (random.nextInt(4) == 0) {
       request.put("match", "most");

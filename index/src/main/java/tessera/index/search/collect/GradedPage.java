@@ -21,7 +21,10 @@ public final class GradedPage {
     this.batch = batch;
   }
 
-  /** Whether a place is among the near matches. An exact match has the key 0, and no grade is. */
+  /**
+   * Whether a place is among the near matches. An exact match has a key of 0 or less, and no grade
+   * does.
+   */
   public static boolean holds(@Nullable SearchAfter place) {
     return place != null && place.key() > 0;
   }

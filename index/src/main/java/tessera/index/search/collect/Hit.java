@@ -9,7 +9,7 @@ import tessera.index.segment.Segment;
  * A doc, with what puts it in a request's order: its key, then its tier, then rank order.
  *
  * @param key the sort field's value, inverted if the sort descends; the greatest key if the listing
- *     has no value; the grade of a near match in best match; otherwise 0
+ *     has no value; in best match, the grade of a near match, or -1 for a whole one; otherwise 0
  * @param lowerTier whether it lacks the sort field, or, in best match, has a word only outside its
  *     headline
  */

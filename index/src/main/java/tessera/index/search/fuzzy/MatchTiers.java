@@ -99,6 +99,14 @@ public final class MatchTiers {
     return exact;
   }
 
+  /** Null if the query has no whole words, or no exact match. */
+  public @Nullable WholeMatches whole() {
+    List<String> words = query.parsed().wholeWords();
+    return words.isEmpty() || exact().isEmpty()
+        ? null
+        : new WholeMatches(view, words, wording.segments(), this::matches, batch);
+  }
+
   /** Those that lack fewer words come first. */
   public List<Near> near() {
     if (near == null) {

@@ -1,5 +1,6 @@
 package tessera.index.search.page;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tessera.index.search.collect.GradedPage;
@@ -7,7 +8,9 @@ import tessera.index.search.collect.Hit;
 import tessera.index.search.collect.RankOrder;
 import tessera.index.search.collect.RankedPage;
 import tessera.index.search.fuzzy.MatchTiers;
+import tessera.index.search.fuzzy.WholeMatches;
 import tessera.index.search.plan.DocBatch;
+import tessera.index.search.plan.Matches;
 import tessera.index.search.request.Order;
 import tessera.index.search.request.SearchAfter;
 import tessera.index.search.sort.SortedPage;
@@ -51,8 +54,20 @@ public final class Collectors {
     if (GradedPage.holds(after)) {
       return new GradedPage(count, batch).collect(tiers.near(), after);
     }
-    List<Hit> hits =
-        new RankedPage(ranked, tiers.exact(), count, batch).headlineFirst(after, needsKeys);
+    List<Hit> hits = new ArrayList<>();
+    WholeMatches whole = tiers.whole();
+    boolean startsAmongWhole = after == null || after.key() == WholeMatches.KEY;
+    if (whole != null && startsAmongWhole) {
+      for (Hit hit : new RankedPage(ranked, whole.parts(), count, batch).inOneTier(after)) {
+        hits.add(new Hit(WholeMatches.KEY, false, hit.live(), hit.doc()));
+      }
+    }
+    if (hits.size() < count) {
+      List<Matches> rest = whole == null ? tiers.exact() : whole.removedFrom(tiers.exact());
+      hits.addAll(
+          new RankedPage(ranked, rest, count - hits.size(), batch)
+              .headlineFirst(startsAmongWhole ? null : after, needsKeys));
+    }
     if (hits.size() < count && !tiers.near().isEmpty()) {
       hits.addAll(new GradedPage(count - hits.size(), batch).collect(tiers.near(), null));
     }

@@ -171,6 +171,13 @@ public final class Matches {
     return subset(start, false, List.of(others), 1);
   }
 
+  /** Those that do not have in their headline every word of a narrower search of this segment. */
+  public Matches withoutHeadlinesOf(Matches narrower, DocBatch batch) {
+    List<DocFilter> tests = narrower.plan.headlineFilters();
+    DocFilter hasAll = (docs, count) -> DocFilter.keepAll(tests, docs, count);
+    return subset(0, false, List.of((docs, count) -> batch.keepRejected(hasAll, docs, count)), 1);
+  }
+
   /** Fills the batch from the plan's lead, from the frontier on. See {@link Clause#read}. */
   int readCandidates(int to, int want, DocBatch batch) {
     checkpoint.run();
