@@ -1,5 +1,6 @@
 package tessera.index.text;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -10,7 +11,6 @@ import java.util.Map;
  */
 final class Compounds {
   private static final Map<String, List<String>> PARTS = new HashMap<>();
-  private static final Map<List<String>, String> JOINED = new HashMap<>();
 
   static {
     String pairs =
@@ -37,7 +37,6 @@ final class Compounds {
     for (String pair : pairs.split("\\s+", -1)) {
       List<String> parts = List.of(pair.split("-", -1));
       PARTS.put(String.join("", parts), parts);
-      JOINED.put(parts, String.join("", parts));
     }
   }
 
@@ -48,7 +47,14 @@ final class Compounds {
     return PARTS.getOrDefault(word, List.of());
   }
 
+  /** Each compound, and each word that starts one. */
+  static List<String> words() {
+    List<String> words = new ArrayList<>(PARTS.keySet());
+    PARTS.values().forEach(parts -> words.add(parts.getFirst()));
+    return words;
+  }
+
   static boolean areParts(String first, String second) {
-    return JOINED.containsKey(List.of(first, second));
+    return partsOf(first + second).equals(List.of(first, second));
   }
 }

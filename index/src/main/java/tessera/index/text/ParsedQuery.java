@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param fallbacks those that count only if no listing matches without them, besides the joined
  *     words of {@link #allFallbacks}
  * @param wholeWords a listing is a better match if its headline has all these too: each code that
- *     was typed with links, as one word, and the unfinished word as it stands
+ *     was typed with links, as one word, or else the unfinished word as it stands
  * @param ids a listing with one of these ids has every word
  */
 public record ParsedQuery(

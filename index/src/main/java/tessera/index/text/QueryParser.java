@@ -27,7 +27,7 @@ final class QueryParser {
   private static final int MIN_WHOLE_LETTERS = 3;
 
   /** A query with more codes than this is no search for one part. */
-  private static final int MAX_WHOLE_WORDS = 8;
+  private static final int MAX_CODES = 8;
 
   private final Analysis analysis;
   private final String text;
@@ -44,47 +44,67 @@ final class QueryParser {
   }
 
   ParsedQuery parse() {
+    List<QueryWord> plain = analysis.languages().isEmpty() ? PlainQuery.wordsOf(text) : null;
+    return plain == null ? parseByTheRules() : of(plain, startsOf(plain));
+  }
+
+  ParsedQuery parseByTheRules() {
     QueryText query = new QueryText(analysis, text);
     List<QueryWord> words = query.words();
-    List<String> starts = new ArrayList<>(1);
-    if (unfinished && !words.isEmpty() && words.getLast().spelt()) {
-      starts.add(words.getLast().typed());
-    }
+    List<String> starts = startsOf(words);
     if (!analysis.isExtended() || words.isEmpty()) {
-      return new ParsedQuery(words, starts, List.of(), List.of(), List.of(), List.of());
+      return of(words, starts);
     }
-    QuerySpellings spellings = new QuerySpellings(query, unfinished);
-    if (!starts.isEmpty() && !query.isPlain()) {
+    if (!starts.isEmpty()) {
       addOtherStarts(query.pieces().getLast(), starts);
     }
+    QuerySpellings spellings = new QuerySpellings(query, unfinished);
+    List<String> whole = codesOf(query.pieces());
     return new ParsedQuery(
         words,
         starts,
         spellings.alternatives(),
         spellings.fallbacks(),
-        wholeWords(query, !starts.isEmpty()),
-        query.isPlain() ? List.of() : ids());
+        whole.isEmpty() ? wholeStart(words, starts) : whole,
+        ids());
   }
 
-  private static List<String> wholeWords(QueryText query, boolean endsUnfinished) {
-    List<String> whole = new ArrayList<>(0);
-    List<Piece> pieces = query.pieces();
-    for (int first = 0, last; first < pieces.size(); first = last + 1) {
-      for (last = first;
-          last + 1 < pieces.size() && areLinked(pieces.get(last), pieces.get(last + 1)); ) {
-        last++;
-      }
-      if (last > first) {
-        whole.add(
-            Plurals.fold(
-                pieces.subList(first, last + 1).stream().map(Piece::typed).collect(joining())));
-      } else if (endsUnfinished
-          && last == pieces.size() - 1
-          && pieces.get(last).text().length() >= MIN_WHOLE_LETTERS) {
-        whole.add(query.words().getLast().word());
+  private ParsedQuery of(List<QueryWord> words, List<String> starts) {
+    return new ParsedQuery(
+        words, starts, List.of(), List.of(), wholeStart(words, starts), List.of());
+  }
+
+  private List<String> startsOf(List<QueryWord> words) {
+    List<String> starts = new ArrayList<>(0);
+    if (unfinished && !words.isEmpty() && words.getLast().spelt()) {
+      starts.add(words.getLast().typed());
+    }
+    return starts;
+  }
+
+  private List<String> wholeStart(List<QueryWord> words, List<String> starts) {
+    return analysis.isExtended()
+            && !starts.isEmpty()
+            && starts.getFirst().length() >= MIN_WHOLE_LETTERS
+        ? List.of(words.getLast().word())
+        : List.of();
+  }
+
+  /** Each chain of linked pieces, as one word. */
+  private static List<String> codesOf(List<Piece> pieces) {
+    List<String> codes = new ArrayList<>(0);
+    int first = 0;
+    for (int end = 1; end <= pieces.size(); end++) {
+      if (end == pieces.size() || !areLinked(pieces.get(end - 1), pieces.get(end))) {
+        if (end - first > 1) {
+          codes.add(
+              Plurals.fold(
+                  pieces.subList(first, end).stream().map(Piece::typed).collect(joining())));
+        }
+        first = end;
       }
     }
-    return whole.size() > MAX_WHOLE_WORDS ? List.of() : whole;
+    return codes.size() > MAX_CODES ? List.of() : codes;
   }
 
   private static boolean areLinked(Piece left, Piece right) {

@@ -27,9 +27,6 @@ final class QuerySpellings {
     addCompounds();
     addLinkingWords();
     query.analysis.languages().forEach(this::addStems);
-    if (query.isPlain()) {
-      return;
-    }
     for (int i = 0; i < pieces.size(); i++) {
       Piece piece = pieces.get(i);
       if (piece.kind() == Kind.WORD) {

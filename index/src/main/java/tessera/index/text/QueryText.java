@@ -10,7 +10,6 @@ final class QueryText {
   final String written;
   final String folded;
 
-  private final boolean plain;
   private final List<Piece> pieces;
   private final List<QueryWord> words = new ArrayList<>();
 
@@ -21,8 +20,7 @@ final class QueryText {
     this.analysis = analysis;
     this.written = written;
     folded = analysis.fold(written);
-    plain = Splitter.isPlain(folded) && Folding.isAscii(written);
-    pieces = plain ? Splitter.splitPlain(folded) : analysis.queryPieces(folded);
+    pieces = analysis.queryPieces(folded);
     firstWords = new int[pieces.size() + 1];
     for (int i = 0; i < pieces.size(); i++) {
       if (!analysis.isExtended() || !StopWords.isLeftOut(pieces, i, analysis.languages())) {
@@ -30,11 +28,6 @@ final class QueryText {
       }
       firstWords[i + 1] = words.size();
     }
-  }
-
-  /** Whether it is just ASCII letters and spaces, to which few rules can apply. */
-  boolean isPlain() {
-    return plain;
   }
 
   List<Piece> pieces() {

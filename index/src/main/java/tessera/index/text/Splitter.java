@@ -70,30 +70,6 @@ final class Splitter {
     return splitter.pieces;
   }
 
-  /** Whether folded text is just spaces and words of ASCII letters, none of which is too long. */
-  static boolean isPlain(String folded) {
-    for (int at = 0, letters = 0; at < folded.length(); at++) {
-      letters = Ascii.isLetter(folded.charAt(at)) ? letters + 1 : 0;
-      if (letters > MAX_WORD_CHARS || (letters == 0 && folded.charAt(at) != ' ')) {
-        return false;
-      }
-    }
-    return true;
-  }
-
-  /** As {@link #split}, and much quicker, for text that {@link #isPlain}. */
-  static List<Piece> splitPlain(String folded) {
-    List<Piece> pieces = new ArrayList<>();
-    for (int from = 0, to; from < folded.length(); from = to + 1) {
-      int space = folded.indexOf(' ', from);
-      to = space < 0 ? folded.length() : space;
-      if (from < to) {
-        pieces.add(new Piece(Kind.WORD, from, folded.substring(from, to), " "));
-      }
-    }
-    return pieces;
-  }
-
   private void cut(int tokenStart, int tokenEnd) {
     for (int at = tokenStart, next; at < tokenEnd; at = next) {
       int c = text.codePointAt(at);

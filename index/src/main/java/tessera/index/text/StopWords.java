@@ -14,7 +14,7 @@ final class StopWords {
       Stream.of(Language.values())
           .collect(toUnmodifiableMap(language -> language, Language::stopWords));
 
-  private static final Set<String> OF_ANY_LANGUAGE =
+  static final Set<String> OF_ANY_LANGUAGE =
       BY_LANGUAGE.values().stream().flatMap(Set::stream).collect(toUnmodifiableSet());
 
   private StopWords() {}

@@ -215,6 +215,35 @@ class AnalysisPropertiesTest {
     assertThat(indexed).doesNotContain("");
   }
 
+  @Property(seed = SEED)
+  void shortCutForPlainQueriesChangesNothing(
+      @ForAll("plainQueries") String text, @ForAll boolean prefix) {
+    QueryParser parser = new QueryParser(new Analysis(Analysis.VERSION, List.of()), text, prefix);
+
+    assertThat(parser.parse()).isEqualTo(parser.parseByTheRules());
+  }
+
+  @Provide
+  Arbitrary<String> plainQueries() {
+    return Arbitraries.of(
+            "a",
+            "For",
+            "de",
+            "air",
+            "fryers",
+            "airfryers",
+            "Boxes",
+            "x",
+            "",
+            "k".repeat(64),
+            "k".repeat(65),
+            "[",
+            "é")
+        .list()
+        .ofMaxSize(5)
+        .map(words -> String.join(" ", words));
+  }
+
   @Example
   void anUmlautCountsHoweverItIsComposed() {
     assertThat(indexWords("a\u0344")).contains("ae");

@@ -3,7 +3,6 @@ package tessera.index.search.fuzzy;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.BiFunction;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +24,7 @@ public final class WholeMatches {
   /** Their key in a hit or a cursor. Other exact matches have 0. */
   public static final long KEY = -1;
 
-  private final Map<LiveSegment, Matches> bySegment = new IdentityHashMap<>();
+  private final IdentityHashMap<LiveSegment, Matches> bySegment = new IdentityHashMap<>();
   private final List<Matches> parts = new ArrayList<>();
   private final DocBatch batch;
 

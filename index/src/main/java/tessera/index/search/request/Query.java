@@ -2,6 +2,7 @@ package tessera.index.search.request;
 
 import static tessera.index.Refusal.Code.TOO_LARGE;
 
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import org.apache.lucene.util.BytesRef;
@@ -29,8 +30,12 @@ public final class Query {
     text = body.read("q", Query::readText).orElse("");
     leniency = Leniency.read(body);
     parsed = schema.analysis().parse(text, leniency.prefix());
-    words = new LinkedHashSet<>(parsed.forms()).stream().map(BytesRef::new).toList();
-    terms = words.stream().map(Term::word).toList();
+    words = new ArrayList<>(parsed.words().size());
+    terms = new ArrayList<>(parsed.words().size());
+    for (String word : new LinkedHashSet<>(parsed.forms())) {
+      words.add(new BytesRef(word));
+      terms.add(Term.word(words.getLast()));
+    }
     wordless = words.isEmpty() && !text.isBlank();
     filter =
         new Filter(
