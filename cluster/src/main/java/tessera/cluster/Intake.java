@@ -107,8 +107,21 @@ final class Intake {
   /** It may take longer than a sender waits in silence. */
   private void submitBulk(long id, Batch batch, Consumer<Message> finish, Consumer<Message> reply) {
     CompletableFuture<Message> answer = new CompletableFuture<>();
-    submit(id, batch, finish.andThen(answer::complete));
+    submit(
+        id,
+        batch,
+        message -> {
+          answer.complete(message);
+          finish.accept(wasGivenUp(message) ? new Bounced(id) : message);
+        });
     remind(new Working(id), answer, reply, self.now());
+  }
+
+  /** Such a batch was not logged, so its sender can take it to the next primary. */
+  private boolean wasGivenUp(Message answer) {
+    return writer().isEmpty()
+        && answer instanceof Forwarded(_, WriteOutcome.Refused refused)
+        && refused.code() == Code.UNAVAILABLE;
   }
 
   private void remind(Working message, Future<?> answer, Consumer<Message> reply, long since) {

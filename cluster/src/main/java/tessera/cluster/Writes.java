@@ -57,7 +57,7 @@ final class Writes {
       LongFunction<Message> request, long arrivedAt, Consumer<WriteOutcome> done) {}
 
   private static final class Sent {
-    final Write write;
+    Write write;
     final Member to;
     long deadline;
 
@@ -118,6 +118,8 @@ final class Writes {
     } else if (reply instanceof Message.Working(long id)) {
       Sent one = sent.get(id);
       if (one != null) {
+        // If it is bounced later, it is held as long as one that had just arrived.
+        one.write = new Write(one.write.request(), self.now(), one.write.done());
         one.deadline = self.now() + TIMEOUT.toNanos();
       }
     } else if (reply instanceof Bounced bounced) {

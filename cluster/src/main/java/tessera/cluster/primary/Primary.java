@@ -330,7 +330,10 @@ public final class Primary implements Post {
         || !standbys.listed().contains(underWay.successor())) {
       LOG.warn("{} did not take over; taking writes again", underWay.successor().name());
       handover = null;
-    } else if (writer.isDrained() && underWay.repeat().isDue()) {
+      return;
+    }
+    writer.giveUpBuilds();
+    if (writer.isDrained() && underWay.repeat().isDue()) {
       self.send(underWay.successor(), new Succeed());
     }
   }

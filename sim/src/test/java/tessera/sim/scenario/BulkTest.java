@@ -83,6 +83,21 @@ class BulkTest extends Scenario {
   }
 
   @Test
+  void aHandoverTakesASlowBatchAlong() {
+    load();
+    p.loop().stall(Lane.MERGE);
+    CompletableFuture<WriteOutcome> outcome = write(r, RENAME, null);
+    cluster.runFor(ofSeconds(20));
+
+    var _ = p.call(node -> node.handOver(s1.name()));
+    awaitPrimary(s1);
+    p.loop().unstall(Lane.MERGE);
+
+    assertThat(cluster.await(outcome)).isInstanceOf(Saved.class);
+    assertThat(cluster.await(write(r, CHECK, null))).isInstanceOf(Saved.class);
+  }
+
+  @Test
   void aDeposedPrimaryFailsNoPreconditionOnWhatItHas() {
     start(4);
     drop(sentTo(p).or(sentBy(p)));

@@ -130,6 +130,10 @@ final class Answers {
     return waiting.isEmpty();
   }
 
+  boolean holdsRefusals() {
+    return !judged.isEmpty();
+  }
+
   void close() {
     dropJudged("the primary has changed");
     while (!waiting.isEmpty()) {

@@ -7,15 +7,11 @@ import static tessera.index.Refusal.Code.UNAVAILABLE;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tessera.index.Refusal;
 import tessera.index.segment.Derived;
@@ -58,6 +54,9 @@ final class BulkWriter {
     /** A build waits until the state in which the flush was given up is committed. */
     Position givenUpAt = Position.START;
 
+    /** Its jobs stop, and what they bring is ignored. */
+    volatile boolean ended;
+
     Task(Request request) {
       this.request = request;
     }
@@ -87,7 +86,6 @@ final class BulkWriter {
 
   private Stage stage = Stage.DUE;
   private final List<Task> awaitingBuild = new ArrayList<>();
-  private volatile boolean closed;
 
   /** {@code onGap} runs when a flush has ended, and when one has come due. */
   BulkWriter(
@@ -119,9 +117,17 @@ final class BulkWriter {
     return flushing != null;
   }
 
-  /** A build does not count: it may take long, and giving it up loses nothing. */
-  boolean isDrained() {
-    return flushing == null && queue.isEmpty();
+  boolean isEmpty() {
+    return flushing == null && builder == null && queue.isEmpty();
+  }
+
+  void giveUpBuilds() {
+    Refusal refusal = UNAVAILABLE.because("the primary has changed");
+    awaitingBuild.forEach(task -> refuse(task, refusal));
+    awaitingBuild.clear();
+    if (builder != null && stage != Stage.QUEUED) {
+      refuse(builder, refusal);
+    }
   }
 
   Optional<Blob> offer() {
@@ -163,13 +169,12 @@ final class BulkWriter {
   }
 
   void close() {
-    closed = true;
-    Set<Task> all = new LinkedHashSet<>(queue);
-    all.addAll(awaitingBuild);
-    Stream.of(flushing, builder).filter(Objects::nonNull).forEach(all::add);
-    all.forEach(task -> refuse(task, UNAVAILABLE.because("the primary has changed")));
-    queue.clear();
-    flushing = null;
+    giveUpBuilds();
+    if (flushing != null) {
+      queue.addFirst(flushing);
+      flushing = null;
+    }
+    refuseQueued("the primary has changed");
   }
 
   /** Has the batch read again, and returns false, if it is for another schema. */
@@ -208,18 +213,18 @@ final class BulkWriter {
             host,
             tail.committed(),
             tail.newPartId(PartId.Kind.SEGMENT),
-            () -> closed || host.jobs().isStopped(),
+            () -> task.ended || host.jobs().isStopped(),
             new Prebuild.Listener() {
               @Override
               public void built(@Nullable Prebuilt prebuilt) {
-                if (!closed) {
+                if (!task.ended) {
                   offer(task, prebuilt);
                 }
               }
 
               @Override
               public void failed(Exception failure) {
-                if (!closed) {
+                if (!task.ended) {
                   fail(task, failure);
                   onGap.run();
                 }
@@ -265,6 +270,7 @@ final class BulkWriter {
 
   /** Those that waited for it are flushed afresh, since some may be repeats of it. */
   private void end(Task task) {
+    task.ended = true;
     dropPrebuilt(task);
     if (task.equals(builder)) {
       builder = null;
@@ -283,7 +289,7 @@ final class BulkWriter {
     task.lease = null;
   }
 
-  /** One flush on its way through the lanes. Once the writer is closed, it is ignored. */
+  /** One flush on its way through the lanes. Once its task has ended, it is ignored. */
   private final class Run {
     private final Task task;
     private final Batch batch;
@@ -336,7 +342,7 @@ final class BulkWriter {
     }
 
     private void giveUp(Exception failure) {
-      if (!closed) {
+      if (!task.ended) {
         fail(task, failure);
         flushing = null;
         onGap.run();
@@ -354,7 +360,7 @@ final class BulkWriter {
               uses,
               jobs,
               results -> {
-                if (!closed) {
+                if (!task.ended) {
                   next.accept(results);
                 }
               },

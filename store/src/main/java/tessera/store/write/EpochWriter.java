@@ -129,10 +129,16 @@ public final class EpochWriter implements Writer {
   public boolean isDrained() {
     return phase == Phase.CLOSED
         || (flusher.isEmpty()
-            && bulk.isDrained()
+            && bulk.isEmpty()
+            && !answers.holdsRefusals()
             && reconfigurer.isEmpty()
             && rereading.isEmpty()
             && tail.committed().seq() == tail.staged().seq());
+  }
+
+  @Override
+  public void giveUpBuilds() {
+    bulk.giveUpBuilds();
   }
 
   @Override

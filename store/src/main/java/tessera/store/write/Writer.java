@@ -32,6 +32,12 @@ public interface Writer {
   /** Whether no batch or change is queued, being flushed or uncommitted. */
   boolean isDrained();
 
+  /**
+   * Refuses, with {@code unavailable}, the bulk batches that are being indexed ahead or wait for
+   * that. They may take far longer than a handover can wait.
+   */
+  void giveUpBuilds();
+
   /** Whether it is refusing batches because so many parts await merging. */
   boolean areMergesBehind();
 
