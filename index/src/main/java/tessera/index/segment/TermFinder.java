@@ -85,6 +85,24 @@ public final class TermFinder {
     return of(view, terms).findEach();
   }
 
+  /** The same, in just some of the view's segments, which are given in its order. */
+  @SuppressWarnings("ReferenceEquality") // They are the view's own.
+  public static TermFinder ofEach(IndexView view, List<LiveSegment> some, List<Term> terms) {
+    TermFinder finder = of(view, terms);
+    int[] all = finder.allTerms();
+    finder.makeRoom(some.size() * all.length);
+    int sum = 0;
+    for (int segment = 0, next = 0; next < some.size(); segment++) {
+      if (view.segments().get(segment) == some.get(next)) {
+        sum += finder.startChainsIn(segment, all, 0, all.length);
+        next++;
+      }
+    }
+    Loads.keep(sum);
+    finder.follow(0);
+    return finder;
+  }
+
   /** The same for any segments, without the cache. */
   public static TermFinder ofEach(List<LiveSegment> segments, List<Term> terms) {
     return new TermFinder(segments, terms).findEach();

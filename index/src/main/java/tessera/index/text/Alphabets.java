@@ -24,7 +24,12 @@ public final class Alphabets {
   public static String of(String word) {
     int block = UCharacter.getIntPropertyValue(word.codePointAt(0), UProperty.BLOCK);
     String letters = BY_BLOCK.computeIfAbsent(block, Alphabets::lettersOf);
-    return word.chars().allMatch(letter -> letters.indexOf(letter) >= 0) ? letters : "";
+    for (int i = 0; i < word.length(); i++) {
+      if (letters.indexOf(word.charAt(i)) < 0) {
+        return "";
+      }
+    }
+    return letters;
   }
 
   private static String lettersOf(int block) {

@@ -56,6 +56,17 @@ public final class RankOrder {
     surveyedRung = reach(parts, surveyed + 1, -1, true, new int[parts.size()]);
   }
 
+  /**
+   * Whether a count with no facets gains by a {@link #survey}. It does not if the largest part can
+   * settle it, and the others would first have to look for their lists.
+   */
+  public boolean countNeedsSurvey(List<Matches> parts, long count) {
+    if (parts.isEmpty() || Matches.countWithoutListing(parts, count)) {
+      return false;
+    }
+    return !parts.getLast().plan.hasListsToFind() || parts.getFirst().count(count, batch) <= count;
+  }
+
   /** For each part, the doc before which its share of the first so many matches lies. */
   public int[] ends(List<Matches> parts, long count) {
     int[] ends = new int[parts.size()];
@@ -150,7 +161,7 @@ public final class RankOrder {
     boolean isKnown = true;
     for (int i = 0; i < ends.length; i++) {
       Matches part = parts.get(i);
-      boolean isSmall = part.isComplete() || part.plan.lead().size() <= SMALL_PART;
+      boolean isSmall = part.isComplete() || (part.plan.lead().size() <= SMALL_PART && !part.plan.hasListsToFind());
       boolean needsBound = !isSmall || !(anyWillDo || part.isKnownEmpty());
       bounds[i] = needsBound ? bound(part.segment(), rung) : 0;
       ends[i] = isSmall ? part.plan.end() : Math.min(part.plan.end(), bounds[i]);

@@ -94,7 +94,7 @@ public final class Sidebar {
       // The facets cover every match, so their pass is the count too.
       return count(facets, scopeOfAll(query, matches));
     }
-    if (!facets.isEmpty() || !Matches.countWithoutListing(matches.exact(), bound)) {
+    if (!facets.isEmpty() || order.countNeedsSurvey(matches.exact(), bound)) {
       order.survey(matches.exact(), bound);
     }
     long total = matches.count(bound);

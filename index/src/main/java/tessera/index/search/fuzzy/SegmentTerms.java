@@ -85,7 +85,8 @@ public final class SegmentTerms {
       }
       all.add(exact(word));
     }
-    return hasLead(all) ? new Demand(all, List.of()) : null;
+    // One word usually has matches, and the page then needs few of the small segments.
+    return all.size() == 1 || hasLead(all) ? new Demand(all, List.of()) : null;
   }
 
   /** Whether one listing has a word. */

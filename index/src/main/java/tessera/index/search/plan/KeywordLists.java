@@ -12,7 +12,7 @@ import tessera.index.terms.Term;
 
 /**
  * The lists of those keyword conditions of one search that have few values. A condition's values
- * are looked up in all the segments at once, when the first plan needs them.
+ * are looked up in all the segments of its {@link Shortlist} at once, when the first plan needs them.
  */
 final class KeywordLists {
   /** Testing a doc against more lists costs more than reading its values does. */
@@ -24,9 +24,10 @@ final class KeywordLists {
   private final Function<List<Term>, TermFinder> lookUp;
   private final List<Found> found = new ArrayList<>(0);
 
-  KeywordLists(IndexView view) {
+  KeywordLists(IndexView view, List<RequiredLists> shortlist) {
     segments = view.segments();
-    lookUp = terms -> TermFinder.ofEach(view, terms);
+    lookUp =
+        terms -> TermFinder.ofEach(view, shortlist.stream().map(RequiredLists::live).toList(), terms);
   }
 
   /** For a search that plans one segment at a time. */

@@ -70,6 +70,16 @@ public record Plan(
         && end - start == segment().size();
   }
 
+  /** Whether reading even one candidate may take a walk through the segment's dictionary. */
+  public boolean hasListsToFind() {
+    for (int i = 0; i < unions.size(); i++) {
+      if (!unions.get(i).isGauged()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** False if no match has every word in its headline. */
   boolean mayHaveHeadline() {
     for (Postings word : words) {

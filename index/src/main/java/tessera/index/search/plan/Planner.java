@@ -71,9 +71,10 @@ public final class Planner {
       return plans;
     }
     List<Term> terms = requiredTerms(query);
-    KeywordLists keywordLists = new KeywordLists(view);
-    for (RequiredLists opened :
-        Shortlist.of(view, terms, query.words().size(), batch, checkpoint)) {
+    List<RequiredLists> shortlist =
+        Shortlist.of(view, terms, query.words().size(), batch, checkpoint);
+    KeywordLists keywordLists = new KeywordLists(view, shortlist);
+    for (RequiredLists opened : shortlist) {
       Planner planner = new Planner(view, opened.live(), keywordLists, batch);
       Plan plan = planner.plan(query, opened, List.of(), List.of());
       if (plan != null) {

@@ -134,6 +134,10 @@ public final class UnionPostings implements Clause {
     return list.isDense() == denseAsWord ? list : null;
   }
 
+  boolean isGauged() {
+    return pending == null;
+  }
+
   public boolean isEmpty() {
     return size() == 0;
   }
