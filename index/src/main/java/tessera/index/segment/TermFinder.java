@@ -114,6 +114,13 @@ public final class TermFinder {
     follow(1);
   }
 
+  /** Finds each term wherever it has not been looked for yet. Returns this. */
+  public TermFinder findEach() {
+    startChains(allTerms(), 0, terms.length, 0);
+    follow(0);
+    return this;
+  }
+
   /** Finds each term in just one segment. */
   public void findEachIn(int segment) {
     makeRoom(terms.length);
@@ -168,12 +175,6 @@ public final class TermFinder {
         lacks[segment] |= locations[segment * terms.length + term] == Location.ABSENT ? 1 : 0;
       }
     }
-  }
-
-  private TermFinder findEach() {
-    startChains(allTerms(), 0, terms.length, 0);
-    follow(0);
-    return this;
   }
 
   private int[] allTerms() {

@@ -161,7 +161,9 @@ public final class RankOrder {
     boolean isKnown = true;
     for (int i = 0; i < ends.length; i++) {
       Matches part = parts.get(i);
-      boolean isSmall = part.isComplete() || (part.plan.lead().size() <= SMALL_PART && !part.plan.hasListsToFind());
+      boolean isSmall =
+          part.isComplete()
+              || (part.plan.lead().size() <= SMALL_PART && !part.plan.hasListsToFind());
       boolean needsBound = !isSmall || !(anyWillDo || part.isKnownEmpty());
       bounds[i] = needsBound ? bound(part.segment(), rung) : 0;
       ends[i] = isSmall ? part.plan.end() : Math.min(part.plan.end(), bounds[i]);

@@ -34,6 +34,8 @@ final class Forms {
   /** The words of the phrases, in order, and then the starts. */
   private @Nullable TermFinder finder;
 
+  private boolean isFoundEverywhere;
+
   /** By start. */
   private final List<@Nullable Completions> completions = new ArrayList<>(0);
 
@@ -114,7 +116,7 @@ final class Forms {
       term += phrase.size();
     }
     for (int start = 0; start < starts.size(); start++) {
-      Postings written = finder().postings(index, term + start);
+      Postings written = finderFor(index).postings(index, term + start);
       if (written == null) {
         completionsOf(start, batch).addLater(holders, index);
       } else {
@@ -132,7 +134,7 @@ final class Forms {
   private List<Postings> listsOf(int index, int firstTerm, int length) {
     List<Postings> lists = new ArrayList<>(length);
     for (int term = firstTerm; term < firstTerm + length; term++) {
-      Postings list = finder().postings(index, term);
+      Postings list = finderFor(index).postings(index, term);
       if (list == null) {
         return List.of();
       }
@@ -150,14 +152,20 @@ final class Forms {
     return known;
   }
 
-  private TermFinder finder() {
+  /** Whether a word is in any listing is usually settled by the largest segment alone. */
+  private TermFinder finderFor(int index) {
     if (finder == null) {
       List<Term> terms = new ArrayList<>();
       for (List<String> phrase : phrases) {
         phrase.forEach(form -> terms.add(Term.word(new BytesRef(form))));
       }
       terms.addAll(starts);
-      finder = TermFinder.ofEach(view, terms);
+      finder = TermFinder.of(view, terms);
+      finder.findEachIn(0);
+    }
+    if (index > 0 && !isFoundEverywhere) {
+      finder.findEach();
+      isFoundEverywhere = true;
     }
     return finder;
   }

@@ -172,9 +172,9 @@ public final class UnionPostings implements Clause {
     return sum;
   }
 
+  /** It leaves alone the lists that are put off, since the docs may never get as far as this. */
   @Override
   public int load(int[] docs, int count, int link) {
-    gauge();
     int sum = 0;
     for (int i = 0; i < Math.min(sources.size(), MAX_LOADED); i++) {
       sum += sources.get(i).list().load(docs, count, link, false);
