@@ -6,12 +6,15 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.function.LongFunction;
 import org.apache.lucene.util.IOUtils;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import tessera.bench.cluster.Await;
 import tessera.bench.compare.CatalogueOptions;
+import tessera.bench.engine.Query;
 import tessera.bench.measure.Catalogue;
 import tessera.bench.measure.Scenario;
 import tessera.index.schema.Schema;
@@ -41,6 +44,11 @@ public final class AgedCommand implements Callable<Integer> {
 
   @Option(names = "--class", description = "Send only this class of search.")
   String queryClass = "";
+
+  @Option(
+      names = "--searches",
+      description = "Send this file's instead, in turn. Lines are as `workload queries` prints.")
+  @Nullable Path searchFile;
 
   @Option(names = "--threads", split = ",", description = "A table is made for each count.")
   List<Integer> threadCounts = List.of(1, 4);
@@ -120,12 +128,16 @@ public final class AgedCommand implements Callable<Integer> {
     }
   }
 
-  private void search(LocalStore store, Schema schema, Scenario scenario) {
-    var shoppers =
-        new Shoppers(
-            store,
-            schema,
-            n -> queryClass.isEmpty() ? scenario.query(n) : scenario.query(n, queryClass));
+  private LongFunction<Query> queries(Scenario scenario) throws IOException {
+    if (searchFile != null) {
+      List<Query> listed = Files.readAllLines(searchFile).stream().map(Query::of).toList();
+      return n -> listed.get((int) (n % listed.size()));
+    }
+    return n -> queryClass.isEmpty() ? scenario.query(n) : scenario.query(n, queryClass);
+  }
+
+  private void search(LocalStore store, Schema schema, Scenario scenario) throws IOException {
+    var shoppers = new Shoppers(store, schema, queries(scenario));
     shoppers.time(threadCounts.stream().max(Integer::compare).orElseThrow(), warmUp);
     for (int threads : threadCounts) {
       String table = shoppers.time(threads, duration);

@@ -2,6 +2,8 @@ package tessera.bench.aged;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.util.Optional;
 import org.apache.lucene.util.BytesRefBuilder;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +20,8 @@ import tessera.store.read.Snapshot;
 
 /** Answers reads on one thread, from the request's bytes to the answer's. */
 final class EngineSearch {
+  private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
+
   private final Schema schema;
   private final Searcher searcher = new Searcher();
   private final BytesRefBuilder answer = new BytesRefBuilder();
@@ -27,7 +31,7 @@ final class EngineSearch {
   }
 
   /**
-   * Returns the nanoseconds that the read took, and records them by its class.
+   * Returns the read's CPU time in nanoseconds, and records by its class how long it took.
    *
    * @param turnPage whether a search that shoppers follow further is timed on its second page
    */
@@ -37,6 +41,7 @@ final class EngineSearch {
         turnPage && query.kind().equals(Market.PAGED)
             ? search(snapshot, request, null).orElse(null)
             : null;
+    long startCpuNanos = THREADS.getCurrentThreadCpuTime();
     long startNanos = System.nanoTime();
     if (query.isGet()) {
       answer.clear();
@@ -44,9 +49,9 @@ final class EngineSearch {
     } else {
       search(snapshot, request, after);
     }
-    long nanos = System.nanoTime() - startNanos;
+    long cpuNanos = THREADS.getCurrentThreadCpuTime() - startCpuNanos;
     timings.record(query.kind(), startNanos, true);
-    return nanos;
+    return cpuNanos;
   }
 
   private Optional<SearchAfter> search(
