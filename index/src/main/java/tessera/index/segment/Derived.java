@@ -1,6 +1,8 @@
 package tessera.index.segment;
 
 import java.lang.foreign.Arena;
+import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.Supplier;
@@ -18,6 +20,12 @@ public final class Derived {
   @SuppressWarnings("UnusedTypeParameter") // It ties a key to the type of its value.
   public static final class Key<T> {
     private final int index = KEY_COUNT.getAndIncrement();
+  }
+
+  /** A value that says something of a merge's output, if all of its inputs have one. */
+  public interface Heritable {
+    /** The output's value, given the inputs', of which this is one. Null if there is none. */
+    @Nullable Heritable ofMerge(List<Object> ofInputs);
   }
 
   private final AtomicReferenceArray<@Nullable Object> values =
@@ -49,5 +57,19 @@ public final class Derived {
       value = rival == null ? made : rival;
     }
     return (T) value;
+  }
+
+  /** Takes over what holds for the segments whose terms were merged into this one. */
+  public void inherit(List<Derived> inputs) {
+    for (int i = 0; i < MAX_KEYS; i++) {
+      if (inputs.getFirst().values.get(i) instanceof Heritable first) {
+        int index = i;
+        List<Object> all =
+            inputs.stream().map(input -> input.values.get(index)).filter(Objects::nonNull).toList();
+        if (all.size() == inputs.size()) {
+          values.compareAndSet(index, null, first.ofMerge(all));
+        }
+      }
+    }
   }
 }

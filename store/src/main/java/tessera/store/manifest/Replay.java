@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
+import tessera.index.segment.Derived;
 import tessera.index.segment.LegacyPatches;
 import tessera.index.segment.LiveSegment;
 import tessera.store.file.Extent;
@@ -122,8 +123,9 @@ final class Replay {
     if (merge.kind().isSegment()) {
       List<StoredSegment> family = segmentsOf(merge.kind());
       long liveCount = Manifest.liveCount(family);
+      List<StoredSegment> inputs = family.stream().filter(isInput).toList();
       require(retire(family, isInput) == merge.inputs().size(), "merges an unknown segment");
-      merge.output().ifPresent(part -> family.add(openMerged(part, merge.changes())));
+      merge.output().ifPresent(part -> family.add(openMerged(part, merge.changes(), inputs)));
       require(Manifest.liveCount(family) == liveCount, "changes the number of listings");
     } else {
       require(retire(keyRuns, isInput) == merge.inputs().size(), "merges unknown keys");
@@ -162,13 +164,20 @@ final class Replay {
   }
 
   /** Journals that were made ready for some other record are left for those in the file. */
-  private StoredSegment openMerged(Part part, Changes changes) {
+  private StoredSegment openMerged(Part part, Changes changes, List<StoredSegment> inputs) {
     Journals loaded = parts.loadedJournals(part);
     Optional<Changes> rest = loaded == null ? Optional.empty() : changes.after(loaded.ahead());
     Changes due = rest.orElse(changes);
-    return openSegment(part, rest.isPresent() ? loaded : null)
-        .delete(due.deleted())
-        .patch(due.patches());
+    StoredSegment output = openSegment(part, rest.isPresent() ? loaded : null);
+    // A second edition was analysed afresh, and may have other terms than the inputs.
+    if (output.editions() == null) {
+      derivedOf(output).inherit(inputs.stream().map(Replay::derivedOf).toList());
+    }
+    return output.delete(due.deleted()).patch(due.patches());
+  }
+
+  private static Derived derivedOf(StoredSegment stored) {
+    return stored.live().segment().derived();
   }
 
   private StoredSegment openSegment(Part part, @Nullable Journals loaded) {

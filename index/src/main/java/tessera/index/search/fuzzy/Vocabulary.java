@@ -27,7 +27,7 @@ import tessera.index.terms.TermDictionary;
  */
 final class Vocabulary {
   private static final Derived.Key<Vocabulary> OF_INDEX = new Derived.Key<>();
-  private static final Derived.Key<AtomicReference<Progress>> OF_SEGMENT = new Derived.Key<>();
+  private static final Derived.Key<Learnt> OF_SEGMENT = new Derived.Key<>();
 
   private static final int FIRST_CAPACITY = 1 << 10;
   private static final int GROWTH = 4;
@@ -54,8 +54,6 @@ final class Vocabulary {
    */
   private record Progress(
       @Nullable KnownWords covering, @Nullable KnownWords learning, int nextBlock) {
-    static final Progress NONE = new Progress(null, null, 0);
-
     int nextBlockFor(KnownWords words) {
       return learning == words ? nextBlock : 0;
     }
@@ -151,7 +149,24 @@ final class Vocabulary {
   }
 
   private static AtomicReference<Progress> progressOf(Segment segment) {
-    return segment.derived().get(OF_SEGMENT, () -> new AtomicReference<>(Progress.NONE));
+    return segment.derived().get(OF_SEGMENT, () -> new Learnt(null)).progress;
+  }
+
+  /** A merge brings no new word, so a set that covers its inputs covers its output. */
+  private static final class Learnt implements Derived.Heritable {
+    final AtomicReference<Progress> progress;
+
+    Learnt(@Nullable KnownWords covering) {
+      progress = new AtomicReference<>(new Progress(covering, null, 0));
+    }
+
+    @Override
+    public @Nullable Learnt ofMerge(List<Object> ofInputs) {
+      KnownWords words = progress.get().covering;
+      return ofInputs.stream().allMatch(input -> ((Learnt) input).progress.get().covering == words)
+          ? new Learnt(words)
+          : null;
+    }
   }
 
   /** One search's turn at one segment. */

@@ -14,10 +14,12 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.lucene.util.BytesRef;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tessera.index.segment.LiveSegment;
+import tessera.index.segment.Segment;
 import tessera.index.terms.Term;
 import tessera.index.text.Analysis;
 import tessera.index.text.Plurals;
@@ -90,6 +92,27 @@ class TyposTest {
     }
 
     assertThat(covering(small)).isSameAs(covering(large)).isNotSameAs(first);
+  }
+
+  @Test
+  void aMergeIsCoveredOnlyByASetThatCoversEveryInput() {
+    Vocabulary vocabulary = new Vocabulary(AMPLE_BYTES);
+    LiveSegment kettle = Titles.loaded(List.of("kettle"));
+    LiveSegment teapot = Titles.loaded(List.of("teapot"));
+    KnownWords words = learnt(vocabulary, kettle);
+    assertThat(coveringOfMerge(kettle, teapot)).isNull();
+
+    learnt(new Vocabulary(AMPLE_BYTES), teapot);
+    assertThat(coveringOfMerge(kettle, teapot)).isNull();
+
+    vocabulary.learn(List.of(teapot), LESSON_WORDS);
+    assertThat(coveringOfMerge(kettle, teapot)).isSameAs(words);
+  }
+
+  private static @Nullable KnownWords coveringOfMerge(LiveSegment one, LiveSegment other) {
+    Segment output = Titles.loaded(List.of("kettle", "teapot")).segment();
+    output.derived().inherit(List.of(one.segment().derived(), other.segment().derived()));
+    return Vocabulary.covering(output);
   }
 
   @Test
