@@ -23,9 +23,11 @@ import org.junit.jupiter.params.provider.ValueSource;
 import tessera.bench.cluster.LocalCluster;
 import tessera.client.ExportStream;
 import tessera.client.Listing;
+import tessera.client.NodeClient;
 import tessera.client.Query;
 import tessera.client.Tessera;
 import tessera.client.Writer;
+import tessera.verify.oracle.Json;
 
 /** The commands {@code import}, {@code search} and {@code export}. */
 @Timeout(300)
@@ -157,6 +159,41 @@ class FilesIT {
       }
       assertThat(Launcher.tessera(0, "schema", "add", "grams", "--type", "integer", "--to", to))
           .contains("a value for grams: 2.", "does not fit the type: 1.", "\"b\": field");
+    }
+  }
+
+  @Test
+  void theApiAndTheClientGiveTheValuesThatDoNotFitANewField(@TempDir Path data) throws Exception {
+    try (LocalCluster own = LocalCluster.create(data, 1, Testbed.limits(15, 300, 0));
+        NodeClient node = new NodeClient(own.nodes().getFirst().address().http());
+        Tessera client = Tessera.connect(node.address())) {
+      String sentence = "long enough to be stored in the compressed form";
+      try (Writer writer = client.writer()) {
+        IntStream.range(0, 2500).forEach(n -> writer.put(Map.of("id", n, "shade", sentence)));
+      }
+      client.put(Map.of("id", "none"));
+      client.put(Map.of("id", "long", "shade", Map.of("name", sentence)));
+      client.patch("7", Map.of("shade", 7));
+      client.patch("8", Map.of("shade", 8));
+      Query misfits = Query.all().fresh().misfitsOf("shade").fields("shade");
+      assertThat(node.send("POST", "/v1/export", misfits.toString()).detail())
+          .contains("misfits", "not in the schema");
+
+      Launcher.tessera(0, "schema", "add", "shade", "--type", "keyword", "--to", node.address());
+      client.patch("8", Map.of("shade", "mended"));
+
+      try (ExportStream export = client.export(misfits)) {
+        assertThat(export.stream().map(Listing::id)).containsExactly("7", "long");
+      }
+      List<String> lines =
+          node.send("POST", "/v1/export", misfits.toString()).text().lines().toList();
+      assertThat(lines).endsWith("{\"done\":true,\"count\":2}");
+      List<String> cursors = lines.stream().filter(line -> line.startsWith("{\"cursor")).toList();
+      assertThat(cursors).hasSize(2);
+      Query rest = misfits.after(Json.parse(cursors.getLast()).path("cursor").asString());
+      assertThat(node.send("POST", "/v1/export", rest.toString()).text().lines().skip(1))
+          .containsExactlyElementsOf(
+              lines.subList(lines.indexOf(cursors.getLast()) + 1, lines.size()));
     }
   }
 

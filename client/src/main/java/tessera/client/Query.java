@@ -226,6 +226,14 @@ public final class Query {
     return with("deleted", true);
   }
 
+  /**
+   * Exports only the listings whose value for a field is not indexed, since it is older than the
+   * field and does not fit its type.
+   */
+  public Query misfitsOf(String field) {
+    return with("misfits", field);
+  }
+
   /** Sets any member of the HTTP API's request. Null removes it. */
   public Query with(String member, @Nullable Object value) {
     ObjectNode copy = Reply.JSON.createObjectNode().setAll(members);

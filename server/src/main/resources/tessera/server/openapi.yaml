@@ -970,6 +970,9 @@ components:
             deleted:
               type: boolean
               description: The part's remembered deletes follow the listings, whatever `q` and the filters say.
+            misfits:
+              type: string
+              description: Only the listings whose value for this added field does not fit its type, and so is not indexed.
     Versions:
       type: object
       properties:

@@ -6,6 +6,7 @@ import java.util.Objects;
 import java.util.Optional;
 import org.apache.lucene.util.BytesRefBuilder;
 import org.jspecify.annotations.Nullable;
+import tessera.index.listing.MisfitFinder;
 import tessera.index.search.collect.Hit;
 import tessera.index.search.collect.RankMerge;
 import tessera.index.search.fuzzy.MatchTiers;
@@ -73,6 +74,13 @@ public final class Export {
     Hit hit = Objects.requireNonNull(last, "no listing has been reached");
     hit.live().stored(hit.doc(), stored);
     request.fields.write(stored.get(), json);
+  }
+
+  /** Whether the listing that {@link #advance()} last reached has a value that the finder seeks. */
+  public boolean hasMisfit(MisfitFinder finder) {
+    Hit hit = Objects.requireNonNull(last, "no listing has been reached");
+    hit.live().stored(hit.doc(), stored);
+    return finder.isIn(stored.get());
   }
 
   /** The id of the listing that {@link #advance()} last reached. */

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import tessera.index.Json;
 import tessera.index.io.Visits;
 import tessera.index.listing.FieldVersions;
+import tessera.index.listing.MisfitFinder;
 import tessera.index.search.Export;
 import tessera.index.search.request.ExportRequest;
 import tessera.index.search.request.SearchAfter;
@@ -34,6 +35,10 @@ final class ExportLines {
 
   private final ExportRequest request;
   private final Extras extras;
+
+  /** If there is one, only the listings in which it finds a value are sent. */
+  private final @Nullable MisfitFinder misfits;
+
   private final BytesRefBuilder id = new BytesRefBuilder();
   private final Token snapshot;
   private final HeavyShare share;
@@ -43,11 +48,13 @@ final class ExportLines {
   private @Nullable Export export;
   private @Nullable Tombstone tombstone;
   private long count;
+  private long passedOver;
   private boolean done;
 
   ExportLines(
       ExportRequest request,
       Extras extras,
+      @Nullable MisfitFinder misfits,
       @Nullable Cursor after,
       Token snapshot,
       HeavyShare share) {
@@ -55,6 +62,7 @@ final class ExportLines {
     this.request = request;
     this.snapshot = snapshot;
     this.extras = extras;
+    this.misfits = misfits;
     Tombstone reached = after != null && extras.deleted ? Tombstone.decode(after.place()) : null;
     SearchAfter place = after == null || reached != null ? null : request.place(after.place());
     this.sent = new Progress(place, reached, 0);
@@ -115,7 +123,14 @@ final class ExportLines {
         continue;
       }
       switch (export.advance()) {
-        case LISTING -> appendListing(export, versions);
+        case LISTING -> {
+          if (misfits == null || export.hasMisfit(misfits)) {
+            appendListing(export, versions);
+          } else if (++passedOver % LISTINGS_PER_CURSOR == 0) {
+            // A client would take a long silence for a stalled node, and start again.
+            appendCursor(export.place().orElseThrow().encode());
+          }
+        }
         case WORKING -> {}
         case DONE -> {
           if (extras.deleted) {
@@ -182,11 +197,12 @@ final class ExportLines {
   private void closeListing(Supplier<byte[]> place) {
     slice.append("}\n");
     if (++count % LISTINGS_PER_CURSOR == 0) {
-      slice
-          .append("{\"cursor\":\"")
-          .append(new Cursor(snapshot, place.get()).encode())
-          .append("\"}\n");
+      appendCursor(place.get());
     }
+  }
+
+  private void appendCursor(byte[] place) {
+    slice.append("{\"cursor\":\"").append(new Cursor(snapshot, place).encode()).append("\"}\n");
   }
 
   private void appendDone() {

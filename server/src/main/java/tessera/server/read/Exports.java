@@ -1,11 +1,15 @@
 package tessera.server.read;
 
+import static tessera.index.Refusal.Code.INVALID_REQUEST;
 import static tessera.index.Refusal.Code.OVERLOADED;
 
 import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 import tessera.cluster.ReadTerms;
 import tessera.cluster.Service;
+import tessera.index.Json;
+import tessera.index.listing.MisfitFinder;
+import tessera.index.schema.Schema;
 import tessera.index.search.request.ExportRequest;
 import tessera.server.http.Arguments;
 import tessera.server.http.Exchange;
@@ -34,17 +38,36 @@ public final class Exports implements AutoCloseable {
     ReadTerms terms = Terms.take(arguments, cursor, /* newest= */ false);
     var extras =
         new ExportLines.Extras(arguments.takeFlag("versions"), arguments.takeFlag("deleted"));
-    Read.start(service, exchange, terms, read -> admit(read, arguments.rest(), extras, cursor));
+    String misfits = arguments.takeText("misfits");
+    Read.start(
+        service, exchange, terms, read -> admit(read, arguments.rest(), extras, misfits, cursor));
   }
 
   private void admit(
-      Read read, JsonNode members, ExportLines.Extras extras, @Nullable Cursor cursor) {
-    ExportRequest request = ExportRequest.parse(members, read.index().schema());
-    var lines = new ExportLines(request, extras, cursor, read.token(), share);
+      Read read,
+      JsonNode members,
+      ExportLines.Extras extras,
+      @Nullable String misfits,
+      @Nullable Cursor cursor) {
+    Schema schema = read.index().schema();
+    ExportRequest request = ExportRequest.parse(members, schema);
+    MisfitFinder finder = misfits == null ? null : finderOf(misfits, schema);
+    var lines = new ExportLines(request, extras, finder, cursor, read.token(), share);
     if (!slots.tryAcquire()) {
       throw OVERLOADED.because("this node is running its limit of " + maxExports + " exports");
     }
     new ExportStream(read, lines, pool, slots::release).start();
+  }
+
+  private static MisfitFinder finderOf(String name, Schema schema) {
+    return schema
+        .field(name)
+        .map(MisfitFinder::new)
+        .orElseThrow(
+            () ->
+                INVALID_REQUEST
+                    .because(Json.excerpt(name) + " is not in the schema")
+                    .at("misfits"));
   }
 
   @Override
