@@ -21,6 +21,7 @@ import tessera.index.schema.Schema;
 import tessera.verify.oracle.Json;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /** OpenSearch with one shard and segment replication, a node for each copy. */
 public record OpenSearchEngine(Http http, Server primary, List<Server> replicas) implements Engine {
@@ -145,6 +146,11 @@ public record OpenSearchEngine(Http http, Server primary, List<Server> replicas)
 
   @Override
   public CompletableFuture<Answer> read(Server server, Query query) {
+    if (query.isGets()) {
+      String target = INDEX + "/_mget?realtime=false&preference=_only_local";
+      return http.send(server.http(), Request.post(target, query.argument()))
+          .thenApply(reply -> new Answer(reply.isOk(), () -> listings(reply)));
+    }
     if (!query.isGet()) {
       return new OpenSearchSearch(http, server, Json.parse(query.argument())).send();
     }
@@ -152,6 +158,12 @@ public record OpenSearchEngine(Http http, Server primary, List<Server> replicas)
     return http.send(server.http(), Request.get(target))
         .thenApply(
             reply -> new Answer(reply.isOk() || reply.status() == 404, () -> listing(reply)));
+  }
+
+  private static JsonNode listings(Reply reply) {
+    ObjectNode answer = Json.object();
+    answer.putArray("listings").addAll(reply.json().path("docs").findValues("_source"));
+    return answer;
   }
 
   private static JsonNode listing(Reply reply) {

@@ -37,18 +37,24 @@ record OpenSearchQuery(JsonNode search) {
       return body;
     }
     ArrayNode sort = body.putArray("sort");
-    String[] order = search.path("sort").asString("popularity:desc").split(":", 2);
-    sort.addObject().put(order[0], order[1]);
-    if (!order[0].equals("popularity")) {
+    for (JsonNode key : Json.values(search.path("sort"))) {
+      String[] order = key.asString().split(":", 2);
+      sort.addObject().put(order[0], order[1]);
+    }
+    if (sort.findValue("popularity") == null) {
       sort.addObject().put("popularity", "desc");
     }
     sort.addObject().put("id", "asc");
     return body;
   }
 
-  /** What stands for {@code match: most} is its usual search: any of the words, by BM25. */
+  /** BM25 stands for {@code relevance}, and with any of the words for {@code match: most}. */
   boolean isScored() {
-    return search.has("match");
+    return search.has("match") || isByRelevance();
+  }
+
+  boolean isByRelevance() {
+    return search.path("sort").isString() && search.path("sort").stringValue().equals("relevance");
   }
 
   ObjectNode words(String field) {
@@ -56,7 +62,7 @@ record OpenSearchQuery(JsonNode search) {
     ObjectNode clause = Json.object();
     ObjectNode match =
         clause.putObject(unfinished ? "match_bool_prefix" : "match").putObject(field);
-    match.put("operator", isScored() ? "or" : "and").set("query", search.get("q"));
+    match.put("operator", search.has("match") ? "or" : "and").set("query", search.get("q"));
     if (search.has("synonyms")) {
       match.put("analyzer", "synonyms");
     }

@@ -83,6 +83,9 @@ record OpenSearchSearch(Http http, Server server, JsonNode search) {
     } else {
       found = page(true);
     }
+    for (JsonNode id : search.path("explain")) {
+      found = found.thenCombine(explain(id.asString()), (page, _) -> page);
+    }
     return found.handle((all, failure) -> new Answer(failure == null, () -> answer(all)));
   }
 
@@ -144,19 +147,32 @@ record OpenSearchSearch(Http http, Server server, JsonNode search) {
     return ask(query().matching("all", 0).put("track_total_hits", countUpTo()));
   }
 
+  private CompletableFuture<Reply> explain(String id) {
+    String target = OpenSearchEngine.INDEX + "/_explain/" + id + "?preference=_only_local";
+    String body = query().matching("all", 0).retain("query").toString();
+    return http.send(server.http(), Request.post(target, body));
+  }
+
   private CompletableFuture<Found> ask(ObjectNode body) {
     return http.send(server.http(), Request.post(TARGET, body.toString())).thenApply(Found::in);
   }
 
   private ObjectNode hits(String field, int size, boolean counted) {
     ObjectNode body = query().ordered(field, size);
+    new OpenSearchPage(search).addTo(body);
     if (counted) {
       body.put("track_total_hits", countUpTo());
     } else {
       body.put("track_total_hits", false);
     }
     if (search.has("fields")) {
-      ArrayNode columns = body.put("stored_fields", "_none_").putArray("docvalue_fields");
+      // A highlighter needs the stored listing, even if the answer has none of it.
+      if (search.has("highlight")) {
+        body.put("_source", false);
+      } else {
+        body.put("stored_fields", "_none_");
+      }
+      ArrayNode columns = body.putArray("docvalue_fields");
       search
           .path("fields")
           .valueStream()
@@ -209,6 +225,10 @@ record OpenSearchSearch(Http http, Server server, JsonNode search) {
     ObjectNode answer = Json.object();
     ArrayNode hits = answer.putArray("hits");
     found.hits.forEach(hit -> hits.add(hit.has("_source") ? hit.get("_source") : columnsOf(hit)));
+    // The field that hits are collapsed by comes back unasked.
+    if (search.has("distinct")) {
+      hits.forEach(hit -> hit.asObject().remove(search.path("distinct").asString()));
+    }
     answer
         .putObject("total")
         .put("value", Math.min(found.total, countUpTo()))

@@ -4,7 +4,7 @@ package tessera.bench.engine;
  * A read.
  *
  * @param kind its class in the workload
- * @param argument a listing's id for a get, and otherwise the body of a search
+ * @param argument a listing's id for a get, and otherwise the body of a search or of many gets
  */
 public record Query(String kind, String argument) {
   private static final String GET = "get";
@@ -26,6 +26,11 @@ public record Query(String kind, String argument) {
   public String line() {
     String member = isGet() ? "\"id\":\"" + argument + "\"" : "\"search\":" + argument;
     return "{\"class\":\"" + kind + "\"," + member + "}";
+  }
+
+  /** Whether the body is that of a get of many ids, and not of a search. */
+  public boolean isGets() {
+    return argument.startsWith("{\"ids\":");
   }
 
   public boolean isGet() {

@@ -175,7 +175,7 @@ public record TesseraEngine(
     Request request =
         query.isGet()
             ? Request.get("/v1/listings/" + query.argument())
-            : Request.post("/v1/search", query.argument());
+            : Request.post(query.isGets() ? "/v1/gets" : "/v1/search", query.argument());
     return http.send(server.http(), request)
         .thenApply(
             reply ->

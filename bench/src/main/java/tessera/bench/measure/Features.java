@@ -37,6 +37,8 @@ final class Features {
     }
     all.addAll(sorts());
     all.addAll(pagesAndCounts());
+    all.addAll(resultsPages());
+    all.addAll(rankings());
     Typist.searches().forEach((name, members) -> all.add(typed(name, members)));
     all.add(new Feature.Export("export", "{}"));
     String filtered = q(scenario.commonWords().get(3)) + ",'filter':{'stock':{'gt':0}}";
@@ -125,6 +127,43 @@ final class Features {
         page("100-facet-values", d -> aWord(d) + facets + ",'facet_limit':100"),
         page("count-all", d -> aWord(d) + "," + anyPrice(d) + ",'count_up_to':'all'").heavy(),
         page("facets-of-all", d -> aWord(d) + facets + ",'count_up_to':'all'").heavy());
+  }
+
+  /** The fields {@code condition} and {@code stock} have few values, so their ties are huge. */
+  private static List<Feature> resultsPages() {
+    String byRank = ",'sort':'popularity:desc'";
+    String byPrice = ",'sort':'price:asc'";
+    String bySeller = ",'distinct':'seller'";
+    String byStock = ",'sort':['stock:asc','price:asc']";
+    return List.of(
+        page("distinct", d -> aWord(d) + byRank + bySeller),
+        page("distinct-by-price", d -> aisle(d) + byPrice + bySeller),
+        page("distinct-of-all", d -> anyPrice(d) + byPrice + bySeller).heavy(),
+        page("distinct-few-values", d -> aWord(d) + byRank + ",'distinct':'condition'"),
+        page("distinct-tenth-page", d -> aWord(d) + byRank + bySeller + ",'offset':180"),
+        page("word-by-keys", d -> aWord(d) + byStock),
+        page("all-by-keys", d -> anyPrice(d) + byStock).heavy(),
+        page("offset-1000", d -> aWord(d) + byRank + ",'offset':1000"),
+        page("offset-9980", d -> anyPrice(d) + byPrice + ",'offset':9980").heavy(),
+        search("50-gets", d -> "'ids':" + d.values("id", 50)));
+  }
+
+  /** OpenSearch scores by BM25. */
+  private static List<Feature> rankings() {
+    Function<Draw, String> scored = d -> q(d.words(2, "title")) + ",'sort':'relevance'";
+    Function<Draw, String> ranked = d -> q(d.words(2, "title")) + ",'sort':'popularity:desc'";
+    String boosts =
+        ",'boosts':[{'filter':{'condition':'new'},'points':10},"
+            + "{'filter':{'stock':{'gt':0}},'points':50}]";
+    return List.of(
+        page("relevance", scored).uncompared(),
+        page("relevance-boosts", d -> scored.apply(d) + boosts).uncompared(),
+        page("relevance-pinned", d -> scored.apply(d) + ",'pinned':" + d.values("id", 1))
+            .uncompared(),
+        page("relevance-most", d -> q(d.words(6, "title")) + ",'sort':'relevance','match':'most'")
+            .uncompared(),
+        page("highlight", d -> ranked.apply(d) + ",'highlight':['description']"),
+        page("explain", d -> ranked.apply(d) + ",'explain':" + d.values("id", 1)));
   }
 
   /**

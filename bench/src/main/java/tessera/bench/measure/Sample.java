@@ -205,6 +205,9 @@ final class Sample {
       return difference(query, expected, actual);
     }
     var search = (ObjectNode) Json.parse(query.argument());
+    if (query.isGets()) {
+      return difference(query, oracle.gets(snapshot, search), actual);
+    }
     return difference(query, page(snapshot, search).answer(), actual)
         .filter(_ -> !mayRestOnOthers(query, snapshot, search, actual));
   }
@@ -235,7 +238,7 @@ final class Sample {
   private Optional<String> difference(Query query, ObjectNode expected, ObjectNode actual) {
     // Past the bound on counting, the peers take their facets from other matches than Tessera does.
     boolean facetsAgreed = engine.hasSnapshots() || expected.at("/total/exact").asBoolean(true);
-    for (String member : List.of("listing", "hits", "total", "facets")) {
+    for (String member : List.of("listing", "listings", "hits", "total", "facets")) {
       JsonNode should = emptyAsMissing(expected.path(member));
       JsonNode is = emptyAsMissing(actual.path(member));
       if (!Json.same(should, is) && (facetsAgreed || !member.equals("facets"))) {

@@ -243,20 +243,27 @@ final class Tour {
     if (!answer.served()) {
       throw new IllegalStateException(body + " was refused");
     }
-    ObjectNode agreed = ((ObjectNode) answer.body().get()).retain("hits", "total", "facets");
+    ObjectNode agreed =
+        ((ObjectNode) answer.body().get()).retain("listings", "hits", "total", "facets");
     // Past the bound on counting, the peers take their facets from other matches than Tessera does.
     return Json.hash(agreed.at("/total/exact").asBoolean() ? agreed : agreed.without("facets"));
   }
 
   private Optional<String> check(Feature.Search search, ObjectNode confined) {
     Answer answer = await(walk(search, confined.toString(), () -> {}));
-    confined.put("limit", search.pages() * confined.path("limit").asInt(20));
+    if (search.pages() > 1) {
+      confined.put("limit", search.pages() * confined.path("limit").asInt(20));
+    }
     return sample.fault(new Query(search.name(), confined.toString()), answer);
   }
 
   /** The search, changed so that its answer depends on watched listings alone, if it can be. */
   private Optional<ObjectNode> confined(Feature.Search search, Draw draw) {
     var body = (ObjectNode) Json.parse(search.body().apply(draw));
+    if (body.has("ids")) {
+      body.putArray("ids").add("absent").add(draw.text("id"));
+      return Optional.of(body);
+    }
     if (!body.has("match")) {
       ObjectNode aisle = Json.object();
       aisle.putObject("filter").put("category", draw.text("category"));

@@ -96,11 +96,27 @@ final class Rehearsal {
     if (oneIn(3)) {
       search.put("limit", oneOf(PAGE_SIZES));
     }
+    if (oneIn(20)) {
+      addPageMembers(search, wanted);
+    }
     if (!oneIn(3)) {
       ArrayNode shown = search.putArray("fields").add("id");
       someFields(3, _ -> true).forEach(field -> shown.add(field.name()));
     }
     return search;
+  }
+
+  private void addPageMembers(ObjectNode search, JsonNode wanted) {
+    if (!search.has("sort")) {
+      search.put("sort", "relevance").putArray("pinned").add(wanted.get("id"));
+    } else if (oneIn(2)) {
+      JsonNode first = search.get("sort");
+      search.putArray("sort").add(first).add("best_match");
+    }
+    someFields(6, Rehearsal::isKeyword).forEach(field -> search.put("distinct", field.name()));
+    someFields(3, Field::headline)
+        .forEach(field -> search.withArray("highlight").add(field.name()));
+    search.put("offset", oneIn(3) ? random.nextInt(MOST_LISTINGS) : 0);
   }
 
   private String words(JsonNode wanted) {
