@@ -106,7 +106,7 @@ test("several searches share a snapshot", async () => {
 });
 
 test("a page of results", async () => {
-  const body = { sort: ["price:desc", "best_match"], distinct: "brand", offset: 1, ...fresh };
+  const body = { sort: ["price:desc", "best_match"], distinct: "brand", count_distinct: true, offset: 1, ...fresh };
   assert.equal((await ok(api.POST("/v1/search", { body }))).hits.length, 1);
   const got = await ok(api.POST("/v1/gets", { body: { ids: ["498", "none", 497], ...fresh } }));
   assert.deepEqual([got.listings.map(({ id }) => id), got.missing], [["498", "497"], ["none"]]);

@@ -81,6 +81,8 @@ class ClientIT {
     Query sorted = Query.of("jug").descending("stock").thenAscending("price").thenBestMatch();
     assertThat(ids(session.search(sorted.offset(1)).hits())).containsExactly("j1", "j3");
     assertThat(ids(session.search(sorted.distinct("seller")).hits())).containsExactly("j2", "j3");
+    assertThat(session.search(sorted.distinct("seller").countDistinct()).distinctTotal())
+        .isEqualTo(new Page.Total(2, true));
     assertThat(ids(session.getAll(List.of("j3", "none", "j1")))).containsExactly("j3", "j1");
     Query scored = Query.of("jug").byRelevance().window(10).weight("rank", 0).withScores();
     Page page =

@@ -85,6 +85,11 @@ public final class Page {
     return totalOf(json.path("total"));
   }
 
+  /** How many hits all the pages have under {@link Query#distinct}. */
+  public Total distinctTotal() {
+    return totalOf(json.required("distinct_total"));
+  }
+
   /** The commonest values of a keyword field, or a number's ranges in the order asked for. */
   public List<Bucket> facet(String field) {
     requireFacet(field);

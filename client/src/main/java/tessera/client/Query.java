@@ -150,6 +150,11 @@ public final class Query {
     return once("distinct", field);
   }
 
+  /** Asks for {@link Page#distinctTotal}. */
+  public Query countDistinct() {
+    return with("count_distinct", true);
+  }
+
   /** Passes over up to 10,000 hits. It has no effect beside {@link #after}. */
   public Query offset(int hits) {
     return with("offset", hits);

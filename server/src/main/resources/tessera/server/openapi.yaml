@@ -39,6 +39,7 @@ paths:
         - {name: synonyms, in: query, schema: {type: boolean}}
         - {name: sort, in: query, description: One key or several with commas between them., schema: {type: string}}
         - {name: distinct, in: query, schema: {type: string}}
+        - {name: count_distinct, in: query, schema: {type: boolean}}
         - {name: window, in: query, schema: {type: integer, minimum: 1, maximum: 1000}}
         - {name: scores, in: query, schema: {type: boolean}}
         - {name: pinned, in: query, explode: false, schema: {type: array, items: {type: string}}}
@@ -834,7 +835,8 @@ components:
               description: Up to 20 listings, of which to say why they do or do not match.
             distinct:
               type: string
-              description: A field, other than text, of which no two hits share a value, over all pages.
+              description: A field, other than text and `id`, of which no two hits share a value, over all pages.
+            count_distinct: {type: boolean, description: "With `distinct`, give `distinct_total`."}
             offset:
               type: integer
               minimum: 0
@@ -926,6 +928,9 @@ components:
         highlights: {type: array, description: One for each hit., items: {$ref: "#/components/schemas/Highlight"}}
         explanations: {type: array, items: {$ref: "#/components/schemas/Explanation"}}
         total: {$ref: "#/components/schemas/Total"}
+        distinct_total:
+          $ref: "#/components/schemas/Total"
+          description: The hits of all pages, up to `count_up_to` and at most 10,000.
         fallback:
           type: boolean
           description: "With `match: most`, whether any match lacks a word."

@@ -92,6 +92,14 @@ class RelevanceTest extends ServerFixture {
   }
 
   @Test
+  void aLongTextComesWholeWithMarksOnlyNearItsStart() throws IOException {
+    String filler = " and".repeat(2_498) + " teapot tea";
+    service.commit("{\"put\":{\"id\":\"long\",\"title\":\"Tea" + filler + "\"}}");
+    assertThat(answer("'q':'tea','highlight':['title']").at("/highlights/0/title/0").stringValue())
+        .isEqualTo("<mark>Tea</mark>" + filler);
+  }
+
+  @Test
   void anExplanationNamesEveryReason() throws IOException {
     String search =
         "'q':'Linen shorts','filter':{'stock':{'gt':0}},'exclude':{'popularity':20},"

@@ -30,6 +30,8 @@ class ResultsPageTest extends ServerFixture {
     assertThat(hits("distinct=seller")).containsExactly("a", "c", "d", "e");
     assertThat(hits("distinct=seller&sort=price:asc")).containsExactly("7", "d", "b", "e");
     assertThat(hits("distinct=seller&offset=1&limit=2")).containsExactly("c", "d");
+    assertThat(ok(search("distinct=seller&count_distinct=true&limit=0")).get("distinct_total"))
+        .hasToString("{\"value\":4,\"exact\":true}");
     assertThat(hits("offset=10000")).isEmpty();
   }
 
@@ -47,6 +49,7 @@ class ResultsPageTest extends ServerFixture {
   void refusalsNameTheMember() throws IOException {
     assertInvalid(search("offset=10001"), "offset: must be an integer from 0 to 10000");
     assertInvalid(search("distinct=title"), "distinct: field \"title\"");
+    assertInvalid(search("count_distinct=true"), "count_distinct: needs distinct");
     assertInvalid(search("distinct=colour"), "is not in the schema");
     assertInvalid(search("sort=best_match,price:asc"), "sort: best_match may only be the last");
     assertInvalid(search("sort=price:asc,price:desc"), "is sorted by twice");

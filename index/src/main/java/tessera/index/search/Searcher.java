@@ -100,9 +100,9 @@ public final class Searcher {
     RankOrder ranked = new RankOrder(view, batch);
     Sidebar sidebar = new Sidebar(view, request, ranked, facets, checkpoint);
     long count = sidebar.count(request.facets.orElse(List.of()), strata);
-    Pager pager =
-        new Pager(view, request, new Collectors(ranked, batch, values, checkpoint), budget);
-    List<Entry> hits = pager.page(new MatchSet(request.query, strata), after);
+    Collectors collectors = new Collectors(ranked, batch, values, checkpoint);
+    Pager pager = new Pager(view, request, new MatchSet(request.query, strata), collectors, budget);
+    List<Entry> hits = pager.page(after);
 
     JsonOutput out = new JsonOutput(json);
     for (Entry entry : hits) {
@@ -119,6 +119,7 @@ public final class Searcher {
       new Explainer(view, strata, batch, checkpoint).write(request.explain.get(), out);
     }
     out.raw(",\"total\":").total(count, request.countUpTo);
+    pager.writeDistinctTotal(out);
     if (request.query.leniency().most()) {
       out.raw(",\"fallback\":" + strata.fellBack());
     }

@@ -19,7 +19,15 @@ public record Page(
   /** Says how the body of an actual answer differs from this one, if it does. */
   public Optional<String> differenceFrom(JsonNode actual) {
     for (String member :
-        List.of("hits", "scores", "explanations", "total", "fallback", "facets", "facet_totals")) {
+        List.of(
+            "hits",
+            "scores",
+            "explanations",
+            "total",
+            "distinct_total",
+            "fallback",
+            "facets",
+            "facet_totals")) {
       JsonNode expected = answer.path(member);
       JsonNode found = member.equals("facet_totals") ? facetTotals(actual) : actual.path(member);
       boolean bothEmpty = member.startsWith("facet") && expected.isEmpty() && found.isEmpty();

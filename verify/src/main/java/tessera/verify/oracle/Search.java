@@ -25,12 +25,16 @@ record Search(
     JsonNode request, Schema schema, Selection selection, Function<JsonNode, List<Match>> matcher) {
   private static final int DEFAULT_LIMIT = 20;
   private static final int DEFAULT_COUNT_UP_TO = 1000;
+  private static final int MAX_DISTINCT_TOTAL = 10_000;
   private static final int DEFAULT_FACET_LIMIT = 10;
 
   Pages pages(List<Match> matches) {
     ObjectNode counts = counts(matches);
     Ordering ordering = new Ordering(request, schema, matcher);
     List<Placed> shown = ordering.shown(matches);
+    if (request.path("count_distinct").asBoolean(false)) {
+      counts.set("distinct_total", total(shown.size(), Math.min(countUpTo(), MAX_DISTINCT_TOTAL)));
+    }
     return after -> page(shown, ordering.comparator(), counts, after);
   }
 
@@ -114,9 +118,11 @@ record Search(
   }
 
   private ObjectNode total(List<Match> matches) {
-    return Json.object()
-        .put("value", Math.min(matches.size(), countUpTo()))
-        .put("exact", matches.size() <= countUpTo());
+    return total(matches.size(), countUpTo());
+  }
+
+  private static ObjectNode total(int count, long bound) {
+    return Json.object().put("value", Math.min(count, bound)).put("exact", count <= bound);
   }
 
   private void addFacet(JsonNode facet, List<Match> matches, ObjectNode answer) {

@@ -33,7 +33,7 @@ public final class RandomOrders {
     texts = schema.fields().stream().filter(Field::searched).map(Field::name).toList();
     groupings =
         schema.fields().stream()
-            .filter(field -> field.type() != FieldType.TEXT)
+            .filter(field -> field.type() != FieldType.TEXT && field.type() != FieldType.ID)
             .map(Field::name)
             .toList();
   }
@@ -55,6 +55,7 @@ public final class RandomOrders {
           .filter(name -> name.contains("."))
           .forEach(names::add);
       search.put("distinct", names.get(random.nextInt(names.size())));
+      search.put("count_distinct", random.nextInt(3) == 0);
     }
     if (random.nextInt(8) == 0) {
       search.put("offset", random.nextInt(1 + (random.nextInt(8) == 0 ? 10_000 : 30)));

@@ -13,6 +13,9 @@ import tessera.index.text.Analysis;
 
 /** Writes hits' text as HTML that is safe to show, with the query's words marked. */
 public record Highlighter(Analysis analysis, SoughtWords sought, Runnable checkpoint) {
+  /** Analysis cannot be interrupted, and takes much memory for a text of a megabyte. */
+  private static final int MAX_MARKED_CHARS = 10_000;
+
   /** Appends {@code ,"highlights":[...]}, with an object for each hit. */
   public void write(List<Hit> hits, List<Field> fields, JsonOutput out) {
     StoredText text = new StoredText();
@@ -33,8 +36,17 @@ public record Highlighter(Analysis analysis, SoughtWords sought, Runnable checkp
     out.raw("]");
   }
 
+  private static String startOf(String text) {
+    if (text.length() <= MAX_MARKED_CHARS) {
+      return text;
+    }
+    // Half of a word might be taken for another word.
+    int space = text.lastIndexOf(' ', MAX_MARKED_CHARS);
+    return text.substring(0, space > 0 ? space : text.offsetByCodePoints(MAX_MARKED_CHARS, -1));
+  }
+
   private String html(String text, Field field) {
-    BitSet marked = new Occurrences(text, field, analysis, checkpoint).of(sought);
+    BitSet marked = new Occurrences(startOf(text), field, analysis, checkpoint).of(sought);
     StringBuilder html = new StringBuilder(text.length() + 32);
     for (int at = 0; at < text.length(); at++) {
       if (marked.get(at) && (at == 0 || !marked.get(at - 1))) {

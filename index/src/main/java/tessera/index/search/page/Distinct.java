@@ -24,7 +24,7 @@ final class Distinct implements Sequence {
   private final Sequence inner;
   private final ShownValues shown;
 
-  /** It can be asked for one page. */
+  /** It can be asked for hits only once. */
   Distinct(Sequence inner, ShownValues shown) {
     this.inner = inner;
     this.shown = shown;

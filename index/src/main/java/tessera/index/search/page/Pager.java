@@ -17,22 +17,33 @@ public final class Pager {
   private final SearchRequest request;
   private final Collectors collectors;
   private final HeapBudget budget;
+  private final MatchSet matches;
+
+  /** Before {@code distinct} leaves any out. It is made on first use. */
+  private @Nullable Sequence ordered;
+
   private @Nullable Reranked reranked;
 
-  public Pager(IndexView view, SearchRequest request, Collectors collectors, HeapBudget budget) {
+  public Pager(
+      IndexView view,
+      SearchRequest request,
+      MatchSet matches,
+      Collectors collectors,
+      HeapBudget budget) {
+    this.matches = matches;
     this.view = view;
     this.request = request;
     this.collectors = collectors;
     this.budget = budget;
   }
 
-  public List<Entry> page(MatchSet matches, @Nullable SearchAfter after) {
+  public List<Entry> page(@Nullable SearchAfter after) {
     if (request.limit == 0) {
       return List.of();
     }
     // A request is repeated whole with its cursor, which is past the offset already.
     int skipped = after == null ? request.offset : 0;
-    List<Entry> entries = sequence(matches).first(skipped + request.limit, matches, after);
+    List<Entry> entries = sequence().first(skipped + request.limit, matches, after);
     return entries.subList(Math.min(skipped, entries.size()), entries.size());
   }
 
@@ -48,7 +59,22 @@ public final class Pager {
     out.raw("]");
   }
 
-  private Sequence sequence(MatchSet matches) {
+  /** Appends {@code ,"distinct_total":{...}}, if the request asks for that. */
+  public void writeDistinctTotal(JsonOutput out) {
+    request.countHitsUpTo.ifPresent(
+        bound ->
+            out.raw(",\"distinct_total\":")
+                .total(sequence().first(bound + 1, matches, null).size(), bound));
+  }
+
+  private Sequence sequence() {
+    ordered = ordered == null ? order() : ordered;
+    return request.distinct.isEmpty()
+        ? ordered
+        : new Distinct(ordered, new ShownValues(request.distinct.get(), budget));
+  }
+
+  private Sequence order() {
     Sequence sequence = sort(request.sort, request.hasPlainOrder());
     if (request.relevance.isPresent()) {
       Relevance relevance = request.relevance.get();
@@ -58,9 +84,6 @@ public final class Pager {
     }
     if (request.pins.isPresent()) {
       sequence = new Pinned(sequence, request.keyCount() - 1, request.pins.get(), view, collectors);
-    }
-    if (request.distinct.isPresent()) {
-      sequence = new Distinct(sequence, new ShownValues(request.distinct.get(), budget));
     }
     return sequence;
   }

@@ -2,6 +2,7 @@ package tessera.index.search.request;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import tessera.index.Json;
 import tessera.index.Refusal;
 import tessera.index.listing.Projection;
@@ -28,6 +29,7 @@ public final class SearchRequest {
           "scores",
           "pinned",
           "distinct",
+          "count_distinct",
           "limit",
           "offset",
           "fields",
@@ -62,6 +64,9 @@ public final class SearchRequest {
   /** The field of which no two hits share a value. */
   public final Optional<Field> distinct;
 
+  /** Present if the hits of all pages are to be counted, up to so many. */
+  public final OptionalInt countHitsUpTo;
+
   public final int limit;
   public final int offset;
   public final Projection fields;
@@ -85,9 +90,7 @@ public final class SearchRequest {
             ? BEST_MATCH
             : body.read("sort", keys -> Order.parseAll(keys, schema)).orElse(BEST_MATCH);
     pins = Pins.read(body, schema);
-    distinct =
-        body.read("distinct", name -> distinctField(name, schema))
-            .filter(field -> field.type() != FieldType.ID);
+    distinct = body.read("distinct", name -> distinctField(name, schema));
     offset = body.read("offset", value -> RequestBody.integer(value, 0, MAX_OFFSET)).orElse(0);
     limit = body.read("limit", value -> RequestBody.integer(value, 0, MAX_LIMIT)).orElse(20);
     fields = body.fields(schema);
@@ -98,6 +101,10 @@ public final class SearchRequest {
         body.read("facet_limit", value -> RequestBody.integer(value, 0, MAX_FACET_LIMIT))
             .orElse(10);
     countUpTo = body.read("count_up_to", SearchRequest::countUpTo).orElse(1_000L);
+    boolean countsHits = body.read("count_distinct", RequestBody::flag).orElse(false);
+    RequestBody.require(!countsHits || distinct.isPresent(), "count_distinct: needs distinct");
+    countHitsUpTo =
+        countsHits ? OptionalInt.of((int) Math.min(countUpTo, MAX_OFFSET)) : OptionalInt.empty();
   }
 
   /**
@@ -165,8 +172,8 @@ public final class SearchRequest {
 
   private static Field distinctField(JsonNode name, Schema schema) {
     Field field = RequestBody.fieldOrAttribute(RequestBody.string(name), schema);
-    if (field.type() == FieldType.TEXT) {
-      throw RequestBody.badField(field.name(), "is text, which has no values to compare");
+    if (field.type() == FieldType.TEXT || field.type() == FieldType.ID) {
+      throw RequestBody.badField(field.name(), "has no values that listings share");
     }
     return field;
   }
