@@ -44,7 +44,7 @@ final class Stalls {
                     site.getValue().getSum(),
                     site.getValue().getMax()));
     events.stream()
-        .sorted(Comparator.comparing(RecordedEvent::getDuration).reversed())
+        .sorted(Comparator.comparing((RecordedEvent event) -> event.getDuration()).reversed())
         .limit(lines)
         .sorted(Comparator.comparing(RecordedEvent::getStartTime))
         .forEach(
