@@ -1,5 +1,8 @@
 package tessera.store.manifest;
 
+import java.util.Map;
+import java.util.HashMap;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.List;
@@ -146,13 +149,21 @@ public record Manifest(
 
   /** What was answered to the batch that had this key. */
   public Optional<Receipt> receipt(RequestKey key) {
+    return Optional.ofNullable(receipts(List.of(key)).get(key));
+  }
+
+  /** The receipts of those keys that are known. */
+  public Map<RequestKey, Receipt> receipts(List<RequestKey> keys) {
+    Map<RequestKey, Receipt> known = new HashMap<>();
+    // Run by run, so that the cache misses in a large filter overlap.
     for (KeyRun run : keyRuns) {
-      Optional<Receipt> receipt = run.find(key);
-      if (receipt.isPresent()) {
-        return receipt;
+      for (RequestKey key : keys) {
+        if (!known.containsKey(key)) {
+          run.find(key).ifPresent(receipt -> known.put(key, receipt));
+        }
       }
     }
-    return Optional.empty();
+    return known;
   }
 
   public List<Stored> parts() {

@@ -1,5 +1,7 @@
 package tessera.store.write;
 
+import java.util.Objects;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.IntBuffer;
@@ -46,7 +48,7 @@ final class Flush {
 
   private static final int USUAL_BUILDERS = 4;
   private static final int LINES_PER_LOOK_UP = 512;
-  private static final int KEYS_PER_LOOK_UP = 1024;
+  private static final int KEYS_PER_LOOK_UP = 512;
   static final int MAX_JOBS = 8;
 
   /** What became of a batch. */
@@ -230,14 +232,7 @@ final class Flush {
   }
 
   private Map<RequestKey, Receipt> lookUpKeys(List<Batch> share) {
-    Map<RequestKey, Receipt> known = new HashMap<>();
-    for (Batch batch : share) {
-      RequestKey key = batch.key;
-      if (key != null) {
-        base.receipt(key).ifPresent(receipt -> known.put(key, receipt));
-      }
-    }
-    return known;
+    return base.receipts(share.stream().map(batch -> batch.key).filter(Objects::nonNull).toList());
   }
 
   private Verdict judge(Batch batch, int firstLine) {
