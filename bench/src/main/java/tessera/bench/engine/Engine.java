@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import tessera.index.schema.Schema;
 import tools.jackson.databind.JsonNode;
 
 /** A running search engine. Its futures never fail: a request that goes wrong is not served. */
@@ -59,6 +60,11 @@ public interface Engine {
   }
 
   Server primary();
+
+  /** The schema that it was started with, under the analysis by which it answers. */
+  default Schema inForce(Schema asked) {
+    return asked;
+  }
 
   /** May be empty, and then the primary takes the reads. */
   List<Server> replicas();

@@ -19,7 +19,10 @@ import tessera.bench.http.Http;
 import tessera.bench.http.Request;
 import tessera.client.Reply;
 import tessera.index.schema.Schema;
+import tessera.index.text.Analysis;
+import tessera.verify.oracle.Json;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /** A Tessera cluster, or anything else that speaks its protocol. */
 public record TesseraEngine(
@@ -104,7 +107,7 @@ public record TesseraEngine(
               List.of(
                   launcher, "coordinator", "--id=" + id, "--ensemble=" + ensemble, data, "--new")));
     }
-    Path file = Files.writeString(Path.of(site.data("schema.json")), schema.toJson());
+    Path file = Files.writeString(Path.of(site.data("schema.json")), schemaFile(schema));
     site.startHelper(
         "init",
         security.addTo(
@@ -115,6 +118,11 @@ public record TesseraEngine(
                 "--schema=" + file,
                 "--timeout=5m")));
     return ensemble;
+  }
+
+  /** It names no analysis, so each release takes the newest that it has. */
+  private static String schemaFile(Schema schema) {
+    return ((ObjectNode) Json.parse(schema.toJson())).without("analysis").toString();
   }
 
   private static String nodeName(int index) {
@@ -136,6 +144,16 @@ public record TesseraEngine(
 
   static boolean isReady(Http http, Server server) {
     return http.send(server.http(), Request.get("/health/ready")).join().isOk();
+  }
+
+  /** The first builds have no configuration to read, and 0.1.0 names no analysis in it. */
+  @Override
+  public Schema inForce(Schema asked) {
+    Reply config = ask(primary, "/v1/config");
+    int oldest = Analysis.OLDEST_VERSION;
+    return Schema.parse(
+        schemaFile(asked),
+        config.isOk() ? config.json().at("/schema/analysis").asInt(oldest) : oldest);
   }
 
   /** A lone update goes to its listing's own address, as a seller's would. */

@@ -29,6 +29,7 @@ import tessera.bench.engine.Update;
 import tessera.bench.load.Arrivals;
 import tessera.bench.load.Flow;
 import tessera.bench.load.Timings;
+import tessera.index.schema.Schema;
 
 /** Loads an empty engine, warms it, measures it under traffic, and checks its answers. */
 public final class Run {
@@ -64,7 +65,8 @@ public final class Run {
     scenario = load.catalogue().scenario(seed);
     feed = new Feed(scenario, load.slice(), load.slices());
 
-    sample = new Sample(engine, load.catalogue().schema(), scenario, scenario.alsoWatched());
+    Schema schema = engine.inForce(load.catalogue().schema());
+    sample = new Sample(engine, schema, scenario, scenario.alsoWatched());
     tour = new Tour(engine, load.features(), scenario, sample);
     if (!load.queryClass().isEmpty() && !scenario.classes().contains(load.queryClass())) {
       throw new IllegalArgumentException("the classes of search are " + scenario.classes());

@@ -1,11 +1,10 @@
 package tessera.store.manifest;
 
-import java.util.Map;
-import java.util.HashMap;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
