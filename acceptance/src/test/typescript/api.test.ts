@@ -141,6 +141,8 @@ test("the configuration is read and changed", async () => {
   const fields = { price: { type: "decimal", places: 2 } };
   await ok(api.PATCH("/v1/config/schema", { body: { fields } }));
   await ok(api.DELETE("/v1/config/adding"));
+  await ok(api.POST("/v1/config/reindex", { body: { fields } }));
+  await ok(api.DELETE("/v1/config/reindex"));
 });
 
 test("synonyms change at one snapshot", async () => {

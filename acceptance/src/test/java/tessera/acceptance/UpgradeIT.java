@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.stream.Stream;
 import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -153,6 +154,28 @@ class UpgradeIT {
     assertPromisesKept();
   }
 
+  @Test
+  void aReindexUnderLoadGivesItsDirectoriesTheNewAnalysis() throws Exception {
+    startOnThePreviousRelease("market");
+    shop.write("case", List.of("{\"put\":{\"id\":\"case\",\"title\":\"iPad case\"}}"));
+    ObjectNode search = Json.object().put("q", "case for ipad").put("fresh", true);
+    shop.open();
+    for (String node : cluster.nodes) {
+      replace(node, THIS);
+    }
+    Await.until("the newest formats", UNTIL_THE_FORMATS_RISE, () -> formats().equals(newest()));
+    assertThat(shop.driver.search(primary(), search).json().path("hits")).isEmpty();
+
+    THIS.run("reindex", "--to", http(primary()));
+
+    noteSchema();
+    assertThat(shop.driver.search(primary(), search).json().path("hits")).hasSize(1);
+    shop.askEverything();
+    shop.pause();
+    assertNothingIsForgotten("late after a re-index");
+    assertPromisesKept();
+  }
+
   /** Leaves versions, remembered deletes, keys, synonyms, an added field and merged segments. */
   private void startOnThePreviousRelease(String workload) throws Exception {
     previous = Release.previous();
@@ -184,6 +207,10 @@ class UpgradeIT {
   private void addField(String name, String type) throws Exception {
     String to = http(primary());
     previous.run("schema", "add", name, "--type", type, "--to", to);
+    noteSchema();
+  }
+
+  private void noteSchema() throws Exception {
     JsonNode config = cluster.ask(primary(), "/v1/config?fresh=true&wait_ms=5000");
     Schema schema = Schema.parse(config.required("schema").toString());
     shop.driver

@@ -41,6 +41,7 @@ import tessera.cluster.net.Address;
       RestoreCommand.class,
       SetCommand.class,
       SchemaCommand.class,
+      ReindexCommand.class,
       SynonymsCommand.class,
       HandoverCommand.class,
       RemoveCommand.class,

@@ -2,8 +2,6 @@ package tessera.cli;
 
 import java.io.IOException;
 import java.io.PrintWriter;
-import java.time.Duration;
-import java.util.Locale;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -35,8 +33,8 @@ final class SchemaCommand {
     public Integer call() throws IOException {
       JsonNode config = target.ask(NodeClient::config);
       spec.commandLine().getOut().println(config.path("schema").toPrettyString());
-      if (config.hasNonNull("adding")) {
-        spec.commandLine().getErr().println(progress(config));
+      if (SchemaChange.isUnderWay(config)) {
+        spec.commandLine().getErr().println(SchemaChange.progress(config));
       }
       return 0;
     }
@@ -50,10 +48,6 @@ final class SchemaCommand {
         "A value that a listing already has, and that does not fit the type, stays stored and is not indexed. These are counted."
       })
   static final class Add implements Callable<Integer> {
-    private static final Duration POLL = Duration.ofMillis(250);
-    private static final Duration REPORT = Duration.ofSeconds(5);
-    private static final Duration PATIENCE = Duration.ofMinutes(1);
-
     @Parameters(paramLabel = "NAME", description = "The member of a listing that is to be indexed.")
     String name;
 
@@ -66,6 +60,12 @@ final class SchemaCommand {
 
     @Option(names = "--places", paramLabel = "N", description = "The decimal places of a decimal.")
     @Nullable Integer places;
+
+    @Option(
+        names = "--language",
+        paramLabel = "CODE",
+        description = "The language of a text, such as de.")
+    @Nullable String language;
 
     @Option(
         names = "--searched",
@@ -90,8 +90,8 @@ final class SchemaCommand {
       if (noWait) {
         out.println(name + " is being added; 'tessera schema show' says how far that is.");
       } else {
-        out.println(
-            name + " can be queried from snapshot " + await(out).path("schema_since") + " on.");
+        long since = SchemaChange.await(target, schema -> schema.path("fields").has(name), out);
+        out.println(name + " can be queried from snapshot " + since + " on.");
       }
       try (var cluster = Connection.to(target)) {
         Schema wider = cluster.schema().with(request().path("fields").toString());
@@ -106,6 +106,9 @@ final class SchemaCommand {
       if (places != null) {
         definition.put("places", places);
       }
+      if (language != null) {
+        definition.put("language", language);
+      }
       if (searched) {
         definition.put("searched", true);
       }
@@ -114,45 +117,11 @@ final class SchemaCommand {
       }
       return request;
     }
-
-    /**
-     * Outlasts a takeover or a restart of the node. The request takes no seq, so no token can say
-     * when this node has heard of it: for a while, not finding the field means nothing.
-     */
-    private JsonNode await(PrintWriter out) throws InterruptedException {
-      long shownNanos = System.nanoTime() - REPORT.toNanos();
-      String silence = "";
-      boolean seen = false;
-      for (long seenNanos = System.nanoTime();
-          System.nanoTime() - seenNanos < PATIENCE.toNanos();
-          Thread.sleep(POLL)) {
-        JsonNode config;
-        try {
-          config = target.ask(NodeClient::config);
-        } catch (IOException | Failure failure) {
-          silence = Failure.describe(failure) + "; the cluster goes on adding the field";
-          continue;
-        }
-        if (config.path("schema").path("fields").has(name)) {
-          return config;
-        }
-        silence = name + " is no longer being added: someone has cancelled it";
-        if (config.path("adding").path("fields").has(name)) {
-          seen = true;
-          seenNanos = System.nanoTime();
-          if (seenNanos - shownNanos >= REPORT.toNanos()) {
-            out.println(progress(config));
-            shownNanos = seenNanos;
-          }
-        } else if (seen) {
-          break;
-        }
-      }
-      throw new Failure(silence);
-    }
   }
 
-  @Command(name = "cancel", description = "Give up the fields that are still being added.")
+  @Command(
+      name = "cancel",
+      description = "Give up a re-index, and the fields that are still being added.")
   static final class Cancel implements Callable<Integer> {
     @Mixin Target target;
     @Spec CommandSpec spec;
@@ -160,17 +129,10 @@ final class SchemaCommand {
     @Override
     public Integer call() throws IOException {
       target.ask(NodeClient::cancelFields);
-      spec.commandLine().getOut().println("No field is being added.");
+      spec.commandLine()
+          .getOut()
+          .println("No field is being added, and nothing is being re-indexed.");
       return 0;
     }
-  }
-
-  private static String progress(JsonNode config) {
-    JsonNode adding = config.path("adding");
-    return String.format(
-        Locale.ROOT,
-        "Adding %s: %,d listings are left to index.",
-        String.join(", ", adding.path("fields").propertyNames()),
-        adding.path("listings_left").asLong());
   }
 }

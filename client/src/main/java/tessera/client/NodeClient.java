@@ -131,6 +131,19 @@ public final class NodeClient implements AutoCloseable {
     return send("PATCH", "/v1/config/schema", json);
   }
 
+  /**
+   * Begins to index every listing again. The JSON may have {@code fields} and {@code analysis}, as
+   * a schema file does. {@link #config} shows the progress as {@code reindex}.
+   */
+  public Reply reindex(String json) throws IOException {
+    return send("POST", "/v1/config/reindex", json);
+  }
+
+  /** Gives up the re-index, and any fields that are being added. */
+  public Reply cancelReindex() throws IOException {
+    return send("DELETE", "/v1/config/reindex", "");
+  }
+
   /** The synonyms in the node's newest snapshot. */
   public Reply synonyms() throws IOException {
     return send("GET", "/v1/config/synonyms", "");
@@ -141,7 +154,7 @@ public final class NodeClient implements AutoCloseable {
     return send("PUT", "/v1/config/synonyms", json);
   }
 
-  /** Gives up the fields that are being added. */
+  /** Gives up the fields that are being added, and any re-index. */
   public Reply cancelFields() throws IOException {
     return send("DELETE", "/v1/config/adding", "");
   }

@@ -22,6 +22,7 @@ import tessera.cluster.env.Pace;
 import tessera.cluster.env.Self;
 import tessera.cluster.fresh.Freshness;
 import tessera.cluster.group.Member;
+import tessera.index.Refusal;
 import tessera.index.Refusal.Code;
 import tessera.store.ConfigChange;
 import tessera.store.log.Epoch;
@@ -107,6 +108,12 @@ final class Writes {
 
   /** Any thread. */
   CompletableFuture<WriteOutcome> reconfigure(ConfigChange change) {
+    try {
+      self.store().config().ifPresent(config -> change.requireFormats(config.formats()));
+    } catch (Refusal refusal) {
+      return CompletableFuture.completedFuture(
+          new WriteOutcome.Refused(refusal.code(), refusal.detail()));
+    }
     CompletableFuture<WriteOutcome> result = new CompletableFuture<>();
     send(id -> new Reconfigure(id, change), result::complete);
     return result;

@@ -78,6 +78,10 @@ final class Reconfigurations {
     submit(exchange, new ConfigChange.AddFields(String.valueOf(fields)));
   }
 
+  void reindex(Exchange exchange) {
+    submit(exchange, new ConfigChange.Reindex(Arguments.of(exchange).rest().toString()));
+  }
+
   void cancelFields(Exchange exchange) {
     Arguments.of(exchange).refuseRest();
     submit(exchange, new ConfigChange.CancelFields());

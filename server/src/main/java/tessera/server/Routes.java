@@ -97,6 +97,8 @@ final class Routes implements Application {
     add(ADMIN, "PATCH", "/v1/config/limits", "set_limits", changes::setLimits);
     add(ADMIN, "PATCH", "/v1/config/schema", "add_fields", changes::addFields);
     add(ADMIN, "DELETE", "/v1/config/adding", "cancel_fields", changes::cancelFields);
+    add(ADMIN, "POST", "/v1/config/reindex", "reindex", changes::reindex);
+    add(ADMIN, "DELETE", "/v1/config/reindex", "cancel_reindex", changes::cancelFields);
   }
 
   /** See {@link Administration#drain}. */

@@ -341,7 +341,33 @@ paths:
     delete:
       operationId: cancelFields
       tags: [configuration]
-      summary: Give up the fields that are being added
+      summary: Give up the fields that are being added, and any re-index
+      responses:
+        "200": {$ref: "#/components/responses/Reconfigured"}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/config/reindex:
+    post:
+      operationId: reindex
+      tags: [configuration]
+      summary: Begin to index every listing again, for changed fields or another analysis
+      description: The change comes into force at one snapshot. It gets `unavailable` if the primary lacks the disk space.
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                fields: {$ref: "#/components/schemas/NewFields"}
+                analysis: {type: integer, minimum: 1, maximum: 2, description: The newest by default.}
+                rank: {type: string, description: "It cannot change, but a whole schema file may be sent."}
+      responses:
+        "200": {$ref: "#/components/responses/Reconfigured"}
+        default: {$ref: "#/components/responses/Problem"}
+    delete:
+      operationId: cancelReindex
+      tags: [configuration]
+      summary: Give up the re-index, and any fields that are being added
       responses:
         "200": {$ref: "#/components/responses/Reconfigured"}
         default: {$ref: "#/components/responses/Problem"}
@@ -1055,12 +1081,14 @@ components:
         searched: {type: boolean}
         headline: {type: boolean}
         places: {type: integer, minimum: 0, maximum: 18}
+        language: {type: string, enum: [cs, da, de, en, es, fi, fr, it, nl, "no", pt, ru, sv, tr]}
     Schema:
       type: object
       required: [fields, rank]
       properties:
         fields: {type: object, additionalProperties: {$ref: "#/components/schemas/Field"}}
         rank: {type: string}
+        analysis: {type: integer, description: The version of the rules for text. It is 1 if absent.}
     Config:
       type: object
       required: [snapshot, token, limits, schema, schema_since, adding]
@@ -1077,6 +1105,14 @@ components:
           required: [fields, listings_left]
           properties:
             fields: {$ref: "#/components/schemas/NewFields"}
+            listings_left: {type: integer, format: int64}
+        reindex:
+          type: [object, "null"]
+          description: The schema for which the listings are being indexed, if any.
+          required: [schema, listings, listings_left]
+          properties:
+            schema: {$ref: "#/components/schemas/Schema"}
+            listings: {type: integer, format: int64}
             listings_left: {type: integer, format: int64}
     Synonyms:
       type: array

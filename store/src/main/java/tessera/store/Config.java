@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  * Each snapshot has the one that was in force at its record. Schemas are their JSON.
  *
  * @param schemaSince the first snapshot that had this schema
- * @param nextSchema a wider schema, for which the listings are being indexed
+ * @param nextSchema another schema, for which the listings are being indexed
  */
 public record Config(
     String schema,

@@ -22,6 +22,9 @@ public sealed interface ConfigChange {
    */
   Config applyTo(Config config, long nextSeq);
 
+  /** Refuses a change that a primary of an older release could not even decode. */
+  default void requireFormats(Formats formats) {}
+
   /** Moves on to formats that every node reads. No format ever goes back. */
   record RaiseFormats(Formats formats) implements ConfigChange {
     @Override
@@ -52,7 +55,29 @@ public sealed interface ConfigChange {
     }
   }
 
-  /** Gives up the fields that are being added. */
+  /**
+   * Begins to index every listing again, for a schema with these changes and any that wait already.
+   *
+   * @param changes what {@link Schema#changedBy} takes
+   */
+  record Reindex(String changes) implements ConfigChange {
+    @Override
+    public Config applyTo(Config config, long nextSeq) {
+      requireFormats(config.formats());
+      String base = Objects.requireNonNullElse(config.nextSchema(), config.schema());
+      String next = Schema.parse(base).changedBy(changes).toJson();
+      return config.withNextSchema(next.equals(config.schema()) ? null : next);
+    }
+
+    @Override
+    public void requireFormats(Formats formats) {
+      if (formats.hasFirstRelease()) {
+        throw Formats.needsSecondRelease("a re-index");
+      }
+    }
+  }
+
+  /** Gives up the next schema: the fields that are being added, and any re-index. */
   record CancelFields() implements ConfigChange {
     @Override
     public Config applyTo(Config config, long nextSeq) {

@@ -162,7 +162,7 @@ public final class FieldVersions {
     return bytes.toByteArray();
   }
 
-  /** Reads what {@link #encode} gave, under the same schema or a wider one. */
+  /** Reads what {@link #encode} gave, under the same schema or a later one. */
   public static FieldVersions decode(BytesRef bytes, Schema schema) {
     var in = new ByteArrayDataInput(bytes.bytes, bytes.offset, bytes.length);
     SortedMap<String, Newer> newer = new TreeMap<>();

@@ -131,14 +131,18 @@ public final class Listing {
   }
 
   /**
-   * This listing under a schema that has further fields. A value that does not fit its new field
-   * stays stored, and the listing is indexed as if it lacked the field.
+   * This listing under a schema with further fields, or other types for some. A value that does not
+   * fit its new field stays stored, and the listing is indexed as if it lacked the field.
    */
-  public Listing under(Schema wider) {
+  public Listing under(Schema next) {
     List<Member> members = Members.decode(stored);
-    members.replaceAll(member -> member.under(wider));
+    members.replaceAll(member -> isAlike(member.tag(), next) ? member : member.under(next));
     Collections.sort(members);
-    return new Listing(Member.encode(members), wider, id);
+    return new Listing(Member.encode(members), next, id);
+  }
+
+  private boolean isAlike(int tag, Schema next) {
+    return tag != Member.NAMED && schema.fields().get(tag).takesValuesAs(next.fields().get(tag));
   }
 
   /**

@@ -24,8 +24,8 @@ import tools.jackson.core.io.JsonStringEncoder;
  * value   = vint bytes     JSON as it was sent, on one line; in a patch, empty to remove the field
  * </pre>
  *
- * A value that starts with a space was stored before its field was added, and does not fit it. The
- * segment that holds a listing {@linkplain Packing packs} its long values, and supplies the
+ * A value that starts with a space was stored before its field got its type, and does not fit it.
+ * The segment that holds a listing {@linkplain Packing packs} its long values, and supplies the
  * version, the checksum and the schema.
  */
 record Member(int tag, BytesRef name, BytesRef value) implements Comparable<Member> {
@@ -41,17 +41,22 @@ record Member(int tag, BytesRef name, BytesRef value) implements Comparable<Memb
     return new Member(NAMED, new BytesRef(escape(name).getBytes(UTF_8)), value);
   }
 
-  /** This member under a schema that may have a field of its name. */
-  Member under(Schema wider) {
-    Optional<Field> field = tag == NAMED ? wider.field(name.utf8ToString()) : Optional.empty();
+  /**
+   * This member under a schema that may have a field of its name, or another type for its field.
+   */
+  Member under(Schema next) {
+    Optional<Field> field =
+        tag == NAMED ? next.field(name.utf8ToString()) : Optional.of(next.fields().get(tag));
     if (field.isEmpty()) {
       return this;
     }
+    int mark = isMisfit(value.bytes, value.offset) ? 1 : 0;
+    BytesRef json = new BytesRef(value.bytes, value.offset + mark, value.length - mark);
     BytesRefBuilder marked = new BytesRefBuilder();
-    if (!LineReader.fits(value, field.get(), wider)) {
+    if (!LineReader.fits(json, field.get(), next)) {
       marked.append(MISFIT);
     }
-    marked.append(value);
+    marked.append(json);
     return new Member(field.get().ordinal(), NONE, marked.get());
   }
 

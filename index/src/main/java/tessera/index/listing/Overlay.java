@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import org.apache.lucene.util.BitUtil;
 import org.apache.lucene.util.BytesRef;
@@ -146,6 +147,16 @@ public record Overlay(byte[] bytes) {
       }
     }
     return null;
+  }
+
+  /** Whether it changes a numeric field whose ordinal passes a test. */
+  public boolean changesNumber(IntPredicate ordinal) {
+    for (Members number = new Members(numbers()); number.next(); ) {
+      if (ordinal.test(number.tag)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Whether it changes a member outside the schema whose name, escaped for JSON, passes a test. */

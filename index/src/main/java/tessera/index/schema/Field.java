@@ -97,6 +97,11 @@ public record Field(
     return new Field(ordinal, other, type, searched, headline, places, language);
   }
 
+  /** Whether the same values fit both, and are held alike. */
+  public boolean takesValuesAs(Field other) {
+    return type == other.type && places == other.places;
+  }
+
   /** The refusal of a value that is not of this field's type. */
   public Refusal wrongType() {
     return refusal("must be " + type.expectation());

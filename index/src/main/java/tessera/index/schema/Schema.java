@@ -89,6 +89,17 @@ public final class Schema {
     return SchemaFile.extend(this, Json.read(definitions.getBytes(UTF_8)));
   }
 
+  /**
+   * This schema as a re-index would leave it, or a {@link tessera.index.Refusal}. Fields keep their
+   * ordinals, and the rank field stays as it is.
+   *
+   * @param changes a schema file, which need have only what changes. The analysis becomes the
+   *     newest unless it names one.
+   */
+  public Schema changedBy(String changes) {
+    return SchemaFile.change(this, Json.read(changes.getBytes(UTF_8)));
+  }
+
   public String toJson() {
     return json;
   }

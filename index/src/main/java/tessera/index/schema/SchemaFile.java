@@ -26,6 +26,7 @@ import tools.jackson.databind.node.ObjectNode;
 final class SchemaFile {
   private static final Field ID = new Field(0, "id", FieldType.ID, false, false, 0, null);
   private static final Pattern NAME = Pattern.compile("[\\p{L}_][\\p{L}\\p{M}\\p{N}_-]{0,63}");
+  private static final List<String> MEMBERS = List.of("fields", "rank", "analysis");
   private static final int MAX_PLACES = 18;
 
   private SchemaFile() {}
@@ -56,7 +57,7 @@ final class SchemaFile {
   }
 
   static Schema read(JsonNode file, int unnamedAnalysis) {
-    requireMembers(file, "a schema", List.of("fields", "rank", "analysis"));
+    requireMembers(file, "a schema", MEMBERS);
     int analysis = file.has("analysis") ? analysis(file.get("analysis")) : unnamedAnalysis;
     JsonNode definitions = file.path("fields");
     require(definitions.isObject(), "\"fields\" must be an object that maps names to definitions");
@@ -101,9 +102,31 @@ final class SchemaFile {
           wider.fields().get(field.ordinal()).equals(field),
           "field "
               + Json.excerpt(field.name())
-              + ": is in the schema already, and cannot be changed");
+              + ": is in the schema already, and cannot be changed but by a re-index");
     }
     return wider;
+  }
+
+  static Schema change(Schema schema, JsonNode changes) {
+    requireMembers(changes, "a re-index", MEMBERS);
+    ObjectNode file = (ObjectNode) Json.MAPPER.readTree(schema.toJson());
+    file.put("analysis", Analysis.VERSION);
+    ObjectNode definitions = file.withObjectProperty("fields");
+    file.setAll((ObjectNode) changes);
+    if (changes.path("fields") instanceof ObjectNode changed) {
+      file.set("fields", definitions.setAll(changed));
+    }
+    Schema next = read(file, Analysis.VERSION);
+    // Both editions of a segment must have their listings in the same order.
+    require(
+        next.rank().equals(schema.rank()),
+        "field %s: orders the listings, so only a new cluster can change it or rank by another"
+            .formatted(Json.excerpt(schema.rank().name())));
+    // Under analysis 1 a cursor does not say what type its sort key has.
+    require(
+        next.analysis().isExtended() || next.fields().containsAll(schema.fields()),
+        "changing a field needs analysis 2");
+    return next;
   }
 
   private static Field field(int ordinal, String name, JsonNode definition) {

@@ -4,6 +4,7 @@ import java.util.function.BiConsumer;
 import tessera.cluster.ReadTerms;
 import tessera.cluster.Service;
 import tessera.index.Json;
+import tessera.index.segment.LiveSegment;
 import tessera.server.http.Arguments;
 import tessera.server.http.Exchange;
 import tessera.server.http.Response;
@@ -11,6 +12,7 @@ import tessera.store.Config;
 import tessera.store.Limits;
 import tessera.store.SynonymRules;
 import tessera.store.Token;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 import tools.jackson.databind.util.RawValue;
 
@@ -67,12 +69,22 @@ public final class Configs {
     json.set("schema", Json.MAPPER.readTree(config.schema()));
     json.put("schema_since", config.schemaSince());
     json.put("has_versions", read.versions().stream().anyMatch(rows -> rows.liveCount() > 0));
-    if (config.nextSchema() == null) {
-      json.putNull("adding");
-    } else {
-      ObjectNode fields = Json.MAPPER.readTree(config.nextSchema()).withObjectProperty("fields");
-      fields.remove(json.path("schema").path("fields").propertyNames());
-      json.putObject("adding").put("listings_left", read.listingsToIndex()).set("fields", fields);
+    json.putNull("adding").putNull("reindex");
+    if (config.nextSchema() != null) {
+      describeNextSchema(Json.MAPPER.readTree(config.nextSchema()), read, json);
+    }
+  }
+
+  private static void describeNextSchema(JsonNode next, Read read, ObjectNode json) {
+    long listings = read.index().segments().stream().mapToLong(LiveSegment::liveCount).sum();
+    json.putObject("reindex")
+        .put("listings", listings)
+        .put("listings_left", read.listingsToIndex())
+        .set("schema", next);
+    ObjectNode added = next.withObjectProperty("fields").deepCopy();
+    added.remove(json.path("schema").path("fields").propertyNames());
+    if (!added.isEmpty()) {
+      json.putObject("adding").put("listings_left", read.listingsToIndex()).set("fields", added);
     }
   }
 }

@@ -29,6 +29,7 @@ public final class ClusterSimulation {
                   "changes of limits",
                   "formats raised",
                   "schemas widened",
+                  "re-indexes",
                   "changes of synonyms",
                   "merges replayed",
                   "commits with patches in place",

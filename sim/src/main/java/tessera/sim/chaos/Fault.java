@@ -46,6 +46,8 @@ enum Fault {
   NEW_LIMITS,
   /** An operator adds a field that clients have been writing all along. */
   NEW_FIELD,
+  /** An operator changes a field or the analysis, or gives up such a change. */
+  REINDEX,
   /** An operator sets other synonyms. */
   NEW_SYNONYMS;
 

@@ -36,6 +36,7 @@ import tessera.sim.world.SimulatedLoop;
 import tessera.sim.world.SimulatedNetwork;
 import tessera.sim.world.SimulatedNetwork.Packet;
 import tessera.sim.world.Tear;
+import tessera.store.ConfigChange;
 import tessera.store.Limits;
 import tessera.store.env.Loop.Lane;
 import tessera.store.write.WriteOutcome;
@@ -46,6 +47,16 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** Carries out each kind of fault. Each method returns what ends the fault. */
 final class Injector {
+  /** Under each of these, a batch that was invalid stays so. */
+  private static final List<String> SCHEMA_CHANGES =
+      List.of(
+          "{'analysis': 1}",
+          "{'fields': {'title': {'type': 'text', 'headline': true}}}",
+          "{'fields': {'title': {'type': 'text', 'language': 'de'}}}",
+          "{'fields': {'stock': {'type': 'decimal', 'places': 0}}}",
+          "{'fields': {'note': {'type': 'number'}, 'stock': {'type': 'integer'}}}",
+          "{'fields': {'note': {'type': 'integer'}}}",
+          "{'fields': {'note': {'type': 'keyword', 'searched': true}}}");
 
   static final List<Class<? extends Message>> MESSAGE_KINDS =
       Stream.of(Message.class.getPermittedSubclasses())
@@ -85,6 +96,7 @@ final class Injector {
               HANDOVER,
               NEW_LIMITS,
               NEW_FIELD,
+              REINDEX,
               NEW_SYNONYMS ->
               victim.isRunning();
           case EMPTY_DISK, ROTTEN_FILE -> model.allows(victim, Loss.EMPTY);
@@ -128,6 +140,7 @@ final class Injector {
       case COORDINATOR_UNRELIABLE -> garbleCalls();
       case NEW_SYNONYMS -> once(() -> setSynonyms(victim));
       case NEW_FIELD -> once(() -> addField(victim));
+      case REINDEX -> once(() -> reindex(victim));
       case NEW_LIMITS -> once(() -> setLimits(victim));
       case HANDOVER -> once(() -> handOver(victim, dice.pick(cluster.machines())));
     };
@@ -295,6 +308,14 @@ final class Injector {
       field.set(name, usual.path(name));
     }
     var _ = cluster.addFields(through, field.toString());
+  }
+
+  private void reindex(Machine through) {
+    if (dice.chance(0.15)) {
+      var _ = through.call(service -> service.reconfigure(new ConfigChange.CancelFields()));
+    } else {
+      var _ = cluster.reindex(through, dice.pick(SCHEMA_CHANGES).replace('\'', '"'));
+    }
   }
 
   private void setLimits(Machine through) {

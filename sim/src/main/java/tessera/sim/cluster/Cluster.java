@@ -277,6 +277,11 @@ public final class Cluster {
     return through.call(service -> service.reconfigure(new ConfigChange.AddFields(definitions)));
   }
 
+  /** Starts a re-index, given as the API takes it, through this machine. */
+  public CompletableFuture<WriteOutcome> reindex(Machine through, String changes) {
+    return through.call(service -> service.reconfigure(new ConfigChange.Reindex(changes)));
+  }
+
   public CompletableFuture<WriteOutcome> setSynonyms(Machine through, String rules, long ifSince) {
     return through.call(
         service -> service.reconfigure(new ConfigChange.SetSynonyms(rules, ifSince)));

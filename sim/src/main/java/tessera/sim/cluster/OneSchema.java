@@ -31,9 +31,12 @@ final class OneSchema implements Invariant {
     if (config == null || forced) {
       return;
     }
-    if (bySeq.putIfAbsent(config.schemaSince(), config.schema()) == null
-        && config.schemaSince() > 0) {
-      cluster.world().coverage().count("schemas widened");
+    Map.Entry<Long, String> before = bySeq.lowerEntry(config.schemaSince());
+    if (bySeq.putIfAbsent(config.schemaSince(), config.schema()) == null && before != null) {
+      boolean wider =
+          Schema.parse(config.schema()).fields().size()
+              > Schema.parse(before.getValue()).fields().size();
+      cluster.world().coverage().count(wider ? "schemas widened" : "re-indexes");
     }
     long seq = machine.store().snapshots().newestSeq();
     if (!config.schema().equals(Objects.requireNonNull(bySeq.floorEntry(seq)).getValue())) {

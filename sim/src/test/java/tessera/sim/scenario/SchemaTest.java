@@ -1,13 +1,11 @@
 package tessera.sim.scenario;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tessera.sim.cluster.Cluster.carrying;
 
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -19,7 +17,6 @@ import tessera.sim.cluster.Machine;
 import tessera.sim.probe.Reader;
 import tessera.sim.world.SimulatedNetwork.Rule;
 import tessera.store.Blob;
-import tessera.store.Config;
 import tessera.store.ConfigChange;
 import tessera.store.Token;
 import tessera.store.env.Loop.Lane;
@@ -27,10 +24,9 @@ import tessera.store.read.Snapshot;
 import tessera.store.write.WriteOutcome;
 import tessera.store.write.WriteOutcome.Refused;
 import tessera.store.write.WriteOutcome.Saved;
-import tessera.verify.oracle.Json;
 
 /** A field comes into force at one snapshot, and no answer changes before. */
-class SchemaTest extends Scenario {
+class SchemaTest extends SchemaScenario {
   private static final String COLOUR = "{\"colour\":{\"type\":\"text\"}}";
   private static final String WEIGHT = "{\"weight\":{\"type\":\"integer\"}}";
   private static final String RED = "{\"q\":\"red\"}";
@@ -234,10 +230,6 @@ class SchemaTest extends Scenario {
         .contains("stock", "cannot be changed");
   }
 
-  private Config config() {
-    return cluster.primary().store().config().orElseThrow();
-  }
-
   /** Leaves a red listing with an edition for its colour, and the field waiting for a copy. */
   private Rule indexAllButALargeSegment() {
     writeFor(ofSeconds(1));
@@ -249,10 +241,6 @@ class SchemaTest extends Scenario {
     return chunks;
   }
 
-  private void cancelFields() {
-    cluster.await(p.call(service -> service.reconfigure(new ConfigChange.CancelFields())));
-  }
-
   private void assertOnlyBlueIsFound() {
     cluster.await("the field comes", () -> config().schemaSince() > 0);
     cluster.awaitHealthy();
@@ -262,24 +250,5 @@ class SchemaTest extends Scenario {
 
   private long largeBytes() {
     return s1.store().largeBlobs().stream().mapToLong(Blob::lengthBytes).sum();
-  }
-
-  private CompletableFuture<WriteOutcome> send(String key, String lines) {
-    return cluster
-        .primary()
-        .call(service -> service.write(lines.replace('\'', '"').getBytes(UTF_8), key));
-  }
-
-  private WriteOutcome write(String key, String lines) {
-    return cluster.await(send(key, lines));
-  }
-
-  private List<String> ids(Machine machine, ReadTerms terms, String query) {
-    try (Snapshot snapshot = cluster.read(machine, terms)) {
-      return new Reader()
-          .search(snapshot.index(), Json.parse(query))
-          .path("hits")
-          .findValuesAsString("id");
-    }
   }
 }

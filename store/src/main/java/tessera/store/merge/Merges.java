@@ -51,9 +51,6 @@ public final class Merges {
   /** Rewrites for a change of schema take no more than this many cores from writes. */
   private static final int MAX_RUNNING_ALONE = 2;
 
-  /** Two editions, and the scratch file from which the second is merged. */
-  private static final int REINDEXING_ROOM_FACTOR = 3;
-
   private static final Duration PAUSE_AFTER_FAILURE = Duration.ofSeconds(1);
 
   private final Host host;
@@ -188,7 +185,7 @@ public final class Merges {
   }
 
   private int roomFactor() {
-    return tail.committed().nextSchema() == null ? 1 : REINDEXING_ROOM_FACTOR;
+    return tail.committed().nextSchema() == null ? 1 : ReindexRoom.REWRITE_FACTOR;
   }
 
   private List<Candidate> candidates(List<? extends Stored> parts) {

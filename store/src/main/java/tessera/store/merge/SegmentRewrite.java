@@ -84,7 +84,7 @@ final class SegmentRewrite implements Rewrite {
     if (next != null) {
       // The same listings in the same rank order, and so at the same positions.
       SegmentMerger.merge(next.of(inputs, scratch), next.schema(), format, out, scratch);
-      Editions.finish(out, first.bytes, next.schema());
+      Editions.finish(out, first.bytes, schema, next.schema());
     }
     moved = moves::moved;
     origins = moves;

@@ -15,28 +15,38 @@ import tessera.store.file.Stamp;
  * serves both, and a snapshot changes schema by reading the other edition.
  *
  * <pre>
- * editions = segment segment stamp(the length of the first, the fingerprint of the second's schema)
+ * editions = segment segment stamp(the length of the first, the fingerprint of the second's schema,
+ *                                  the {@link Retyped} fields if there are any)
  * </pre>
  */
-public record Editions(CheckedBytes first, CheckedBytes second, long secondSchema) {
+public record Editions(
+    CheckedBytes first, CheckedBytes second, long secondSchema, Retyped retyped) {
   private static final Stamp FOOTER = new Stamp(0x44455354, 1, 2); // "TSED"
+  private static final Stamp RETYPED_FOOTER = new Stamp(0x54455354, 1, 3); // "TSET"
 
   /** Ends the two segments that have just been written. */
-  public static void finish(OutputStream out, long firstBytes, Schema second) throws IOException {
-    out.write(FOOTER.encode(firstBytes, second.fingerprint()));
+  public static void finish(OutputStream out, long firstBytes, Schema first, Schema second)
+      throws IOException {
+    long retyped = Retyped.between(first, second).bits();
+    out.write(
+        retyped == 0
+            ? FOOTER.encode(firstBytes, second.fingerprint())
+            : RETYPED_FOOTER.encode(firstBytes, second.fingerprint(), retyped));
   }
 
   /** Null if the bytes are just one segment. */
   static @Nullable Editions of(MemorySegment bytes, Function<MemorySegment, CheckedBytes> open) {
-    long end = bytes.byteSize() - FOOTER.sizeBytes();
-    return FOOTER
+    Stamp stamp = RETYPED_FOOTER.decodeFooter(bytes).isPresent() ? RETYPED_FOOTER : FOOTER;
+    long end = bytes.byteSize() - stamp.sizeBytes();
+    return stamp
         .decodeFooter(bytes)
         .map(
             footer ->
                 new Editions(
                     open.apply(bytes.asSlice(0, footer[0])),
                     open.apply(bytes.asSlice(footer[0], end - footer[0])),
-                    footer[1]))
+                    footer[1],
+                    new Retyped(footer.length > 2 ? footer[2] : 0)))
         .orElse(null);
   }
 

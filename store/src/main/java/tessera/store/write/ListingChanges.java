@@ -128,7 +128,7 @@ final class ListingChanges {
                   .toList(),
               next,
               format));
-      Editions.finish(part, segment.length, next);
+      Editions.finish(part, segment.length, base.schema(), next);
     }
     StoredSegment.writeTrailer(part, documents.size(), IntStream.empty(), PatchSet.EMPTY);
     return part.toByteArray();

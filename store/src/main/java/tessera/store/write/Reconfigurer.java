@@ -20,6 +20,7 @@ import tessera.store.log.Edit;
 import tessera.store.log.Position;
 import tessera.store.manifest.Manifest;
 import tessera.store.manifest.Tail;
+import tessera.store.merge.ReindexRoom;
 
 /**
  * Turns changes of the configuration into records, and answers each once its record is committed.
@@ -79,7 +80,8 @@ final class Reconfigurer {
       return false;
     }
     LOG.info(
-        "Every listing is indexed for the new fields, which come in snapshot {}", staged.seq() + 1);
+        "Every listing is indexed for the next schema, which comes in snapshot {}",
+        staged.seq() + 1);
     return true;
   }
 
@@ -122,7 +124,13 @@ final class Reconfigurer {
     Config config = tail.staged().config();
     Refusal refusal = null;
     try {
-      config = next.change.applyTo(config, tail.staged().seq() + 1);
+      Config changed = next.change.applyTo(config, tail.staged().seq() + 1);
+      if (next.change instanceof ConfigChange.Reindex
+          && changed.nextSchema() != null
+          && !changed.equals(config)) {
+        ReindexRoom.require(tail.staged(), host.room());
+      }
+      config = changed;
     } catch (Refusal why) {
       refusal = why;
     }

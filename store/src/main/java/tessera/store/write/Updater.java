@@ -14,6 +14,7 @@ import tessera.index.segment.LiveSegment;
 import tessera.index.segment.PatchPolicy;
 import tessera.index.write.Document;
 import tessera.store.manifest.Manifest;
+import tessera.store.part.Retyped;
 import tessera.store.part.StoredSegment;
 
 /**
@@ -102,11 +103,15 @@ final class Updater {
   }
 
   /**
-   * Whether it may change a member that a second edition of the segment indexes, or will. An
-   * edition of a schema that was given up counts too, since that schema may be asked for again.
+   * Whether it may change a member that a second edition of the segment indexes otherwise, or will.
+   * An edition of a schema that was given up counts too, since that schema may be asked for again.
    */
   private boolean isOfNextSchema(Overlay overlay, StoredSegment segment) {
     Schema next = base.nextSchema();
+    if ((segment.editions() != null && segment.editions().retyped().isChangedBy(overlay))
+        || (next != null && Retyped.between(schema, next).isChangedBy(overlay))) {
+      return true;
+    }
     if (segment.editions() != null
         && !segment.hasEdition(schema)
         && (next == null || !segment.hasEdition(next))) {

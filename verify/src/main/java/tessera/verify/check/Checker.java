@@ -68,7 +68,7 @@ public final class Checker {
     Pins pins = new Pins(reads, history.faults(), rules, commits, findings);
     forms.checkWrites(
         writes,
-        batch -> !oracle.fits(oracle.prepare(batch.body()), Long.MAX_VALUE),
+        batch -> !oracle.alwaysFits(oracle.prepare(batch.body())),
         batch -> oracle.prepare(batch.body()).isDependent());
     forEach(
         reads,

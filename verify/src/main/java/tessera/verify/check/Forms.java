@@ -37,7 +37,7 @@ record Forms(Findings findings) {
   private static final Pattern URL_SAFE = Pattern.compile("[A-Za-z0-9._~-]+");
 
   /**
-   * A batch that is {@code outgrown} was valid at first, and is not under the last schema. The
+   * A batch that is {@code outgrown} was valid at first, and is not under some later schema. The
    * refusals of one that is {@code dependent} are left to {@link Refusals}.
    */
   void checkWrites(

@@ -31,7 +31,7 @@ final class Refusals {
         long sentNanos = write.call().sentNanos();
         if (commits.wasAckedBefore(write.batch(), sentNanos)) {
           findings.add(Promise.IDEMPOTENCY, write, "got " + write.answer() + " after it was saved");
-        } else if (batch.isDependent() && oracle.fits(batch, Long.MAX_VALUE)) {
+        } else if (batch.isDependent() && oracle.alwaysFits(batch)) {
           open.add(new Open(write, batch, commits.newestAckedBefore(sentNanos)));
         }
       }

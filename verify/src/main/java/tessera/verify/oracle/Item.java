@@ -39,6 +39,9 @@ final class Item {
   private final Map<String, JsonNode> unindexed;
   private final BigDecimal rank;
 
+  /** What {@link #under} last gave. */
+  private volatile @Nullable Item converted;
+
   private Item(
       Schema schema, String id, @Nullable Cell[] cellsByOrdinal, Map<String, JsonNode> unindexed) {
     this.schema = schema;
@@ -67,6 +70,16 @@ final class Item {
       }
     }
     return new Item(schema, id, cells, unindexed);
+  }
+
+  /** This listing as another schema indexes it. */
+  Item under(Schema other, Vocabulary vocabulary) {
+    Item known = converted;
+    if (known == null || !known.schema.equals(other)) {
+      known = of(toJson(), other, vocabulary);
+      converted = known;
+    }
+    return known;
   }
 
   /** This listing with each named member as it is in {@code changes}, present or not. */

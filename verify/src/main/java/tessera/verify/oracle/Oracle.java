@@ -5,12 +5,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -58,10 +60,11 @@ public final class Oracle {
       OptionalLong version,
       @Nullable DependentLine dependent) {}
 
-  /**
-   * The widest, for which every listing is analysed. A read uses the fields of its own snapshot.
-   */
-  private final Schema widest;
+  /** The last schema, for which every listing is analysed when it is written. */
+  private final Schema last;
+
+  /** Those that are not just the last less some fields. Listings are analysed again for these. */
+  private final Set<Schema> unlike = new HashSet<>();
 
   private final NavigableMap<Long, Schema> schemas = new TreeMap<>();
   private final Vocabulary vocabulary = new Vocabulary();
@@ -75,16 +78,25 @@ public final class Oracle {
     this(schema, Map.of());
   }
 
-  /** {@code wider} has each later schema under the seq at which it came into force. */
-  public Oracle(Schema first, Map<Long, Schema> wider) {
+  /** {@code later} has each later schema under the seq at which it came into force. */
+  public Oracle(Schema first, Map<Long, Schema> later) {
     schemas.put(0L, first);
-    schemas.putAll(wider);
-    widest = schemas.lastEntry().getValue();
+    schemas.putAll(later);
+    last = schemas.lastEntry().getValue();
+    for (Schema schema : schemas.values()) {
+      if (schema.analysis().version() != last.analysis().version()
+          || !last.fields().containsAll(schema.fields())) {
+        unlike.add(schema);
+      }
+    }
   }
 
-  /** Puts the widest schema in force at a seq that was not known when the oracle was made. */
-  public void widenFrom(long since) {
-    schemas.put(since, widest);
+  /** Puts one of its later schemas in force at a seq that was not known when it was made. */
+  public void changeSchema(Schema schema, long since) {
+    if (!schemas.containsValue(schema)) {
+      throw new IllegalArgumentException("the listings have not been analysed for " + schema);
+    }
+    schemas.put(since, schema);
     skipTo(since);
   }
 
@@ -94,7 +106,20 @@ public final class Oracle {
 
   /** Whether the schema of this snapshot takes every value in the batch. */
   public boolean fits(Prepared batch, long snapshot) {
-    return batch.lines.stream().noneMatch(line -> line.members().hasMisfit(schemaAt(snapshot)));
+    return fits(batch, schemaAt(snapshot));
+  }
+
+  /** Whether every schema that there has been does. */
+  public boolean alwaysFits(Prepared batch) {
+    return schemas.values().stream().allMatch(schema -> fits(batch, schema));
+  }
+
+  private boolean fits(Prepared batch, Schema schema) {
+    return batch.lines.stream().noneMatch(line -> under(schema, line.members()).hasMisfit(schema));
+  }
+
+  private Item under(Schema schema, Item item) {
+    return unlike.contains(schema) ? item.under(schema, vocabulary) : item;
   }
 
   /** Passes over seqs that went to changes of the configuration. */
@@ -308,7 +333,7 @@ public final class Oracle {
 
   private Line line(ObjectNode line) {
     if (DependentLine.isOne(line)) {
-      DependentLine dependent = new DependentLine(line, widest);
+      DependentLine dependent = new DependentLine(line, last);
       Line plain = line(dependent.plain(""));
       return new Line(plain.verb, plain.names, plain.members, plain.version, dependent);
     }
@@ -318,7 +343,7 @@ public final class Oracle {
     return new Line(
         operation.getKey(),
         List.copyOf(object.propertyNames()),
-        Item.of(object, widest, vocabulary),
+        Item.of(object, last, vocabulary),
         version == null || version.isNull()
             ? OptionalLong.empty()
             : OptionalLong.of(version.longValue()),
@@ -334,7 +359,9 @@ public final class Oracle {
     }
     versions.add(seq, result);
     int number = versions.listingNumber;
-    written.cells().forEach(cell -> cell.terms().forEach(term -> term.addHolder(number)));
+    Stream.concat(Stream.of(written), unlike.stream().map(schema -> under(schema, written)))
+        .flatMap(Item::cells)
+        .forEach(cell -> cell.terms().forEach(term -> term.addHolder(number)));
   }
 
   private @Nullable Item find(long snapshot, String id) {
@@ -378,7 +405,11 @@ public final class Oracle {
     }
 
     private Stream<Item> live(IntStream numbers) {
-      return numbers.mapToObj(number -> byNumber.get(number).at(at)).filter(Objects::nonNull);
+      Schema schema = schemaAt(at);
+      return numbers
+          .mapToObj(number -> byNumber.get(number).at(at))
+          .filter(Objects::nonNull)
+          .map(item -> under(schema, item));
     }
   }
 }

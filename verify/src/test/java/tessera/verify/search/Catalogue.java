@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -28,8 +29,10 @@ import tessera.store.read.Snapshot;
 import tessera.store.write.Batch;
 import tessera.store.write.WriteOutcome;
 import tessera.store.write.Writer;
+import tessera.verify.oracle.Json;
 import tessera.verify.oracle.Oracle;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /**
  * A real store with no cluster around it, and an oracle that is fed the same batches. The store
@@ -70,7 +73,14 @@ final class Catalogue implements AutoCloseable {
    * @param indexMemoryBytes segments that do not fit in this are read in place
    */
   Catalogue(Path directory, Schema schema, Schema widest, long indexMemoryBytes) {
-    oracle = new Oracle(schema, Map.of(Long.MAX_VALUE, widest));
+    this(directory, schema, List.of(widest), indexMemoryBytes);
+  }
+
+  /** Takes every schema that it will be changed to. */
+  Catalogue(Path directory, Schema schema, List<Schema> later, long indexMemoryBytes) {
+    Map<Long, Schema> unreached = new HashMap<>();
+    later.forEach(each -> unreached.put(Long.MAX_VALUE - unreached.size(), each));
+    oracle = new Oracle(schema, unreached);
     firstSchema = schema;
     disk = FileDisk.open(directory);
     loop = new SteppedLoop(indexMemoryBytes);
@@ -122,6 +132,13 @@ final class Catalogue implements AutoCloseable {
   /** Begins to add fields. They come into force in a later {@link #merge}. */
   void addFields(String definitions) {
     save(done -> writer.reconfigure(new ConfigChange.AddFields(definitions), done));
+  }
+
+  /** Begins to index for another schema, or gives that up if it is the one in force. */
+  void reindex(Schema next) {
+    ObjectNode file = (ObjectNode) Json.parse(next.toJson());
+    String changes = file.put("analysis", next.analysis().version()).toString();
+    save(done -> writer.reconfigure(new ConfigChange.Reindex(changes), done));
   }
 
   /** Logs the merges that are waiting. Those that this makes due are built, and wait in turn. */
@@ -241,7 +258,7 @@ final class Catalogue implements AutoCloseable {
     loop.pass(STEP);
     Config config = store.config().orElseThrow();
     if (config.schemaSince() > oracle.seq()) {
-      oracle.widenFrom(config.schemaSince());
+      oracle.changeSchema(Schema.parse(config.schema()), config.schemaSince());
     }
   }
 }

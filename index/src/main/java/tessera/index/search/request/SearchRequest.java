@@ -79,6 +79,8 @@ public final class SearchRequest {
   /** Present if the answer is to have a {@code facets} member. */
   public final Optional<List<Facet>> facets;
 
+  private final long keyTypes;
+
   public final int facetLimit;
   public final long countUpTo;
 
@@ -93,6 +95,7 @@ public final class SearchRequest {
     distinct = body.read("distinct", name -> distinctField(name, schema));
     offset = body.read("offset", value -> RequestBody.integer(value, 0, MAX_OFFSET)).orElse(0);
     limit = body.read("limit", value -> RequestBody.integer(value, 0, MAX_LIMIT)).orElse(20);
+    keyTypes = schema.analysis().isExtended() ? keyTypesOf(sort) : 0;
     fields = body.fields(schema);
     highlight = body.read("highlight", names -> searchedFields(names, schema));
     explain = Explain.read(body, schema);
@@ -156,7 +159,7 @@ public final class SearchRequest {
   }
 
   public long fingerprint() {
-    long ofFirstKey = query.fingerprint(sort.getFirst());
+    long ofFirstKey = query.fingerprint(sort.getFirst()) + keyTypes;
     if (hasPlainOrder()) {
       // Nodes of an earlier release take this cursor too.
       return ofFirstKey;
@@ -168,6 +171,17 @@ public final class SearchRequest {
     relevance.ifPresent(scoring -> scoring.addTo(fingerprint));
     pins.ifPresent(pinned -> pinned.addTo(fingerprint));
     return fingerprint.value();
+  }
+
+  /** A cursor's keys mean nothing once a re-index has given their fields other types. */
+  private static long keyTypesOf(List<Order> sort) {
+    Fingerprint types = new Fingerprint();
+    for (Order key : sort) {
+      if (key instanceof Order.ByValue by) {
+        types.add(by.field().type().name().hashCode() + (long) by.field().places());
+      }
+    }
+    return types.value();
   }
 
   private static Field distinctField(JsonNode name, Schema schema) {
