@@ -17,6 +17,7 @@ import tessera.bench.cluster.Address;
 import tessera.bench.cluster.ClusterLimits;
 import tessera.bench.cluster.LocalCluster;
 import tessera.bench.cluster.LocalProcess;
+import tessera.bench.engine.Balancer;
 import tessera.bench.engine.Fleet;
 import tessera.bench.engine.TesseraEngine;
 import tessera.bench.grow.Subject;
@@ -141,7 +142,7 @@ public final class GrowCommand implements Callable<Integer> {
         var subject = new Subject(http, new LocalProcess(address, data, command, log))) {
       subject.start();
       subject.awaitReady();
-      try (var fleet = new Fleet(http, TesseraEngine.find(http, node))) {
+      try (var fleet = new Fleet(http, TesseraEngine.find(http, node), Balancer.Rule.ROUND_ROBIN)) {
         var trials =
             new Trials(
                 fleet, subject, load.catalogue().scenario(seed), classTime, System.err::println);

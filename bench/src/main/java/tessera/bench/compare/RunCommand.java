@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import tessera.bench.engine.Balancer;
 import tessera.bench.engine.Engine;
 import tessera.bench.engine.Fleet;
 import tessera.bench.engine.TesseraEngine;
@@ -42,6 +43,9 @@ public final class RunCommand implements Callable<Integer> {
   @Option(names = "--alone", description = "With --to: send everything to that node, and no other.")
   boolean alone;
 
+  @Option(names = "--balance", description = "With --to: ${COMPLETION-CANDIDATES}.")
+  Balancer.Rule balance = Balancer.Rule.ROUND_ROBIN;
+
   @Option(
       names = "--slices",
       description = "With --to: how many drivers there are. Rates are for each.")
@@ -64,7 +68,7 @@ public final class RunCommand implements Callable<Integer> {
       if (alone) {
         return drive(alone(http, node), load);
       }
-      try (var fleet = new Fleet(http, TesseraEngine.find(http, node))) {
+      try (var fleet = new Fleet(http, TesseraEngine.find(http, node), balance)) {
         return drive(fleet, load);
       }
     }

@@ -41,11 +41,11 @@ public final class Fleet implements Engine, AutoCloseable {
   private CompletableFuture<Boolean> seeking = completedFuture(false);
   private volatile Engine writer;
 
-  public Fleet(Http http, Engine found) {
+  public Fleet(Http http, Engine found, Balancer.Rule rule) {
     this.http = http;
     this.found = found;
     this.writer = found;
-    this.balancer = new Balancer(http, found.readers());
+    this.balancer = new Balancer(http, found.readers(), rule);
   }
 
   @Override
@@ -55,7 +55,7 @@ public final class Fleet implements Engine, AutoCloseable {
 
   @Override
   public Server forShopper(Server reader) {
-    return balancer.orAnother(reader);
+    return balancer.choose(reader);
   }
 
   /** The node that was primary at the start. */
@@ -93,10 +93,12 @@ public final class Fleet implements Engine, AutoCloseable {
   @Override
   public CompletableFuture<Answer> read(Server server, Query query) {
     Server chosen = orStandIn(server);
+    balancer.unanswered(chosen).incrementAndGet();
     return found
         .read(chosen, query)
         .thenApply(
             answer -> {
+              balancer.unanswered(chosen).decrementAndGet();
               if (!answer.served() && suspected.add(chosen)) {
                 Thread.startVirtualThread(() -> check(chosen));
               }
