@@ -101,6 +101,19 @@ On 13 machines under `market`, two replicas were 12 to 19 s behind and refused e
 each machine beforehand and dropped the slow machines, believing that slowness belongs to a machine. It belongs to a pair, and to a direction: from their parent
 we afterwards measured 41 and 49 MB/s, and back to it 150 and 212. The stream was 42.
 
-Neither changed its parent in those six minutes, though their links to each other carried over 210. The [stay after a flight](leaving-the-rotation.md) is too short to explain
-that. Our guess, untested, is that the parent's pulses came on time and only the merges' files were late, so that the parent seemed well. This is open. The likely cure is to
-leave a parent after some seconds in which the lag has not fallen, whatever its pulses say.
+Neither changed its parent in those six minutes, though their links to each other carried over 210. Pulses have a connection of their own and are tiny, so they came on time
+and the parent seemed well. The simulator shows the same when only records and files are throttled, to 80% of their rate (`RelayTest`).
+
+| option | verdict |
+| --- | --- |
+| Shun the parent, as for one that sends nothing | Reasoned. That lasts 3 s, and then the node goes back to its rightful parent. A longer shun would orphan a node that has no other. |
+| Time the links beforehand | Reasoned. It costs what the stream does, and here links changed by a factor of two within minutes. |
+| Leave when the lag has risen for some seconds in a row | Reasoned. A link with little to spare stalls at each large merge and recovers between, so the run is always broken. |
+| **Count the half seconds in which the node trails its parent and does not gain** | Built (`SlowLinks`). Four in about 15 s make a verdict. It only ranks parents, so an orphan still takes any. |
+
+On twelve machines whose links carried 50 to 300 MB/s, four nodes left their links during a first load, and the three verdicts that we traced to a move took 0.2 to 1 s more. A node cannot tell a slow link
+from its own slow disk: with that capped, one blamed four parents in 12 s. It then sits under the wrong parent for two minutes, which did no harm that we could see.
+
+The same runs showed a second fault, once the waits were logged. Nodes on links of 65 to 95 MB/s stalled for 0.3 to 2.7 s at files of 50 to 315 MiB. Only the largest merge in flight was
+awaited at a slow link's pace, and the others got four times what the first standby took. With a standby on a link of 250, that is too little for two slow hops. Every file of 32 MiB or more now gets
+its time at 16 MiB/s.

@@ -28,9 +28,30 @@ ready. Two runs of each, alternately. The driver started cold each time and was 
 | not warmed | 1.8 and 2.0 s | 12% and 17% | 26 and 30 ms | 10 and 39 ms | 3.0 and 3.1 |
 | **warmed** | 9.1 and 9.5 s | 2.0% and 0.8% | 0.8 and 0.5 ms | 6.4 and 7.2 ms | 1.9 and 2.1 |
 
-## What is still cold
+## Ready, and still cold
 
-The rehearsal calls the parser and the searcher directly, so Netty and the routes are compiled under the first real traffic. That, with the driver's
-opening burst, is the likely cause of the misses that remain. Rehearsing through the node's own socket would mend it, but it needs a key and
-would show in the metrics. Exports are not rehearsed either. Prefixes and typos are, in one search of six each, since a
-node learns its words for typos only when asked; what that buys was not measured.
+On `market` that was not enough. There were two cases, both on quiet 8-core machines.
+
+**A node that starts empty never rehearsed**, since its catalogue was small when it first served. After a first load of 4M listings it answered 55 searches a second on 4 cores,
+some of them 8 s late, and took 40 s to reach its 10,000. It now rehearses once the catalogue has stopped growing. It stays ready meanwhile: all nodes get there together, and a
+shop that merely grows past the threshold must not lose them all. So traffic that starts in the very second that a first load ends still meets cold nodes, for about 30 s.
+
+**A restarted node had rehearsed the wrong code.** The rehearsal called the searcher with a checkpoint of its own, in a few shapes, and left out HTTP. The compiler inlines the
+only callback that it has seen and prunes branches that were never taken, so we expected most of its work to be thrown away at the first shopper. We did not count the deoptimisations; we changed both and measured.
+
+| option | verdict |
+| --- | --- |
+| Fetch recent searches from a peer | Reasoned. The likeness is perfect, but it is a new message, and after a power cut nobody has any. |
+| An in-memory channel into the routes | Reasoned. It would warm other classes than the sockets use. |
+| The node's own port | Reasoned. It needs a key and a certificate that it trusts, and shows in the metrics. |
+| **A second listener on loopback, with a random key** | Built. It runs everything but TLS. The searches now have slips, cut words, several values, ranges, counts and second pages. |
+
+A replica was restarted under 60,000 updates a second, and given its share as soon as it was ready. One run each.
+
+| | its share, searches/s | rehearsed | refused after it was ready | p99 in its first seconds, ms |
+| --- | --- | --- | --- | --- |
+| Direct calls | 10,000 | not counted | 20,500, and it left the rotation twice | 396, 377; usual after 13 s |
+| Through HTTP, one connection | 9,000 | 10,800 | 919 | 279, 43, 20 |
+| Four connections | 6,000 | 54,600 | 47 | 113 for a few seconds, then usual |
+
+Other changes to the replica's tail landed between the first row and the second, and the third had less load, so the table overstates this one. Under a full write stream the compilers seldom go quiet, and the rehearsal mostly runs its 20 s.

@@ -13,11 +13,11 @@ import tessera.bench.measure.Moment;
 final class Seconds {
   private static final String HEADING =
       "second,updates,ack_p99_ms,searches,search_misses,search_p50_ms,search_p99_ms,"
-          + "search_max_ms,searchable_max_ms,exported,segments,driver_cores\n";
+          + "search_max_ms,searchable_max_ms,exported,segments,driver_cores,searches_over_20_ms\n";
 
   private static final String HEADING_BY_NODE =
-      "node,second,cores,received_mb,segments,search_misses,search_p99_ms\n";
-  private static final Recent NO_SEARCHES = new Recent(0, Double.NaN, Double.NaN, Double.NaN);
+      "node,second,cores,received_mb,segments,search_misses,search_p99_ms,searches_over_20_ms\n";
+  private static final Recent NO_SEARCHES = new Recent(0, 0, Double.NaN, Double.NaN, Double.NaN);
 
   private Seconds() {}
 
@@ -53,7 +53,8 @@ final class Seconds {
         (is.receivedBytes() - was.receivedBytes()) / seconds / 1e6,
         is.segments(),
         (double) searches.refused(),
-        searches.p99Millis());
+        searches.p99Millis(),
+(double) searches.over20Millis());
   }
 
   private static String line(Moment before, Moment now) {
@@ -70,7 +71,8 @@ final class Seconds {
         now.worstSearchableMillis(),
         (double) (now.exported() - before.exported()) / seconds,
         now.primary().segments(),
-        (now.driverCpuSeconds() - before.driverCpuSeconds()) / seconds);
+        (now.driverCpuSeconds() - before.driverCpuSeconds()) / seconds,
+(double) now.searchTimes().over20Millis());
   }
 
   private static String cells(double... values) {

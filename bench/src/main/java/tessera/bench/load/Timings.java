@@ -23,8 +23,11 @@ public final class Timings {
     }
   }
 
-  /** Of the answers in a short while. The times are of those served, or NaN if none was. */
-  public record Recent(long refused, double p50Millis, double p99Millis, double maxMillis) {}
+  /**
+   * Of the answers in a short while. The times are of those served, or NaN if none was. Counts can be
+   * added up over seconds and drivers, as percentiles cannot.
+   */
+  public record Recent(long refused, long over20Millis, double p50Millis, double p99Millis, double maxMillis) {}
 
   private final Window window;
   private final Histogram servedNanos = new SynchronizedHistogram(SIGNIFICANT_DIGITS);
@@ -80,6 +83,7 @@ public final class Timings {
     Histogram nanos = recentNanos.getIntervalHistogram();
     return new Recent(
         recentlyRefused.sumThenReset(),
+        nanos.getTotalCount() - nanos.getCountBetweenValues(0, Duration.ofMillis(20).toNanos()),
         millisAt(nanos, 50),
         millisAt(nanos, 99),
         millisAt(nanos, 100));
