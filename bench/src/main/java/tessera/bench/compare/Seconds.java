@@ -54,7 +54,7 @@ final class Seconds {
         is.segments(),
         (double) searches.refused(),
         searches.p99Millis(),
-(double) searches.over20Millis());
+        (double) searches.over20Millis());
   }
 
   private static String line(Moment before, Moment now) {
@@ -72,7 +72,7 @@ final class Seconds {
         (double) (now.exported() - before.exported()) / seconds,
         now.primary().segments(),
         (now.driverCpuSeconds() - before.driverCpuSeconds()) / seconds,
-(double) now.searchTimes().over20Millis());
+        (double) now.searchTimes().over20Millis());
   }
 
   private static String cells(double... values) {

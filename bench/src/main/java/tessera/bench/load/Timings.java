@@ -24,10 +24,11 @@ public final class Timings {
   }
 
   /**
-   * Of the answers in a short while. The times are of those served, or NaN if none was. Counts can be
-   * added up over seconds and drivers, as percentiles cannot.
+   * Of the answers in a short while. The times are of those served, or NaN if none was. Counts can
+   * be added up over seconds and drivers, as percentiles cannot.
    */
-  public record Recent(long refused, long over20Millis, double p50Millis, double p99Millis, double maxMillis) {}
+  public record Recent(
+      long refused, long over20Millis, double p50Millis, double p99Millis, double maxMillis) {}
 
   private final Window window;
   private final Histogram servedNanos = new SynchronizedHistogram(SIGNIFICANT_DIGITS);
