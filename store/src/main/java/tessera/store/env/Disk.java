@@ -27,6 +27,11 @@ public interface Disk {
   /** Removes the name, if it is there. Open files and mappings stay readable. */
   void delete(String name);
 
+  /** Whether a file is there, and is known to have no other name, such as in someone's copy. */
+  default boolean hasOneLink(String name) {
+    return false;
+  }
+
   void syncDirectory();
 
   long freeBytes();

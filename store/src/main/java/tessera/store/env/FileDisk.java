@@ -143,6 +143,16 @@ public final class FileDisk implements Disk, AutoCloseable {
   }
 
   @Override
+  public boolean hasOneLink(String name) {
+    try {
+      return Files.getAttribute(resolve(name), "unix:nlink").equals(1)
+          && !Files.isSymbolicLink(resolve(name));
+    } catch (IOException | UnsupportedOperationException unknown) {
+      return false;
+    }
+  }
+
+  @Override
   public void syncDirectory() {
     sync(directory);
   }

@@ -22,7 +22,7 @@ public final class DataFile {
   private volatile @Nullable FileMemory memory;
   private @Nullable Arena arena;
   private @Nullable MemorySegment mapping;
-  private boolean closed;
+  private boolean unmapped;
   private final AtomicLong usedBytes;
   private volatile long failedWriteEnd;
   private final AtomicInteger mendings = new AtomicInteger();
@@ -154,14 +154,24 @@ public final class DataFile {
 
   /** Safe to repeat. */
   synchronized void close() {
-    if (closed) {
+    unmap();
+    file.close();
+  }
+
+  /** Has a file that is unmapped closed in time. */
+  void leaveTo(Disposal disposal) {
+    disposal.add(file, usedBytes());
+  }
+
+  /** Frees its memory, and leaves it open. Safe to repeat. */
+  synchronized void unmap() {
+    if (unmapped) {
       return;
     }
-    closed = true;
+    unmapped = true;
     if (mapping != null) {
       Unmapping.prepare(mapping);
     }
-    file.close();
     if (memory != null) {
       memory.close();
     }

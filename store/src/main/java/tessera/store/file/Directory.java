@@ -26,6 +26,7 @@ public final class Directory {
   private final Disk disk;
   private final Jobs jobs;
   private final MemoryBudget memoryBudget;
+  private final Disposal disposal;
   private final List<DataFile> open = new ArrayList<>();
   private final List<Arena> scratch = new ArrayList<>();
   private final List<Arena> spentScratch = new ArrayList<>();
@@ -37,6 +38,7 @@ public final class Directory {
   public Directory(Disk disk, Jobs jobs) {
     this.disk = disk;
     this.jobs = jobs;
+    this.disposal = new Disposal(jobs);
     this.memoryBudget = new MemoryBudget(jobs.indexMemoryBytes());
     names().forEach(this::open);
   }
@@ -118,28 +120,27 @@ public final class Directory {
    * batch off the loop.
    */
   public void sweep(Set<DataFile> needed) {
-    if (isSweeping()) {
+    if (isClosing()) {
       return;
     }
     List<DataFile> dead =
         open.stream().filter(file -> !needed.contains(file) && !file.isLeased()).toList();
     dead.forEach(file -> file.swept = true);
     open.removeIf(DataFile::isSwept);
-    Set<String> settled = new HashSet<>();
-    open.forEach(file -> settled.add(file.name()));
-    for (DataFile file : dead) {
-      // On the loop, so that it cannot overtake the creation of a file of the same name.
-      if (settled.add(file.name())) {
-        disk.delete(file.name());
-      }
-    }
+    List<DataFile> large = delete(dead);
     List<Arena> arenas = List.copyOf(spentScratch);
     spentScratch.clear();
     closing = dead;
     closingScratch = arenas;
-    if (isSweeping()) {
-      jobs.runOrDie(Lane.UPKEEP, List.of(), () -> close(dead, arenas), this::forgetClosed);
+    if (isClosing()) {
+      jobs.runOrDie(
+          Lane.UPKEEP, List.of(), () -> release(dead, large, arenas), () -> released(large));
     }
+  }
+
+  /** Whether the room of deleted files is wanted at once. Otherwise it comes back in seconds. */
+  public void setHurried(boolean hurried) {
+    disposal.setHurried(hurried);
   }
 
   /** Sweeps one scratch file, for a store that cannot tell which of its other files it needs. */
@@ -149,9 +150,9 @@ public final class Directory {
     sweep(others);
   }
 
-  /** Whether the room of the last sweep has yet to come back. */
+  /** Whether room that a sweep was to free at once has yet to come back. */
   public boolean isSweeping() {
-    return !closing.isEmpty() || !closingScratch.isEmpty();
+    return isClosing() || disposal.isOverdue();
   }
 
   /** The room taken by every file that is on disk or still mapped. */
@@ -159,7 +160,7 @@ public final class Directory {
     Map<String, Long> byName = new HashMap<>();
     closing.forEach(file -> byName.put(file.name(), file.usedBytes()));
     open.forEach(file -> byName.put(file.name(), file.usedBytes()));
-    return byName.values().stream().mapToLong(Long::longValue).sum();
+    return byName.values().stream().mapToLong(Long::longValue).sum() + disposal.usedBytes();
   }
 
   /** The most by which failed writes have left {@link #usedBytes} too low. */
@@ -169,6 +170,7 @@ public final class Directory {
 
   /** Closes everything and deletes nothing. No job may be running. */
   public void close() {
+    disposal.close();
     close(closing, closingScratch);
     close(open, scratch);
     close(List.of(), spentScratch);
@@ -180,7 +182,41 @@ public final class Directory {
     return tracked;
   }
 
-  private void forgetClosed() {
+  private boolean isClosing() {
+    return !closing.isEmpty() || !closingScratch.isEmpty();
+  }
+
+  /**
+   * Removes the names that no open file has, and returns the large files that nobody can then read.
+   * It is done on the loop, so that it cannot overtake the creation of a file of the same name.
+   */
+  private List<DataFile> delete(List<DataFile> dead) {
+    Set<String> settled = new HashSet<>();
+    open.forEach(file -> settled.add(file.name()));
+    List<DataFile> large = new ArrayList<>();
+    // Of several with one name, only the newest is sure to be the file that has it now.
+    for (DataFile file : dead.reversed()) {
+      if (settled.add(file.name())) {
+        if (file.usedBytes() > Disposal.LEAST_STEP_BYTES && disk.hasOneLink(file.name())) {
+          large.add(file);
+        }
+        disk.delete(file.name());
+      }
+    }
+    return large;
+  }
+
+  /** Leaves the large files open, for {@link Disposal}. */
+  private void release(List<DataFile> dead, List<DataFile> large, List<Arena> arenas) {
+    if (!large.isEmpty()) {
+      sync(); // Or a power cut could bring back the name of a file that has been cut short.
+    }
+    large.forEach(DataFile::unmap);
+    close(dead.stream().filter(file -> !large.contains(file)).toList(), arenas);
+  }
+
+  private void released(List<DataFile> large) {
+    large.forEach(file -> file.leaveTo(disposal));
     closing = List.of();
     closingScratch = List.of();
   }

@@ -184,6 +184,11 @@ public final class Room {
     quotaBytes = OptionalLong.empty();
   }
 
+  /** Whether files that can go should go at once, for any reason. */
+  public boolean isWanted() {
+    return ranOut || hasQuota() || isCramped();
+  }
+
   /** Whether a write has lacked room since the last call, or the ballast still does. */
   public boolean takeWanted() {
     boolean wanted = ranOut || spent;

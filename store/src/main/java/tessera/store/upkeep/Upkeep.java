@@ -161,6 +161,7 @@ public final class Upkeep implements Holdings {
     }
     host.jobs().after(TICK, () -> tick(leads));
     residence.review();
+    host.directory().setHurried(host.room().isWanted());
     boolean settled = !checkpointer.isWriting() && !host.directory().isSweeping();
     // Or the ballast could take back the room that it gave to the checkpoint.
     diskWatch.measure(!checkpointer.isWriting());
