@@ -40,7 +40,7 @@ class FilterRefusalsTest {
           {'filter': {'tags': {'all': [null]}}}          | field "tags": must not be null
           {'filter': {'tags': {'exists': 1}}}            | field "tags": exists must be true or false
           {'filter': {'stock': {'exists': true, 'gt': 1}}} | all and exists each stand alone
-          {'filter': {'title': {'exists': true}}}        | field "title": is text
+          {'filter': {'title': {'all': ['a']}}}          | field "title": is text
           {'filter': {'gift': 1}}                        | field "gift": must be true or false
           {'filter': {'gift': {'gt': false}}}            | field "gift": must be true or false
           {'filter': {'specs': {'colour': 'red'}}}       | name one as specs.NAME

@@ -69,6 +69,9 @@ public final class RandomRequests {
             () -> {
               ObjectNode entries = Json.object();
               addEntries(entries);
+              if (values.oneIn(12)) {
+                entries.putObject("description").put("exists", random.nextBoolean());
+              }
               return entries;
             })
         .nested(depth);

@@ -158,9 +158,10 @@ class FilterKindsTest {
   private ObjectNode plainFilter() {
     ObjectNode filter = Json.object();
     int size = values.pick(List.of(1, 1, 2, 3, 12));
-    return switch (random.nextInt(9)) {
+    return switch (random.nextInt(10)) {
       case 0 -> filter.put(values.pick(List.of("gift", "rare")), !values.oneIn(3));
       case 1, 2 -> filter.set("specs." + values.pick(NAMES), list(size, this::value));
+      case 4 -> filter.set("description", Json.object().put("exists", random.nextBoolean()));
       case 3 -> filter.set("specs", list(size, () -> values.pick(NAMES)));
       default -> plain.selection().get("filter") instanceof ObjectNode some ? some : plainFilter();
     };

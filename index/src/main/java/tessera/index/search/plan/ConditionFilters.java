@@ -5,11 +5,13 @@ import java.util.List;
 import java.util.stream.IntStream;
 import tessera.index.columns.KeywordColumn;
 import tessera.index.columns.NumericColumn;
+import tessera.index.listing.Presence;
 import tessera.index.postings.Postings;
 import tessera.index.schema.Field;
 import tessera.index.schema.FieldType;
 import tessera.index.search.request.Condition;
 import tessera.index.segment.IdFinder;
+import tessera.index.segment.ListingReader;
 import tessera.index.segment.LiveSegment;
 
 /**
@@ -123,6 +125,9 @@ record ConditionFilters(LiveSegment live, KeywordLists keywordLists, DocBatch ba
     if (field.type() == FieldType.ID) {
       return constant(holds);
     }
+    if (field.type() == FieldType.TEXT) {
+      return ofText(new Presence(field), holds);
+    }
     KeywordColumn column = live.segment().keywords(field);
     if (column.valueCount() == 0) {
       return constant(!holds);
@@ -134,6 +139,23 @@ record ConditionFilters(LiveSegment live, KeywordLists keywordLists, DocBatch ba
       for (int i = 0; i < count; i++) {
         docs[kept] = docs[i];
         kept += Integer.signum(column.valueCountAt(batch.places[i])) ^ invert;
+      }
+      return kept;
+    };
+  }
+
+  /** Words do not say which field they are from, so this reads the listings. No patch has text. */
+  private DocFilter ofText(Presence text, boolean holds) {
+    ListingReader listings = new ListingReader();
+    return (docs, count) -> {
+      listings.clear();
+      for (int i = 0; i < count; i++) {
+        listings.add(live, docs[i]);
+      }
+      int kept = 0;
+      for (int i = 0; listings.next(); i++) {
+        docs[kept] = docs[i];
+        kept += text.isIn(listings.written()) == holds ? 1 : 0;
       }
       return kept;
     };

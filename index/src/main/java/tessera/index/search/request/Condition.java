@@ -66,7 +66,7 @@ public sealed interface Condition {
     }
   }
 
-  /** It holds if the listing has an id, or a keyword in the field. */
+  /** It holds if the listing has a value in a field that is not numeric. */
   record Exists(Field field) implements Condition {
     @Override
     public int valueCount() {

@@ -48,7 +48,7 @@ final class Conditions {
       case ID -> new Condition.Ids(field, strings(field, values));
       case KEYWORD, ATTRIBUTES -> new Condition.Keywords(field, strings(field, values));
       case DECIMAL, INTEGER, TIME, NUMBER, BOOLEAN -> ranges(field, values);
-      case TEXT -> throw isText(field);
+      case TEXT -> throw RequestBody.badField(field.name(), "is text, which only q searches");
     };
   }
 
@@ -60,15 +60,10 @@ final class Conditions {
       return new Condition.Keywords(whole, Set.of(Attributes.presence(attribute)));
     }
     return switch (field.type()) {
-      case ID, KEYWORD, ATTRIBUTES -> new Condition.Exists(field);
+      case ID, TEXT, KEYWORD, ATTRIBUTES -> new Condition.Exists(field);
       case DECIMAL, INTEGER, TIME, NUMBER, BOOLEAN ->
           new Condition.Ranges(field, new long[] {Range.ALL.min}, new long[] {Range.ALL.max});
-      case TEXT -> throw isText(field);
     };
-  }
-
-  private static Refusal isText(Field field) {
-    return RequestBody.badField(field.name(), "is text, which only q searches");
   }
 
   private static Set<BytesRef> strings(Field field, Collection<JsonNode> values) {

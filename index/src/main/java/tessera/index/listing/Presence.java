@@ -1,0 +1,29 @@
+package tessera.index.listing;
+
+import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.BytesRefBuilder;
+import tessera.index.ByteSearch;
+import tessera.index.schema.Field;
+
+/** Tells whether stored listings have any text in a field. One thread reuses it. */
+public final class Presence {
+  private final Field field;
+  private final BytesRefBuilder json = new BytesRefBuilder();
+
+  public Presence(Field field) {
+    this.field = field;
+  }
+
+  /** Takes the stored form, packed or not. An empty list is no text. */
+  public boolean isIn(BytesRef stored) {
+    for (Members member = new Members(stored); member.next() && member.tag <= field.ordinal(); ) {
+      if (member.tag == field.ordinal()) {
+        json.clear();
+        Packing.appendJson(member.bytes, member.valueOffset, member.valueLength, json);
+        return !Member.isMisfit(json.bytes(), 0)
+            && ByteSearch.indexOf(json.bytes(), 0, json.length(), '"') < json.length();
+      }
+    }
+    return false;
+  }
+}
