@@ -66,8 +66,8 @@ public final class Jobs {
   }
 
   /**
-   * Runs at least one job, all at once. When every one has ended, it passes on their results in
-   * their order, or else one of their failures.
+   * Runs jobs at once. When every one has ended, it passes on their results in their order, or else
+   * one of their failures.
    */
   public <T> void runAll(
       Lane lane,
@@ -75,6 +75,9 @@ public final class Jobs {
       List<Callable<T>> jobs,
       Consumer<List<T>> done,
       Consumer<Exception> failed) {
+    if (jobs.isEmpty()) {
+      done.accept(List.of());
+    }
     SortedMap<Integer, T> results = new TreeMap<>();
     List<Exception> failures = new ArrayList<>();
     Runnable ended =

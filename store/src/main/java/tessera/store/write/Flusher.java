@@ -8,8 +8,6 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -226,33 +224,14 @@ final class Flusher {
 
     /** Runs jobs at once, and goes on with their results, in their order. */
     private <T> void steps(List<DataFile> uses, List<Callable<T>> jobs, Consumer<List<T>> next) {
-      if (jobs.isEmpty()) {
-        next.accept(List.of());
-      }
-      SortedMap<Integer, T> results = new TreeMap<>();
-      for (int i = 0; i < jobs.size(); i++) {
-        int index = i;
-        step(
-            uses,
-            jobs.get(i),
-            result -> {
-              results.put(index, result);
-              if (results.size() == jobs.size()) {
-                next.accept(List.copyOf(results.values()));
-              }
-            });
-      }
-    }
-
-    private <T> void step(List<DataFile> uses, Callable<T> job, Consumer<T> next) {
       host.jobs()
-          .run(
+          .runAll(
               Lane.FLUSH,
               uses,
-              job,
-              result -> {
+              jobs,
+              results -> {
                 if (this.equals(running)) {
-                  next.accept(result);
+                  next.accept(results);
                 }
               },
               failure -> {
@@ -262,6 +241,10 @@ final class Flusher {
                   onGap.run();
                 }
               });
+    }
+
+    private <T> void step(List<DataFile> uses, Callable<T> job, Consumer<T> next) {
+      steps(uses, List.of(job), results -> next.accept(results.getFirst()));
     }
   }
 }
