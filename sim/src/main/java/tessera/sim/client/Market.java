@@ -94,7 +94,7 @@ final class Market {
         query.remove(member);
       }
     }
-    return query;
+    return query.has("distinct") ? query : query.without("count_distinct");
   }
 
   private static boolean suits(JsonNode part, Schema schema) {
