@@ -17,6 +17,15 @@ final class Ascii {
     return index >= 0 && index < text.length() && isDigit(text.charAt(index));
   }
 
+  static boolean hasDigit(CharSequence text) {
+    for (int i = 0; i < text.length(); i++) {
+      if (isDigit(text.charAt(i))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** Lowers an ASCII letter, and turns nothing else into one. */
   static byte lower(byte c) {
     return (byte) (c | 0x20);

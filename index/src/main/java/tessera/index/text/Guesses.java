@@ -62,7 +62,7 @@ public final class Guesses {
   private static boolean areCodes(String first, String second) {
     return Ascii.isDigitAt(first, first.length() - 1)
         && Ascii.isLetter(second.charAt(0))
-        && second.chars().anyMatch(Ascii::isDigit);
+        && Ascii.hasDigit(second);
   }
 
   private static List<String> otherEndings(String word) {

@@ -3,6 +3,7 @@ package tessera.index.text;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
@@ -34,32 +35,32 @@ final class Numbers {
       List.of(
           // 2.50 is 2.5, and 3.0 is 3.
           new Rule(
-              text -> text.indexOf('.') >= 0,
+              text -> followsDigit(text, '.'),
               Pattern.compile(WHOLE + "(\\d++)(?:\\.00?|(\\.\\d{0,2}[1-9])00?)" + ENDS),
               number -> number.group(1) + (number.group(2) == null ? "" : number.group(2))),
           // 10.000 may be 10000.
           new Rule(
-              text -> text.indexOf('.') >= 0,
+              text -> followsDigit(text, '.'),
               Pattern.compile(WHOLE + "[1-9]\\d{0,2}(?:\\.\\d{3}){1,3}" + ENDS),
               number -> number.group().replace(".", "")),
           // So may 10 000. Only round numbers are joined, since "iPhone 13 128" is none.
           new Rule(
-              text -> text.contains("00"),
+              text -> text.contains("00") && precedesDigit(text, ' '),
               Pattern.compile("(?<![\\w.])[1-9]\\d{0,2}(?: \\d00){1,3}" + ENDS),
               number -> number.group().replace(" ", "")),
           // 007812 is 7812.
           new Rule(
-              text -> text.indexOf('0') >= 0 && text.indexOf('0') < text.length() - 3,
+              Numbers::startsNumberWithZero,
               Pattern.compile("0(?<![\\w.]0)0*+([1-9]\\d{2,}+)"),
               number -> number.group(1)),
           // 30*40cm and 30cm x 40cm are 30x40cm.
           new Rule(
-              text -> text.indexOf('x') >= 0 || text.indexOf('*') >= 0,
+              text -> precedesDigit(text, 'x') || precedesDigit(text, '*'),
               Pattern.compile(WHOLE + NUMBER + "(?:" + TIMES + NUMBER + "){1,2}"),
               size -> TIMES.matcher(size.group()).replaceAll("x")),
           // 6' is 6ft.
           new Rule(
-              text -> text.indexOf('\'') >= 0,
+              text -> followsDigit(text, '\''),
               Pattern.compile(WHOLE + "(" + NUMBER + ")'(?!['a-z])"),
               feet -> feet.group(1) + "ft"));
 
@@ -67,7 +68,7 @@ final class Numbers {
 
   /** A point that starts a number is no punctuation: .5mm is not 5mm. */
   static String withZeroBeforePoint(String folded) {
-    return folded.indexOf('.') < 0 ? folded : BARE_POINT.matcher(folded).replaceAll("0.");
+    return precedesDigit(folded, '.') ? BARE_POINT.matcher(folded).replaceAll("0.") : folded;
   }
 
   /** The whole text, once for each rule that changes it. */
@@ -95,5 +96,29 @@ final class Numbers {
       }
     }
     return found;
+  }
+
+  private static boolean followsDigit(String text, char mark) {
+    return hasWhere(text, mark, at -> Ascii.isDigitAt(text, at - 1));
+  }
+
+  /** A space may lie between. */
+  private static boolean precedesDigit(String text, char mark) {
+    return hasWhere(
+        text, mark, at -> Ascii.isDigitAt(text, at + (text.startsWith(" ", at + 1) ? 2 : 1)));
+  }
+
+  private static boolean startsNumberWithZero(String text) {
+    return hasWhere(
+        text, '0', at -> !Ascii.isDigitAt(text, at - 1) && Ascii.isDigitAt(text, at + 3));
+  }
+
+  private static boolean hasWhere(String text, char wanted, IntPredicate place) {
+    for (int at = text.indexOf(wanted); at >= 0; at = text.indexOf(wanted, at + 1)) {
+      if (place.test(at)) {
+        return true;
+      }
+    }
+    return false;
   }
 }

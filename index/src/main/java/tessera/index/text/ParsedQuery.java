@@ -47,7 +47,7 @@ public record ParsedQuery(
       if (left.spelt()
           && right.spelt()
           && joined.length() >= MIN_JOINED_LETTERS
-          && joined.chars().noneMatch(Ascii::isDigit)) {
+          && !Ascii.hasDigit(joined)) {
         all.add(new Alternative(i, i + 2, List.of(Plurals.fold(joined))));
       }
     }

@@ -47,7 +47,7 @@ final class Symbols {
       return pieces;
     }
     for (Piece piece : inQuery(pieces)) {
-      if (piece.text().equals(PLUS) || piece.text().chars().anyMatch(Symbols::isSymbol)) {
+      if (piece.text().equals(PLUS) || hasSymbol(piece.text())) {
         piece.queryWords(words);
       }
     }
@@ -73,15 +73,20 @@ final class Symbols {
 
   private static boolean hasAny(List<Piece> pieces) {
     for (Piece piece : pieces) {
-      if (piece.gap().chars().anyMatch(Symbols::isSymbol)) {
+      if (hasSymbol(piece.gap())) {
         return true;
       }
     }
     return false;
   }
 
-  private static boolean isSymbol(int character) {
-    return "&+#/".indexOf(character) >= 0;
+  private static boolean hasSymbol(String text) {
+    for (int i = 0; i < text.length(); i++) {
+      if ("&+#/".indexOf(text.charAt(i)) >= 0) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private static @Nullable Piece initials(Piece left, @Nullable Piece right) {

@@ -9,6 +9,7 @@ import tessera.index.search.plan.DocBatch;
 import tessera.index.search.plan.Matches;
 import tessera.index.search.plan.Plan;
 import tessera.index.search.plan.Planner;
+import tessera.index.search.plan.UnionPostings;
 import tessera.index.search.request.Leniency;
 import tessera.index.search.request.Query;
 import tessera.index.segment.IndexView;
@@ -104,7 +105,7 @@ public final class MatchTiers {
     List<String> words = query.parsed().wholeWords();
     return words.isEmpty() || exact().isEmpty()
         ? null
-        : new WholeMatches(view, words, wording.segments(), this::matches, batch);
+        : new WholeMatches(view, words, exact(), this::narrowed, batch);
   }
 
   /** Those that lack fewer words come first. */
@@ -218,6 +219,17 @@ public final class MatchTiers {
           });
     }
     return level;
+  }
+
+  private @Nullable Matches narrowed(int segment, Demand further) {
+    SegmentTerms terms = wording.segments().get(segment);
+    Demand exactly = terms.allExactly();
+    if (exactly == null) {
+      return null;
+    }
+    List<UnionPostings> words = new ArrayList<>(further.words());
+    words.addAll(exactly.words());
+    return matches(terms, new Demand(words, further.filters()));
   }
 
   private @Nullable Matches matches(SegmentTerms terms, Demand demand) {

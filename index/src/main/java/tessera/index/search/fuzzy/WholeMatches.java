@@ -1,7 +1,6 @@
 package tessera.index.search.fuzzy;
 
 import java.util.ArrayList;
-import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.function.BiFunction;
 import org.apache.lucene.util.BytesRef;
@@ -9,10 +8,10 @@ import org.jspecify.annotations.Nullable;
 import tessera.index.postings.Postings;
 import tessera.index.search.plan.Demand;
 import tessera.index.search.plan.DocBatch;
+import tessera.index.search.plan.DocFilter;
 import tessera.index.search.plan.Matches;
 import tessera.index.search.plan.UnionPostings;
 import tessera.index.segment.IndexView;
-import tessera.index.segment.LiveSegment;
 import tessera.index.segment.TermFinder;
 import tessera.index.terms.Term;
 
@@ -24,57 +23,69 @@ public final class WholeMatches {
   /** Their key in a hit or a cursor. Other exact matches have 0. */
   public static final long KEY = -1;
 
-  private final IdentityHashMap<LiveSegment, Matches> bySegment = new IdentityHashMap<>();
-  private final List<Matches> parts = new ArrayList<>();
+  /** The exact matches of one segment, and those of them that are whole. */
+  private record Split(Matches exact, @Nullable Matches whole, List<DocFilter> hasWholeWords) {}
+
+  private final List<Split> splits = new ArrayList<>();
   private final DocBatch batch;
 
+  /**
+   * @param narrowed plans the exact matches of the segment at an index that meet a further demand
+   */
   WholeMatches(
       IndexView view,
       List<String> words,
-      List<SegmentTerms> segments,
-      BiFunction<SegmentTerms, Demand, @Nullable Matches> planner,
+      List<Matches> exact,
+      BiFunction<Integer, Demand, @Nullable Matches> narrowed,
       DocBatch batch) {
     this.batch = batch;
-    List<Term> terms = words.stream().map(word -> Term.word(new BytesRef(word))).toList();
-    TermFinder finder = TermFinder.ofEach(view, terms);
-    for (int index = 0; index < segments.size(); index++) {
-      SegmentTerms segment = segments.get(index);
-      List<UnionPostings> required = new ArrayList<>();
+    List<Term> terms = new ArrayList<>(words.size());
+    words.forEach(word -> terms.add(Term.word(new BytesRef(word))));
+    TermFinder finder = TermFinder.of(view, terms);
+    for (Matches part : exact) {
+      int index = 0;
+      while (!view.segments().get(index).segment().equals(part.plan.live().segment())) {
+        index++;
+      }
+      finder.findEachIn(index);
+      List<UnionPostings> holders = new ArrayList<>(terms.size());
+      List<DocFilter> tests = new ArrayList<>(terms.size());
       for (int term = 0; term < terms.size(); term++) {
         Postings list = finder.postings(index, term);
         if (list != null && list.hasHeadline()) {
-          required.add(new UnionPostings(segment.live.segment().size(), batch));
-          required.getLast().add(list);
+          holders.add(new UnionPostings(part.plan.live().segment().size(), batch));
+          holders.getLast().add(list);
+          tests.add(list::keepHeadline);
         }
       }
-      Demand exactly = required.size() == terms.size() ? segment.allExactly() : null;
-      if (exactly != null) {
-        required.addAll(exactly.words());
-        add(planner.apply(segment, new Demand(required, List.of())));
+      Matches candidates = null;
+      if (holders.size() == terms.size()) {
+        // Matches that are all known are just sifted. Of many, a rare whole word should lead.
+        candidates =
+            part.isComplete() ? part : narrowed.apply(index, new Demand(holders, List.of()));
       }
+      splits.add(
+          new Split(part, candidates == null ? null : candidates.inHeadline(0, tests), tests));
     }
   }
 
   public List<Matches> parts() {
+    List<Matches> parts = new ArrayList<>(splits.size());
+    for (Split split : splits) {
+      if (split.whole != null) {
+        parts.add(split.whole);
+      }
+    }
     return parts;
   }
 
   /** All the other exact matches. */
-  public List<Matches> removedFrom(List<Matches> exact) {
-    List<Matches> rest = new ArrayList<>(exact.size());
-    for (Matches part : exact) {
-      Matches whole = bySegment.get(part.plan.live());
-      rest.add(
-          whole == null || whole.isKnownEmpty() ? part : part.withoutHeadlinesOf(whole, batch));
+  public List<Matches> others() {
+    List<Matches> others = new ArrayList<>(splits.size());
+    for (Split split : splits) {
+      boolean hasNone = split.whole == null || split.whole.isKnownEmpty();
+      others.add(hasNone ? split.exact : split.exact.exceptInHeadline(split.hasWholeWords, batch));
     }
-    return rest;
-  }
-
-  private void add(@Nullable Matches anywhere) {
-    Matches inHeadline = anywhere == null ? null : anywhere.inHeadline(0);
-    if (inHeadline != null) {
-      parts.add(inHeadline);
-      bySegment.put(inHeadline.plan.live(), inHeadline);
-    }
+    return others;
   }
 }

@@ -8,11 +8,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
+import tessera.index.postings.Postings;
 import tessera.index.search.plan.DocBatch;
 import tessera.index.search.request.Leniency;
 import tessera.index.search.request.Query;
 import tessera.index.segment.IndexView;
 import tessera.index.segment.LiveSegment;
+import tessera.index.segment.TermFinder;
+import tessera.index.terms.Term;
 import tessera.index.text.Alternative;
 import tessera.index.text.Guesses;
 import tessera.index.text.ParsedQuery;
@@ -24,7 +27,10 @@ import tessera.index.text.Synonyms;
  * for a query that is {@linkplain #isLiteral literal} unless it finds nothing.
  */
 final class Wording {
+  private static final int HOLDERS_TRIED = 4;
+
   private final IndexView view;
+  private final List<Term> literalWords;
   private final ParsedQuery query;
   private final Leniency leniency;
   private final Synonyms synonyms;
@@ -43,6 +49,7 @@ final class Wording {
   Wording(IndexView view, Query query, DocBatch batch, Runnable checkpoint) {
     this.view = view;
     this.query = query.parsed();
+    literalWords = query.words();
     this.batch = batch;
     this.checkpoint = checkpoint;
     leniency = query.leniency();
@@ -96,7 +103,8 @@ final class Wording {
 
   private boolean tryGuesses(BooleanSupplier matchesNothing) {
     List<QueryTerm> unknown = new ArrayList<>(0);
-    for (int word = 0; !segments().isEmpty() && word < distinct.size(); word++) {
+    boolean allKnown = isLiteral() && largestSegmentShowsEveryWord();
+    for (int word = 0; !allKnown && !segments().isEmpty() && word < distinct.size(); word++) {
       if (!isInAnyListing(word)) {
         unknown.add(distinct.get(word));
       }
@@ -105,6 +113,7 @@ final class Wording {
     if (unknown.isEmpty() && (fallbacks.isEmpty() || !matchesNothing.getAsBoolean())) {
       return false;
     }
+    var _ = segments();
     fallbacks.forEach(this::addGuess);
     for (QueryTerm term : unknown) {
       checkpoint.run();
@@ -112,6 +121,28 @@ final class Wording {
       if (leniency.typos()) {
         term.allowTyposOfUnknown(batch);
         synonyms.despiteTypo(query, byPlace.indexOf(term)).forEach(this::addGuess);
+      }
+    }
+    return true;
+  }
+
+  /** Most searches that find nothing have only common words, which this shows at little cost. */
+  private boolean largestSegmentShowsEveryWord() {
+    if (view.segments().isEmpty()) {
+      return false;
+    }
+    LiveSegment largest = view.segments().getFirst();
+    TermFinder finder = TermFinder.of(view, literalWords);
+    finder.findEachIn(0);
+    for (int word = 0; word < literalWords.size(); word++) {
+      Postings list = finder.postings(0, word);
+      int count =
+          list == null ? 0 : list.decode(0, largest.segment().size(), batch.docs, HOLDERS_TRIED);
+      while (count > 0 && !largest.isLive(batch.docs[count - 1])) {
+        count--;
+      }
+      if (count == 0) {
+        return false;
       }
     }
     return true;

@@ -63,7 +63,7 @@ public final class Collectors {
       }
     }
     if (hits.size() < count) {
-      List<Matches> rest = whole == null ? tiers.exact() : whole.removedFrom(tiers.exact());
+      List<Matches> rest = whole == null ? tiers.exact() : whole.others();
       hits.addAll(
           new RankedPage(ranked, rest, count - hits.size(), batch)
               .headlineFirst(startsAmongWhole ? null : after, needsKeys));

@@ -144,13 +144,18 @@ public final class Matches {
 
   /** Those from a doc on that have every word in their headline; null if there can be none. */
   public @Nullable Matches inHeadline(int start) {
+    return inHeadline(start, List.of());
+  }
+
+  /** The same, of those that pass some further tests. */
+  public @Nullable Matches inHeadline(int start, List<DocFilter> alsoPassing) {
     return plan.mayHaveHeadline()
-        ? subset(start, true, plan.headlineFilters(), plan.headlineShare())
+        ? subset(start, true, headlineFiltersAfter(alsoPassing), plan.headlineShare())
         : null;
   }
 
   /**
-   * Those from a doc on that {@link #inHeadline} leaves out.
+   * Those from a doc on that {@link #inHeadline(int)} leaves out.
    *
    * @param upper all that it gave, if they are known
    */
@@ -171,11 +176,18 @@ public final class Matches {
     return subset(start, false, List.of(others), 1);
   }
 
-  /** Those that do not have in their headline every word of a narrower search of this segment. */
-  public Matches withoutHeadlinesOf(Matches narrower, DocBatch batch) {
-    List<DocFilter> tests = narrower.plan.headlineFilters();
-    DocFilter hasAll = (docs, count) -> DocFilter.keepAll(tests, docs, count);
-    return subset(0, false, List.of((docs, count) -> batch.keepRejected(hasAll, docs, count)), 1);
+  /** Those that {@link #inHeadline(int, List)} leaves out, given the same tests. */
+  public Matches exceptInHeadline(List<DocFilter> alsoPassing, DocBatch batch) {
+    List<DocFilter> tests = headlineFiltersAfter(alsoPassing);
+    DocFilter passesAll = (docs, count) -> DocFilter.keepAll(tests, docs, count);
+    return subset(
+        0, false, List.of((docs, count) -> batch.keepRejected(passesAll, docs, count)), 1);
+  }
+
+  private List<DocFilter> headlineFiltersAfter(List<DocFilter> others) {
+    List<DocFilter> tests = plan.headlineFilters();
+    tests.addAll(0, others);
+    return tests;
   }
 
   /** Fills the batch from the plan's lead, from the frontier on. See {@link Clause#read}. */
