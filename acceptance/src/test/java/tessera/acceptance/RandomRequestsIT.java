@@ -25,6 +25,8 @@ class RandomRequestsIT {
   private static final int ROUNDS_PER_THESAURUS = 20;
 
   private final RandomBatches batches = new RandomBatches(1, IDS);
+  private final RandomBatches dependent =
+      new RandomBatches(4, IDS).withDependentLines(0.7, true, _ -> true);
   private final RandomRequests requests = new RandomRequests(2, IDS);
   private final RandomLeniency leniency = new RandomLeniency(new SplittableRandom(3));
 
@@ -38,6 +40,8 @@ class RandomRequestsIT {
         if (round % ROUNDS_PER_THESAURUS == ROUNDS_PER_THESAURUS - 1) {
           driver.setSynonyms(leniency.synonyms());
         }
+        // It may be refused for what the listings hold, and the checker judges that too.
+        driver.write(anyOf(nodes), SentBatch.of("dependent-" + round, dependent.batch(3)));
         String token = write(driver, "key-" + round).token();
         ObjectNode terms = Json.object().put("token", token).put("wait_ms", 5000);
         assertThat(driver.get(anyOf(nodes), requests.id(), terms).isServed()).isTrue();

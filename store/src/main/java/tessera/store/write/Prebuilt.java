@@ -64,7 +64,10 @@ record Prebuilt(SealedFile file, LiveSegment live, Map<Patches, Integer> seenSta
       return own >= 0;
     }
 
-    /** Keeps the doc that can stand for this listing, and returns false if there is none. */
+    /**
+     * Keeps the doc that can stand for this listing, and returns false if there is none. The file
+     * has no edition for a next schema, so an overlay can outdate none.
+     */
     private boolean keep(Listing listing) {
       int doc = reader.find(listing.id());
       if (doc < 0) {
