@@ -1,14 +1,14 @@
 """What a search or an export should answer, from docs/search.md and docs/matching.md."""
 
-import operator
 from collections import Counter, defaultdict
 from datetime import datetime
 from functools import cache
 
-from catalogue import HEADLINE, SEARCHED, Catalogue
+import filters
+import relevance
+from catalogue import HEADLINE, Catalogue
 from workload import WORDS
 
-BOUNDS = {"gt": operator.gt, "gte": operator.ge, "lt": operator.lt, "lte": operator.le}
 EXACT = (0, False)
 
 
@@ -41,9 +41,18 @@ for _word in WORDS:
 
 @cache
 def neighbours(word: str) -> list[str]:
-    allowed = 0 if len(word) < 5 else 1 if len(word) < 9 else 2
+    allowed = 0 if len(word) < 4 else 1 if len(word) < 9 else 2
     near = {other for form in _shortened(word) for other in _WORDS_BY_SHORTENED.get(form, ())}
     return [other for other in near if edits(word, other) <= allowed]
+
+
+@cache
+def completions(start: str, typos: int) -> list[str]:
+    """The words that start so, give or take that many edits."""
+    if not typos:
+        return [word for word in WORDS if word.startswith(start)]
+    likely = [word for word in WORDS if word.startswith(start[:2]) or start[3:5] in word]
+    return [word for word in likely if any(edits(start, word[: len(start) + more]) <= typos for more in (-1, 0, 1))]
 
 
 def murmur3(data: bytes) -> int:
@@ -65,61 +74,60 @@ def murmur3(data: bytes) -> int:
     return h ^ h >> 16
 
 
-def _listed(value) -> list:
-    return value if isinstance(value, list) else [value]
+def _having(catalogue: Catalogue, fields: list[str], words: list[str]) -> set[str]:
+    return set().union(*(catalogue.ids_with[name].get(each, ()) for name in fields for each in words))
 
 
-def _values(listing: dict, name: str) -> list:
-    return _listed(listing.get(name, 0 if name == "popularity" else []))
-
-
-def _holds(listing: dict, name: str, wanted) -> bool:
-    for value in _values(listing, name):
-        for each in _listed(wanted):
-            if all(BOUNDS[bound](value, to) for bound, to in each.items()) if isinstance(each, dict) else value == each:
-                return True
-    return False
-
-
-def _passes(listing: dict, request: dict) -> bool:
-    return all(_holds(listing, *entry) for entry in request.get("filter", {}).items()) and not any(
-        _holds(listing, *entry) for entry in request.get("exclude", {}).items())
-
-
-def _finders(catalogue: Catalogue, request: dict, word: str, last: bool, fields: list[str]) -> tuple[set, set]:
-    """The ids that have the word in those fields: with no typo, and with or without one."""
-
-    def having(words):
-        return set().union(*(catalogue.ids_with[name].get(each, ()) for name in fields for each in words))
-
-    exact = having([each for each in WORDS if each.startswith(word)] if last and request.get("prefix") else [word])
+def _exact(catalogue: Catalogue, request: dict, word: str, unfinished: bool, fields: list[str]) -> set[str]:
+    """The ids that have the word in those fields with no typo."""
+    ids = _having(catalogue, fields, completions(word, 0) if unfinished else [word])
     for rule in catalogue.synonyms if request.get("synonyms", True) else []:
-        if word in rule.get("words", [rule.get("from")]):
-            for phrase in rule.get("words", [rule.get("to")]):
-                exact |= set.intersection(*(having([each]) for each in phrase.split()))
-    return exact, exact | having(neighbours(word)) if request.get("typos") else exact
+        typed = rule.get("words", [rule.get("from")])
+        if word in typed or catalogue.analysis > 1 and unfinished and len(word) > 3 and any(each.startswith(word) for each in typed):
+            ids |= _synonyms(catalogue, rule, fields)
+    return ids
 
 
-def _candidates(catalogue: Catalogue, filters: dict):
-    for name in ("seller", "category"):
-        if isinstance(filters.get(name), str):
-            return catalogue.ids_with[name][filters[name]]
-    return catalogue.listings.keys() & filters["id"] if "id" in filters else catalogue.listings
+def _synonyms(catalogue: Catalogue, rule: dict, fields: list[str]) -> set[str]:
+    phrases = rule.get("words", [rule.get("to")])
+    return set().union(*(set.intersection(*(_having(catalogue, fields, [each]) for each in phrase.split())) for phrase in phrases))
+
+
+def _mistyped(catalogue: Catalogue, request: dict, word: str, unfinished: bool, fields: list[str]) -> set[str]:
+    """The ids that have the word in those fields by a typo."""
+    unknown = catalogue.analysis > 1 and not _having(catalogue, catalogue.searched, completions(word, 0) if unfinished else [word])
+    meant = neighbours(word) if len(word) > 4 or unknown else []
+    ids = _having(catalogue, fields, meant + (completions(word, 1) if unknown and unfinished and len(word) > 4 else []))
+    for rule in catalogue.synonyms if unknown and request.get("synonyms", True) else []:
+        if any(each in meant for each in rule.get("words", [rule.get("from")])):
+            ids |= _synonyms(catalogue, rule, fields)
+    return ids
 
 
 def matches(catalogue: Catalogue, request: dict) -> dict[str, tuple]:
     """Each matching id, with its place among the groups of `best_match`. The place starts with the words lacking."""
-    listings = catalogue.listings
+    listings, schema = catalogue.listings, catalogue.schema
     if "q" not in request:
-        return {each: EXACT for each in _candidates(catalogue, request.get("filter", {})) if _passes(listings[each], request)}
+        return {each: EXACT for each in catalogue.candidates(request.get("filter", {})) if filters.admitted(schema, listings[each], request)}
     words = request["q"].split()
-    anywhere = [_finders(catalogue, request, word, word == words[-1], SEARCHED + catalogue.added_fields) for word in words]
-    headline = [_finders(catalogue, request, word, word == words[-1], HEADLINE) for word in words]
+
+    def finders(how, fields: list[str]) -> list[set[str]]:
+        return [how(catalogue, request, word, word == words[-1] and request.get("prefix", False), fields) for word in words]
+
+    typos = request.get("typos") and (catalogue.analysis == 1 or len(set.intersection(*finders(_exact, catalogue.searched))) < 10)
+
+    def exact_and_near(fields: list[str]) -> list[tuple[set, set]]:
+        exact = finders(_exact, fields)
+        return [(ids, ids | more) for ids, more in zip(exact, finders(_mistyped, fields) if typos else exact)]
+
+    anywhere, headline = exact_and_near(catalogue.searched), exact_and_near(HEADLINE)
     had = Counter(each for _, near in anywhere for each in near)
-    found = []
+    found, enough = [], 10
     for needed in range(len(words), 0, -1) if request.get("match") == "most" else [len(words)]:
-        if len(found) < 10:
+        if len(found) < enough:
             found += [each for each, count in had.items() if count == needed]
+            if needed < len(words) or len(found) < 10:
+                enough = max(10, request.get("window", 300)) if request.get("sort") == "relevance" else 10
 
     def place(listing_id: str) -> tuple:
         if all(listing_id in exact for exact, _ in anywhere):
@@ -129,7 +137,7 @@ def matches(catalogue: Catalogue, request: dict) -> dict[str, tuple]:
         outside = len(words) - len(lacking) - sum(listing_id in near for _, near in headline)
         return len(lacking), typo, outside, sum(map(len, lacking))
 
-    return {each: place(each) for each in found if _passes(listings[each], request)}
+    return {each: place(each) for each in found if filters.admitted(schema, listings[each], request)}
 
 
 def rank(listing: dict) -> tuple:
@@ -157,30 +165,61 @@ def _facets(catalogue: Catalogue, request: dict, counted: tuple[list[dict], dict
                 listings, total = _counted(catalogue, request, matches(catalogue, wider))
         answer["facet_totals"][name] = total
         if "ranges" in facet:
-            counts = [(each, sum(_holds(listing, name, each) for listing in listings)) for each in facet["ranges"]]
+            counts = [(each, sum(filters.holds(catalogue.schema, listing, name, each) for listing in listings)) for each in facet["ranges"]]
         else:
-            tally = Counter(value for listing in listings for value in set(_values(listing, name)))
+            tally = Counter(value for listing in listings for value in set(filters.values(catalogue.schema, listing, name)))
             counts = sorted(tally.items(), key=lambda entry: (-entry[1], entry[0]))[:10]
         answer["facets"][name] = [{"value": value, "count": count} for value, count in counts]
     return answer
 
 
+def _place(catalogue: Catalogue, keys: list[str], listing_id: str, best_match: tuple) -> tuple:
+    listing, place = catalogue.listings[listing_id], []
+    for name, _, direction in (key.partition(":") for key in keys):
+        if direction:
+            values = filters.values(catalogue.schema, listing, name)
+            values = [datetime.fromisoformat(value).timestamp() if name == "created" else value for value in values]
+            place.append((not values, [value if direction == "asc" else -value for value in values]))
+        else:
+            place.append(best_match)
+    return *place, *rank(listing)
+
+
+def _ordered(catalogue: Catalogue, request: dict, found: dict[str, tuple]) -> tuple[list[tuple], dict[str, dict]]:
+    """The places of the pinned listings and the matches, in order, each ending with its id; and the scores that hits show."""
+    sort, scores = request.get("sort", "best_match"), {}
+    places = sorted(_place(catalogue, [sort] if isinstance(sort, str) else sort, *match) for match in found.items())
+    if sort == "relevance":
+        size = request.get("window", 300 if any(place[0] for place in found.values()) else 100)
+        scores = relevance.scores(catalogue, request, [place[-1] for place in places[:size]])
+        places = sorted((-scores[place[-1]]["score"] if place[-1] in scores else float("inf"), *place) for place in places)
+    pinned = [(0, at, each) for at, each in enumerate(request.get("pinned", []))
+              if each in catalogue.listings and filters.admitted(catalogue.schema, catalogue.listings[each], request)]
+    first = {place[-1] for place in pinned}
+    return pinned + [(1, *place) for place in places if place[-1] not in first], {each: scores[each] for each in scores.keys() - first}
+
+
+def _distinct(catalogue: Catalogue, name: str, places: list[tuple]):
+    shown = set()
+    for place in places:
+        values = filters.values(catalogue.schema, catalogue.listings[place[-1]], name)
+        if shown.isdisjoint(values):
+            shown.update(values)
+            yield place
+
+
 def search(catalogue: Catalogue, request: dict, after: tuple | None) -> tuple[dict, tuple | None]:
     """The answer without its snapshot, token and `next`; and if the page is full, where it ends in the order."""
     found = matches(catalogue, request)
-    name, _, direction = request.get("sort", "best_match").partition(":")
-
-    def order(listing_id: str) -> tuple:
-        listing = catalogue.listings[listing_id]
-        if not direction:
-            return found[listing_id], *rank(listing)
-        values = [datetime.fromisoformat(value).timestamp() if name == "created" else value for value in _values(listing, name)]
-        return (not values, [value if direction == "asc" else -value for value in values]), *rank(listing)
-
+    places, scores = _ordered(catalogue, request, found)
+    if "distinct" in request:
+        places = list(_distinct(catalogue, request["distinct"], places))
     limit = request.get("limit", 20)
-    page = sorted(each for each in map(order, found) if after is None or each > after)[:limit]
+    page = ([each for each in places if each > after] if after else places[request.get("offset", 0) :])[:limit]
     counted = _counted(catalogue, request, found)
     answer = {"hits": [chosen(catalogue.listings[each[-1]], request.get("fields")) for each in page], "total": counted[1]}
+    if request.get("scores"):
+        answer["scores"] = [scores.get(each[-1]) for each in page]
     if request.get("match") == "most":
         answer["fallback"] = any(place[0] for place in found.values())
     return answer | _facets(catalogue, request, counted), page[-1] if 0 < limit == len(page) else None

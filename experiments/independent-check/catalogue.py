@@ -1,8 +1,9 @@
-"""The listings after a prefix of the writes, as docs/api.md and docs/versions.md define them."""
+"""The listings after a prefix of the writes, as docs/api.md, docs/versions.md and docs/conditional-writes.md define them."""
 
 from collections import defaultdict
 from dataclasses import dataclass, field
 
+import filters
 from workload import ADDED_FIELDS
 
 HEADLINE = ["title", "brand"]
@@ -18,26 +19,61 @@ class Versions:
 
 
 class Catalogue:
-    def __init__(self):
+    def __init__(self, schema: dict):
+        self.schema = schema
         self.listings: dict[str, dict] = {}
         self.versions: dict[str, Versions] = defaultdict(Versions)
         self.ids_with: dict[str, dict[str, set[str]]] = {name: defaultdict(set) for name in INDEXED}
         self.synonyms: list[dict] = []
         self.synonyms_since = 0
-        self.added_fields: list[str] = []
+
+    @property
+    def added_fields(self) -> list[str]:
+        return [name for name in ADDED_FIELDS if name in self.schema["fields"]]
+
+    @property
+    def searched(self) -> list[str]:
+        return SEARCHED + self.added_fields
+
+    @property
+    def analysis(self) -> int:
+        return self.schema.get("analysis", 1)
+
+    def candidates(self, entries: dict):
+        """Some ids, among which are all that pass the filter."""
+        for name in ("seller", "category"):
+            if isinstance(entries.get(name), str):
+                return self.ids_with[name][entries[name]]
+        return self.listings.keys() & entries["id"] if "id" in entries else self.listings
 
     def apply(self, operations: list[dict]) -> dict:
-        """Returns what the batch's answer should hold beside its seq and token."""
-        missing, stale = [], []
+        """Returns what the batch's answer should hold beside its seq and token. Preconditions are left to `refuses`."""
+        missing, stale, matched = [], [], []
         for operation in operations:
             verb = next(iter(operation))
-            given, version = operation[verb], operation.get("version")
+            given = operation[verb]
+            if verb.endswith("_where"):
+                ids = [each for each in self.candidates(given) if filters.passes(self.schema, self.listings[each], given)]
+                matched.append(len(ids))
+                for each in ids:
+                    self._change(verb.removesuffix("_where"), operation.get("set", {}) | {"id": each}, operation)
+                continue
             if verb != "put" and given["id"] not in self.listings:
                 missing.append(given["id"])
-            if not getattr(self, "_" + verb)(given["id"], given, version):
+            if not self._change(verb, given, operation):
                 stale.append(given["id"])
         versioned = any("version" in operation for operation in operations)
-        return {"missing": missing} | ({"stale": stale} if versioned else {})
+        return {"missing": missing} | ({"stale": stale} if versioned else {}) | ({"matched": matched} if matched else {})
+
+    def refuses(self, operations: list[dict]) -> bool:
+        """No client gives a precondition to a listing that an earlier line of the batch changes."""
+        return not all(filters.passes(self.schema, self.listings.get(operation["patch"]["id"], {}), operation["if"])
+                       for operation in operations if "if" in operation)
+
+    def _change(self, verb: str, given: dict, operation: dict) -> bool:
+        old = self.listings.get(given["id"], {})
+        sums = {name: round(old.get(name, 0) + amount, 2) for name, amount in operation.get("add", {}).items()}
+        return getattr(self, "_" + verb)(given["id"], given | sums, operation.get("version"))
 
     # Each of the next three returns False if the operation is stale.
 

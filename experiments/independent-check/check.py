@@ -7,6 +7,7 @@ import multiprocessing
 import sys
 import zlib
 from collections import Counter
+from itertools import pairwise
 from pathlib import Path
 
 import ballast
@@ -48,11 +49,14 @@ def describe(history: History) -> None:
     updates = sum(_size(batch) for batch in batches if batch.sent > loaded)
     print(f"{audited - loaded:.0f} s, {len(exchanges):,} requests, {history.last_seq:,} seqs, {updates:,} updates, {updates / (audited - loaded):,.0f} a second")
     print(f"{len(history.receipts_in_doubt)} batches without a key or an answer, of which {len(history.gaps)} took a seq")
+    schemas = [change.schema for _, change in sorted(history.changes.items()) if change.schema]
+    retyped = sum(old["fields"].get("weight") != new["fields"].get("weight") for old, new in pairwise(schemas))
+    print(f"{len(schemas)} new schemas, of which {retyped} changed a field's type")
     print(f"epoch {max(each['epoch'] for each in statuses)}; up to {max(each['merges'] for each in statuses):,} merges in one process")
     print(f"longest gap in writes {max(gaps([batch.ended for batch in batches if batch.ended > loaded])):.1f} s, in reads "
           f"{max(gaps([read.exchange.ended for read in newest_reads if read.exchange.ended < audited])):.1f} s")
     codes = Counter((route_of(each), each.code) for each in exchanges)
-    for route in ("write", "get", "search", "searches", "export"):
+    for route in ("write", "get", "gets", "search", "searches", "export"):
         print(f"{route}:", ", ".join(f"{code} {count:,}" for (other, code), count in codes.most_common() if other == route))
 
 

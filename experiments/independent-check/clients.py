@@ -38,7 +38,7 @@ def write(caller: Caller, method: str, path: str, body: bytes, may_give_up=True)
     exchange = caller.call("write", method, path, body, key=key)
     if exchange.code in NOT_APPLIED and may_give_up and random.random() < 0.5:
         return exchange
-    if not exchange.ok:
+    if not exchange.ok and exchange.code != "precondition_failed":
         exchange = persist(lambda: caller.call("write", method, path, body, key=key, node=caller.target.any_node()), 400)
     if exchange.ok:
         acknowledged.append(exchange)
@@ -70,6 +70,15 @@ def load(caller: Caller, ids: range) -> None:
     write(caller, "POST", "/v1/writes", ndjson({"put": workload.listing(f"b{n}")} for n in ids), may_give_up=False)
 
 
+def add_own_fields(caller: Caller) -> None:
+    """Then puts the only listings whose weights have fractions, which a re-index to whole numbers must stop finding by them."""
+    persist(lambda: caller.call("admin", "PATCH", "/v1/config/schema", {"fields": workload.OWN_FIELDS}), 400)
+    while "weight" not in configuration(caller, "/v1/config")["schema"]["fields"]:
+        time.sleep(0.1)
+    listings = (workload.listing(f"w{n}") | {"weight": n % 80 / 2} for n in range(2_000))
+    write(caller, "POST", "/v1/writes", ndjson({"put": listing} for listing in listings), may_give_up=False)
+
+
 def feed(caller: Caller, listings: int, size: int) -> None:
     write(caller, "POST", "/v1/writes", ndjson(workload.operation(workload.cold_id(listings)) for _ in range(size)))
 
@@ -82,7 +91,7 @@ def seller(caller: Caller) -> None:
     """Changes hot listings, in a batch or alone, and at once reads one of them on some node."""
     listing_id = workload.hot_id()
     first = workload.operation(listing_id)
-    if random.random() < 0.3:
+    if random.random() < 0.3 and "add" not in first:
         verb = next(iter(first))
         path = f"/v1/listings/{listing_id}" + (f"?version={first['version']}" if "version" in first else "")
         exchange = write(caller, verb.upper(), path, b"" if verb == "delete" else json.dumps(first[verb]).encode())
@@ -115,6 +124,11 @@ def buyer(caller: Caller, listings: int) -> None:
     get(caller, workload.hot_id() if random.random() < 0.6 else workload.cold_id(listings), terms())
 
 
+def basket(caller: Caller, listings: int) -> None:
+    ids = [random.choice([workload.hot_id(), workload.cold_id(listings), f"l{random.randrange(4_000)}"]) for _ in range(random.randint(1, 60))]
+    caller.call("search", "POST", "/v1/gets", {"ids": ids} | random.choice([{}, {"fields": ["price", "stock"]}]) | terms())
+
+
 def shopper(caller: Caller) -> None:
     """Searches, and may turn pages on other nodes, now and then after a long wait."""
     request, first_terms = workload.search(), terms()
@@ -123,7 +137,8 @@ def shopper(caller: Caller) -> None:
     exchange = caller.call("search", "POST", "/v1/search", request | first_terms)
     while exchange.ok and "next" in exchange.json() and random.random() < 0.5:
         time.sleep(random.uniform(5, 25) if random.random() < 0.004 else 0.02)
-        page = request | {"after": exchange.json()["next"]} | ({"newest": True} if random.random() < 0.2 else {})
+        newest = random.random() < 0.2 and request.get("sort") != "relevance"  # Where that goes on in another window is not promised.
+        page = request | {"after": exchange.json()["next"]} | ({"newest": True} if newest else {})
         exchange = persist(lambda: caller.call("search", "POST", "/v1/search", page), 1)
 
 
@@ -190,6 +205,15 @@ def schema_editor(caller: Caller, fields: int) -> None:
         if left := [name for name in workload.ADDED_FIELDS[:fields] if name not in current["schema"]["fields"]]:
             change = {"fields": {left[0]: {"type": "keyword", "searched": True}}}
             persist(lambda: caller.call("admin", "PATCH", "/v1/config/schema", change), 400)
+
+
+def reindexer(caller: Caller) -> None:
+    """Gives `weight` its other type, under either analysis, once the last re-index is in force."""
+    current = configuration(caller, "/v1/config")
+    if current and not current["reindex"]:
+        whole = current["schema"]["fields"]["weight"]["type"] == "integer"
+        change = {"fields": {"weight": workload.OWN_FIELDS["weight"] if whole else {"type": "integer"}}, "analysis": random.choice([1, 2, 2])}
+        persist(lambda: caller.call("admin", "POST", "/v1/config/reindex", change), 400)
 
 
 def intruder(caller: Caller) -> None:

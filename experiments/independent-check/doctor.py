@@ -85,7 +85,7 @@ def plants(history: History):
     yield "a seq given twice", "a seq is used once", true, answering(true, seq=once[1].json()["seq"])
     yield "a batch ordered before older ones", "seqs follow real time", true, later(true, 5)
     true = next(each for each in once if each.json().get("stale"))
-    yield "a late update applied", "missing and stale are exact", true, answering(true, stale=[])
+    yield "a late update applied", "missing, stale and matched are exact", true, answering(true, stale=[])
     firsts = set(map(id, batches))
     true = next(each for each in tries if each.ok and id(each) not in firsts)
     yield "a repeat applied again", "a repeat gets the first answer", true, answering(true, seq=history.last_seq)
@@ -96,7 +96,7 @@ def plants(history: History):
     true = read("synonyms", lambda each: True).exchange
     yield "old synonyms", "synonyms change at one snapshot", true, answering(true, since=0, synonyms=[])
     true = read("config", lambda each: each.head["schema_since"]).exchange
-    yield "an old schema", "a field is added at one snapshot", true, answering(true, schema_since=0, schema={"fields": {}})
+    yield "an old schema", "the schema changes at one snapshot", true, answering(true, schema_since=0, schema={"fields": {}})
 
 
 def main() -> None:

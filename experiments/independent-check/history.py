@@ -1,8 +1,10 @@
 """Reads a record as one order of changes, and as reads of its prefixes."""
 
 import json
+from bisect import bisect_left, bisect_right
 from collections import Counter, defaultdict
 from dataclasses import dataclass, field, replace
+from itertools import accumulate
 from urllib.parse import parse_qsl, urlsplit
 
 from exchange import Exchange, pack
@@ -37,7 +39,7 @@ class Change:
     sent: float
     batch: Exchange | None = None
     synonyms: list[dict] | None = None
-    fields: list[str] | None = None
+    schema: dict | None = None
 
 
 @dataclass
@@ -99,6 +101,10 @@ def _single_searches(exchange: Exchange, verdict: Verdict) -> list[Exchange]:
     return [replace(single, packed_answer=pack(json.dumps(result | head).encode())) for single, result in zip(singles, results)]
 
 
+def _schema_parts(schema: dict) -> set[tuple]:
+    return {(name, each["type"]) for name, each in schema["fields"].items()} | {("analysis", schema.get("analysis", 1))}
+
+
 class History:
     def __init__(self, exchanges: list[Exchange], verdict: Verdict):
         self.exchanges, self.verdict = exchanges, verdict
@@ -107,21 +113,33 @@ class History:
         self.reads: list[Read] = []
         self.seq_of_token: dict[str, int] = {}
         self.receipts_in_doubt: set[str] = set()
+        self.failed_preconditions: list[Exchange] = []
         self.gaps: list[int] = []
         by_route = defaultdict(list)
         for exchange in filter(is_allowed, exchanges):
             by_route[route_of(exchange)].append(exchange)
         by_route["search"] += [single for exchange in by_route["searches"] for single in _single_searches(exchange, verdict)]
-        for route in ("get", "search", "export", "config", "synonyms"):
+        for route in ("get", "gets", "search", "export", "config", "synonyms"):
             self.reads += [_read(exchange, route) for exchange in by_route[route]]
         self.reads.sort(key=lambda read: read.exchange.sent)
         self.seq_of_token |= {read.head["token"]: read.snapshot for read in self.reads if "token" in read.head}
+        self.first_config = next(read for read in self.reads if read.route == "config" and read.exchange.ok).exchange.json()
         self._add_batches(by_route["write"])
         self._add_configuration(by_route["admin"])
         self.acknowledged.sort()
         self.last_seq = max(*self.changes, *self.seq_of_token.values())
         self.gaps = [seq for seq in range(1, self.last_seq + 1) if seq not in self.changes]
         self.changes |= {seq: Change(sent=0) for seq in self.gaps}
+        self.times = [when for when, _ in self.acknowledged]
+        self.newest = [0, *accumulate((seq for _, seq in self.acknowledged), max)]
+        # The earliest that each snapshot can have existed.
+        self.earliest = [0, *accumulate((self.changes[seq].sent for seq in range(1, self.last_seq + 1)), max), float("inf")]
+
+    def newest_possible(self, when: float) -> int:
+        return bisect_right(self.earliest, when) - 1
+
+    def acknowledged_before(self, when: float) -> int:
+        return self.newest[bisect_left(self.times, when)]
 
     def _take(self, seq: int, change: Change, evidence: Exchange) -> None:
         self.verdict.expect("a seq is used once", seq not in self.changes, evidence, seq)
@@ -149,18 +167,19 @@ class History:
             for each in own:
                 if each.status in (400, 422) and each.whole:
                     self.verdict.expect("only bad batches are refused for good", invalid and b"line 2" in each.answer, each)
+            self.failed_preconditions += [each for each in own if each.code == "precondition_failed"]
             for each in answered:
                 self._acknowledge(each)
             for each in answered[1:]:
                 self.verdict.expect("a repeat gets the first answer", each.json() == answered[0].json(), each, answered[0].answer)
             if answered:
-                could_apply = next(each for each in own if each.code not in ("overloaded", "unavailable"))
+                could_apply = next(each for each in own if each.code not in ("overloaded", "unavailable", "precondition_failed"))
                 self._take(answered[0].json()["seq"], Change(could_apply.sent, batch=answered[0]), answered[0])
             elif first.code in ("overloaded", "unavailable") and len(own) == 1:
                 self.verdict.checked["refused batches, whose being applied would leave a gap"] += 1
             elif not first.key:
                 self.receipts_in_doubt.add(operations(first)[0]["put"]["id"])
-            elif not invalid:
+            elif not invalid and own[-1].code != "precondition_failed":
                 self.verdict.expect("a repeated batch is answered in the end", False, own[-1])
 
     def _add_configuration(self, requests: list[Exchange]) -> None:
@@ -168,7 +187,8 @@ class History:
         first_sent = {}
         for exchange in requests:
             request = json.loads(exchange.body)
-            first_sent.setdefault(str(request.get("synonyms") or min(request["fields"])), exchange.sent)
+            for part in [str(request["synonyms"])] if "synonyms" in request else _schema_parts(request):
+                first_sent.setdefault(part, exchange.sent)
             if exchange.ok:
                 self._acknowledge(exchange)
         seen = set()
@@ -181,7 +201,8 @@ class History:
                 rules = read.exchange.json()["synonyms"]
                 change = Change(first_sent.get(str(rules)), synonyms=rules)
             else:
-                fields = sorted(name for name in read.exchange.json()["schema"]["fields"] if name.startswith("extra"))
-                change = Change(first_sent.get(fields[-1]), fields=fields)
+                schema = read.exchange.json()["schema"]
+                sent = [first_sent.get(part) for part in _schema_parts(schema) - _schema_parts(self.first_config["schema"])]
+                change = Change(max(sent) if sent and all(sent) else None, schema=schema)
             if self.verdict.expect("configuration is one that was sent", change.sent is not None, read.exchange):
                 self._take(since, change, read.exchange)

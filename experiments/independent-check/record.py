@@ -13,6 +13,7 @@ from pathlib import Path
 
 import ballast
 import clients
+import conditional
 import workload
 from caller import Caller, Target
 from exchange import Tape
@@ -55,7 +56,12 @@ def run_process(index: int, options: argparse.Namespace, target: Target) -> None
     plan += 3 * [(clients.seller, 0.1, None), (clients.shopper, 0.2, None)]
     plan += [(buyer, 0.03, None), (clients.repeater, 0.2, None), (clients.exporter, 2, None)]
     plan += [(clients.typist, 2, None)]
-    plan += [] if options.either_release else [(clients.page_of_searches, 0.7, None)]
+    if not options.either_release:
+        plan += [(clients.page_of_searches, 0.7, None), (partial(clients.basket, listings=options.listings), 0.2, None)]
+        plan += 2 * [(conditional.trader, 0.1, None), (conditional.repricer, 0.1, None)]
+        plan += [(conditional.bookkeeper, 0.1, None), (conditional.shopkeeper, 0.3, None)]
+        plan += [(conditional.trader, 0.2, node) for node in target.nodes[index :: options.processes]]
+        plan += [(conditional.wholesaler, 12, None), (clients.reindexer, 25, None)] if index == 0 else []
     for node in target.nodes[index :: options.processes]:
         plan += [(buyer, 0.02, node), (clients.seller, 0.1, node), (clients.careless_seller, 0.05, node)]
         plan += [(clients.watcher, 1, node)]
@@ -94,6 +100,10 @@ def main() -> None:
     sys.setswitchinterval(0.001)
     target = read_target(options)
     caller = Caller("main", target, Tape(options.record / "main.tape"))
+    clients.configuration(caller, "/v1/config")
+    if not options.either_release:
+        clients.add_own_fields(caller)
+        conditional.load_counters(caller)
     for first in range(0, options.listings, 2_000):
         clients.load(caller, range(first, min(first + 2_000, options.listings)))
     processes = [multiprocessing.Process(target=run_process, args=(n, options, target)) for n in range(options.processes)]

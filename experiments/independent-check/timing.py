@@ -8,26 +8,21 @@ from exchange import Exchange
 from history import ROLES, History, Read, Verdict, is_allowed, route_of
 
 STATUS = {"invalid_request": 400, "unauthorized": 401, "forbidden": 403, "not_found": 404, "snapshot_expired": 410,
-          "key_reused": 422, "overloaded": 429, "too_stale": 503, "lagging": 503, "unavailable": 503, "outcome_unknown": 504}
+          "precondition_failed": 412, "key_reused": 422, "overloaded": 429, "too_stale": 503, "lagging": 503, "unavailable": 503, "outcome_unknown": 504}
 
 
 class Timing:
     def __init__(self, history: History, verdict: Verdict):
         self.history, self.expect = history, verdict.expect
-        limits = next(read for read in history.reads if read.route == "config" and read.exchange.ok).exchange.json()["limits"]
+        limits = history.first_config["limits"]
         self.max_lag, self.pin_lease, self.max_pin_age = (limits[name + "_ms"] / 1000 for name in ("max_lag", "pin_lease", "max_pin_age"))
-        self.times = [when for when, _ in history.acknowledged]
-        self.newest = [0, *accumulate((seq for _, seq in history.acknowledged), max)]
-        # The earliest that each snapshot can have existed.
-        self.earliest = [0, *accumulate((history.changes[seq].sent for seq in range(1, history.last_seq + 1)), max), float("inf")]
+        self.times, self.newest, self.earliest = history.times, history.newest, history.earliest
+        self.acknowledged_before = history.acknowledged_before
         # Up to each acknowledgement, the time for which there has been a primary that could commit.
         self.served = [0, *accumulate(gap if gap < 0.5 else 0 for gap in gaps(self.times))]
         self.named = {read.snapshot for read in history.reads}
         self.snapshot_of_cursor: dict[str, int] = {}
         self.newest_on_connection: dict[str, int] = {}
-
-    def acknowledged_before(self, when: float) -> int:
-        return self.newest[bisect_left(self.times, when)]
 
     def run(self) -> None:
         for exchange in self.history.exchanges:
@@ -93,6 +88,9 @@ class Timing:
         if exchange.code == "snapshot_expired":
             # With none asked for, it was the node's newest, which it may have been holding through a pause.
             self._expired(self.acknowledged_before(exchange.sent - self.max_lag) if asked_for is None else asked_for, exchange)
+        elif exchange.code == "invalid_request" and read.request.get("newest"):
+            since = range(self.snapshot_of_cursor[read.request["after"]] + 1, self.history.newest_possible(exchange.ended) + 1)
+            self.expect("only a new schema ends a cursor", any(self.history.changes[seq].schema for seq in since), exchange)
         elif exchange.code == "invalid_request" and "extra" not in read.head["detail"]:
             self.expect("only a seq that names no snapshot is invalid", asked_for is not None and asked_for not in self.named, exchange)
         elif exchange.code == "not_found":

@@ -11,9 +11,12 @@ import ballast
 RECEIPT = "receipt"
 UNCHECKED = {"seller": [RECEIPT, ballast.SELLER]}  # No other query has these among its hits.
 ADDED_FIELDS = [f"extra{n}" for n in range(8)]
+OWN_FIELDS = {"specs": {"type": "attributes"}, "boxed": {"type": "boolean"}, "weight": {"type": "decimal", "places": 2}}
+COUNTERS, COUNTER_STOCK = [f"k{n}" for n in range(8)], 10
 HOT_IDS = 400  # Of each kind: plain, versioned, and mixed.
 
 # The last release counted within the filters for "most", and gave totals only for the facets that ignore their own filter.
+# It lacks nested filters, the members of `_page` and conditional writes, and stores OWN_FIELDS without indexing them.
 either_release = False
 
 
@@ -55,6 +58,9 @@ VALUES = {
     "stock": lambda: random.randrange(12),
     "popularity": lambda: random.randrange(-20, 3000) / 4,
     "created": lambda: f"2026-{random.randint(1, 12):02}-{random.randint(1, 28):02}T{random.randrange(24):02}:00:00Z",
+    "specs": lambda: {f"a{random.randrange(6)}": random.choice([None, [], ["x", "y"], *"xyzuv"]) for _ in range(random.randrange(4))},
+    "boxed": lambda: random.random() < 0.4,
+    "weight": lambda: random.randrange(40),  # Whole, so that it fits both of the field's types.
     "note": lambda: {"serial": random.getrandbits(70)},
 }
 
@@ -87,6 +93,16 @@ def changes(listing_id: str) -> dict:
     return {"id": listing_id, **{name: VALUES[name]() if random.random() < 0.95 else None for name in names}, **stamp()}
 
 
+def amounts() -> dict:
+    amount = {"stock": random.randint(-2, 2), "price": random.randint(-99, 99) / 100, "popularity": random.randint(-9, 9) / 4}
+    return dict(random.sample(list(amount.items()), random.randint(1, 2)))
+
+
+def version() -> int:
+    """Up to 20 s late."""
+    return int(time.time() * 2) - random.randrange(40)
+
+
 def hot_id() -> str:
     return random.choice("pvm") + str(int(HOT_IDS * random.random() ** 2))
 
@@ -96,16 +112,18 @@ def cold_id(listings: int) -> str:
 
 
 def operation(listing_id: str) -> dict:
-    """Ids in `v` always have a version, up to 20 s late; ids in `m` have one half of the time."""
+    """Ids in `v` always have a version; ids in `m` have one half of the time."""
     draw = random.random()
     if draw < 0.27:
         result = {"put": listing_again(listing_id)}
+    elif draw < 0.33 and not either_release:
+        result = {"patch": {"id": listing_id, **stamp()}, "add": amounts()}
     elif draw < 0.92:
         result = {"patch": changes(listing_id)}
     else:
         result = {"delete": {"id": listing_id}}
     if listing_id[0] == "v" or listing_id[0] == "m" and random.random() < 0.5:
-        result["version"] = int(time.time() * 2) - random.randrange(40)
+        result["version"] = version()
     return result
 
 
@@ -117,9 +135,9 @@ def synonyms() -> list[dict]:
     return rules + [{"from": pool.pop(), "to": pool.pop() + " " + pool.pop()} for _ in range(4)]
 
 
-def _entries(most: int) -> dict:
+def entries(most: int, depth=0) -> dict:
     low = random.randrange(15000) / 100
-    entries = {
+    choices = {
         "category": [VALUES["category"]() for _ in range(8)],
         "tags": [f"t{n}" for n in random.sample(range(30), 10)],
         "brand": random.sample(WORDS[500:540], 12),
@@ -128,12 +146,23 @@ def _entries(most: int) -> dict:
         "created": {"gte": VALUES["created"]()},
         "popularity": {"gte": 0, "lte": 400},
     }
-    return dict(random.sample(list(entries.items()), random.randint(0, most)))
+    if not either_release and random.random() < 0.5:
+        choices |= {
+            "tags": random.choice([{"all": ["t1", f"t{random.randrange(4)}"]}, {"exists": random.random() < 0.5}]),
+            "specs": random.choice(["a1", {"exists": False}]),
+            f"specs.a{random.randrange(7)}": random.choice([["x", "z"], {"all": ["x", "y"]}, {"exists": False}]),
+            "boxed": random.choice([True, False, {"exists": False}]),
+            "weight": random.choice([{"lt": 20.25}, {"gte": 7}, {"exists": False}]),
+        }
+        if depth < 2:
+            inner = [entries(2, depth + 1) for _ in range(3)]
+            choices |= {"$and": inner[:2], "$or": inner[random.randrange(3) :], "$not": inner[0]}
+    return dict(random.sample(list(choices.items()), random.randint(min(depth, 1), most)))
 
 
 def query() -> dict:
     """The members that searches and exports share."""
-    request = {"filter": _entries(2), "exclude": _entries(1) if random.random() < 0.3 else {}}
+    request = {"filter": entries(2), "exclude": entries(1) if random.random() < 0.3 else {}}
     if random.random() < 0.01:
         request["exclude"] |= UNCHECKED
         return request
@@ -155,6 +184,27 @@ def query() -> dict:
     return request | {"q": " ".join(dict.fromkeys(words))}
 
 
+def _page(request: dict) -> dict:
+    """Adds the members that arrange a page of results."""
+    draw = random.random()
+    if draw < 0.3:
+        keys = [name + random.choice([":asc", ":desc"]) for name in random.sample(["stock", "boxed", "weight", "price"], random.randint(1, 3))]
+        request["sort"] = keys + random.choice([[], ["best_match"]])
+    elif draw < 0.7:
+        request = {name: value for name, value in request.items() if name not in ("prefix", "typos")}
+        request |= {"sort": "relevance", "scores": True, "synonyms": False} | random.choice([{}, {"window": random.choice([7, 30])}])
+        request |= random.choice([{}, {"weights": {"rank": 60}}, {"boosts": [{"filter": entries(1, 1), "points": random.randint(-50, 50)}]}])
+    if random.random() < 0.5:
+        request["distinct"] = random.choice(["seller", "brand", "tags", "specs.a0", "weight"])
+    if random.random() < 0.3:
+        request["offset"] = random.choice([1, 5, 20, 100])
+    if random.random() < 0.3:
+        request["pinned"] = list({hot_id(): None for _ in range(random.randint(1, 8))})
+    if random.random() < 0.2:
+        request["facets"] = random.sample(["specs", "specs.a1", "boxed"], 2)
+    return request
+
+
 def search() -> dict:
     request = query() | {"limit": random.choice([0, 5, 20, 20, 50, 250]), "count_up_to": random.choice([30, 1000, "all"])}
     if random.random() < 0.4:
@@ -168,4 +218,4 @@ def search() -> dict:
              {"field": "price", "ranges": ranges, "ignore_own_filter": random.random() < 0.5}], 2)
         if either_release:
             request["facets"] = [(each if isinstance(each, dict) else {"field": each}) | {"ignore_own_filter": True} for each in request["facets"]]
-    return request
+    return request if either_release or random.random() < 0.5 else _page(request)
