@@ -129,9 +129,13 @@ def matches(catalogue: Catalogue, request: dict) -> dict[str, tuple]:
             if needed < len(words) or len(found) < 10:
                 enough = max(10, request.get("window", 300)) if request.get("sort") == "relevance" else 10
 
+    whole_first = catalogue.analysis > 1 and request.get("prefix") and len(words[-1]) > 2
+    as_it_stands = _having(catalogue, HEADLINE, words[-1:]) if whole_first else set()
+
     def place(listing_id: str) -> tuple:
         if all(listing_id in exact for exact, _ in anywhere):
-            return *EXACT, not all(listing_id in exact for exact, _ in headline)
+            in_headline = all(listing_id in exact for exact, _ in headline)
+            return *EXACT, not in_headline, not (in_headline and listing_id in as_it_stands)
         lacking = [word for word, (_, near) in zip(words, anywhere) if listing_id not in near]
         typo = any(listing_id in near and listing_id not in exact for exact, near in anywhere)
         outside = len(words) - len(lacking) - sum(listing_id in near for _, near in headline)
