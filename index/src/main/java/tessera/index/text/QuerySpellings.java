@@ -146,8 +146,14 @@ final class QuerySpellings {
 
   /** A change to part of a piece replaces the whole of it. */
   private void addPlainNumbers() {
+    int from = 0;
+    int lastStart = 0;
     for (Numbers.Respelling number : Numbers.find(query.folded)) {
-      int from = 0;
+      // Each rule's changes come in order, so the pieces are walked once for each rule.
+      if (number.start() < lastStart) {
+        from = 0;
+      }
+      lastStart = number.start();
       while (from < pieces.size() && pieces.get(from).end() <= number.start()) {
         from++;
       }

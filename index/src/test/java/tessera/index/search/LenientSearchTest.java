@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import tessera.index.Json;
+import tessera.index.schema.Schema;
 import tessera.index.search.request.SearchRequest;
 import tessera.index.segment.IndexView;
 import tessera.index.text.Synonyms;
@@ -23,18 +24,19 @@ import tools.jackson.databind.JsonNode;
 
 /** Prefixes, typos, most words, synonyms and sidebars, by example. Each id is its title. */
 class LenientSearchTest {
-  private static final IndexView SHOP =
-      shop(
-          """
+  private static final String TITLES =
+      """
           AA batteries, Batten, Wine glasses, Glassware, Knives, Women's hoodie, Mouse, Microphone,
           Cats, Catalog, Settle, Kettle, Red kettle, Refrigerator, iPhone 13, iPhone5, Children,
           Sofa, Couch, TV stand, Media unit, Television, Чайник, 東京タワー\
-          """,
-          """
+          """;
+  private static final String SYNONYMS =
+      """
           [{"words": ["sofa", "couch"]}, {"words": ["tv stand", "media unit"]},
            {"from": "apple phone", "to": "iphone"}, {"from": "tv", "to": ["television"]},
            {"from": "settee", "to": "sofa"}]\
-          """);
+          """;
+  private static final IndexView SHOP = shop(TITLES, SYNONYMS);
 
   @ParameterizedTest
   @CsvSource(
@@ -108,6 +110,24 @@ class LenientSearchTest {
           """)
   void synonymsWidenWordsAndPhrases(String q, String titles) {
     assertThat(hits(q, "'limit':20")).isEqualTo(titles);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          glass | prefix | Glassware, Wine glasses
+          cat | prefix | Catalog, Cats
+          sofs | typos | ''
+          iphonne | typos | iPhone 13
+          """)
+  void theOldestAnalysisAnswersAsItsReleaseDid(String q, String member, String titles) {
+    Schema oldest =
+        Schema.parse(Schema.listings().toJson().replace("\"analysis\":2", "\"analysis\":1"));
+
+    assertThat(hits(shop(oldest, TITLES, SYNONYMS), q, "'%s':true".formatted(member)))
+        .isEqualTo(titles);
   }
 
   @Test
@@ -230,7 +250,12 @@ class LenientSearchTest {
   }
 
   private static String hits(String q, String members) {
-    return answer(SHOP, search(body(q, members)))
+    return hits(SHOP, q, members);
+  }
+
+  private static String hits(IndexView view, String q, String members) {
+    return answer(
+            view, SearchRequest.parse(Json.read(body(q, members).getBytes(UTF_8)), view.schema()))
         .path("hits")
         .valueStream()
         .map(hit -> hit.path("id").stringValue())
@@ -252,8 +277,13 @@ class LenientSearchTest {
   }
 
   private static IndexView shop(String titles, String synonyms) {
+    return shop(Schema.listings(), titles, synonyms);
+  }
+
+  private static IndexView shop(Schema schema, String titles, String synonyms) {
     IndexView view =
         SearcherTest.view(
+            schema,
             Stream.of(titles.split(",\\s*"))
                 .map(title -> "{\"id\":\"%1$s\",\"title\":\"%1$s\"}".formatted(title)));
     return new IndexView(

@@ -2,6 +2,7 @@ package tessera.index.text;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static tessera.index.text.AnalysisTest.VERSIONS;
 import static tessera.index.text.AnalysisTest.indexWords;
 import static tessera.index.text.AnalysisTest.queryWords;
 
@@ -100,27 +101,38 @@ class AnalysisPropertiesTest {
 
   @Property(seed = SEED)
   void textFindsItself(@ForAll("texts") String text) {
-    assertThat(indexWords(text)).containsAll(queryWords(text));
+    for (Analysis analysis : VERSIONS) {
+      assertThat(indexWords(analysis, text)).containsAll(queryWords(analysis, text));
+    }
   }
 
   @Property(seed = SEED)
   void queryIsTheSumOfItsSpacedParts(@ForAll("texts") String text) {
     Set<String> ofParts = new LinkedHashSet<>();
     for (String part : text.split("(?U)\\s+", -1)) {
-      ofParts.addAll(queryWords(part));
+      ofParts.addAll(queryWords(Analysis.OLDEST, part));
     }
-    assertThat(queryWords(text)).containsExactlyElementsOf(ofParts);
+    assertThat(queryWords(Analysis.OLDEST, text)).containsExactlyElementsOf(ofParts);
   }
 
   @Property(seed = SEED)
   void shortCutForPlainWordsChangesNothing(@ForAll("texts") String text) {
-    Set<String> indexed = new HashSet<>();
-    Analysis.OLDEST.indexRules(text, indexed::add);
-    assertThat(indexWords(text)).isEqualTo(indexed);
+    assertThat(indexWords(Analysis.OLDEST, text)).isEqualTo(byTheRules(Analysis.OLDEST, text));
+
+    // The later rules also reach across gaps that no document promises, as in "H& M".
+    Analysis newest = VERSIONS.getLast();
+    String shown = Markup.strip(new BytesRef(text.replaceAll("\\p{Cs}", " "))).utf8ToString();
+    assertThat(indexWords(newest, text)).isSubsetOf(byTheRules(newest, shown));
 
     Set<String> asked = new LinkedHashSet<>();
     Splitter.split(Folding.fold(text)).forEach(piece -> piece.queryWords(asked::add));
-    assertThat(queryWords(text)).containsExactlyElementsOf(asked);
+    assertThat(queryWords(Analysis.OLDEST, text)).containsExactlyElementsOf(asked);
+  }
+
+  private static Set<String> byTheRules(Analysis analysis, String text) {
+    Set<String> words = new HashSet<>();
+    analysis.indexRules(text, words::add);
+    return words;
   }
 
   /** Clauses of mostly plain words, which {@link #texts} seldom makes. */
@@ -246,20 +258,24 @@ class AnalysisPropertiesTest {
 
   @Example
   void anUmlautCountsHoweverItIsComposed() {
-    assertThat(indexWords("a\u0344")).contains("ae");
+    assertThat(VERSIONS).allMatch(analysis -> indexWords(analysis, "a\u0344").contains("ae"));
   }
 
   @Property(seed = SEED)
   void unicodeFormDoesNotMatter(@ForAll("texts") String text) {
-    assertThat(queryWords(Normalizer2.getNFDInstance().normalize(text)))
-        .isEqualTo(queryWords(Normalizer2.getNFCInstance().normalize(text)));
+    for (Analysis analysis : VERSIONS) {
+      assertThat(queryWords(analysis, Normalizer2.getNFDInstance().normalize(text)))
+          .isEqualTo(queryWords(analysis, Normalizer2.getNFCInstance().normalize(text)));
+    }
   }
 
   @Property(seed = SEED)
   void wordsAreBoundedUtf8(@ForAll("texts") String text) {
-    for (String word : indexWords(text)) {
-      assertThat(word.getBytes(UTF_8).length).isBetween(1, Analysis.MAX_WORD_BYTES);
-      assertThat(word).doesNotContain("\uFFFD", " ");
+    for (Analysis analysis : VERSIONS) {
+      for (String word : indexWords(analysis, text)) {
+        assertThat(word.getBytes(UTF_8).length).isBetween(1, Analysis.MAX_WORD_BYTES);
+        assertThat(word).doesNotContain("\uFFFD", " ");
+      }
     }
   }
 }

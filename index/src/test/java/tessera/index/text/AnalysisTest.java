@@ -8,24 +8,38 @@ import java.util.Locale;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.FieldSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
+/** The rules that every version has. */
+@ParameterizedClass
+@FieldSource("VERSIONS")
 class AnalysisTest {
-  static Set<String> indexWords(String text) {
+  static final List<Analysis> VERSIONS =
+      List.of(Analysis.OLDEST, new Analysis(Analysis.VERSION, List.of()));
+
+  private final Analysis analysis;
+
+  AnalysisTest(Analysis analysis) {
+    this.analysis = analysis;
+  }
+
+  static Set<String> indexWords(Analysis analysis, String text) {
     Set<String> words = new HashSet<>();
-    Analysis.OLDEST.indexWords(text, null, word -> words.add(word.utf8ToString()));
+    analysis.indexWords(text, null, word -> words.add(word.utf8ToString()));
     return words;
   }
 
-  static List<String> queryWords(String query) {
-    return Analysis.OLDEST.parse(query, false).forms().stream().distinct().toList();
+  static List<String> queryWords(Analysis analysis, String query) {
+    return analysis.parse(query, false).forms().stream().distinct().toList();
   }
 
-  private static boolean finds(String query, String listing) {
-    assertThat(queryWords(query)).as(query).isNotEmpty();
-    return indexWords(listing).containsAll(queryWords(query));
+  private boolean finds(String query, String listing) {
+    assertThat(queryWords(analysis, query)).as(query).isNotEmpty();
+    return indexWords(analysis, listing).containsAll(queryWords(analysis, query));
   }
 
   @ParameterizedTest
@@ -182,19 +196,19 @@ class AnalysisTest {
         "dress dresses"
       })
   void pluralIsItsSingular(String pair) {
-    assertThat(queryWords(pair)).hasSize(1);
+    assertThat(queryWords(analysis, pair)).hasSize(1);
   }
 
   @ParameterizedTest
   @ValueSource(strings = {"", "   ", "!!!", "- _ . , ' \" * # /", "…・。「」", "™", "\u0301", "\uD83D"})
   void punctuationHasNoWords(String text) {
-    assertThat(queryWords(text)).isEmpty();
-    assertThat(indexWords(text)).isEmpty();
+    assertThat(queryWords(analysis, text)).isEmpty();
+    assertThat(indexWords(analysis, text)).isEmpty();
   }
 
   @Test
   void ordinaryWordsAndOpaqueCodesAddNothing() {
-    assertThat(indexWords("Red steel kettle m1x9f3k0"))
+    assertThat(indexWords(analysis, "Red steel kettle m1x9f3k0"))
         .containsExactlyInAnyOrder("red", "steel", "kettle", "m1x9f3k0");
   }
 
@@ -203,7 +217,8 @@ class AnalysisTest {
     Locale before = Locale.getDefault();
     Locale.setDefault(Locale.forLanguageTag("tr"));
     try {
-      assertThat(queryWords("WI-FI IRON İPEK")).containsExactly("wi", "fi", "iron", "ipek");
+      assertThat(queryWords(analysis, "WI-FI IRON İPEK"))
+          .containsExactly("wi", "fi", "iron", "ipek");
     } finally {
       Locale.setDefault(before);
     }
