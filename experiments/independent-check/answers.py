@@ -222,6 +222,9 @@ def search(catalogue: Catalogue, request: dict, after: tuple | None) -> tuple[di
     page = ([each for each in places if each > after] if after else places[request.get("offset", 0) :])[:limit]
     counted = _counted(catalogue, request, found)
     answer = {"hits": [chosen(catalogue.listings[each[-1]], request.get("fields")) for each in page], "total": counted[1]}
+    if request.get("count_distinct"):
+        bound = 10_000 if request["count_up_to"] == "all" else request["count_up_to"]
+        answer["distinct_total"] = {"value": min(len(places), bound), "exact": len(places) <= bound}
     if request.get("scores"):
         answer["scores"] = [scores.get(each[-1]) for each in page]
     if request.get("match") == "most":

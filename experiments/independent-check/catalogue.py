@@ -67,7 +67,7 @@ class Catalogue:
 
     def refuses(self, operations: list[dict]) -> bool:
         """No client gives a precondition to a listing that an earlier line of the batch changes."""
-        return not all(filters.passes(self.schema, self.listings.get(operation["patch"]["id"], {}), operation["if"])
+        return not all(filters.passes(self.schema, self.listings.get(next(iter(operation.values()))["id"], {}), operation["if"])
                        for operation in operations if "if" in operation)
 
     def _change(self, verb: str, given: dict, operation: dict) -> bool:

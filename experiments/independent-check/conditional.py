@@ -10,6 +10,7 @@ from clients import NOT_APPLIED, RETRYABLE, acknowledged, ndjson, terms, write
 from workload import COUNTERS, COUNTER_STOCK, VALUES
 
 LOT = 4_000  # Above the size from which a patch of text is indexed ahead.
+ABSENT = {"id": {"exists": False}}
 
 
 def _batch(caller: Caller, *operations: dict, may_give_up=True):
@@ -55,6 +56,12 @@ def repricer(caller: Caller) -> None:
         _batch(caller, {"patch": {"id": counter, "price": round(price + 0.01, 2)}, "if": {"price": price}})
 
 
+def claimant(caller: Caller) -> None:
+    """Races the others to create a listing, and only the winner's change by filter may show. Nobody deletes a claim."""
+    claim = {"put": {"id": f"o{int(time.time() * 2)}", "seller": "counter", "note": caller.name}, "if": ABSENT}
+    _batch(caller, _by_filter({"seller": VALUES["seller"]()}), claim)
+
+
 def bookkeeper(caller: Caller) -> None:
     caller.call("search", "POST", "/v1/gets", {"ids": COUNTERS} | terms())
 
@@ -80,12 +87,13 @@ def shopkeeper(caller: Caller) -> None:
 
 
 def wholesaler(caller: Caller) -> None:
-    """Lists a lot, changes it and some whole categories while the feeds go on changing those, and deletes it."""
+    """Lists a lot, changes it and some whole categories while the feeds go on changing those, and deletes it. One change must get a 412."""
     lot = {"seller": "lot"}
     for first in range(0, LOT, 1_000):
         _batch(caller, *({"put": workload.listing(f"l{n}") | lot} for n in range(first, first + 1_000)))
     categories = {"category": [VALUES["category"]() for _ in range(4)]}
     _batch(caller, {"patch_where": lot, "set": {"brand": VALUES["brand"]()}, "add": {"stock": 1}})
+    _batch(caller, {"patch_where": lot, "set": {"title": VALUES["title"]()}}, {"delete": {"id": COUNTERS[0]}, "if": ABSENT})
     _batch(caller, {"patch_where": categories, "add": workload.amounts()})
     name = random.choice(["tags", "specs"])
     _batch(caller, {"patch_where": categories, "set": {name: VALUES[name]()}}, workload.operation(workload.hot_id()))

@@ -11,6 +11,7 @@ from pathlib import Path
 from check import judge
 from exchange import Exchange, load, pack
 from history import History, Read
+from workload import COUNTERS
 
 
 def answering(exchange: Exchange, **members) -> Exchange:
@@ -60,6 +61,29 @@ def plants(history: History):
     yield "one of several searches left out", "several searches get a result each", true, answering(true, results=results)
     yield "one of several searches wrong", "a search is exact", true, answering(true, results=[*results, last | {"total": {"value": -1}}])
 
+    def page(member: str) -> Exchange:
+        return read("search", lambda each: each.exchange.path == "/v1/search" and {member, "after"} <= each.request.keys()
+                    and "newest" not in each.request and len(each.exchange.json()["hits"]) > 3).exchange
+
+    for member in ("distinct", "scores"):
+        true = page(member)
+        before = next(each.exchange for each in history.reads if each.head.get("next") == json.loads(true.body)["after"])
+        repeated = before.json().get("results", [before.json()])[0]["hits"][-1]
+        yield f"a hit of the page before, with {member}", "a search is exact", true, answering(true, hits=[repeated, *true.json()["hits"][1:]])
+    true = read("gets", lambda each: each.request["ids"] == COUNTERS).exchange
+    first, *rest = true.json()["listings"]
+    yield "half of a transfer", "counters keep their sum", true, answering(true, listings=[first | {"stock": first["stock"] + 1}, *rest])
+    yield "gets out of order", "many gets are exact", true, answering(true, listings=[*rest, first])
+
+    true = next(each for each in once if each.body.startswith(b'{"delete_where": {"seller": "lot"}'))
+    half = replace(true, packed_body=pack(true.body.replace(b'"lot"', b'"lot", "boxed": false')))
+    yield "a delete by filter of other listings than it selects", "an export is exact", true, half
+    yield "a wrong count of a delete by filter", "missing, stale and matched are exact", true, answering(true, matched=[1])
+    true = next(each for each in once if b'"if": {"price"' in each.body)
+    yield "a compare-and-set that lost", "a precondition holds", true, replace(true, packed_body=pack(true.body.replace(b'"if": {"price": ', b'"if": {"price": 1')))
+    true = next(each for each in history.failed_preconditions if b'"gte"' in each.body and tries_of[each.key] == 1)
+    yield "a 412 without cause", "a 412 has a committed cause", true, replace(true, packed_body=pack(true.body.replace(b'"gte": ', b'"gte": -9')))
+
     true = read("export", lambda each: "q" in each.request and len(each.exchange.lines()) > 9).exchange
     *lines, done = true.lines()
     yield "a gap in an export", "an export is exact", true, streaming(true, [*lines[:3], *lines[4:], done | {"count": done["count"] - 1}])
@@ -95,6 +119,8 @@ def plants(history: History):
     yield "a role ignored", "a key allows only its role", true, replace(true, status=200)
     true = read("synonyms", lambda each: True).exchange
     yield "old synonyms", "synonyms change at one snapshot", true, answering(true, since=0, synonyms=[])
+    true = read("config", lambda each: each.exchange.json()["reindex"]).exchange
+    yield "a re-index in force early", "the schema changes at one snapshot", true, answering(true, schema=true.json()["reindex"]["schema"])
     true = read("config", lambda each: each.head["schema_since"]).exchange
     yield "an old schema", "the schema changes at one snapshot", true, answering(true, schema_since=0, schema={"fields": {}})
 

@@ -58,7 +58,7 @@ def run_process(index: int, options: argparse.Namespace, target: Target) -> None
     plan += [(clients.typist, 2, None)]
     if not options.either_release:
         plan += [(clients.page_of_searches, 0.7, None), (partial(clients.basket, listings=options.listings), 0.2, None)]
-        plan += 2 * [(conditional.trader, 0.1, None), (conditional.repricer, 0.1, None)]
+        plan += 2 * [(conditional.trader, 0.1, None), (conditional.repricer, 0.1, None), (conditional.claimant, 0.5, None)]
         plan += [(conditional.bookkeeper, 0.1, None), (conditional.shopkeeper, 0.3, None)]
         plan += [(conditional.trader, 0.2, node) for node in target.nodes[index :: options.processes]]
         plan += [(conditional.wholesaler, 12, None), (clients.reindexer, 25, None)] if index == 0 else []

@@ -196,6 +196,7 @@ def _page(request: dict) -> dict:
         request |= random.choice([{}, {"weights": {"rank": 60}}, {"boosts": [{"filter": entries(1, 1), "points": random.randint(-50, 50)}]}])
     if random.random() < 0.5:
         request["distinct"] = random.choice(["seller", "brand", "tags", "specs.a0", "weight"])
+        request["count_distinct"] = random.random() < 0.3
     if random.random() < 0.3:
         request["offset"] = random.choice([1, 5, 20, 100])
     if random.random() < 0.3:
