@@ -208,11 +208,12 @@ def schema_editor(caller: Caller, fields: int) -> None:
 
 
 def reindexer(caller: Caller) -> None:
-    """Gives `weight` its other type, under either analysis, once the last re-index is in force."""
+    """Gives `weight` its other type under analysis 2, or goes back to analysis 1, once the last re-index is in force."""
     current = configuration(caller, "/v1/config")
     if current and not current["reindex"]:
         whole = current["schema"]["fields"]["weight"]["type"] == "integer"
-        change = {"fields": {"weight": workload.OWN_FIELDS["weight"] if whole else {"type": "integer"}}, "analysis": random.choice([1, 2, 2])}
+        change = {"fields": {"weight": workload.OWN_FIELDS["weight"] if whole else {"type": "integer"}}}
+        change = random.choice([change, change | {"analysis": 2}, {"analysis": 1}])
         persist(lambda: caller.call("admin", "POST", "/v1/config/reindex", change), 400)
 
 

@@ -101,8 +101,8 @@ def _single_searches(exchange: Exchange, verdict: Verdict) -> list[Exchange]:
     return [replace(single, packed_answer=pack(json.dumps(result | head).encode())) for single, result in zip(singles, results)]
 
 
-def _schema_parts(schema: dict) -> set[tuple]:
-    return {(name, each["type"]) for name, each in schema["fields"].items()} | {("analysis", schema.get("analysis", 1))}
+def _schema_parts(schema: dict, unnamed_analysis: int = 1) -> set[tuple]:
+    return {(name, each["type"]) for name, each in schema.get("fields", {}).items()} | {("analysis", schema.get("analysis", unnamed_analysis))}
 
 
 class History:
@@ -187,7 +187,7 @@ class History:
         first_sent = {}
         for exchange in requests:
             request = json.loads(exchange.body)
-            for part in [str(request["synonyms"])] if "synonyms" in request else _schema_parts(request):
+            for part in [str(request["synonyms"])] if "synonyms" in request else _schema_parts(request, unnamed_analysis=2):
                 first_sent.setdefault(part, exchange.sent)
             if exchange.ok:
                 self._acknowledge(exchange)
