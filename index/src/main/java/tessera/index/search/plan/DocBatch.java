@@ -73,6 +73,21 @@ public final class DocBatch {
     return low;
   }
 
+  /**
+   * Puts earlier docs before its own, and returns the first doc that it then does not speak for.
+   */
+  int prepend(int[] earlier, int earlierCount, int next) {
+    if (earlierCount == 0) {
+      return next;
+    }
+    int kept = Math.min(count, CAPACITY - earlierCount);
+    int first = kept < count ? docs[kept] : next;
+    System.arraycopy(docs, 0, docs, earlierCount, kept);
+    System.arraycopy(earlier, 0, docs, 0, earlierCount);
+    count = earlierCount + kept;
+    return first;
+  }
+
   /** As {@link Clause#read}, from some ascending docs. */
   int copy(int[] source, int sourceCount, int from, int to, int want) {
     int first = from == 0 ? 0 : lowerBound(source, 0, sourceCount, from);

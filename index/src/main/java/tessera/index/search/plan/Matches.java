@@ -190,10 +190,10 @@ public final class Matches {
     return tests;
   }
 
-  /** Fills the batch from the plan's lead, from the frontier on. See {@link Clause#read}. */
-  int readCandidates(int to, int want, DocBatch batch) {
+  /** Fills the batch from the frontier on. See {@link Plan#readCandidates}. */
+  int readCandidates(int to, int want, int early, DocBatch batch) {
     checkpoint.run();
-    return plan.lead().read(frontier, to, want, batch);
+    return plan.readCandidates(frontier, to, want, early, batch);
   }
 
   /** Takes all the matches from the frontier up to the next one. */

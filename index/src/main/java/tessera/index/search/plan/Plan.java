@@ -2,6 +2,7 @@ package tessera.index.search.plan;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.apache.lucene.util.ArrayUtil;
 import org.jspecify.annotations.Nullable;
 import tessera.index.postings.Postings;
 import tessera.index.segment.LiveSegment;
@@ -31,22 +32,61 @@ public record Plan(
   /** A guess at how often a listing that has a word has it in a headline field. */
   private static final double HEADLINE_SHARE = 0.3;
 
+  /** So a read takes no more than about a tenth of a millisecond. */
+  private static final int MAX_STEPS = 16;
+
   public Segment segment() {
     return live.segment();
   }
 
   /** As {@link Clause#read}, leaving only matches in the batch. */
   public int read(int from, int to, int want, DocBatch batch) {
-    int next = lead.read(from, to, want, batch);
-    batch.count = DocFilter.keepAll(filters, batch.docs, batch.count);
+    return read(from, to, want, DocFilter.ALL, batch);
+  }
+
+  /** As {@link #read}, for those that also pass a filter, which is put early. */
+  public int read(int from, int to, int want, DocFilter first, DocBatch batch) {
+    int early = earlyFilterCount();
+    int next = readCandidates(from, to, want, early, batch);
+    List<DocFilter> later = filters.subList(early, filters.size());
+    batch.count = DocFilter.keepAll(later, batch.docs, first.keep(batch.docs, batch.count));
     return next;
   }
 
-  /** As {@link #read}, for those that also pass a filter, which is put first. */
-  public int read(int from, int to, int want, DocFilter first, DocBatch batch) {
-    int next = lead.read(from, to, want, batch);
-    batch.count = DocFilter.keepAll(filters, batch.docs, first.keep(batch.docs, batch.count));
-    return next;
+  /**
+   * How many filters a long lead's docs pass on their way into a batch. Those are the other lists,
+   * up to the first union, which costs a visit to each of its own lists for every batch.
+   */
+  int earlyFilterCount() {
+    int count = 0;
+    while (count < filters.size() && filters.get(count) instanceof Clause.Listed) {
+      count++;
+    }
+    return count == 0 || lead.size() <= DocBatch.CAPACITY ? 0 : count;
+  }
+
+  /**
+   * As {@link Clause#read}, for the docs that pass so many of the filters. If few do, it reads on,
+   * so that the other filters get one batch in place of many small ones.
+   */
+  int readCandidates(int from, int to, int want, int early, DocBatch batch) {
+    int[] before = {};
+    int count = 0;
+    for (int next = from, step = 1; ; step++) {
+      next = lead.read(next, to, want, batch);
+      for (int i = 0; i < early && batch.count > 0; i++) {
+        batch.count = filters.get(i).keep(batch.docs, batch.count);
+      }
+      if (next >= to
+          || early == filters.size()
+          || step == MAX_STEPS
+          || count + batch.count >= want / 4) {
+        return batch.prepend(before, count, next);
+      }
+      before = ArrayUtil.grow(before, count + batch.count);
+      System.arraycopy(batch.docs, 0, before, count, batch.count);
+      count += batch.count;
+    }
   }
 
   public boolean matchesAllLive() {

@@ -76,10 +76,11 @@ public final class Sweep {
   private void read(Matches part, int index, int end, int enough) {
     List<DocFilter> filters = part.plan.filters();
     int want = Math.clamp(4L * enough, MIN_WANT, DocBatch.CAPACITY);
+    int early = part.plan.earlyFilterCount();
     while (part.frontier() < end && part.knownCount() < enough) {
-      int next = part.readCandidates(end, want, batch);
+      int next = part.readCandidates(end, want, early, batch);
       int count = batch.count;
-      for (int step = 0; step < filters.size() && count > 0; step++) {
+      for (int step = early; step < filters.size() && count > 0; step++) {
         if (count <= MAX_REMNANT && next >= end) {
           setAside(index, step, count, next);
           return;
