@@ -17,6 +17,11 @@ public interface ValueWalk {
   /** Every doc whose key is from the first up to just before this one has been given. */
   long reachedKey();
 
+  /** Of the docs with the reached key, those before this one have been given too. */
+  default int reachedDoc() {
+    return 0;
+  }
+
   /**
    * Gives about so many more candidates, and returns how many. It may pass over those with a
    * greater key than the last that is wanted.

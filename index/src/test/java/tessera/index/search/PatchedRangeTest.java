@@ -121,6 +121,17 @@ class PatchedRangeTest {
   }
 
   @Test
+  void aTieThatIsLongerThanAListsFirstDocsSparesTheScanToo() {
+    Snapshot snapshot = unpatched();
+    snapshot = withStock(snapshot, dearest(snapshot).filter(id -> id.startsWith("3")), 5);
+    for (int round = 0; round < 5; round++) {
+      snapshot = lessItsDearest(snapshot);
+      int batches = checkDearest(snapshot);
+      assertThat(round < 2 || batches < 4).as("%d batches", batches).isTrue();
+    }
+  }
+
+  @Test
   void severalListsAreSortedByTheirFirstDocs() {
     String body =
         "{\"filter\":{\"seller\":[\"s0\",\"s2\",\"few\"]},\"sort\":\"stock:desc\",\"count_up_to\":0}";

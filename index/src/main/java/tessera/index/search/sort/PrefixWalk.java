@@ -4,7 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tessera.index.columns.ValueWalk;
-import tessera.index.postings.Postings;
+import tessera.index.search.plan.Plan;
 import tessera.index.segment.LiveSegment;
 
 /**
@@ -15,7 +15,7 @@ final class PrefixWalk implements ValueWalk {
   private final SortedPage page;
   private final LiveSegment live;
 
-  private record Unstarted(Postings list, SortedPrefix prefix) {}
+  private record Unstarted(DocList list, SortedPrefix prefix) {}
 
   private final List<Unstarted> unstarted = new ArrayList<>(1);
   private final List<ValueWalk> walks = new ArrayList<>(1);
@@ -26,10 +26,14 @@ final class PrefixWalk implements ValueWalk {
     this.live = live;
   }
 
-  /** Null unless some of the lists are long, and each of those has a prefix, built or not. */
-  static @Nullable PrefixWalk of(SortedPage page, LiveSegment live, List<Postings> lists) {
+  /**
+   * Null unless some of the plan's lists are long, and each of those has a prefix, built or not.
+   */
+  static @Nullable PrefixWalk of(SortedPage page, Plan plan) {
+    LiveSegment live = plan.live();
+    List<DocList> lists = listsOf(plan);
     PrefixWalk walk = new PrefixWalk(page, live);
-    for (Postings list : lists) {
+    for (DocList list : lists) {
       SortedPrefix prefix = SortedPrefixes.of(live.segment(), list, page.order);
       if (prefix != null) {
         walk.unstarted.add(new Unstarted(list, prefix));
@@ -41,6 +45,15 @@ final class PrefixWalk implements ValueWalk {
     return walk.unstarted.isEmpty() || walk.unstarted.size() + walk.walks.size() < lists.size()
         ? null
         : walk;
+  }
+
+  private static List<DocList> listsOf(Plan plan) {
+    List<DocList> lists = new ArrayList<>(1);
+    plan.holders().forEach(list -> lists.add(DocList.of(list, plan.segment())));
+    if (lists.isEmpty() && plan.lead().size() == plan.segment().size()) {
+      lists.add(DocList.allOf(plan.segment()));
+    }
+    return lists;
   }
 
   boolean isWorthBuilding() {
@@ -72,6 +85,11 @@ final class PrefixWalk implements ValueWalk {
   }
 
   @Override
+  public int reachedDoc() {
+    return hindmost().reachedDoc();
+  }
+
+  @Override
   public int read(long lastKey, int want, int[] docs) {
     return hindmost().read(lastKey, want, docs);
   }
@@ -79,17 +97,20 @@ final class PrefixWalk implements ValueWalk {
   private ValueWalk hindmost() {
     ValueWalk hindmost = walks.getFirst();
     for (ValueWalk walk : walks) {
-      hindmost = walk.reachedKey() < hindmost.reachedKey() ? walk : hindmost;
+      int order = Long.compare(walk.reachedKey(), hindmost.reachedKey());
+      if (order < 0 || (order == 0 && walk.reachedDoc() < hindmost.reachedDoc())) {
+        hindmost = walk;
+      }
     }
     return hindmost;
   }
 
   /** Its docs are in no order of value, so it reaches no key until it has given them all. */
   private static final class WholeList implements ValueWalk {
-    private final Postings list;
+    private final DocList list;
     private int next;
 
-    WholeList(Postings list) {
+    WholeList(DocList list) {
       this.list = list;
     }
 
@@ -105,7 +126,7 @@ final class PrefixWalk implements ValueWalk {
 
     @Override
     public int read(long lastKey, int want, int[] docs) {
-      int count = list.decode(next, Integer.MAX_VALUE, docs, want);
+      int count = list.decode(next, docs, want);
       next = count < want ? Integer.MAX_VALUE : docs[count - 1] + 1;
       return count;
     }

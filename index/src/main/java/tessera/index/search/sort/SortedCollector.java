@@ -72,6 +72,9 @@ final class SortedCollector {
   /** No match that is still to be offered has a lesser key. */
   private long leastKey;
 
+  /** None of those that have that very key lies before this doc. */
+  private int leastTie;
+
   /** Whether none of those has a value. */
   private boolean onlyLowerTier;
 
@@ -106,12 +109,19 @@ final class SortedCollector {
     scanCost = plan.lead().size();
   }
 
+  long leastKey() {
+    return leastKey;
+  }
+
   /** Offers the matches in the prefixes of their lists, which nearly always settles the segment. */
   void offerPrefix() {
-    if (matches.isComplete() || onlyLowerTier || plan.likelyShare() < MIN_PREFIX_SHARE) {
+    if (matches.isComplete()
+        || onlyLowerTier
+        || isSettled()
+        || plan.likelyShare() < MIN_PREFIX_SHARE) {
       return;
     }
-    PrefixWalk walk = PrefixWalk.of(page, live, plan.holders());
+    PrefixWalk walk = PrefixWalk.of(page, plan);
     if (walk != null && !offerPrefix(walk, 0) && walk.isWorthBuilding() && page.startsAtEnd) {
       unbuilt = walk;
     }
@@ -202,7 +212,10 @@ final class SortedCollector {
     }
     batch.count = plan.keepMatches(batch.docs, count, DocFilter.ALL);
     offerBatch(true);
-    leastKey = Math.max(leastKey, walk.reachedKey());
+    if (walk.reachedKey() >= leastKey) {
+      leastKey = walk.reachedKey();
+      leastTie = walk.reachedDoc();
+    }
     return count;
   }
 
@@ -238,7 +251,8 @@ final class SortedCollector {
 
   /** Whether nothing that is still to be offered can get onto the page. */
   private boolean isSettled() {
-    return scanned >= end || best.isClosedFrom(new Hit(leastKey, onlyLowerTier, live, scanned));
+    return scanned >= end
+        || best.isClosedFrom(new Hit(leastKey, onlyLowerTier, live, Math.max(scanned, leastTie)));
   }
 
   private void offerBatch(boolean ofWalk) {

@@ -1,6 +1,7 @@
 package tessera.index.search.sort;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tessera.index.search.collect.BestHits;
@@ -56,8 +57,10 @@ public final class SortedPage {
     for (Matches matches : segments) {
       docCount += matches.segment().size();
       collectors.add(new SortedCollector(this, matches, leastKey, after));
-      collectors.getLast().offerPrefix();
     }
+    // The newest listings are in the youngest segments, and those alone may fill a page of them.
+    collectors.sort(Comparator.comparingLong(SortedCollector::leastKey));
+    collectors.forEach(SortedCollector::offerPrefix);
     collectors.forEach(SortedCollector::offerKnown);
     collectors.forEach(SortedCollector::offerRest);
     return best.drain();

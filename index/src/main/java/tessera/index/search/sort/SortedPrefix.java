@@ -8,7 +8,6 @@ import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 import tessera.index.columns.NumericColumn;
 import tessera.index.columns.ValueWalk;
-import tessera.index.postings.Postings;
 import tessera.index.schema.Field;
 import tessera.index.search.plan.DocBatch;
 import tessera.index.segment.LiveSegment;
@@ -43,8 +42,9 @@ final class SortedPrefix {
   private int size;
   private int restarts;
 
-  /** Every pair with a lesser key is here. */
+  // Every pair before this one is here. It has a doc, since a key may have more ties than fit.
   private long limitKey = Long.MAX_VALUE;
+  private int limitDoc;
 
   /** The docs of the list before this one have been taken in. */
   private int builtEnd;
@@ -70,7 +70,7 @@ final class SortedPrefix {
   }
 
   /** False if it has gone unused for so long that it would be out of date before its next use. */
-  boolean isWorthBuilding(LiveSegment live, Postings list) {
+  boolean isWorthBuilding(LiveSegment live, DocList list) {
     return !isFarBehind(logSize(live), list);
   }
 
@@ -80,7 +80,7 @@ final class SortedPrefix {
    */
   @Nullable ValueWalk walk(
       LiveSegment live,
-      Postings list,
+      DocList list,
       long firstKey,
       int docsToRead,
       DocBatch batch,
@@ -99,7 +99,7 @@ final class SortedPrefix {
       }
       build(live, list, docsToRead, batch.docs, values);
       boolean covers = builtEnd == live.segment().size() && builtAt <= live.stamp();
-      return covers && firstKey < limitKey ? new Walk(firstKey) : null;
+      return covers && isBeforeLimit(firstKey, 0) ? new Walk(firstKey) : null;
     } finally {
       lock.unlock();
     }
@@ -111,7 +111,7 @@ final class SortedPrefix {
   }
 
   /** Building afresh is cheaper than reading a long stretch of the log. */
-  private boolean isFarBehind(int seen, Postings list) {
+  private boolean isFarBehind(int seen, DocList list) {
     return seen - logged > (long) ENTRIES_PER_DOC * list.size();
   }
 
@@ -136,6 +136,7 @@ final class SortedPrefix {
   private void restartAt(LiveSegment live, int seen) {
     size = 0;
     limitKey = Long.MAX_VALUE;
+    limitDoc = 0;
     builtEnd = 0;
     builtAt = Math.max(builtAt, live.stamp());
     logged = seen;
@@ -143,7 +144,7 @@ final class SortedPrefix {
     restarts++;
   }
 
-  private void readLog(ValueLog log, int seen, Postings list, int[] docs, long[] values) {
+  private void readLog(ValueLog log, int seen, DocList list, int[] docs, long[] values) {
     while (logged < seen) {
       int end = Math.min(seen, logged + values.length / 2);
       long last = limitKey ^ flip;
@@ -168,7 +169,7 @@ final class SortedPrefix {
     }
   }
 
-  private void build(LiveSegment live, Postings list, int docsToRead, int[] docs, long[] values) {
+  private void build(LiveSegment live, DocList list, int docsToRead, int[] docs, long[] values) {
     int segmentSize = live.segment().size();
     // What an older snapshot sees may have been patched by an entry that was never to be read.
     if (docsToRead == 0 || builtEnd == segmentSize || live.stamp() < builtAt) {
@@ -178,7 +179,7 @@ final class SortedPrefix {
     NumericColumn column = live.numbers(field);
     for (int read = 0; read < docsToRead && builtEnd < segmentSize; read += docs.length) {
       int want = Math.min(docs.length, docsToRead - read);
-      int count = list.decode(builtEnd, segmentSize, docs, want);
+      int count = list.decode(builtEnd, docs, want);
       int next = count < want ? segmentSize : docs[count - 1] + 1;
       count = live.keepLive(docs, count);
       column.gather(docs, count, values, Long.MAX_VALUE ^ flip);
@@ -190,7 +191,7 @@ final class SortedPrefix {
   }
 
   private void insert(long key, int doc) {
-    if (key >= limitKey) {
+    if (!isBeforeLimit(key, doc)) {
       return;
     }
     int at = indexOf(key, doc);
@@ -200,9 +201,11 @@ final class SortedPrefix {
     if (size == capacity) {
       if (at == size) {
         limitKey = key;
+        limitDoc = doc;
         return;
       }
       limitKey = key(--size);
+      limitDoc = doc(size);
     }
     long moved = (long) size - at;
     size++;
@@ -210,6 +213,10 @@ final class SortedPrefix {
     MemorySegment.copy(memory, docOffset(at), memory, docOffset(at + 1), moved * Integer.BYTES);
     memory.set(JAVA_LONG, keyOffset(at), key);
     memory.set(JAVA_INT, docOffset(at), doc);
+  }
+
+  private boolean isBeforeLimit(long key, int doc) {
+    return key < limitKey || (key == limitKey && doc < limitDoc);
   }
 
   /** The index of the first pair that is not before this one. */
@@ -265,13 +272,18 @@ final class SortedPrefix {
     }
 
     @Override
+    public int reachedDoc() {
+      return nextDoc;
+    }
+
+    @Override
     public int read(long lastKey, int want, int[] docs) {
       if (!lock.tryLock()) {
         done = true;
         return 0;
       }
       try {
-        done = restarts != restartsAtStart || nextKey >= limitKey;
+        done = restarts != restartsAtStart || !isBeforeLimit(nextKey, nextDoc);
         return done ? 0 : copy(lastKey, want, docs);
       } finally {
         lock.unlock();
@@ -287,7 +299,7 @@ final class SortedPrefix {
       done = at == size;
       hasRunOut |= done && limitKey <= lastKey;
       nextKey = done ? limitKey : key(at);
-      nextDoc = done ? 0 : doc(at);
+      nextDoc = done ? limitDoc : doc(at);
       return count;
     }
   }

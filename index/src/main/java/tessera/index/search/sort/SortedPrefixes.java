@@ -45,15 +45,14 @@ final class SortedPrefixes {
   }
 
   /** The list's prefix, built or not, if it has been asked for before and there is room for one. */
-  static @Nullable SortedPrefix of(Segment segment, Postings list, Order.ByValue order) {
-    long address = list.addressIn(segment.bytes());
+  static @Nullable SortedPrefix of(Segment segment, DocList list, Order.ByValue order) {
     if (list.size() < MIN_LIST_SIZE
-        || address == Postings.NO_ADDRESS
+        || list.address() == Postings.NO_ADDRESS
         || !segment.bytes().isLasting()) {
       return null;
     }
     SortedPrefixes all = segment.derived().get(KEY, () -> new SortedPrefixes(segment));
-    Name name = new Name(address, order.code());
+    Name name = new Name(list.address(), order.code());
     SortedPrefix prefix = all.prefixes.get(name);
     return prefix != null || !all.isRepeat(name) ? prefix : all.add(name, segment, list, order);
   }
@@ -67,7 +66,7 @@ final class SortedPrefixes {
   }
 
   private synchronized @Nullable SortedPrefix add(
-      Name name, Segment segment, Postings list, Order.ByValue order) {
+      Name name, Segment segment, DocList list, Order.ByValue order) {
     int capacity =
         Math.clamp(PAIRS_PER_ROOT * (long) Math.sqrt(list.size()), MIN_CAPACITY, MAX_CAPACITY);
     // An even capacity keeps the next prefix's keys aligned.
