@@ -62,6 +62,7 @@ public final class LoneStore implements Service {
   private final Store store;
   private final Writer writer;
   private volatile boolean serving;
+  private volatile Front front = Front.NONE;
 
   private LoneStore(String http, FileDisk disk, ThreadLoop loop) {
     this.http = http;
@@ -176,11 +177,13 @@ public final class LoneStore implements Service {
   }
 
   @Override
-  public void watch(Front front) {}
+  public void watch(Front front) {
+    this.front = front;
+  }
 
   @Override
   public Optional<String> unready() {
-    return Optional.empty();
+    return front.isWarm() ? Optional.empty() : Optional.of("is warming");
   }
 
   @Override

@@ -23,5 +23,5 @@ store="env MALLOC_ARENA_MAX=8 $JAVA_HOME/bin/java @$ROOT/bin/jvm.options --add-m
 store+=" ${STORE_OPTS:--Xms8g -Xmx8g} -cp $jars:$jars/* LoneStore"
 TESSERA_JAVA_OPTS=${TESSERA_JAVA_OPTS:--Xmx12g} exec "$ROOT/bin/tessera-bench" grow \
   --variant tiny --listings "$listings" --updates 60000 --searches 1000 --steady \
-  --warm-up 0s --duration "$duration" --scratch "$scratch" --out "$out" \
+  --warm-up 30s --duration "$duration" --scratch "$scratch" --out "$out" \
   --port "$port" --to "127.0.0.1:$port" --coordinators none --wrapper "$store" "$@"

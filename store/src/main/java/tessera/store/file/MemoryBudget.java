@@ -24,7 +24,7 @@ public final class MemoryBudget {
   private static final int RETIRED_SHARE = 32;
 
   /** Up to here, tables are worth more than the coldest bytes of segments. */
-  private static final int TABLES_SHARE = 8;
+  private static final int TABLES_SHARE = 16;
 
   /** Beside a cache of blocks, that of listings gets one part in this many of what is spare. */
   private static final int LISTINGS_SHARE = 8;
@@ -133,8 +133,10 @@ public final class MemoryBudget {
     return allowed;
   }
 
+  /** Tables go only with their segments, so further ones leave room for journals and listings. */
   boolean allowsTable(long bytes) {
-    return tables.bytes() + bytes <= limitBytes / TABLES_SHARE || bytes <= freeBytes();
+    long shareBytes = limitBytes / TABLES_SHARE;
+    return tables.bytes() + bytes <= shareBytes || bytes <= freeBytes() - shareBytes;
   }
 
   private long cacheFloorBytes() {
