@@ -179,50 +179,68 @@ public final class BlockCache {
       for (int block = first; block <= last; block++) {
         if (state(block) != HOT) {
           warm(block, last);
-          return;
         }
       }
     }
 
-    /** A long list is many blocks, and the disk is given all that are absent together. */
-    private void warm(int first, int last) {
-      for (boolean mustWait = true; mustWait; ) {
-        mustWait = false;
-        List<Blocks.Run> claimed = new ArrayList<>();
-        for (int block = first; block <= last; block++) {
-          if (change(block, ABSENT, BUSY)) {
-            Blocks.Run.extend(claimed, block);
-          } else if (!change(block, COOL, HOT)) {
-            mustWait |= state(block) != HOT;
-          }
-        }
-        if (!claimed.isEmpty()) {
-          fill(claimed);
-        } else if (mustWait) {
+    /** Takes the rest of a long list along, if the block has to be read. */
+    private void warm(int block, int last) {
+      while (!change(block, COOL, HOT) && state(block) != HOT) {
+        if (state(block) == BUSY) {
           LockSupport.parkNanos(BUSY_NANOS);
+        } else {
+          BlockBatch batch = new BlockBatch();
+          batch.add(this, block, last);
+          batch.fetch();
         }
-      }
-      // One batch for each batch that it may have added.
-      for (int left = last - first; makeRoom() && left >= BATCH_BLOCKS; ) {
-        left -= BATCH_BLOCKS;
       }
     }
 
-    private void fill(List<Blocks.Run> claimed) {
-      boolean filled = false;
-      try {
-        claimed.forEach(run -> HugePages.populate(blocks.sliceOf(memory, run)));
-        blocks.copyScattered(claimed, memory);
-        filled = true;
-      } finally {
-        for (Blocks.Run run : claimed) {
-          if (filled) {
-            account(run.count());
-            setStates(run, HOT);
-          } else {
-            discard(run);
-          }
+    boolean lacksAny(int first, int last) {
+      for (int block = first; block <= Math.min(last, states.length - 1); block++) {
+        if (state(block) == ABSENT) {
+          return true;
         }
+      }
+      return false;
+    }
+
+    /** Takes the absent blocks of a range, which the caller must {@link #finish} or abandon. */
+    List<Blocks.Run> claim(int first, int last) {
+      List<Blocks.Run> claimed = new ArrayList<>();
+      for (int block = first; block <= Math.min(last, states.length - 1); block++) {
+        if (change(block, ABSENT, BUSY)) {
+          Blocks.Run.extend(claimed, block);
+        }
+      }
+      return claimed;
+    }
+
+    /** Copies them, or adds the reads that will. */
+    void start(List<Blocks.Run> claimed, List<DiskRead> reads) {
+      for (Blocks.Run run : claimed) {
+        HugePages.populate(blocks.sliceOf(memory, run));
+        blocks.startCopy(run, memory, reads);
+      }
+    }
+
+    /** If it finds damage, they are all still claimed. */
+    void finish(List<Blocks.Run> claimed) {
+      claimed.forEach(run -> blocks.verifyCopy(run, memory));
+      for (Blocks.Run run : claimed) {
+        account(run.count());
+        setStates(run, HOT);
+      }
+    }
+
+    void abandon(List<Blocks.Run> claimed) {
+      claimed.forEach(this::discard);
+    }
+
+    /** Whoever has added so many blocks frees about as many, if the cache is full. */
+    void makeRoomAfter(int addedBlocks) {
+      for (int left = addedBlocks; left > 0 && makeRoom(); ) {
+        left -= BATCH_BLOCKS;
       }
     }
 

@@ -5,7 +5,6 @@ import static tessera.index.io.CheckedBytes.U64;
 
 import java.lang.foreign.MemorySegment;
 import java.util.List;
-import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 
 /**
@@ -39,10 +38,6 @@ record Blocks(
 
     int count() {
       return end - first;
-    }
-
-    private IntStream blocks() {
-      return IntStream.range(first, end);
     }
   }
 
@@ -95,47 +90,55 @@ record Blocks(
   }
 
   void verify(int block) {
-    verifyCopy(block, file);
+    verifyIn(file, block);
   }
 
-  /** Copies a block to the same offset of other memory, and verifies what arrived. */
-  private void copy(int block, MemorySegment to) {
-    try {
-      MemorySegment.copy(file, offsetOf(block), to, offsetOf(block), lengthOf(block));
-      verifyIn(to, block);
-    } catch (InternalError fault) {
-      throw MappedReads.damage(name, fault);
-    }
-  }
-
-  /** As {@link #copy}, for runs that are not part of a scan. */
-  void copyScattered(List<Run> runs, MemorySegment to) {
+  /**
+   * Copies a run that is not part of a scan to the same offset of other memory, or adds the read
+   * that will. It is then to be {@linkplain #verifyCopy verified}.
+   */
+  void startCopy(Run run, MemorySegment to, List<DiskRead> reads) {
     if (paging.onDisk() == Paging.OnDisk.EVERYTHING) {
-      DiskRead.all(runs.stream().map(run -> readOf(run, to)).toList());
-      runs.forEach(run -> run.blocks().forEach(block -> verifyCopy(block, to)));
-      return;
-    }
-    for (Run run : runs) {
+      reads.add(readOf(run, to));
+    } else {
       paging.expect(checksumOffsetOf(run.first), (long) run.count() * Integer.BYTES);
       paging.expect(offsetOf(run.first), sliceOf(to, run).byteSize());
-      run.blocks().forEach(block -> copy(block, to));
+      copyMapped(run, to);
     }
   }
 
   /**
-   * As {@link #copy}, for a scan. A large file is read and not mapped, which spares a page fault
-   * for every few blocks, and the page tables afterwards.
+   * Copies and verifies the blocks from one up to another. A large file is read and not mapped,
+   * which spares a page fault for every few blocks, and the page tables afterwards.
    */
   void copyAll(int from, int to, MemorySegment copy) {
     for (int first = from; first < to; first += Run.MAX_COUNT) {
       Run run = new Run(first, Math.min(to, first + Run.MAX_COUNT));
-      if (paging.mayBeOnDisk()) {
-        DiskRead read = readOf(run, copy);
-        read.file().read(read.offset(), read.into());
-        run.blocks().forEach(block -> verifyCopy(block, copy));
-      } else {
-        run.blocks().forEach(block -> copy(block, copy));
+      try {
+        if (paging.mayBeOnDisk()) {
+          DiskRead read = readOf(run, copy);
+          read.file().read(read.offset(), read.into());
+        } else {
+          copyMapped(run, copy);
+        }
+        verifyCopy(run, copy);
+      } catch (InternalError lateFault) {
+        throw MappedReads.damage(name, lateFault);
       }
+    }
+  }
+
+  void verifyCopy(Run run, MemorySegment copy) {
+    for (int block = run.first; block < run.end; block++) {
+      verifyIn(copy, block);
+    }
+  }
+
+  private void copyMapped(Run run, MemorySegment to) {
+    try {
+      sliceOf(to, run).copyFrom(sliceOf(file, run));
+    } catch (InternalError fault) {
+      throw MappedReads.damage(name, fault);
     }
   }
 
@@ -149,19 +152,15 @@ record Blocks(
     return paging.read(offsetOf(run.first), sliceOf(to, run));
   }
 
-  private void verifyCopy(int block, MemorySegment copy) {
+  private void verifyIn(MemorySegment memory, int block) {
     try {
-      verifyIn(copy, block);
+      int expected = file.get(U32, checksumOffsetOf(block));
+      if (checksum(memory.asSlice(offsetOf(block), lengthOf(block))) != expected) {
+        throw new CorruptDataException(
+            name, "the block at byte " + offsetOf(block) + " fails its checksum");
+      }
     } catch (InternalError fault) {
       throw MappedReads.damage(name, fault);
-    }
-  }
-
-  private void verifyIn(MemorySegment memory, int block) {
-    int expected = file.get(U32, checksumOffsetOf(block));
-    if (checksum(memory.asSlice(offsetOf(block), lengthOf(block))) != expected) {
-      throw new CorruptDataException(
-          name, "the block at byte " + offsetOf(block) + " fails its checksum");
     }
   }
 

@@ -271,6 +271,15 @@ public final class CheckedBytes {
     return reader;
   }
 
+  /** Whether it reads from the cache, so that a {@link BlockBatch} is worth making. */
+  public boolean isCached() {
+    return visited != null;
+  }
+
+  BlockCache.@Nullable Copy visited() {
+    return visited;
+  }
+
   /** Whether this is a {@link #briefReader} that reads from the cache. */
   public boolean isVisiting() {
     return visit != null;

@@ -24,6 +24,7 @@ public final class Loads {
   private final Object[] memories = new Object[CAPACITY];
 
   private final long[] offsets = new long[CAPACITY];
+  private final BlockBatch blocks = new BlockBatch();
   private int count;
 
   /** Takes the sum of what was loaded, so that the compiler cannot drop the loads. */
@@ -51,10 +52,12 @@ public final class Loads {
   }
 
   public void add(CheckedBytes bytes, long offset) {
+    blocks.add(bytes, offset, 1);
     add(bytes.memory(), offset);
   }
 
   public void fetch() {
+    blocks.fetch();
     int sum = 0;
     for (int i = 0; i < count; i++) {
       sum += ((MemorySegment) memories[i]).get(ValueLayout.JAVA_BYTE, offsets[i]);
@@ -66,6 +69,7 @@ public final class Loads {
   /** Lets go of the memory that it has been given. */
   public void clear() {
     Arrays.fill(memories, null);
+    blocks.clear();
     count = 0;
   }
 }

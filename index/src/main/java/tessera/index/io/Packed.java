@@ -67,6 +67,13 @@ public final class Packed {
 
   /** Verifies a batch ahead, so that the loop over it need make no calls. */
   public void require(int[] indexes, int count) {
+    if (bytes.isCached()) {
+      BlockBatch blocks = new BlockBatch();
+      for (int i = 0; i < count; i++) {
+        blocks.add(bytes, offsetOf(indexes[i]), Long.BYTES);
+      }
+      blocks.fetch();
+    }
     if (!bytes.isLoaded()) {
       for (int i = 0; i < count; i++) {
         require(indexes[i]);

@@ -19,8 +19,12 @@ public final class DensePostings extends ListedPostings {
   private static final VectorSpecies<Long> WORDS = LongVector.SPECIES_PREFERRED;
 
   DensePostings(ListContext context, Address address) {
-    long bitmapBytes = (long) wordCount(context.segmentSize()) * Long.BYTES;
+    long bitmapBytes = bitmapBytes(context.segmentSize());
     super(context, address, bitmapBytes, bitmapBytes);
+  }
+
+  static long bitmapBytes(int segmentSize) {
+    return (long) wordCount(segmentSize) * Long.BYTES;
   }
 
   public static boolean suits(int size, int segmentSize) {

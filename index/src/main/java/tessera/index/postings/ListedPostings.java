@@ -1,6 +1,7 @@
 package tessera.index.postings;
 
 import java.util.List;
+import tessera.index.io.BlockBatch;
 import tessera.index.io.CheckedBytes;
 
 /**
@@ -56,13 +57,28 @@ public abstract sealed class ListedPostings extends Postings permits DensePostin
 
   public static Postings open(long sizeAndHeadline, long offset, ListContext context) {
     Address address =
-        new Address(
-            (int) (sizeAndHeadline >>> SIZE_SHIFT),
-            Headline.BY_CODE.get((int) sizeAndHeadline & ((1 << SIZE_SHIFT) - 1)),
-            offset);
+        new Address((int) (sizeAndHeadline >>> SIZE_SHIFT), headlineOf(sizeAndHeadline), offset);
     return DensePostings.suits(address.size(), context.segmentSize())
         ? new DensePostings(context, address)
         : new SparsePostings(context, address);
+  }
+
+  /** Adds the bytes that {@link #open} will require. */
+  public static void expect(long sizeAndHeadline, long offset, ListContext context, BlockBatch to) {
+    int size = (int) (sizeAndHeadline >>> SIZE_SHIFT);
+    int segmentSize = context.segmentSize();
+    boolean dense = DensePostings.suits(size, segmentSize);
+    long membersBytes =
+        dense
+            ? DensePostings.bitmapBytes(segmentSize)
+            : SparsePostings.membersBytes(size, segmentSize);
+    long headlineBytes = dense ? membersBytes : Math.ceilDiv(size, Byte.SIZE);
+    boolean hasBits = headlineOf(sizeAndHeadline) == Headline.SOME;
+    to.add(context.bytes(), offset, membersBytes + (hasBits ? headlineBytes : 0));
+  }
+
+  private static Headline headlineOf(long sizeAndHeadline) {
+    return Headline.BY_CODE.get((int) sizeAndHeadline & ((1 << SIZE_SHIFT) - 1));
   }
 
   @Override

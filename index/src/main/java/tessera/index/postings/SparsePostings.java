@@ -55,6 +55,11 @@ public final class SparsePostings extends ListedPostings {
       return ((segmentSize - 1) >>> shift) + 1;
     }
 
+    /** The directory and the members. */
+    long bytesFor(int size) {
+      return directoryBytes() + (long) size * memberBytes;
+    }
+
     long directoryBytes() {
       return (bucketCount + 1L) * Integer.BYTES;
     }
@@ -62,11 +67,15 @@ public final class SparsePostings extends ListedPostings {
 
   SparsePostings(ListContext context, Address address) {
     Shape shape = Shape.of(address.size(), context.segmentSize());
-    long membersBytes = shape.directoryBytes() + (long) address.size() * shape.memberBytes();
+    long membersBytes = shape.bytesFor(address.size());
     super(context, address, membersBytes, Math.ceilDiv(address.size(), Byte.SIZE));
     wide = shape.memberBytes() == Integer.BYTES;
     shift = shape.shift();
     membersOffset = offset + shape.directoryBytes();
+  }
+
+  static long membersBytes(int size, int segmentSize) {
+    return Shape.of(size, segmentSize).bytesFor(size);
   }
 
   public static void write(

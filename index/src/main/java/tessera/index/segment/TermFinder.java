@@ -4,6 +4,7 @@ import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import tessera.index.io.BlockBatch;
 import tessera.index.io.HashIndex;
 import tessera.index.io.Loads;
 import tessera.index.postings.Postings;
@@ -48,6 +49,7 @@ public final class TermFinder {
   /** For each segment, 1 if it is known to lack one of the terms. */
   private final int[] lacks;
 
+  private boolean hasCachedSegment;
   private @Nullable TermCache cache;
   private int[] columns = NO_COLUMNS;
 
@@ -68,6 +70,7 @@ public final class TermFinder {
     for (int segment = 0; segment < segments.size(); segment++) {
       dictionaries[segment] = segments.get(segment).segment().dictionary();
       memories[segment] = segments.get(segment).segment().bytes().memory();
+      hasCachedSegment |= segments.get(segment).segment().bytes().isCached();
     }
   }
 
@@ -112,12 +115,15 @@ public final class TermFinder {
   public void findAll(int[] indexes, int from, int to) {
     startChains(indexes, from, to, 1);
     follow(1);
+    expectLists(indexes, from, to, 1);
   }
 
   /** Finds each term wherever it has not been looked for yet. Returns this. */
   public TermFinder findEach() {
-    startChains(allTerms(), 0, terms.length, 0);
+    int[] all = allTerms();
+    startChains(all, 0, terms.length, 0);
     follow(0);
+    expectLists(all, 0, terms.length, 0);
     return this;
   }
 
@@ -175,6 +181,21 @@ public final class TermFinder {
         lacks[segment] |= locations[segment * terms.length + term] == Location.ABSENT ? 1 : 0;
       }
     }
+  }
+
+  /** The lists that were found are opened next, and any that are on the disk come together. */
+  private void expectLists(int[] indexes, int from, int to, int needsAll) {
+    if (!hasCachedSegment) {
+      return;
+    }
+    BlockBatch blocks = new BlockBatch();
+    for (int segment = 0; segment < dictionaries.length; segment++) {
+      for (int i = from; i < to && (lacks[segment] & needsAll) == 0; i++) {
+        long location = locations[segment * terms.length + indexes[i]];
+        Location.expect(location, dictionaries[segment].listContext(), blocks);
+      }
+    }
+    blocks.fetch();
   }
 
   private int[] allTerms() {

@@ -1,6 +1,7 @@
 package tessera.index.terms;
 
 import org.jspecify.annotations.Nullable;
+import tessera.index.io.BlockBatch;
 import tessera.index.io.Varints;
 import tessera.index.postings.InlinePostings;
 import tessera.index.postings.ListContext;
@@ -74,6 +75,13 @@ public final class Location {
       case SINGLE -> InlinePostings.single((int) (location >>> KIND_BITS));
       default -> null;
     };
+  }
+
+  /** Adds the list that {@link #open} will require, if it lies outside the dictionary. */
+  public static void expect(long location, ListContext context, BlockBatch to) {
+    if ((location & KIND_MASK) == LIST) {
+      ListedPostings.expect(sizeAndHeadline(location), location >>> LIST_SHIFT, context, to);
+    }
   }
 
   private static Postings openEntry(long location, ListContext context) {
