@@ -134,7 +134,7 @@ public final class Reading {
     CheckedBytes reader = bytes.briefReader();
     begun.add(reader);
     Segment shared = reader.isVisiting() ? sharedReader(live.segment()) : null;
-    return live.through(shared != null ? shared : Segment.open(reader, live.segment().schema()));
+    return live.through(shared != null ? shared : live.segment().through(reader));
   }
 
   /**
@@ -149,9 +149,7 @@ public final class Reading {
     }
     return segment
         .derived()
-        .get(
-            SHARED_READER,
-            () -> Segment.open(segment.bytes().sharedReader(home.tables()), segment.schema()));
+        .get(SHARED_READER, () -> segment.through(segment.bytes().sharedReader(home.tables())));
   }
 
   private static LiveSegment readerUnless(Predicate<CheckedBytes> readsCopy, LiveSegment live) {

@@ -56,9 +56,11 @@ public final class Segment {
   private final KeywordColumn[] keywords;
   private final TermDictionary dictionary;
   private final Derived derived = new Derived();
+  private final Derived heritage;
 
   /** Opens the sections in the order in which {@code SegmentWriter} describes them. */
-  private Segment(CheckedBytes bytes, Schema schema) {
+  private Segment(CheckedBytes bytes, Schema schema, @Nullable Derived heritage) {
+    this.heritage = heritage == null ? derived : heritage;
     this.bytes = bytes;
     this.schema = schema;
     Varints.Reader contents = bytes.contents();
@@ -99,7 +101,7 @@ public final class Segment {
 
   /** Opens bytes that may have been loaded ahead. */
   public static Segment open(CheckedBytes bytes, Schema schema) {
-    return new Segment(bytes, schema);
+    return new Segment(bytes, schema, null);
   }
 
   /** The number of listings, deleted or not. */
@@ -240,7 +242,12 @@ public final class Segment {
 
   /** The same, through a {@link CheckedBytes#reader}. */
   Segment reader() {
-    return new Segment(bytes.reader(), schema);
+    return through(bytes.reader());
+  }
+
+  /** The same, through some other reader of its bytes. */
+  Segment through(CheckedBytes reader) {
+    return new Segment(reader, schema, heritage);
   }
 
   /** See {@link Listing#isLarge}. */
@@ -262,6 +269,14 @@ public final class Segment {
    */
   public Derived derived() {
     return derived;
+  }
+
+  /**
+   * Where all its readers keep what is {@link Derived.Heritable}, which points to none of its
+   * memory.
+   */
+  public Derived heritage() {
+    return heritage;
   }
 
   public TermDictionary dictionary() {

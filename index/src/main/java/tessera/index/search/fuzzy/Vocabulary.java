@@ -149,7 +149,7 @@ final class Vocabulary {
   }
 
   private static AtomicReference<Progress> progressOf(Segment segment) {
-    return segment.derived().get(OF_SEGMENT, () -> new Learnt(null)).progress;
+    return segment.heritage().get(OF_SEGMENT, () -> new Learnt(null)).progress;
   }
 
   /** A merge brings no new word, so a set that covers its inputs covers its output. */
