@@ -48,6 +48,9 @@ record Curves(Path file) {
           "start to ready s",
           "failover s",
           "copy s",
+          "first load/s",
+          "updates/s",
+          "searchable p99 ms",
           "searchable max ms");
 
   /** One line of the file. Those with one label make one curve. */

@@ -276,6 +276,15 @@ public final class Run {
   /** One entry for each answer checked: what was wrong with it, if anything. */
   private List<Optional<String>> check() throws InterruptedException {
     if (!sample.sawEveryWrite()) {
+      // A long restart outlasts the patience of the batches that were under way.
+      sample.batchesInDoubt().entrySet().stream()
+          .gather(
+              Gatherers.mapConcurrent(
+                  ASKED_AT_ONCE,
+                  batch -> insist(batch.getValue(), batch.getKey(), MAX_TRIES).join()))
+          .forEach(_ -> {});
+    }
+    if (!sample.sawEveryWrite()) {
       progress.accept("cannot check answers: this driver did not hear of every write");
       return List.of();
     }

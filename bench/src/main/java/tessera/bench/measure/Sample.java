@@ -55,6 +55,7 @@ final class Sample {
   private final List<Written> written = new ArrayList<>();
   private final Reservoir<Read> reads = new Reservoir<>(MAX_READS);
   private final Reservoir<Export> exports = new Reservoir<>(MAX_EXPORTS);
+  private final Map<String, List<Update>> inDoubt = new ConcurrentHashMap<>();
   private long events;
   private long savedBatches;
   private long lastSeq;
@@ -80,6 +81,11 @@ final class Sample {
         .thenApply(
             ack -> {
               answered(watched, ack, sentAt);
+              if (ack.outcome() == Outcome.UNKNOWN && engine.hasSnapshots()) {
+                inDoubt.put(idempotencyKey, updates);
+              } else if (ack.saved()) {
+                inDoubt.remove(idempotencyKey);
+              }
               return ack;
             });
   }
@@ -114,6 +120,11 @@ final class Sample {
 
   synchronized void keep(Export export) {
     exports.offer(export);
+  }
+
+  /** The batches that may or may not have been saved, by key. Sending one again settles it. */
+  Map<String, List<Update>> batchesInDoubt() {
+    return Map.copyOf(inDoubt);
   }
 
   /** False if another driver has written too, or a batch was saved without our hearing of it. */

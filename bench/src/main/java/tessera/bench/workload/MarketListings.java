@@ -27,7 +27,11 @@ final class MarketListings {
   private static final long OPENING_SECONDS =
       Instant.parse("2026-01-01T00:00:00Z").getEpochSecond();
   private static final long UPDATES_PER_MILLISECOND = 60;
-  private static final long TINY_ID_MASK = (1L << 36) - 1;
+
+  /** Six characters, which last 400M products for five generations. */
+  private static final long TINY_ID_MASK = (1L << 31) - 1;
+
+  private static final double TINY_NO_BRAND = 0.75;
   private static final int TAGS = 2_000;
   private static final int ATTRIBUTES = 2_000;
   private static final double WATCHED_WORDS_SHARE = 0.2;
@@ -98,7 +102,7 @@ final class MarketListings {
         category,
         second,
         seller,
-        happens(r, traits.noBrand) ? "" : vocabulary.brand(r, category),
+        happens(r, tiny ? TINY_NO_BRAND : traits.noBrand) ? "" : vocabulary.brand(r, category),
         oneOf(r, CONDITIONS),
         !happens(r, traits.noPrice),
         Math.round(categoryCents * Math.exp(0.7 * r.nextGaussian())),
@@ -173,7 +177,7 @@ final class MarketListings {
   /** A revision changes one word and adds another. */
   List<String> title(Product product, long revision) {
     SplittableRandom r = chance.of(14, product.number, 0);
-    int length = tiny ? 2 + r.nextInt(2) : brief ? 4 + r.nextInt(4) : 6 + r.nextInt(10);
+    int length = tiny ? 2 + r.nextInt(4) / 3 : brief ? 4 + r.nextInt(4) : 6 + r.nextInt(10);
     List<String> words = new ArrayList<>(length + 2);
     while (words.size() < length) {
       words.add(word(r, product, traits.topicalWords));
@@ -201,8 +205,8 @@ final class MarketListings {
     return happens(r, traits.outOfStock) ? 0 : 1 + (int) zipf(r, 500, 1.0);
   }
 
-  static String price(long cents) {
-    return money(Math.max(49, cents));
+  String price(long cents) {
+    return tiny ? Long.toString(Math.ceilDiv(cents, 100)) : money(Math.max(49, cents));
   }
 
   /** The member that every write ends with, after its comma. */

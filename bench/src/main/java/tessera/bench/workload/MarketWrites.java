@@ -3,7 +3,6 @@ package tessera.bench.workload;
 import static tessera.bench.workload.Chance.happens;
 import static tessera.bench.workload.Chance.zipf;
 import static tessera.bench.workload.MarketListings.LARGE_SELLER_ONE_IN;
-import static tessera.bench.workload.MarketListings.price;
 
 import java.util.List;
 import java.util.Set;
@@ -109,7 +108,7 @@ final class MarketWrites {
     String sale(long step) {
       Product product = inTurn(step);
       double factor = step / listings.count % 2 == 0 ? r.nextDouble(0.5, 0.8) : 1;
-      return patch(product, "\"price\":" + price(cents(product, factor)));
+      return patch(product, "\"price\":" + listings.price(cents(product, factor)));
     }
 
     String newPopularity(Product product) {
@@ -120,7 +119,7 @@ final class MarketWrites {
     /** A listing without a price stays without. */
     private String newOffer(Product product) {
       String stock = "\"stock\":" + listings.stock(r);
-      String price = "\"price\":" + price(movedCents(product));
+      String price = "\"price\":" + listings.price(movedCents(product));
       int kind = product.priced() ? r.nextInt(5) : 0;
       return patch(product, kind < 2 ? stock : kind < 4 ? price : price + "," + stock);
     }

@@ -7,8 +7,8 @@ public enum Variant {
   /** Listings have a short title and no description or tags, so that hundreds of millions fit. */
   SHORT,
   /**
-   * Shorter still, so that 400M fit on a small disk: an id of seven characters, a title of about
-   * three words, and no condition and no times.
+   * Shorter still, so that 400M fit on a small disk: an id of six characters, a title of two or
+   * three words, a whole price, seldom a brand, and no condition and no times.
    */
   TINY,
   /** {@code updated_at} is a field of the schema, and some searches sort by it. */
