@@ -41,7 +41,7 @@ public final class DirectReads {
   /** No disk's sectors are larger. */
   private static final long ALIGNMENT = 4096;
 
-  private static final int MAX_BATCH = 64;
+  private static final int MAX_BATCH = 128;
   private static final long BUFFER_BYTES = 512 << 10;
 
   // A request is a struct iocb, whose opcode of 0 means a read. A result is a struct io_event.

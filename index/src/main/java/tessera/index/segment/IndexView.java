@@ -37,11 +37,6 @@ public record IndexView(
     return true;
   }
 
-  /** False if reading a stored listing may have to wait for the disk. */
-  public boolean hasListingsInMemory() {
-    return segments.stream().noneMatch(live -> live.segment().bytes().paging().hasMissedLately());
-  }
-
   /** Does some brief work within a {@link Reading} of this snapshot. */
   public <T> T read(Function<IndexView, T> work) {
     return Reading.briefly(segments, readers -> work.apply(with(readers)));

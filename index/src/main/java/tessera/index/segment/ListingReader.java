@@ -1,6 +1,8 @@
 package tessera.index.segment;
 
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
@@ -22,6 +24,12 @@ public final class ListingReader {
   /** Few enough that what is fetched for them stays in the processor's first cache. */
   public static final int GROUP = 32;
 
+  /** A wait for the disk takes far longer than fetching them into that cache again. */
+  private static final int GROUP_FROM_DISK = 512;
+
+  /** More might push each other out of a small cache of listings. */
+  private static final long MAX_BYTES_AHEAD = 1 << 20;
+
   /** The processor fetches the rest of a longer listing by itself. */
   private static final int LINES_PER_LISTING = 8;
 
@@ -36,6 +44,16 @@ public final class ListingReader {
   private boolean hasUnread;
   private int count;
   private int current = -1;
+
+  /** How many listings of these segments are best {@linkplain #fetchAhead fetched} at a time. */
+  public static int groupFor(List<LiveSegment> segments) {
+    return areInMemory(segments) ? GROUP : GROUP_FROM_DISK;
+  }
+
+  /** False if reading one of their stored listings may have to wait for the disk. */
+  public static boolean areInMemory(List<LiveSegment> segments) {
+    return segments.stream().noneMatch(live -> live.segment().bytes().paging().hasMissedLately());
+  }
 
   public void add(LiveSegment live, int doc) {
     if (count == docs.length) {
@@ -67,13 +85,26 @@ public final class ListingReader {
 
   /**
    * Only brings them into the cache, for a caller that reads them in its own way, and forgets them.
-   * There should be no more than a {@link #GROUP}.
+   * There should be no more than {@link #groupFor} gives.
    *
    * @param whole false if only their overlays will be read
    */
   public void fetchAhead(boolean whole) {
-    fetchOrThrow(0, count, whole);
-    readColdFrom(0);
+    List<ColdListing> unread = new ArrayList<>();
+    long unreadBytes = 0;
+    for (int from = 0; from < count && unreadBytes < MAX_BYTES_AHEAD; from += GROUP) {
+      fetchOrThrow(from, Math.min(count, from + GROUP), whole);
+      for (int i = 0; hasUnread && i < GROUP; i++) {
+        ColdListing listing = cold[i];
+        if (listing != null) {
+          unread.add(listing);
+          unreadBytes += listing.sizeBytes();
+        }
+      }
+    }
+    if (!unread.isEmpty()) {
+      ColdListing.readAll(unread);
+    }
     clear();
   }
 

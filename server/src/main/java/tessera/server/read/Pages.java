@@ -12,6 +12,7 @@ import tessera.index.search.request.GetsRequest;
 import tessera.index.search.request.SearchAfter;
 import tessera.index.search.request.SearchRequest;
 import tessera.index.segment.IndexView;
+import tessera.index.segment.ListingReader;
 import tools.jackson.databind.JsonNode;
 
 /** The valid searches of one request, or its many gets, and the shape of their answer. */
@@ -105,7 +106,7 @@ final class Pages {
     for (Page page : pages) {
       if (page instanceof Hits hits
           && hits.request.readsStoredText()
-          && !view.hasListingsInMemory()) {
+          && !ListingReader.areInMemory(view.segments())) {
         return true;
       }
     }

@@ -56,13 +56,14 @@ final class LookUp {
     Slot[] slots = findSlots(numberIds());
     Change[] expected = Arrays.stream(slots).map(slot -> slot.accepted).toArray(Change[]::new);
     Forecast[] forecasts = new Forecast[lines.size()];
+    int group = ListingReader.groupFor(segments);
     long outcomeBytes = 0;
     for (int i = 0; i < forecasts.length; i++) {
       Change assumed = expected[idOfLine[i]];
       Change outcome = null;
       if (outcomeBytes < MAX_OUTCOME_BYTES) {
-        if (i % ListingReader.GROUP == 0) {
-          fetchGroup(i, expected);
+        if (i % group == 0) {
+          fetchGroup(i, Math.min(i + group, lines.size()), expected);
         }
         outcome = outcomeOf(lines.get(i), assumed);
       }
@@ -99,8 +100,8 @@ final class LookUp {
     return slots;
   }
 
-  private void fetchGroup(int first, Change[] expected) {
-    for (int i = first; i < Math.min(first + ListingReader.GROUP, lines.size()); i++) {
+  private void fetchGroup(int first, int end, Change[] expected) {
+    for (int i = first; i < end; i++) {
       Change now = expected[idOfLine[i]];
       if (now.inPlace()) {
         updater.expect(lines.get(i), now.segment(), now.doc());
