@@ -2,7 +2,9 @@ package tessera.index.text;
 
 import com.ibm.icu.lang.UCharacter;
 import com.ibm.icu.util.VersionInfo;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.UnicodeUtil;
@@ -23,6 +25,9 @@ public record Analysis(int version, List<Language> languages) {
 
   /** The characters that both versions know. A later Unicode makes letters of what were breaks. */
   private static final VersionInfo UNICODE = VersionInfo.getInstance(16);
+
+  /** Each respelling of a stretch takes it through the rules again, so a vast one gets none. */
+  private static final int MAX_RESPELT_CHARS = 10_000;
 
   /** No word is longer than this as UTF-8, and none is empty. */
   public static final int MAX_WORD_BYTES =
@@ -94,13 +99,25 @@ public record Analysis(int version, List<Language> languages) {
   private void addSpellings(String text, Consumer<String> words) {
     String folded = fold(text);
     if (isExtended()) {
-      Spellings.of(Symbols.inListing(Splitter.split(folded), words), words);
-      for (String respelt : Numbers.respellings(folded)) {
-        Spellings.of(Symbols.inListing(Splitter.split(respelt), words), words);
+      List<String> others =
+          folded.length() > MAX_RESPELT_CHARS ? List.of() : Numbers.respellings(folded);
+      Consumer<String> sink = others.isEmpty() ? words : withoutRepeats(words);
+      Spellings.of(Symbols.inListing(Splitter.split(folded), sink), sink);
+      for (String respelt : others) {
+        Spellings.of(Symbols.inListing(Splitter.split(respelt), sink), sink);
       }
     } else {
       Spellings.of(Splitter.split(folded), words);
     }
+  }
+
+  private static Consumer<String> withoutRepeats(Consumer<String> words) {
+    Set<String> seen = new HashSet<>();
+    return word -> {
+      if (seen.add(word)) {
+        words.accept(word);
+      }
+    };
   }
 
   /** Half a surrogate pair has no UTF-8 form, and is a space to the rules. */
