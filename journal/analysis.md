@@ -1,5 +1,7 @@
 # Analysis: queries stay whole, listings carry the spellings
 
+This is analysis 1. [Analysis 2](shoppers-spelling.md) builds on it, and lets queries carry some spellings too.
+
 ## The problem
 
 A search is a conjunction of words, with no positions and no alternatives. Yet `x1234` must find
