@@ -107,11 +107,11 @@ and the parent seemed well. The simulator shows the same when only records and f
 | option | verdict |
 | --- | --- |
 | Shun the parent, as for one that sends nothing | Reasoned. That lasts 3 s, and then the node goes back to its rightful parent. A longer shun would orphan a node that has no other. |
-| Time the links beforehand | Reasoned. It costs what the stream does, and here links changed by a factor of two within minutes. |
+| Time the links beforehand | Reasoned. It costs what the stream does, and says nothing of the load to come. |
 | Leave when the lag has risen for some seconds in a row | Reasoned. A link with little to spare stalls at each large merge and recovers between, so the run is always broken. |
 | **Count the half seconds in which the node trails its parent and does not gain** | Built (`SlowLinks`). Four in about 15 s make a verdict. It only ranks parents, so an orphan still takes any. |
 
-On twelve machines whose links carried 50 to 300 MB/s, four nodes left their links during a first load, and the three verdicts that we traced to a move took 0.2 to 1 s more. A node cannot tell a slow link
+On twelve machines whose links carried 50 to 300 MB/s, four nodes left their links during a first load, each 0.2 to 2.5 s after its verdict. A node cannot tell a slow link
 from its own slow disk: with that capped, one blamed four parents in 12 s. It then sits under the wrong parent for two minutes, which did no harm that we could see.
 
 The same runs showed a second fault, once the waits were logged. Nodes on links of 65 to 95 MB/s stalled for 0.3 to 2.7 s at files of 50 to 315 MiB. Only the largest merge in flight was
