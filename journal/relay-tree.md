@@ -115,5 +115,5 @@ On twelve machines whose links carried 50 to 300 MB/s, four nodes left their lin
 from its own slow disk: with that capped, one blamed four parents in 12 s. It then sits under the wrong parent for two minutes, which did no harm that we could see.
 
 The same runs showed a second fault, once the waits were logged. Nodes on links of 65 to 95 MB/s stalled for 0.3 to 2.7 s at files of 50 to 315 MiB. Only the largest merge in flight was
-awaited at a slow link's pace, and the others got four times what the first standby took. With a standby on a link of 250, that is too little for two slow hops. Every file of 32 MiB or more now gets
-its time at 16 MiB/s.
+awaited at a slow link's pace, and the others got four times what the first standby took. With a standby on a link of 250, that is too little for two slow hops. Giving every file of 32 MiB or more its time at
+16 MiB/s left waits of 250 to 500 ms for the files of 22 MiB, about twice a minute. So that now starts at 16 MiB.

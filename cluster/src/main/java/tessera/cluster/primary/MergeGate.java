@@ -27,15 +27,10 @@ final class MergeGate {
 
   /**
    * The first standby says nothing of another's link, so the largest offer also gets the whole
-   * seconds that it takes at this rate.
+   * seconds that it takes at this rate. Other large ones get half of that: they are too few to
+   * leave many segments waiting.
    */
   private static final long SLOW_BYTES_PER_SECOND = 8 << 20;
-
-  /**
-   * Any other offer of this size gets half of that time. A replica that lacked it would stall for a
-   * second or so, and such merges are too few to leave many segments waiting.
-   */
-  private static final long LARGE_BYTES = 32 << 20;
 
   private static final Duration STANDBY_GRACE = Duration.ofSeconds(1);
   private static final Duration BUSY = Duration.ofSeconds(2);
@@ -97,10 +92,10 @@ final class MergeGate {
     long offeredAt = children.offeredAt(offer);
     long heldAt = firstHeldAt(offer);
     boolean largest = offers.stream().allMatch(other -> other.lengthBytes() <= offer.lengthBytes());
-    long slowSeconds = offer.lengthBytes() / SLOW_BYTES_PER_SECOND;
-    Duration slowly =
-        Duration.ofSeconds(
-            largest ? slowSeconds : offer.lengthBytes() < LARGE_BYTES ? 0 : slowSeconds / 2);
+    Duration slowly = Duration.ofSeconds(offer.lengthBytes() / SLOW_BYTES_PER_SECOND);
+    if (!largest) {
+      slowly = offer.lengthBytes() < Children.LARGE_BYTES ? Duration.ZERO : slowly.dividedBy(2);
+    }
     return self.passed(Duration.ofNanos(GRACE_FACTOR * (heldAt - offeredAt)), heldAt)
         && self.passed(slowly, offeredAt);
   }

@@ -39,7 +39,7 @@ public final class Children {
   private static final long PROMPT_BYTES_PER_MILLI = 64 << 10;
 
   /** A late child is not awaited for a smaller file, since fetching one later stalls it little. */
-  private static final long LARGE_BYTES = 16 << 20;
+  public static final long LARGE_BYTES = 16 << 20;
 
   private final Self self;
   private final Freshness freshness;

@@ -32,6 +32,7 @@ import tessera.store.Blob;
 import tessera.store.Limits;
 import tessera.store.Tuning;
 import tessera.store.env.Loop.Lane;
+import tessera.store.Tuning;
 import tessera.store.log.Edit;
 import tessera.store.log.LogId;
 import tessera.store.log.LogRecord;
@@ -91,6 +92,38 @@ class FilesTest extends Scenario {
     assertThat(isLogged.getAsBoolean()).isFalse();
     cluster.runFor(ofSeconds(5));
     assertThat(isLogged.getAsBoolean()).isTrue();
+  }
+
+  @Test
+  void soDoesOneThatIsNotTheLargest() {
+    start(Layout.of(4).with(Limits.DEFAULT).with(new Tuning(ofMillis(20), 32 << 20, 1 << 20, 2, 64 << 20)));
+    var largest = cluster.network().slow(askingFor(50, Integer.MAX_VALUE), ofMillis(400));
+    int batch = 0;
+    while (largest.caught() == 0) {
+      saveLongListings(batch++);
+    }
+    List<Packet> asked = watch(sentBy(r).and(askingFor(16, 50)));
+    drop(sentBy(r).and(askingFor(16, 50)));
+    Position before = p.store().last().position();
+    while (asked.isEmpty()) {
+      saveLongListings(batch++);
+    }
+    Blob second = ((AskChunk) asked.getFirst().message()).blob();
+    BooleanSupplier isLogged =
+        () -> recordsAfter(p, before).anyMatch(record -> record.needs().equals(Optional.of(second)));
+
+    cluster.runFor(ofMillis(700));
+    assertThat(s1.store().blobs().holds(second)).isTrue();
+    assertThat(isLogged.getAsBoolean()).isFalse();
+    cluster.runFor(ofSeconds(3));
+    assertThat(isLogged.getAsBoolean()).isTrue();
+  }
+
+  private static Predicate<Packet> askingFor(long leastMib, long mostMib) {
+    return packet ->
+        packet.message() instanceof AskChunk ask
+            && ask.blob().lengthBytes() >= leastMib << 20
+            && ask.blob().lengthBytes() < mostMib << 20;
   }
 
   @Test
