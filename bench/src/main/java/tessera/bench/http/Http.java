@@ -1,6 +1,8 @@
 package tessera.bench.http;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
+import static jdk.net.ExtendedSocketOptions.TCP_KEEPIDLE;
+import static jdk.net.ExtendedSocketOptions.TCP_KEEPINTERVAL;
 
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBufUtil;
@@ -9,10 +11,12 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioChannelOption;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.FullHttpResponse;
@@ -39,6 +43,9 @@ public final class Http implements AutoCloseable {
 
   private static final int MAX_ANSWER_BYTES = 64 << 20;
   private static final int CALL_TIMEOUT_SECONDS = 120;
+
+  /** A machine that loses power closes nothing, and a request on it would wait for ever. */
+  private static final int SILENT_SECONDS = 5;
 
   // A slow server draws all the requests in flight to itself. If each kept those connections, a
   // few slow moments would use up the driver's file descriptors.
@@ -115,6 +122,9 @@ public final class Http implements AutoCloseable {
           new Bootstrap()
               .group(loops)
               .channel(NioSocketChannel.class)
+              .option(ChannelOption.SO_KEEPALIVE, true)
+              .option(NioChannelOption.of(TCP_KEEPIDLE), SILENT_SECONDS)
+              .option(NioChannelOption.of(TCP_KEEPINTERVAL), SILENT_SECONDS)
               .handler(
                   new ChannelInitializer<>() {
                     @Override
