@@ -97,7 +97,7 @@ class FilesTest extends Scenario {
   @Test
   void soDoesOneThatIsNotTheLargest() {
     start(Layout.of(4).with(Limits.DEFAULT).with(new Tuning(ofMillis(20), 32 << 20, 1 << 20, 2, 64 << 20)));
-    var largest = cluster.network().slow(askingFor(50, Integer.MAX_VALUE), ofMillis(400));
+    var largest = drop(askingFor(50, Integer.MAX_VALUE));
     int batch = 0;
     while (largest.caught() == 0) {
       saveLongListings(batch++);
@@ -112,7 +112,7 @@ class FilesTest extends Scenario {
     BooleanSupplier isLogged =
         () -> recordsAfter(p, before).anyMatch(record -> record.needs().equals(Optional.of(second)));
 
-    cluster.runFor(ofMillis(700));
+    cluster.runFor(ofMillis(800));
     assertThat(s1.store().blobs().holds(second)).isTrue();
     assertThat(isLogged.getAsBoolean()).isFalse();
     cluster.runFor(ofSeconds(3));
