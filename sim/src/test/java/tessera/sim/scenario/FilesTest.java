@@ -112,7 +112,8 @@ class FilesTest extends Scenario {
     BooleanSupplier isLogged =
         () -> recordsAfter(p, before).anyMatch(record -> record.needs().equals(Optional.of(second)));
 
-    cluster.runFor(ofMillis(800));
+    // Past the usual grace, but within its time at a slow pace.
+    cluster.runFor(ofMillis(950));
     assertThat(s1.store().blobs().holds(second)).isTrue();
     assertThat(isLogged.getAsBoolean()).isFalse();
     cluster.runFor(ofSeconds(3));
