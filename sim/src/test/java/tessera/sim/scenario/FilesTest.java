@@ -32,7 +32,6 @@ import tessera.store.Blob;
 import tessera.store.Limits;
 import tessera.store.Tuning;
 import tessera.store.env.Loop.Lane;
-import tessera.store.Tuning;
 import tessera.store.log.Edit;
 import tessera.store.log.LogId;
 import tessera.store.log.LogRecord;
@@ -96,7 +95,10 @@ class FilesTest extends Scenario {
 
   @Test
   void soDoesOneThatIsNotTheLargest() {
-    start(Layout.of(4).with(Limits.DEFAULT).with(new Tuning(ofMillis(20), 32 << 20, 1 << 20, 2, 64 << 20)));
+    start(
+        Layout.of(4)
+            .with(Limits.DEFAULT)
+            .with(new Tuning(ofMillis(20), 32 << 20, 1 << 20, 2, 64 << 20)));
     var largest = drop(askingFor(50, Integer.MAX_VALUE));
     int batch = 0;
     while (largest.caught() == 0) {
@@ -110,7 +112,8 @@ class FilesTest extends Scenario {
     }
     Blob second = ((AskChunk) asked.getFirst().message()).blob();
     BooleanSupplier isLogged =
-        () -> recordsAfter(p, before).anyMatch(record -> record.needs().equals(Optional.of(second)));
+        () ->
+            recordsAfter(p, before).anyMatch(record -> record.needs().equals(Optional.of(second)));
 
     // Past the usual grace, but within its time at a slow pace.
     cluster.runFor(ofMillis(950));
