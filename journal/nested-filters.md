@@ -54,6 +54,26 @@ name is a keyword too. That doubles the column's entries, and buys `exists` as o
 The first facet decoded all of a listing's entries and then dropped most: 370 µs for three facets of 1,000 matches, half of it cache misses taken one at a time. It now
 loads the batch's entries first and stops at the end of the run.
 
+## Figures
+
+Searches for each second of a node's CPU, its replay included, at 4M `market` listings with `--variant specs` and 5,000 updates a second. One run, on a machine at
+three times its capacity. OpenSearch had no replica and fell behind those updates, so the ratios flatter, and no latency from this run means anything. Neither engine
+gave a wrong answer.
+
+| `--features` | Tessera | OpenSearch |
+| --- | --- | --- |
+| `or`, `or-range`, `word-or-range` | 3,250; 4,900; 1,620 | 132; 52; 53 |
+| `or-of-rare-range` | 500 | 125 |
+| `or-count-all` | 39 | 15 |
+| `not-both`, `all-tags` | 5,600; 14,600 | 122; 234 |
+| `exists`, `lacks` | 10,200; 6,670 | 155; 104 |
+| `boolean`, `boolean-count-all` | 10,900; 3,220 | 241; 372 |
+| `attribute`, `attribute-exists`, `attribute-facets` | 12,100; 17,600; 2,160 | 346; 580; 209 |
+
+Plain searches were timed by `aged` at 1M, by the thread's CPU time, with the builds before and after running side by side. On stores that each had aged for itself
+the new build seemed 1 to 13% slower, in every class and percentile alike. On two copies of one store it took 63.7, 68.3, 69.0 and 61.7 µs against
+63.4, 66.3, 63.1 and 67.3: the stores had differed, and what is left is within the noise.
+
 ## Choices of meaning
 
 - `$and: []` holds, as `filter: {}` does. `all: []` does not, since no entry holds for an empty list.
