@@ -38,7 +38,8 @@ import tools.jackson.databind.JsonNode;
 
 /** The catalogue in Tessera's segments, which are built once and kept as files. */
 final class TesseraIndex implements Contestant {
-  static final Schema SCHEMA = Schema.listings();
+  /** Analysis 2 guesses at words that match nothing, and Lucene's side of the race does not. */
+  static final Schema SCHEMA = Schema.listings().changedBy("{\"analysis\":1}");
 
   private static final Field PRICE = SCHEMA.field("price").orElseThrow();
   private static final Field STOCK = SCHEMA.field("stock").orElseThrow();

@@ -15,6 +15,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tessera.bench.engine.Update;
 import tessera.index.schema.Schema;
+import tessera.index.text.Analysis;
 import tessera.verify.oracle.Json;
 import tessera.verify.oracle.Oracle;
 import tools.jackson.databind.JsonNode;
@@ -122,28 +123,43 @@ class MarketTest {
         .isBetween(1_750.0, 2_350.0);
   }
 
-  /** The sampled check is exact only while this holds. */
-  @Test
-  void aConfinedSearchHasTheSameAnswerFromTheWatchedListingsAlone() {
+  /**
+   * The sampled check is exact only while this holds. From analysis 2 on, guesses and typos depend
+   * on the whole catalogue, which is why the check makes its two exceptions.
+   */
+  @ParameterizedTest
+  @ValueSource(ints = {Analysis.OLDEST_VERSION, Analysis.VERSION})
+  void aConfinedSearchHasTheSameAnswerFromTheWatchedListingsAlone(int analysis) {
+    Schema schema = Schema.listings().changedBy("{\"analysis\":" + analysis + "}");
     var market = new Market(1, LISTINGS);
     Predicate<String> watched = line -> market.watchlist().hasId(new Update(line).id());
-    Oracle whole = loaded(market, LISTINGS, _ -> true);
+    Oracle whole = loaded(market, LISTINGS, schema, _ -> true);
     whole.apply(writes(market, 0, 5_000, _ -> true));
-    Oracle few = loaded(market, LISTINGS, watched);
+    Oracle few = loaded(market, LISTINGS, schema, watched);
     few.apply(writes(market, 0, 5_000, watched));
 
     List<String> found = new ArrayList<>();
+    int excepted = 0;
     for (long n = 0; n < 20_000; n++) {
       Market.Search search = market.search(n);
-      if (market.watchlist().confines(search.body(), new Update(search.body()).text("q"))) {
-        JsonNode answer = few.search(2, Json.parse(search.body())).answer();
-        assertThat(answer).isEqualTo(whole.search(2, Json.parse(search.body())).answer());
-        if (!answer.path("hits").isEmpty()) {
+      String q = new Update(search.body()).text("q");
+      if (market.watchlist().confines(search.body(), q)) {
+        JsonNode request = Json.parse(search.body());
+        JsonNode answer = few.search(2, request).answer();
+        if (!answer.equals(whole.search(2, request).answer())) {
+          assertThat(analysis).as(search.body()).isEqualTo(Analysis.VERSION);
+          assertThat(
+                  !few.unknownWords(2, request).equals(whole.unknownWords(2, request))
+                      || (request.has("typos") && !market.watchlist().confines("{}", q)))
+              .as(search.body())
+              .isTrue();
+          excepted++;
+        } else if (!answer.path("hits").isEmpty()) {
           found.add(search.kind());
         }
       }
     }
-    assertThat(found).containsAll(Market.CLASSES);
+    assertThat(found).containsAll(Market.CLASSES).hasSizeGreaterThan(20 * excepted);
     assertThat(count(few, "{}")).isLessThan(LISTINGS / 10);
   }
 
@@ -156,7 +172,11 @@ class MarketTest {
   }
 
   private static Oracle loaded(Market market, int listings, Predicate<String> kept) {
-    var oracle = new Oracle(Schema.listings());
+    return loaded(market, listings, Schema.listings(), kept);
+  }
+
+  private static Oracle loaded(Market market, int listings, Schema schema, Predicate<String> kept) {
+    var oracle = new Oracle(schema);
     oracle.apply(
         LongStream.range(0, listings)
             .mapToObj(n -> Update.put(market.listing(n)).line())
