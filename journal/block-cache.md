@@ -43,8 +43,8 @@ The three ran at the same moment at `08cd517`, on a machine at a load of 80.
   fifth over its limit. Readers now queue for the lock.
 - **Evicting before a search began** threw out blocks that it was about to use. A unit test found that, not a run.
 
-What remains is the disk. A third of this index is less than the workload touches; [growth](../docs/growth.md#with-too-little-memory) has the
-figure under writes.
+What remains is the disk. A third of this index is less than the workload touches; [the memory budget](memory-budget.md) is what
+came next.
 
 ## The new risk
 

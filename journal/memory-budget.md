@@ -54,7 +54,34 @@ The simulator found another: planning opened a segment's next edition on the loo
 
 ## What it gives
 
-RESULTS
+40M `market` listings, 23 GiB, in one process with no writes. The machine's load was 50 to 120 on 18 cores, so these are CPU times of single runs, and rough.
+
+| step | budget | µs a search | all in memory, just before or after |
+| --- | --- | --- | --- |
+| First build: each block read by itself | a third | about 4,500 | |
+| A list's blocks read together; runs of blocks filled and dropped in one call | 36% | 2,650 | 472 |
+| The lists of all segments, a batch of values and a page's offsets together | 33% | 2,570 | 633 |
+| Tables may take an eighth of the budget | 54% | 932 | 472 |
+| Tables past 1/16 may not push a segment out, and 20 s more to warm | 50% | 519 | 472 |
+
+The last two rows differ by more than that change explains: the first was still filling its caches, and the load differed.
+At a third, half of the CPU still goes on reading blocks. Of that, 31% is the lists of a prefix's words, which are opened one at a time, and 17% is ids and ranks that break ties.
+
+We expected stored listings to be the problem at a third, as they are at half. They were 4%. Three quarters was lists, since opening one requires all of it.
+
+## Restarts and copies
+
+Loading now reads a large file with `pread`, on all cores while the node is starting. 40M short listings, 11 GB in the page cache, at a load of 27 to 50:
+
+| seconds from the start | serving | loaded | ready |
+| --- | --- | --- | --- |
+| 0.1.0, restart | 2.6, 3.0, 2.8 | 4.9, 6.0, 6.2 | 12.5, 19.6, 18.5 |
+| Now | 5.6, 3.8 | 6.4, 3.9 | 26.5, 24.8 |
+| 0.1.0, empty replica | 30 | 33 | 44 |
+| Now | 37 | 39 | 59 |
+
+We had taken loading for most of a restart. It was 3 s, and is under 1. The rest is the rehearsal, which now goes through HTTP and ran to its limit of 20 s
+every time, and a copy, which now gives way to its source's shoppers. So a node is ready later than it was, and what is left to try is compiling sooner.
 
 ## Not tried
 

@@ -35,5 +35,4 @@ separate these. That page has the searches.
 
 ## Left undone
 
-`load` waits for its page, so a search fetches its cold hits one after another. Advising all twenty first would overlap them. It needs a
-native call and page arithmetic, and at this cap a profile found several times as many threads waiting for blocks as for stored listings.
+`load` waits for its page, so a search fetched its cold hits one after another. They are now [read together](memory-budget.md), off the socket's thread.

@@ -46,5 +46,5 @@ from those. At this size they were not.
 - **Forgetting the guard is slow, not wrong.** A segment that is read outside a `Reading` verifies the block at every access.
 - **The copy is whole, not block by block.** A lazy copy would leave a test in every read, and a race between two threads filling one block.
   Large segments are copied by the job that already reads them for their checksum. After a restart they are loaded in the background.
-- **A whole copy is never evicted.** We thought that a buffer pool would need readers to pin blocks. The [block cache](block-cache.md) does without.
+- **A whole copy was never evicted**, until the [memory budget](memory-budget.md). We thought that a buffer pool would need readers to pin blocks. The [block cache](block-cache.md) does without.
 - Stored listings, which are most of the bytes, stay in the file. Each has its own checksum.
