@@ -69,6 +69,8 @@ At a third, half of the CPU still goes on reading blocks. Of that, 31% is the li
 
 We expected stored listings to be the problem at a third, as they are at half. They were 4%. Three quarters was lists, since opening one requires all of it.
 
+When everything fits, the added code is under 0.5% of a profile of searches at 1M listings. Running the two builds side by side showed only the machine's noise.
+
 ## Restarts and copies
 
 Loading now reads a large file with `pread`, on all cores while the node is starting. 40M short listings, 11 GB in the page cache, at a load of 27 to 50:
@@ -85,5 +87,5 @@ every time, and a copy, which now gives way to its source's shoppers. So a node 
 
 ## Not tried
 
-Denser lists. By arithmetic Elias-Fano saves about 40 bytes a listing, but a probe would no longer be one vector compare, and the target was met without it.
+Denser lists. By arithmetic Elias-Fano saves about 40 bytes a listing, but a probe would no longer be one vector compare, and 350 bytes a listing is met without it, but for the last few per cent of deleted listings.
 Requiring only the part of a long list that a search reads is the next thing to try for a third.
