@@ -225,19 +225,27 @@ final class Sample {
 
   /**
    * Whether listings that are not watched could account for an answer. They may have a word at
-   * which the oracle guesses. And unless the words confine the search, they may be so many exact
-   * matches that typos are ruled out.
+   * which the oracle guesses, or be found by its guess. And unless the words confine the search,
+   * they may be so many exact matches that typos are ruled out.
    */
   private boolean mayRestOnOthers(
       Query query, long snapshot, ObjectNode search, ObjectNode actual) {
     boolean lenient = search.has("typos") || search.has("match");
-    if (!oracle.unknownWords(snapshot, search).stream().allMatch(word -> confines(word, search))) {
+    List<String> unknown = oracle.unknownWords(snapshot, search);
+    if (!unknown.stream().allMatch(word -> confines(word, search))) {
       return lenient || actual.path("hits").isEmpty();
+    }
+    if (!unknown.isEmpty() && !watch.confines(search.deepCopy().without("q").toString())) {
+      return actual.path("hits").valueStream().anyMatch(this::isUnwatched);
     }
     return search.has("typos")
         && !confines(search.path("q").asString(""), search)
         && difference(query, page(snapshot, search.deepCopy().put("typos", false)).answer(), actual)
             .isEmpty();
+  }
+
+  private boolean isUnwatched(JsonNode hit) {
+    return !watchedIds.contains(hit.path("id").asString());
   }
 
   /** Whether only watched listings can have some words of a search exactly. */
