@@ -55,6 +55,9 @@ def describe(history: History) -> None:
     print(f"epoch {max(each['epoch'] for each in statuses)}; up to {max(each['merges'] for each in statuses):,} merges in one process")
     print(f"longest gap in writes {max(gaps([batch.ended for batch in batches if batch.ended > loaded])):.1f} s, in reads "
           f"{max(gaps([read.exchange.ended for read in newest_reads if read.exchange.ended < audited])):.1f} s")
+    uses = [each.json().get("index_memory_use_bytes", {}) for each in exchanges if each.path == "/v1/storage" and each.ok]
+    for cache in ("listing_cache", "block_cache"):
+        print(f"the {cache} was in use in {sum(use.get(cache, 0) > 0 for use in uses)} of {len(uses)} looks at a node")
     codes = Counter((route_of(each), each.code) for each in exchanges)
     for route in ("write", "get", "gets", "search", "searches", "export"):
         print(f"{route}:", ", ".join(f"{code} {count:,}" for (other, code), count in codes.most_common() if other == route))

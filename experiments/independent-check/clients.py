@@ -236,6 +236,7 @@ def intruder(caller: Caller) -> None:
 
 def watcher(caller: Caller) -> None:
     caller.call("search", "GET", "/v1/status")
+    caller.call("search", "GET", "/v1/storage")
     path = random.choice(["/v1/config", "/v1/config/synonyms"])
     caller.call("search", "GET", path + (f"?at={snapshots[-1]}" if snapshots and random.random() < 0.5 else ""))
 

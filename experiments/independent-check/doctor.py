@@ -2,16 +2,24 @@
 """Plants one violation at a time in a sound record, and exits with 1 unless the checker names each."""
 
 import argparse
+import gc
 import json
+import multiprocessing
 import sys
 from collections import Counter
 from dataclasses import replace
 from pathlib import Path
 
 from check import judge
+from contents import Replay
 from exchange import Exchange, load, pack
-from history import History, Read
+from history import History, Read, Verdict
+from timing import Timing
 from workload import COUNTERS
+
+# These reach the workers by fork.
+_exchanges: list[Exchange]
+_plants: list[tuple]
 
 
 def answering(exchange: Exchange, **members) -> Exchange:
@@ -104,7 +112,8 @@ def plants(history: History):
     yield "an early expiry", "a snapshot outlasts its lease", true, refused(true, 410, "snapshot_expired")
     yield "a lost write", "a refusal is one that is documented", true, refused(true, 410, "write_lost")
 
-    true = once[0]
+    tokens_used = {read.request.get("token") for read in history.reads}
+    true = next(each for each in once if each.json()["token"] not in tokens_used)
     yield "a refused batch applied", "every seq is one batch", true, refused(true, 503, "unavailable")
     yield "a seq given twice", "a seq is used once", true, answering(true, seq=once[1].json()["seq"])
     yield "a batch ordered before older ones", "seqs follow real time", true, later(true, 5)
@@ -125,21 +134,33 @@ def plants(history: History):
     yield "an old schema", "the schema changes at one snapshot", true, answering(true, schema_since=0, schema={"fields": {}})
 
 
+def _is_caught(index: int) -> bool:
+    """To save time, it first compares only the reads of the doctored exchange's client, and the last exports."""
+    what, promise, true, false = _plants[index]
+    verdict = Verdict()
+    history = History([false if each is true else each for each in _exchanges], verdict)
+    Timing(history, verdict).run()
+    for reads in ([read for read in history.reads if read.exchange.client in (true.client, "main")], history.reads):
+        if promise not in verdict.broken:
+            verdict.add(Replay(history).run(reads, judge_writes=True))
+    print("caught" if promise in verdict.broken else "MISSED", what, list(verdict.broken), sep=": ", flush=True)
+    return promise in verdict.broken
+
+
 def main() -> None:
+    global _exchanges, _plants
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("record", type=Path, help="a short one, since it is checked once for each plant")
     parser.add_argument("--processes", type=int, default=2)
     options = parser.parse_args()
-    exchanges = load(options.record)
-    verdict, history = judge(exchanges, options.processes)
+    gc.disable()
+    _exchanges = load(options.record)
+    verdict, history = judge(_exchanges, options.processes)
     if verdict.broken:
         sys.exit("the record is not sound")
-    missed = 0
-    for what, promise, true, false in plants(history):
-        verdict, _ = judge([false if each is true else each for each in exchanges], options.processes)
-        missed += promise not in verdict.broken
-        print("caught" if promise in verdict.broken else "MISSED", what, list(verdict.broken), sep=": ", flush=True)
-    sys.exit(1 if missed else 0)
+    _plants = list(plants(history))
+    with multiprocessing.get_context("fork").Pool(options.processes, maxtasksperchild=1) as pool:
+        sys.exit(0 if all(pool.map(_is_caught, range(len(_plants)), chunksize=1)) else 1)
 
 
 if __name__ == "__main__":
