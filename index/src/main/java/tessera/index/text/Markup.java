@@ -1,5 +1,7 @@
 package tessera.index.text;
 
+import static java.util.stream.Collectors.joining;
+
 import java.io.IOException;
 import java.io.Reader;
 import java.io.StringReader;
@@ -17,6 +19,12 @@ final class Markup {
           "</[a-z]|<(?:br|p|li|hr|img|div|span|font)[\\s/>]|<!--|&#?\\w{1,32};",
           Pattern.CASE_INSENSITIVE);
 
+  /**
+   * At a tag that never closes, the filter may read to the end of its input and go back. Giving it
+   * so many tags at a time keeps text that is full of those from taking quadratic time.
+   */
+  private static final Pattern RUN_OF_TAGS = Pattern.compile("[^<]*+(?:<[^<]*+){0,1000}+");
+
   private Markup() {}
 
   /** Takes and gives UTF-8. */
@@ -28,10 +36,15 @@ final class Markup {
     if (!SIGN.matcher(html).find()) {
       return text;
     }
+    String shown =
+        RUN_OF_TAGS.matcher(html).results().map(run -> shown(run.group())).collect(joining());
+    // Blocks become line ends. Only a space ends a stretch, and short stretches are the quick ones.
+    return new BytesRef(shown.replace('\n', ' '));
+  }
+
+  private static String shown(String html) {
     try (Reader shown = new HTMLStripCharFilter(new StringReader(html))) {
-      // Blocks become line ends. Only a space ends a stretch, and short stretches are the quick
-      // ones.
-      return new BytesRef(shown.readAllAsString().replace('\n', ' '));
+      return shown.readAllAsString();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
