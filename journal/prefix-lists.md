@@ -76,6 +76,13 @@ Finding where a start's words begin was a bisection with two cache misses a step
 Those caches were warm. Under 60,000 updates a second, with about 700 such searches a second, walks were 8% of all search CPU and
 merging 2%. We then raised the chance of merging about threefold, and did not measure that again.
 
+## The eager reader came back
+
+The new executor again walked every segment for a search of one word: once to see whether it needed a plan, and once for the count. Now the largest
+segment counts first, and the others are walked only if the count or the page gets to them. A union also no longer looks for its lists just to load them ahead, and
+[its batches are gathered](common-words.md#at-40m-listings). We expected a tenth of typing's time from the first, and got 2 to 3% from it and the second together, and
+3.5% from the third. Starts of one or two letters are only a fifteenth of typing, and longer ones reach most segments for their page anyway.
+
 ## What everyone pays
 
 The lists are the only part of the features that is in the index, so they are all that a user of none of them pays for.

@@ -49,7 +49,7 @@ dear category the walk spent its budget and the scan ran anyway. Commit "Sort by
   two an entry. Reading the overlays' own journal would have meant parsing each entry, and meeting every value again at each later patch of its listing.
 - **`PatchIndex`** files that log by value. The earlier one bucketed by a value's leading nine bits, which puts a month of timestamps in one bucket.
   Leaves that split when full suit any spread.
-- **`SortedPrefix`** is built on the second request for a list and order, 16,384 docs for each search, and then follows the log. It only ever adds pairs,
+- **`SortedPrefix`** is built from the second request for a list and order on, and then follows the log. It only ever adds pairs,
   and readers check each doc's value. So one prefix serves all later snapshots without stamps.
 - **Cells are filled by readers.** A patched column had two lines to read for a doc, its cell and its written value. A reader now copies written values
   into blank cells by compare-and-set, a line at a time. Having replay do that would have made a commit cost as much as its segment is large.
@@ -57,8 +57,24 @@ dear category the walk spent its budget and the scan ran anyway. Commit "Sort by
 A mistake that no test saw at first: a prefix leaves out deleted docs, and we compared snapshots by their patches alone. An older snapshot with the same
 patches and fewer deletes would have lost hits. It was found on reading, and `PatchedRangeTest` now builds a prefix among deletes alone.
 
+## What 40M listings showed
+
+We sent sorts that no word narrows ([`hard_searches.py`](../experiments/hard_searches.py)) to an aged store. Old and new builds took turns on its snapshots in one
+JVM, on an overloaded machine. Times are means of thread CPU, and only a pair compares.
+
+| cliff | cause | change | before and after |
+| --- | --- | --- | --- |
+| A large category took up to 116 ms | Each search built 16,384 docs of the prefix, and then scanned the whole list anyway. | A search builds in place of its scan, and otherwise only for as long as it had to walk. | Second pages of categories, 4.3 and 2.3 ms |
+| Sorts from mid-range, or by stock | Thousands share a price, and each tie was tested and compared by rank. | Once only ties are left, a bisection finds the last doc that could get onto the page. | 1.7 and 0.7 ms |
+| `created:desc`, at 4M | 200,000 new listings fell in one grade of the value order, and every segment was read, largest first, each beating the last. | Segments go by their best value. A whole segment has a prefix too, whose limit may lie within a tie. | 6.3 and 0.04 ms; in a price range, 12 and 0.14 |
+| A prefix wore out | Repriced and deleted listings stayed in it, and it was never built again. | A walk that runs out has it count its current pairs, and start again if those are under half. | Seen only in a test |
+| Several categories at once | No prefix served them. | `PrefixWalk` merges those of their lists. | **No gain in a short run**: 3.1 and 3.5 ms, with nearly every prefix still to be built |
+
+Two first tries were wrong. We counted wear by the pairs that the log had added, which misses listings that move *out* of a prefix. And a search earned a whole
+build whenever its walk ended unsettled. After ties had narrowed the walk's budget that was nearly always, and a common word took 230 ms. It now earns what its scan would cost.
+
 ## What is still slow
 
-- An exact count of a wide range that is seldom asked for reads every cell.
-- A sort with a filter of several values, or from the middle of a category's prices, has no prefix, and walks or scans.
+- A sort from the middle of a category's prices has no prefix, and walks or scans.
+- The first two sorts of a list after a merge each read all of it.
 - Prefixes of a segment share 6 bytes a listing, first come, first served.
