@@ -51,6 +51,19 @@ been seen before in the first 250,000 searches, 15% by 750,000 and 21% by 1,250,
 So the cache costs nothing when little repeats, and gains what the traffic allows. That rises with the life of a segment, which is
 minutes at 4M and should be hours at 400M. It was not measured there.
 
+## At 40M listings
+
+Ten times the listings made the mix 3.2 times as dear (123 and 394 µs), and a keyword search 3.4 times. In a profile of 320,000 searches at 40M, reading and testing
+unions took about a quarter of the time, and probing sorted lists 16%. Both go by postings. Each idea below was bounded by that profile, or built.
+
+| idea | outcome |
+| --- | --- |
+| Larger segments | Not built. The store had 20, of up to 11M. Finding terms and starts and planning, which go by segments, were 15% in all, and most of those segments are the young ones that would remain. |
+| Two-level bitmaps | Not built. All reading of bitmaps was 1.1%. |
+| Cached intersections | No gain that we could tell from noise at 4M, and at most 3% at 40M: see [performance](../docs/performance.md#the-engine-alone). |
+| **Gather the few docs that two long lists leave, before the later filters see them** | Kept (`Plan.readCandidates`). A union visits each of its lists for every batch. Typing with three words or more gained up to 13% at 40M, and all typing 3.5% at 4M. Plain searches, where we had hoped for a tenth, gained nothing. |
+| Not intersect at all, through an index of word pairs | Not built: see [the first profile](search-profile.md#not-built). It is the only idea here that would change how the cost grows. |
+
 ## What is left
 
 Nothing here makes the cost flat. The dearest searches at 17M, of 1 to 3 ms, appear to be those of three or more of the commonest words,

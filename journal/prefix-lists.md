@@ -83,6 +83,9 @@ segment counts first, and the others are walked only if the count or the page ge
 [its batches are gathered](common-words.md#at-40m-listings). We expected a tenth of typing's time from the first, and got 2 to 3% from it and the second together, and
 3.5% from the third. Starts of one or two letters are only a fifteenth of typing, and longer ones reach most segments for their page anyway.
 
+We also tried other chances of merging a start, with three builds taking turns on 150,000 typed searches at 4M. A quarter of the chance cost 10% more, and no merging 45%.
+Four and sixteen times the chance gained 4% in one stretch and nothing in the next, so it stays. In the first few thousand typed searches at 40M, merging cost 6 to 13% more than it saved.
+
 ## What everyone pays
 
 The lists are the only part of the features that is in the index, so they are all that a user of none of them pays for.

@@ -91,6 +91,24 @@ further one. But Lucene pays 3.5 µs for each, and in one segment the ratio is s
 Reaching four times at 4M means taking another third off, and no part is large enough alone. The p99 is mostly searches with a price range or facets.
 They read a column at random for each candidate, and so does Lucene, from a flat array.
 
+## A third round, on `market`
+
+The aim was 37% off the mix, and we got about 5% from the executor's ordinary path. The gains were in [sorts](sorting-under-patches.md#what-40m-listings-showed) and [counts](counting-a-range.md) that the mix seldom has.
+
+Only the `search` packages were loaded once for each build, so that all took turns on the snapshots of one store under writes, with their answers compared. Two things misled us at first.
+A snapshot that is held for 300 searches falls behind its journals, which made patches look twice as dear as they are. And on a machine that gave us a fifth of a replica's searches,
+what is built once for each segment looked five times as dear. So the updates were scaled to about four for each search.
+
+We expected the 20 segments to be the cost, and sent the same searches to just some of them.
+
+| segments searched | all 15 | of 2,000 docs or more | of 100,000 or more | the largest |
+| --- | --- | --- | --- | --- |
+| The mix | 1 | 0.92 | 0.75 | 0.67 |
+| Typing | 1 | 0.85 | 0.64 | 0.56 |
+
+The largest had 85% of the docs. So even one segment would take only a quarter off. No method has over 5% of the time to itself, and the first seven are all loops that wait for cache lines.
+A search allocates 38 KB, with 6% at most in one place.
+
 ## Not built
 
 The first two were taken up later: see [finding terms](term-look-up.md) and [common words](common-words.md).
