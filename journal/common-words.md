@@ -54,7 +54,7 @@ minutes at 4M and should be hours at 400M. It was not measured there.
 ## At 40M listings
 
 Ten times the listings made the mix 3.2 times as dear (123 and 394 µs), and a keyword search 3.4 times. In a profile of 320,000 searches at 40M, reading and testing
-unions took about a quarter of the time, and probing sorted lists 16%. Both go by postings. Each idea below was bounded by that profile, or built.
+unions took about a fifth of the time, and probing sorted lists 16%. Both go by postings. Each idea below was bounded by that profile, or built.
 
 | idea | outcome |
 | --- | --- |

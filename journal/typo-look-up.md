@@ -84,7 +84,5 @@ Nothing was measured at 40M.
 
 ## What is left
 
-The profile is flat, and typing still costs six to eight keyword searches. Fewer segments would cut that in proportion. So would a rule
-that looks for typos only when few listings match exactly, but then adding one listing could take hundreds out of an answer. Such a rule
-belongs in `MatchTiers.findNear`. Typos inside a start would ask `WordFilter.nextLetters` where whole words are asked for now, and would
-need starts to be learnt for short words too. [Analysis 2](shoppers-spelling.md) has since done both.
+The profile is flat, and typing still costs five to seven keyword searches. Analysis 2 looks for typos only when fewer than ten listings match exactly. That is still so of
+most searches of three words or more, and typos remain about half of typing's time.
