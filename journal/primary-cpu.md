@@ -78,7 +78,7 @@ its best 3 s took only 132,000 a second. In some spells the flusher was idle for
 ## Not built
 
 - **Moving a listing in rank with the terms that it has.** A segment has no list of a listing's terms, and one would add bytes to every shipment. Analysis is about a tenth of
-  what re-indexing costs, and inverting and merging would remain. Such a listing does now keep its compressed values.
+  what re-indexing costs, and inverting and merging would remain. Such a listing does now keep its compressed values. We [measured it later](write-stalls.md#a-change-of-rank).
 - **Analysing a put only once it proves to need it.** About 9% of the market's updates are puts that become overlays, so this would save 0.3 µs of about 25. It would move
   the analysis of a first load from the parsers into the chain of flushes. It is worth another look for feeds that put every listing again.
 - **Looking up the next flush while this one builds.** Its base would be a manifest that does not exist yet. This is the largest gain left in the top rate.
