@@ -14,8 +14,8 @@ Times are from an otherwise idle 32-core AMD EPYC with 6 cores for the primary, 
 
 ## What stalls
 
-Two causes had been removed before we could record them: a large merge's late patches were applied on the loop, and closing a large segment held the lock on the address space. So we never saw the 2.4 s,
-and cannot say which it was. This is what was left, in three runs of 70 s at 4M listings, which take in the merge of the whole index after the load.
+Two causes had been removed before we could record them: a large merge's late patches were applied on the loop, and closing a large segment held the lock on the address space. So we cannot say what made
+the 2.4 s. This is what was left, in three runs of 70 s at 4M listings, which take in the merge of the whole index after the load.
 
 | step over 20 ms | longest, ms | holds up |
 | --- | --- | --- |
@@ -35,6 +35,23 @@ changes what a checkpoint must hold, and it was not built.
 
 **Fresh memory can be very slow.** The crowded machine hands free pages back to its host, and the first write to a huge page there took 5.5 ms. A segment's first patches touch about three such pages, on the loop.
 Just after a load, with 60 segments that had no patches yet, single commits took 240 to 290 ms. We infer that this is why. The idle machine keeps its memory, and had no such commit.
+
+### Over ten minutes
+
+The short runs flattered us. In [ten-minute runs](../docs/performance.md#ten-minutes-of-writes), with two more clusters on the machine and a busy host, the p99 was three times as long.
+
+| steps over 20 ms on the primary | round 2: count, sum in s, longest in ms | round 3 |
+| --- | --- | --- |
+| The log's sync | 257, 10.2, 170 | 335, 13.2, 231 |
+| Closing files | 377, 18.5, 1,056 | 553, 27.0, 1,158 |
+| Building a flush's segment | 245, 6.7, 56 | 178, 4.4, 49 |
+| A flush's look-ups | 137, 3.5, 53 | 90, 2.3, 58 |
+
+The replica, on the same disk, had the same slow syncs. They alone cover 2% of the time, so they decide a p99. In the short runs the slowest fell while files were being closed. Large files now shrink
+gradually before they are closed, but that came after these runs and is not in their figures.
+
+In round 1 the host withheld over a quarter of the time that the cores asked for. A look-up took 3.9 s, a merge's read 1 s, and a tick of the replica's loop 1.8 s. The run of `long` beside it had its files in memory and
+ended without a result, so the machine may also have been short of memory. We did not keep its log.
 
 ## What was tried
 
@@ -72,9 +89,15 @@ No method has 2% to itself. With no merges and no compiler at all, a load would 
 ## Single-listing requests
 
 A request costs the primary about 65 µs when it is warm, and six cores then take 80,000 to 87,000 a second. HTTP is 40% of that, mostly in the kernel, and no other part has 18%. **A cold primary
-takes only 10,000 to 50,000 a second for its first 20 s**, while the compiler competes with everything else for the cores. The backlog from that, and not the steady cost, is why short runs missed the rate.
+takes only 10,000 to 50,000 a second for its first 20 s**, while the compiler and the rehearsal of searches compete with it for the cores. We took that backlog for the only reason that short runs missed the rate.
+But over ten minutes, on the busy host, the primary never made it up.
 
 Ten minutes leave 36M keys in dozens of runs, and each new key is a cache miss in every run's filter. A flush now goes through its keys one run at a time, so that the misses can overlap. That was not timed by itself.
+
+## A rehearsal in the way
+
+The top rate once fell from about 190,000 a second to 100,000 between two builds. In a profile, a fifth of the primary's CPU was searches that nobody had sent, and over a quarter the compiler. Every node
+[rehearses](warm-up.md) for up to 20 s after a first load, the primary too, and that covered the 10 s that we measured. Give a top rate 30 s of warm-up.
 
 ## A change of rank
 
@@ -86,11 +109,11 @@ replica of four. Writing, loading and freeing segments is under half of it, and 
 
 | of a replica's replay, less the JIT | share |
 | --- | --- |
-| Copying merges: following recipes, writing, checking and loading | 26% |
-| Network threads | 22% |
-| Applying commits | 13% |
-| Logging, and the rest of the loop | 20% |
+| Copying merges: following recipes, writing, checking and loading | 24% |
+| Network threads | 21% |
+| Applying commits | 12% |
+| Logging, and the rest of the loop | 19% |
 | Checkpoints | 7% |
 | Freeing files | 6% |
 
-Searches keep 65 to 72% of their idle rate, and replay explains only 11 or 12 of the points that are lost. The rest is in the searches themselves, which meet more segments and dead listings, and colder caches.
+Searches keep 65 to 72% of their idle rate, and replay explains only 11 or 12 of the points that are lost. The rest must be in the searches themselves. They meet more segments and dead listings, and colder caches; we did not apportion that.
