@@ -99,6 +99,15 @@ class PatchedRangeTest {
   }
 
   @Test
+  void aListIsScannedOnlyUntilItsFirstDocsAreKept() {
+    Snapshot snapshot = unpatched();
+    checkDearest(snapshot);
+    checkDearest(snapshot);
+
+    assertThat(checkDearest(snapshot)).isLessThan(4);
+  }
+
+  @Test
   void aListsFirstDocsAreFoundAgainWhenPatchesHaveOutdatedThem() {
     Snapshot snapshot = unpatched();
     for (int round = 0; round < 5; round++) {
