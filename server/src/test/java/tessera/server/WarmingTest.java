@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import tessera.cluster.Role;
 import tessera.index.Json;
 import tessera.server.read.Warming;
 
@@ -69,6 +70,23 @@ class WarmingTest extends ServerFixture {
           assertThat(isReady()).isTrue();
           return searches.get() > 100;
         });
+  }
+
+  @Test
+  void aPrimaryWhoseCatalogueGrowsLargeDoesNotRehearse() throws Exception {
+    service.role = Role.PRIMARY;
+    stock(LARGE - 1, 0);
+    server.warm(new Warming.Limits(LARGE, Duration.ofSeconds(1)));
+    await("a first look", () -> looks.get() > 0);
+    stock(2 * LARGE, 0);
+    int before = looks.get();
+    // The first look finds it growing, and the second would begin a rehearsal.
+    for (int more = 1; more <= 3; more++) {
+      int wanted = before + more;
+      await("another look", () -> looks.get() >= wanted);
+    }
+    Thread.sleep(500);
+    assertThat(searches).hasValue(0);
   }
 
   @Test

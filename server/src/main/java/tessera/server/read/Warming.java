@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.cluster.ReadTerms;
+import tessera.cluster.Role;
 import tessera.cluster.Service;
 import tessera.index.Refusal;
 import tessera.index.schema.Field;
@@ -31,8 +32,8 @@ import tessera.store.read.Snapshot;
  * compiled the code that searches them. For that, a thread rehearses once, when the node first
  * serves. Only readiness waits for this. Reads are answered, and roles are taken, regardless.
  *
- * <p>A node that starts with a small catalogue rehearses once that has been loaded up. It stays
- * ready meanwhile, since all the nodes reach that point together.
+ * <p>A node that starts with a small catalogue rehearses once that has been loaded up, unless it is
+ * the primary. It stays ready meanwhile, since all the nodes reach that point together.
  */
 public final class Warming implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Warming.class);
@@ -127,7 +128,16 @@ public final class Warming implements AutoCloseable {
     long listings = withNewest(Warming::listingsIn);
     boolean growing = admitted && listings - lastListings > listings / LOADING_PART;
     lastListings = listings;
-    return listings >= limits.fewestListings() && !growing;
+    return listings >= limits.fewestListings() && !growing && !(admitted && mayBePrimary());
+  }
+
+  /** A rehearsal takes half of the cores, which a primary that is ready needs for its writes. */
+  private boolean mayBePrimary() {
+    return service
+        .status()
+        .handle((status, failure) -> failure != null || status.role() == Role.PRIMARY)
+        .completeOnTimeout(true, ACT_NANOS, NANOSECONDS)
+        .join();
   }
 
   private void rehearse(SelfClient client, Duration longest) {
