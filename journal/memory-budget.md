@@ -69,6 +69,10 @@ At a third, half of the CPU still goes on reading blocks. Of that, 31% is the li
 
 We expected stored listings to be the problem at a third, as they are at half. They were 4%. Three quarters was lists, since opening one requires all of it.
 
+Over HTTP and under writes, at 6M listings, a replica with its listings on the disk answered 51% of the searches, and one with half of its index 9%. We had expected the
+figures above. Half of that index left room for only 55% of the searched parts, since journals and retired copies took 700 of 1,900 MiB. We suspect, and did not measure, that
+the rest is churn: a merge's output that is not loaded starts with no block cached and no tables, though it has just been in memory. Filling the cache from it as it arrives is the first thing to try.
+
 When everything fits, the added code is under 0.5% of a profile of searches at 1M listings. Running the two builds side by side showed only the machine's noise.
 
 ## Restarts and copies
