@@ -103,3 +103,52 @@ runs that have any. Neither ever sent a listing again, so both now do. The overl
 | `ImporterTest` | Yes, but the refusal that replaced one default had no case. It has one. |
 | `MergePolicyTest`, `RoomTest` | They follow a new rule: a lone segment may be rewritten whatever it retires. Their bounds are as tight. |
 | `RolloutTest`, `Rig`, `OneHistory`, `ExportIT`, `SmallDiskTest`, the weakenings | Yes, by reading. |
+
+### Its fault runs, before the features below
+
+| commit | seconds | faults | requests | violations |
+| --- | --- | --- | --- | --- |
+| `aa4ada8`, `7c4951d`, `45b072b`, `1581e11`, `b258090` | 1,415 | 144 | 674,431 | none |
+| `8131fb5` mixed with `3657139` | 660 | 37 | 266,537 | none |
+
+In the mixed run the checker first flagged 29 facet totals. Its model had left out the batches that were applied without an answer, and with those
+counted the same record passes.
+
+## Results pages, conditional writes and re-indexing
+
+The model was extended from the manual alone, and its first record of 3,366 searches agreed with the product, relevance scores included.
+
+- **A 412 after an unanswered try** does not prove that the try never commits, which would leave a seq that no answer names. So each
+  client's precondition either can never hold again (a price that only rises, a claim that nobody deletes) or is repeated until it commits.
+- **A 412 must have a cause.** It is put to the model after each seq that can have been the last while the request was in flight.
+- **A re-index must show in answers.** `weight` goes between decimal and integer, and only listings from the first load have fractions, so no
+  write is refused for its type. The analysis goes between 1 and 2, which differ in typos and in the order of completions.
+- **Little memory needs ballast.** Segments under 16 MiB count as in memory, and the 30,000 checked listings make none so large.
+
+The only flags were two refusals, "changing a field needs analysis 2", a rule that the manual lacked. It has it now, and the client follows it.
+
+### Tests that had changed
+
+| changed test | as strict as before? |
+| --- | --- |
+| `AnalysisTest`, `AnalysisPropertiesTest` | No: they had stayed with analysis 1, and so no longer covered the default. They now run under both, with two exceptions. Under analysis 2 a query is not the sum of its parts, and the short cut gives a subset of the rules' words: it does not join "H& M". |
+| `LenientSearchTest` | Four cases took the answers of analysis 2, and nothing kept those of analysis 1. They are back for it. |
+| `PatchedRangeTest` | No: the case that a list is scanned only twice had been dropped. It is back, and passes. |
+| `JumpTest` | Yes. The jump behind a known epoch is half as long again and still exact, and a new case shows why: at 10^13 it shared its seqs with a forced recovery. |
+| `MarketTest`, the benchmark's `Sample`, `RaceTest` | No, of need. Guesses and typos depend on the whole catalogue, which a sample cannot know. Analysis 1 is held to the exact rule, the exceptions are bounded in the test, and the race runs under analysis 1. |
+| `Forms`, `Refusals` | A dependent batch may get `invalid_request`, but only with a cause in some state. A value that any of the run's schemas refuses may be refused at any time, which since re-indexing includes earlier ones. |
+| `contract.ts` | A filter holds itself, so it is checked three levels deep. Other schemas are checked whole. |
+| `AnalysisVersionTest` | The checksum of analysis 1 is unchanged. That of 2 moved once, before any release had it. |
+| `WarmingTest`, `RoomTest`, `FilterRefusalsTest`, `RolloutTest`, `Catalogue`, the oracle, the weakenings | Yes, by reading. |
+
+### What the restored tests found
+
+Under analysis 2, the old case of a megabyte of `1 x ` took 374 s for 60 allowed, on a loaded machine: each respelt number of a query walked the pieces from the start. It now
+takes 2.5 s. That led to trying other repeated fragments. Half a megabyte of `<?</a` took 88 s of CPU to index, since Lucene's HTML filter reads to the end of the text at a
+tag that never closes.
+
+| remedy | result |
+| --- | --- |
+| Escape each unclosed `<?` | Random repeated fragments then found `<!--#` inside an unclosed tag. |
+| Also make those plain comments | Two more of 172,000 fragments were slow, such as a chain of quoted attributes. |
+| Give the filter 1,000 tags at a time | A megabyte of each kind takes under 3 s. A comment or script that spans a cut shows its end as text. Chosen, since it needs no list of the filter's rules. |
