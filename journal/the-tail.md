@@ -70,6 +70,22 @@ At 11,000 searches a second, with 500,000 in each row:
 
 One eight-second spell of overload gave most of both. The price is that a read which would have waited 30 ms may wait 200.
 
+## Merged segments learnt their words again
+
+Typos are found in one vocabulary for the node, which searches fill from each segment's dictionary. After a large merge they read the output's whole dictionary again, and until
+they had, a typo search took 50 to 100 ms. Learning was 2.6% of a replica's CPU. A merge brings no new word, so the output now inherits its inputs' standing (`Derived.Heritable`).
+We did not time the gain by itself.
+
+## Freeing gigabytes at once
+
+On separate virtual machines a node's p99 jumped to 40 to 100 ms about every 15 s, and a UDP probe on the same machine stalled at the same moments. That is the interval of
+checkpoints, each of which frees the files of all that was merged since the last. These machines hand free pages back to their host, and the network waits meanwhile.
+
+`Disposal` cuts a large deleted file shorter over ten seconds, so that new files can take the same pages. It leaves alone a file that has a second link, and hurries when the disk is short.
+
+We expected the probe's stalls to go. **They did not:** 30 to 46 seconds in 600 had one of over 20 ms, against 35 to 60 before. Over ten minutes at 150,000 searches a second, p99.9 fell from
+between 83 and 105 ms to between 28 and 34. Other changes came between those two runs, so not all of that need be this one's. Reusing files was not built.
+
 ## What is left
 
 - A merge's copy, a checkpoint and the closing of old files each take a whole core for one to three seconds, though 6% of the CPU on average. A lower priority would
