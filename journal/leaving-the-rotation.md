@@ -2,7 +2,7 @@
 
 On 13 machines a node said that it was ready for as long as it served at all. One whose link was capped stayed so for 15 s, with searches of 2 s. A relay that had
 restarted got its four children back while it was cold, and when a lagging node was given a relay's place, the other relay carried eight for 37 s. The figures
-below are from the simulator, which has no CPU; none of this has been run on those machines yet.
+below are from the simulator, which has no CPU, but for those of the last section.
 
 ## Who leaves?
 
@@ -50,3 +50,16 @@ Held batches were also sent again every 25 ms, whole; now every 100.
 
 The client sent a read to a second node after 100 ms only if the first answered nothing at all, and otherwise after 1 s. It now does so after three times the median. A high percentile
 is the usual choice, but with two replicas of which one is slow it follows the slow one. The budget of one read in 20 bounds what hedges add to a cluster that is slow because it is busy.
+
+## What real machines added
+
+**A full link is invisible from inside.** With a replica's link capped below its stream, shoppers' requests queued in the link and took 0.3 to 5 s, while the node saw nothing but a lag that
+grew slowly. It left after 7 s. Late pulses show the queue at once, but they may be the parent's fault, and then four sound children would leave together. So late pulses
+only start a poll, and the node leaves if even the quickest of eight answers is late (`Congestion`). It is measured against the node's own quickest pulse, so a far node is not
+suspected. In the next run the capped node left after 3 s, but for its lag, since the balancer had by then sent its shoppers elsewhere and the link queued less. So the new sign has been seen to work only in the simulator.
+
+**Leaving is a poor way to balance.** At 150,000 searches a second in round robin, the four slowest machines shed some of their share, left, and so gave all of it to
+the others. They came back, shed and left again, for the whole minute, and 2.6 to 8.6% of searches failed. We thought of letting a node leave only when it sheds most of its reads.
+By our arithmetic that is worse: four nodes that each refuse a fifth fail 7%. The cure is outside the node. A balancer that chooses the less busy of two failed 0.03% on the same machines.
+
+**A rolling restart may hand over to a poorly linked node.** Two of three handovers held writes for under 0.9 s. The third went to a machine with 75 MB/s to its standbys, and held them for 2.7 s.

@@ -70,3 +70,20 @@ In the first run the peak was surely taken too low. At 87,000 a second the node 
 the kernel, against 120 to 200 for an answer. By the formula above, *r* = 0.15 allows 82% at twice the peak and 29% at five times, and 60% needs *r* under 0.09.
 
 Replay needed no priority. The replica's `lag_ms` stayed under 150 in every such run, and at 36,000 updates a second too, which is what it shows with no searches.
+
+### On quiet machines
+
+We went looking for the cause of that collapse, and found that it was mostly the measurement's. With the drivers on other machines, the same rule held.
+
+| replica | peak, searches/s | offered | answered | within 50 ms |
+| --- | --- | --- | --- | --- |
+| 4 cores of 8, so the network's tunnel has others | 10,500 from 64 connections | 22,000 | 12,900 | nearly all: their p99 was 53 ms |
+| The same | | 55,000 | 12,400 | the same, at 52 ms |
+| All 8 cores | 28,500 from 192 connections | 57,000 | 31,000 | 29,000 |
+| The same | | 142,000 | 22,700 | **none** |
+
+A closed loop of few connections understates the peak, since a longer queue is answered in larger rounds. In the last row the machine's tunnel passed only about 100,000 requests a second, and a UDP
+probe's round trip was 39 ms in the median. The drivers fell 13 s behind their schedules, and that counts against every answer. A further light driver, which kept its schedule, had a third of its searches answered, with a median of 33 ms.
+No rule inside the node can mend a full network.
+
+Eight of the costliest searches needed no change either: beside them the median second's p99 went from 6 or 7 ms to 7 or 8.

@@ -58,7 +58,7 @@ slow leaf does not cost the healthy ones their grace. And a slow standby is repl
 | A leaf and a relay get their files 200 ms late, or take 30 ms over every job | 14.4 | 13.3 and 13.6 |
 | A leaf and a standby get their files 200 ms late | 13.7 | 14.3 |
 
-This has not been run on real machines. Relays still copy a whole file before they offer it. Passing chunks on as they come would save about a ninth of a merge's life at each level, by our rates, and was not built.
+On real links that was [too little for large files](relay-tree.md#a-link-that-is-only-just-too-slow). Relays still copy a whole file before they offer it. Passing chunks on as they come would save about a ninth of a merge's life at each level, by our rates, and was not built.
 
 ## Half a second at each large merge
 

@@ -55,3 +55,7 @@ A replica was restarted under 60,000 updates a second, and given its share as so
 | Four connections | 6,000 | 54,600 | 47 | 113 for a few seconds, then usual |
 
 Other changes to the replica's tail landed between the first row and the second, and the third had less load, so the table overstates this one. Under a full write stream the compilers seldom go quiet, and the rehearsal mostly runs its 20 s.
+
+When all nodes start at once this does not help. None is ready, so the balancer sends shoppers anyway, and eight busy loops share the cores with the compilers. After two power cuts at
+150,000 searches a second, p99 needed 45 and 55 s. Refusing reads until warm might give 30, ten to take over and twenty to rehearse, with nothing answered meanwhile. We did not try it. We expect that the
+real cure is to keep the compiler's profiles across a restart.
