@@ -117,3 +117,6 @@ from its own slow disk: with that capped, one blamed four parents in 12 s. It th
 The same runs showed a second fault, once the waits were logged. Nodes on links of 65 to 95 MB/s stalled for 0.3 to 2.7 s at files of 50 to 315 MiB. Only the largest merge in flight was
 awaited at a slow link's pace, and the others got four times what the first standby took. With a standby on a link of 250, that is too little for two slow hops. Giving every file of 32 MiB or more its time at
 16 MiB/s left waits of 250 to 500 ms for the files of 22 MiB, about twice a minute. So that now starts at 16 MiB.
+
+That wait has a price that we have not isolated. Under `relist`, with the stream at 45 MB/s on links of 65, a search met 71 segments and a fifth of searches were shed. Merges that wait for replicas which
+are always late may be part of that, as they were before the graces were cut. The next step is the same run with the wait only for the largest file.
