@@ -56,7 +56,7 @@ is the usual choice, but with two replicas of which one is slow it follows the s
 **A full link is invisible from inside.** With a replica's link capped below its stream, shoppers' requests queued in the link and took 0.3 to 5 s, while the node saw nothing but a lag that
 grew slowly. It left after 7 s. Late pulses show the queue at once, but they may be the parent's fault, and then four sound children would leave together. So late pulses
 only start a poll, and the node leaves if even the quickest of eight answers is late (`Congestion`). It is measured against the node's own quickest pulse, so a far node is not
-suspected. In the next run the capped node left after 3 s, but for its lag, since the balancer had by then sent its shoppers elsewhere and the link queued less. So the new sign has been seen to work only in the simulator.
+suspected. In the next run the capped node left after 3 s, but for its lag, since the balancer had by then sent its shoppers elsewhere and the link queued less. So the new sign has been seen to help only in the simulator. On 286 busy one-core machines it took nodes out 12 times, and we do not know that their links were to blame.
 
 **Leaving is a poor way to balance.** At 150,000 searches a second in round robin, the four slowest machines shed some of their share, left, and so gave all of it to
 the others. They came back, shed and left again, for the whole minute, and 2.6 to 8.6% of searches failed. We thought of letting a node leave only when it sheds most of its reads.

@@ -120,3 +120,9 @@ awaited at a slow link's pace, and the others got four times what the first stan
 
 That wait has a price that we have not isolated. Under `relist`, with the stream at 45 MB/s on links of 65, a search met 71 segments and a fifth of searches were shed. Merges that wait for replicas which
 are always late may be part of that, as they were before the graces were cut. The next step is the same run with the wait only for the largest file.
+
+## The ladder again
+
+At 286 one-core nodes this release [did worse](../docs/scale.md#this-release-at-286-nodes) than 0.1.0 had on other machines, and a failover held writes for 12 s. There were 42 verdicts of a slow link, where we suspect slow cores.
+The new primary had 676 sockets. Two things may have sent them there, and neither is tested: strained nodes poll others for their fitness, and the driver now asks every node twice a second whether it is ready.
+The next run should have 0.1.0 on the same machines, and log who calls the primary.

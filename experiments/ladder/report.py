@@ -44,8 +44,8 @@ class Machine:
 machines = [Machine(Path(out)) for out in sys.argv[1:]]
 driver = next(machine for machine in machines if machine.noted("driver"))
 nodes = [machine for machine in machines if machine is not driver]
-driven_from = next(noted["at"] for noted in driver.noted("driver") if " 0 s:" in noted["line"])
-with open(next(driver.out.glob("tessera*.csv"))) as timeline:
+driven_from = next(noted["at"] - 20 for noted in driver.noted("driver") if " 20 s:" in noted["line"])
+with open(next(driver.out.glob("tessera-?.csv"))) as timeline:
     driven = [{name: float(value or 0) for name, value in row.items()} for row in csv.DictReader(timeline)]
 start = int(driver.read("start"))
 
