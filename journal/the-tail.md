@@ -86,6 +86,21 @@ checkpoints, each of which frees the files of all that was merged since the last
 We expected the probe's stalls to go. **They did not:** 30 to 46 seconds in 600 had one of over 20 ms, against 35 to 60 before. Over ten minutes at 150,000 searches a second, p99.9 fell from
 between 83 and 105 ms to between 28 and 34. Other changes came between those two runs, so not all of that need be this one's. Reusing files was not built.
 
+## What it came to
+
+On a quiet machine, three runs each, with the results page and analysis 2 added in between:
+
+| searches a second per core | before, `e5a7a65` | after, `892ef2ce` |
+| --- | --- | --- |
+| `market`, p99 within 20 ms | 939, 1,620, 787 | 2,190, 2,250, 2,420 |
+| `market`, flat out | 3,070, 3,700, 3,600 | 3,330, 3,430, 4,260 |
+| `reference`, p99 within 20 ms | 6,460, 6,300, 8,310 | 5,390, 5,930, 7,560 |
+| `reference`, flat out | 9,840, 9,610, 10,200 | 8,220, 9,040, 10,200 |
+| `reference`, p99 in ms at half the held rate | 17, 41, 67 | 2.4, 3.6, 2.8 |
+
+**`reference` lost throughput.** The two columns are of different days' machines and seeds, but beside 0.1.0 its flat-out ratio fell from 1.7 to 1.4. In one profile the guesses of analysis 2 took 4%
+and its parsing 2%. We have not found the rest.
+
 ## What is left
 
 - A merge's copy, a checkpoint and the closing of old files each take a whole core for one to three seconds, though 6% of the CPU on average. A lower priority would
