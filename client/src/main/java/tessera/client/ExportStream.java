@@ -112,6 +112,7 @@ public final class ExportStream implements Iterable<Listing>, AutoCloseable {
         query = query.after(cursor.text());
         givenSinceCursor = toSkip;
         deletesSinceCursor.clear();
+        route.progressed();
       } else {
         whole = true;
         close();

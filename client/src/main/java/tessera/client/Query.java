@@ -256,8 +256,7 @@ public final class Query {
   boolean hasOwnTerms() {
     return isPinnedByCursor(members)
         || members.path("searches").valueStream().anyMatch(Query::isPinnedByCursor)
-        || members.has("at")
-        || members.has("token");
+        || members.has("at");
   }
 
   private static boolean isPinnedByCursor(JsonNode search) {

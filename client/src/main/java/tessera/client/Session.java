@@ -80,7 +80,7 @@ public sealed class Session permits Tessera {
   /** Starts to stream every match of one snapshot, in rank order. The caller must close it. */
   public ExportStream export(Query query) {
     ExportStream export = carrying(query, carried -> new ExportStream(cluster, carried));
-    saw(query, export.snapshot(), export.token());
+    saw(export.snapshot(), export.token());
     return export;
   }
 
@@ -116,11 +116,8 @@ public sealed class Session permits Tessera {
     if (!idempotencyKey.matches("[!-~]([ -~]*[!-~])?")) {
       throw new IllegalArgumentException("an idempotency key must be printable ASCII, unpadded");
     }
-    // A repeat gives its first answer, which may be older than a token from outside.
-    Mark held = mark.get();
-    if (held != null && held.seq == UNKNOWN_SEQ) {
-      snapshot();
-    }
+    // A repeat gives its first answer.
+    placeOutsideToken();
     return send(idempotencyKey, batch);
   }
 
@@ -140,14 +137,26 @@ public sealed class Session permits Tessera {
 
   private JsonNode read(Query query, Function<Query, JsonNode> sender) {
     JsonNode answer = carrying(query, sender);
-    saw(query, answer.required("snapshot").asLong(), answer.required("token").asString());
+    saw(answer.required("snapshot").asLong(), answer.required("token").asString());
     return answer;
   }
 
   private <T> T carrying(Query query, Function<Query, T> sender) {
-    Mark held = mark.get();
-    if (held == null || query.hasOwnTerms()) {
+    if (query.hasOwnTerms()) {
+      placeOutsideToken();
       return sender.apply(query);
+    }
+    Mark held = mark.get();
+    if (held == null) {
+      return sender.apply(query);
+    }
+    if (query.members().has("token")) {
+      // A request has one token, so the mark is raised until it stands for both.
+      placeOutsideToken();
+      Query reach = Query.NOTHING.with("token", query.members().get("token"));
+      var reached = new Page(fetch(Request.search(reach.toString())));
+      advance(reached.snapshot(), reached.token());
+      return carrying(query.with("token", null), sender);
     }
     try {
       return sender.apply(query.with("token", held.token));
@@ -158,6 +167,14 @@ public sealed class Session permits Tessera {
         mark.compareAndSet(held, null);
       }
       throw refusal;
+    }
+  }
+
+  /** Gives a token from outside a seq, before an answer that may be older is compared with it. */
+  private void placeOutsideToken() {
+    Mark held = mark.get();
+    if (held != null && held.seq == UNKNOWN_SEQ) {
+      snapshot();
     }
   }
 
@@ -185,8 +202,8 @@ public sealed class Session permits Tessera {
     return value.isString() ? value.asString() : value.toString();
   }
 
-  private void saw(Query query, long snapshot, String token) {
-    if (followsReads && !query.hasOwnTerms()) {
+  private void saw(long snapshot, String token) {
+    if (followsReads) {
       advance(snapshot, token);
     }
   }

@@ -1,6 +1,9 @@
 package tessera.client;
 
+import java.util.Collections;
 import java.util.List;
+import java.util.Set;
+import java.util.WeakHashMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.locks.Condition;
@@ -41,7 +44,7 @@ public final class Writer implements AutoCloseable {
       return new Options(batches, onInvalid);
     }
 
-    /** Hears of each invalid operation. Without it, the next flush throws the first refusal. */
+    /** Hears of each invalid operation. Without it, each thread's next flush throws a refusal. */
     public Options onInvalid(BiConsumer<Operation, RefusedException> listener) {
       return new Options(batchesInFlight, listener);
     }
@@ -54,7 +57,12 @@ public final class Writer implements AutoCloseable {
   private final Condition progress = lock.newCondition();
   private final Backlog backlog;
   private volatile @Nullable RuntimeException stoppedBy;
-  private @Nullable RuntimeException unreported;
+  private boolean stopWasThrown;
+
+  /** The first invalid operation since a flush last threw one, and the threads that know of it. */
+  private @Nullable RefusedException invalid;
+
+  private final Set<Thread> told = Collections.newSetFromMap(new WeakHashMap<>());
   private boolean closed;
 
   Writer(Function<List<Operation>, Written> cluster, Options options) {
@@ -120,7 +128,7 @@ public final class Writer implements AutoCloseable {
         });
   }
 
-  /** Flushes, and throws any failure that has not been thrown yet. */
+  /** Flushes. If the writer has stopped it throws, whichever thread met the failure first. */
   @Override
   public void close() {
     locked(
@@ -134,25 +142,28 @@ public final class Writer implements AutoCloseable {
   private void drain() {
     long goal = backlog.added();
     await(progress, () -> backlog.settled() >= goal);
-    throwUnreported();
+    requireUnstopped();
+    if (invalid != null && told.add(Thread.currentThread())) {
+      throw invalid;
+    }
   }
 
   private void requireRunning() {
-    if (stoppedBy != null) {
-      await(progress, () -> backlog.settled() == backlog.added());
-      throwUnreported();
-      throw new IllegalStateException("the writer has stopped", stoppedBy);
-    }
+    requireUnstopped();
     if (closed) {
       throw new IllegalStateException("the writer is closed");
     }
   }
 
-  private void throwUnreported() {
-    RuntimeException failure = unreported;
-    unreported = null;
-    if (failure != null) {
-      throw failure;
+  /** The failure itself is thrown only once, since an exception cannot suppress itself. */
+  private void requireUnstopped() {
+    if (stoppedBy != null) {
+      await(progress, () -> backlog.settled() == backlog.added());
+      if (stopWasThrown) {
+        throw new IllegalStateException("the writer has stopped", stoppedBy);
+      }
+      stopWasThrown = true;
+      throw stoppedBy;
     }
   }
 
@@ -215,24 +226,29 @@ public final class Writer implements AutoCloseable {
         send(batch.subList(0, batch.size() / 2));
         send(batch.subList(batch.size() / 2, batch.size()));
       } else {
-        Operation invalid = batch.get(0).operation();
-        var own = new RefusedException(invalid, refusal);
+        Operation alone = batch.get(0).operation();
+        var own = new RefusedException(alone, refusal);
         fail(batch, own);
-        onInvalid.accept(invalid, own);
+        onInvalid.accept(alone, own);
       }
     }
   }
 
-  /** What stops the writer matters more than an invalid operation, and an unknown outcome most. */
+  /** Of several failures, an unknown outcome matters most. */
   private void stop(RuntimeException failure) {
     if (stoppedBy == null || failure instanceof OutcomeUnknownException) {
       stoppedBy = failure;
-      unreported = failure;
     }
   }
 
   private void report(RefusedException refusal) {
-    locked(() -> unreported = unreported == null ? refusal : unreported);
+    locked(
+        () -> {
+          if (invalid == null || !told.isEmpty()) {
+            invalid = refusal;
+            told.clear();
+          }
+        });
   }
 
   private static void fail(List<Entry> batch, RuntimeException failure) {

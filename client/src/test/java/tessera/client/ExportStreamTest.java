@@ -6,8 +6,11 @@ import static tessera.client.FakeCluster.page;
 import static tessera.client.FakeCluster.problem;
 
 import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
@@ -75,6 +78,22 @@ class ExportStreamTest {
                     ? deleted.repeat(3).formatted("x", "y", "z")
                     : deleted.repeat(2).formatted("y", "z") + done));
     assertThat(export()).hasSize(LISTINGS + 3).endsWith("x", "y", "z");
+  }
+
+  @Test
+  void cursorsAloneAreProgress() {
+    var legs = new AtomicInteger();
+    String opening = page(5).body() + "\n";
+    serve(whole -> legs.getAndIncrement() == 0 ? opening + "{\"cursor\":\"0\"}\n" : whole);
+    Duration timeout = Duration.ofSeconds(3);
+    try (Tessera hasty = cluster.client().readTimeout(timeout).connect();
+        ExportStream export = hasty.export(Query.all())) {
+      Instant late = Instant.now().plus(timeout);
+      while (!Instant.now().isAfter(late)) {
+        LockSupport.parkNanos(50_000_000);
+      }
+      assertThat(export.stream().map(Listing::id)).isEqualTo(IDS);
+    }
   }
 
   private List<String> export() {

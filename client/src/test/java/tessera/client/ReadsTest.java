@@ -146,6 +146,32 @@ class ReadsTest {
   }
 
   @Test
+  void aSessionFollowsAReadThatChoseItsSnapshotButNeverBackwards() {
+    cluster.script = request -> page(request.json().path("at").asLong(6));
+    Session session = tessera.session();
+    session.search(Query.all().at(9));
+    session.search(Query.all().at(3));
+    assertThat(tokenSentBy(session)).isEqualTo("t9");
+
+    Session later = tessera.session("t5");
+    later.search(Query.all().at(9));
+    assertThat(later.token()).contains("t9");
+    Session earlier = tessera.session("t5");
+    earlier.search(Query.all().at(3));
+    assertThat(earlier.token()).contains("t6");
+  }
+
+  @Test
+  void aReadWithATokenOfItsOwnKeepsTheSessionsToo() {
+    cluster.script =
+        request -> page(Long.parseLong(request.json().path("token").asString("t6").substring(1)));
+    Session session = tessera.session();
+    session.search(Query.all());
+    assertThat(session.search(Query.all().with("token", "t2")).snapshot()).isEqualTo(6);
+    assertThat(session.search(Query.all().with("token", "t8")).snapshot()).isEqualTo(8);
+  }
+
+  @Test
   void aRepeatedOldWriteDoesNotTakeASessionBack() {
     cluster.script = request -> request.key() == null ? page(9) : written(5);
     Session session = tessera.session("t8");

@@ -86,8 +86,35 @@ class WriterTest {
     assertThatThrownBy(first::join).hasCause(unknown);
     assertThatThrownBy(second::join).hasCauseInstanceOf(UnavailableException.class);
     assertThatThrownBy(() -> writer.delete("c")).hasMessage("the writer has stopped");
-    writer.close();
+    assertThatThrownBy(writer::close).hasMessage("the writer has stopped").hasCause(unknown);
     assertThat(applied).extracting(Operation::id).containsExactly("a");
+  }
+
+  @Test
+  void closeThrowsAFailureThatAnotherThreadMetFirst() {
+    var outage = new UnavailableException("down", null);
+    var writer =
+        new Writer(
+            batch -> {
+              throw outage;
+            },
+            Options.DEFAULT);
+    writer.delete("a");
+    assertThatThrownBy(CompletableFuture.runAsync(writer::flush)::join).hasCause(outage);
+    assertThatThrownBy(writer::close).hasCause(outage);
+  }
+
+  @Test
+  void anInvalidOperationIsNotHiddenByAnotherThreadsFlush() {
+    var writer = new Writer(this::applySlowly, Options.DEFAULT);
+    writer.delete("bad");
+    assertThatThrownBy(CompletableFuture.runAsync(writer::flush)::join).hasMessageContaining("bad");
+    assertThatThrownBy(writer::flush).hasMessage("listing bad: no");
+    writer.delete("good");
+    writer.flush();
+    writer.delete("bad");
+    assertThatThrownBy(CompletableFuture.runAsync(writer::flush)::join).hasMessageContaining("bad");
+    assertThatThrownBy(writer::close).hasMessage("listing bad: no");
   }
 
   private Written applySlowly(List<Operation> batch) {
