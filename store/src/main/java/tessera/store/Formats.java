@@ -22,7 +22,8 @@ public record Formats(int wire, int log, int segment, int analysis) {
   public static final int FIRST_WIRE = 1;
   public static final int WIRE = 2;
   public static final int FIRST_LOG = 1;
-  public static final int LOG = 2;
+  public static final int SECOND_LOG = 2;
+  public static final int LOG = 3;
 
   /** The versions that a release reads and can write. */
   public record Range(Formats oldest, Formats newest) {

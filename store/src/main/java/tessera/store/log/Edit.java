@@ -48,7 +48,7 @@ public sealed interface Edit {
     public int logFormat() {
       return patchings.stream().anyMatch(each -> each.patches.hasOverlays())
               || !segments.stream().allMatch(Part::inline)
-          ? Formats.LOG
+          ? Formats.SECOND_LOG
           : Formats.FIRST_LOG;
     }
   }
@@ -75,7 +75,7 @@ public sealed interface Edit {
 
     @Override
     public int logFormat() {
-      return patches.hasOverlays() ? Formats.LOG : Formats.FIRST_LOG;
+      return patches.hasOverlays() ? Formats.SECOND_LOG : Formats.FIRST_LOG;
     }
 
     public Changes changes() {
