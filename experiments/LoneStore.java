@@ -14,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import tessera.cluster.Backups;
+import tessera.cluster.Caller;
 import tessera.cluster.ClusterStatus;
 import tessera.cluster.IoTotals;
 import tessera.cluster.NodeStatus;
@@ -122,7 +123,7 @@ public final class LoneStore implements Service {
   }
 
   @Override
-  public CompletableFuture<WriteOutcome> write(byte[] ndjson, String key) {
+  public CompletableFuture<WriteOutcome> write(byte[] ndjson, String key, Caller caller) {
     var outcome = new CompletableFuture<WriteOutcome>();
     return CompletableFuture.supplyAsync(() -> Batch.parse(ndjson, key, SCHEMA), parsers)
         .thenAcceptAsync(batch -> writer.submit(batch, outcome::complete), loop::execute)
@@ -167,7 +168,7 @@ public final class LoneStore implements Service {
   }
 
   @Override
-  public CompletableFuture<WriteOutcome> reconfigure(ConfigChange change) {
+  public CompletableFuture<WriteOutcome> reconfigure(ConfigChange change, Caller caller) {
     throw new UnsupportedOperationException();
   }
 
@@ -192,7 +193,7 @@ public final class LoneStore implements Service {
   }
 
   @Override
-  public CompletableFuture<String> handOver(String successor) {
+  public CompletableFuture<String> handOver(String successor, Caller caller) {
     throw new UnsupportedOperationException();
   }
 

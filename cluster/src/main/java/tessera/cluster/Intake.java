@@ -37,18 +37,20 @@ final class Intake {
   private final Self self;
   private final Supplier<Optional<Primary>> primary;
   private final Parsing parsing;
+  private final Timeliness timeliness;
   private final WriteBudget budget = new WriteBudget();
   private final Backlog backlog = new Backlog();
 
   Intake(Self self, Supplier<Optional<Primary>> primary) {
     this.self = self;
     this.parsing = new Parsing(self.loop());
+    this.timeliness = new Timeliness(self);
     this.primary = primary;
   }
 
   /**
    * Replies exactly once with {@link Forwarded} or {@link Bounced}, and before that perhaps with
-   * {@link Working}.
+   * {@link Message.AskWanted} and {@link Working}.
    */
   void take(Forward write, Consumer<Message> reply) {
     if (writer().isEmpty()) {
@@ -56,11 +58,11 @@ final class Intake {
       return;
     }
     if (primary.get().filter(Primary::isOutrunningAStandby).isPresent()) {
-      reply.accept(new Forwarded(write.id(), STANDBY_BEHIND));
+      reply.accept(answer(write.id(), STANDBY_BEHIND));
       return;
     }
     if (backlog.sheds(self.now()) || !budget.tryTake(write.body())) {
-      reply.accept(new Forwarded(write.id(), WriteBudget.SPENT));
+      reply.accept(answer(write.id(), WriteBudget.SPENT));
       return;
     }
     Backlog.Entry entry = backlog.add(write.body(), self.now());
@@ -70,10 +72,7 @@ final class Intake {
           budget.giveBack(write.body());
           reply.accept(message);
         };
-    Schema schema = schema();
-    parsing.add(
-        write.body().length,
-        () -> Batch.parse(write.body(), write.key(), schema),
+    Consumer<Batch> start =
         batch -> {
           if (batch.isBulk()) {
             // Its wait says nothing of how far behind the other writes are.
@@ -82,25 +81,53 @@ final class Intake {
           } else {
             submit(write.id(), batch, finish);
           }
-        },
-        failure -> finish.accept(new Forwarded(write.id(), refusalFor(failure))));
+        };
+    Schema schema = schema();
+    parsing.add(
+        write.body().length,
+        () -> Batch.parse(write.body(), write.key(), schema),
+        batch ->
+            timeliness.admit(
+                write.id(),
+                write.wantedAt(),
+                reply,
+                () -> start.accept(batch),
+                () -> finish.accept(new Bounced(write.id()))),
+        failure -> finish.accept(answer(write.id(), refusalFor(failure))));
   }
 
   /** As for a batch. A change is never shed, since it may be what ends an overload. */
   void take(Reconfigure request, Consumer<Message> reply) {
+    Runnable bounce = () -> reply.accept(new Bounced(request.id()));
+    if (writer().isEmpty()) {
+      bounce.run();
+    } else {
+      timeliness.admit(
+          request.id(), request.wantedAt(), reply, () -> submit(request, reply), bounce);
+    }
+  }
+
+  void onWanted(Message.Wanted answer) {
+    timeliness.onWanted(answer);
+  }
+
+  private Forwarded answer(long id, WriteOutcome outcome) {
+    return new Forwarded(id, outcome, timeliness.now());
+  }
+
+  private void submit(Reconfigure request, Consumer<Message> reply) {
     writer()
         .ifPresentOrElse(
             open ->
                 open.reconfigure(
-                    request.change(),
-                    outcome -> reply.accept(new Forwarded(request.id(), outcome))),
+                    request.change(), outcome -> reply.accept(answer(request.id(), outcome))),
             () -> reply.accept(new Bounced(request.id())));
   }
 
   private void submit(long id, Batch batch, Consumer<Message> finish) {
     writer()
         .ifPresentOrElse(
-            open -> open.submit(batch, outcome -> finish.accept(new Forwarded(id, outcome))),
+            open -> open.submit(batch, outcome -> finish.accept(answer(id, outcome))),
             () -> finish.accept(new Bounced(id)));
   }
 
@@ -120,7 +147,7 @@ final class Intake {
   /** Such a batch was not logged, so its sender can take it to the next primary. */
   private boolean wasGivenUp(Message answer) {
     return writer().isEmpty()
-        && answer instanceof Forwarded(_, WriteOutcome.Refused refused)
+        && answer instanceof Forwarded(_, WriteOutcome.Refused refused, _)
         && refused.code() == Code.UNAVAILABLE;
   }
 

@@ -187,7 +187,9 @@ public final class Node implements Network.Listener, AutoCloseable {
           parts.latest().find(token -> self.send(from, new Latest(ask.id(), token)));
       case Forward write -> intake.take(write, reply -> self.send(from, reply));
       case Reconfigure request -> intake.take(request, reply -> self.send(from, reply));
-      case Forwarded _, Bounced _, Message.Working _ -> writes.onReply(envelope.message());
+      case Message.Wanted answer -> intake.onWanted(answer);
+      case Forwarded _, Bounced _, Message.Working _, Message.AskWanted _ ->
+          writes.onReply(from, envelope.message());
       case AskChunk ask -> files.onAskChunk(from, ask);
       case AskListing ask -> files.onAskListing(from, ask);
       case AskImage ask -> files.onAskImage(from, ask);

@@ -31,13 +31,14 @@ record NodeService(
   }
 
   @Override
-  public CompletableFuture<WriteOutcome> write(byte[] ndjson, @Nullable String idempotencyKey) {
-    return writes.write(ndjson, idempotencyKey);
+  public CompletableFuture<WriteOutcome> write(
+      byte[] ndjson, @Nullable String idempotencyKey, Caller caller) {
+    return writes.write(ndjson, idempotencyKey, caller);
   }
 
   @Override
-  public CompletableFuture<WriteOutcome> reconfigure(ConfigChange change) {
-    return writes.reconfigure(change);
+  public CompletableFuture<WriteOutcome> reconfigure(ConfigChange change, Caller caller) {
+    return writes.reconfigure(change, caller);
   }
 
   @Override
@@ -71,8 +72,8 @@ record NodeService(
   }
 
   @Override
-  public CompletableFuture<String> handOver(@Nullable String successor) {
-    return onLoop(result -> operator.handOver(successor, result));
+  public CompletableFuture<String> handOver(@Nullable String successor, Caller caller) {
+    return onLoop(result -> operator.handOver(successor, caller, result));
   }
 
   @Override

@@ -118,16 +118,26 @@ final class Operator {
     return Optional.empty();
   }
 
-  void handOver(@Nullable String name, CompletableFuture<String> result) {
+  /** It ends only the epoch in which its caller was last seen, however late it gets there. */
+  void handOver(@Nullable String name, Caller caller, CompletableFuture<String> result) {
+    Epoch asked = self.epoch();
+    caller.confirm(
+        () -> self.loop().execute(() -> handOver(name, asked, result)),
+        result::completeExceptionally);
+  }
+
+  private void handOver(@Nullable String name, Epoch asked, CompletableFuture<String> result) {
     survey.pollTop(
         opinions ->
             survey
                 .workingPrimary(opinions)
+                .filter(_ -> self.epoch().equals(asked))
                 .ifPresentOrElse(
                     primary -> handOverFrom(primary, name, result),
                     () ->
                         result.completeExceptionally(
-                            Code.UNAVAILABLE.because("there is no primary to hand over"))));
+                            Code.UNAVAILABLE.because(
+                                "there is no primary to hand over, or it has just changed"))));
   }
 
   private void handOverFrom(

@@ -21,10 +21,19 @@ public interface Service {
   CompletableFuture<Snapshot> read(ReadTerms terms);
 
   /** Commits a batch, here or through the primary. Always completes, within some seconds. */
-  CompletableFuture<WriteOutcome> write(byte[] ndjson, @Nullable String idempotencyKey);
+  CompletableFuture<WriteOutcome> write(
+      byte[] ndjson, @Nullable String idempotencyKey, Caller caller);
+
+  default CompletableFuture<WriteOutcome> write(byte[] ndjson, @Nullable String idempotencyKey) {
+    return write(ndjson, idempotencyKey, Caller.PATIENT);
+  }
 
   /** Commits a change of the configuration, as {@link #write} does a batch. */
-  CompletableFuture<WriteOutcome> reconfigure(ConfigChange change);
+  CompletableFuture<WriteOutcome> reconfigure(ConfigChange change, Caller caller);
+
+  default CompletableFuture<WriteOutcome> reconfigure(ConfigChange change) {
+    return reconfigure(change, Caller.PATIENT);
+  }
 
   boolean isServing();
 
@@ -50,7 +59,7 @@ public interface Service {
    * Asks the primary to pass its role to the named standby, or to either; gives the new primary's
    * name.
    */
-  CompletableFuture<String> handOver(@Nullable String successor);
+  CompletableFuture<String> handOver(@Nullable String successor, Caller caller);
 
   /**
    * Takes over without evidence, giving up writes that only absent nodes hold; gives the new

@@ -6,6 +6,7 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
@@ -14,10 +15,13 @@ import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 import tessera.cluster.env.Message;
 import tessera.cluster.env.Message.Ask;
+import tessera.cluster.env.Message.AskWanted;
 import tessera.cluster.env.Message.Bounced;
 import tessera.cluster.env.Message.Forward;
 import tessera.cluster.env.Message.Forwarded;
 import tessera.cluster.env.Message.Reconfigure;
+import tessera.cluster.env.Message.Stamp;
+import tessera.cluster.env.Message.Wanted;
 import tessera.cluster.env.Pace;
 import tessera.cluster.env.Self;
 import tessera.cluster.fresh.Freshness;
@@ -31,7 +35,8 @@ import tessera.store.write.WriteOutcome;
 /**
  * Takes this node's clients' batches to the primary. While there is none it holds them briefly, so
  * a quick takeover costs them only time. Through a handover it holds them for longer. A batch is
- * sent again only when it surely was not taken.
+ * sent again only when it surely was not taken, and is started only while its client waits: see
+ * {@link Timeliness}.
  */
 final class Writes {
   private static final Duration HOLD = Duration.ofSeconds(1);
@@ -55,7 +60,7 @@ final class Writes {
 
   /** A batch or a change of the configuration, as its message under any id. */
   private record Write(
-      LongFunction<Message> request, long arrivedAt, Consumer<WriteOutcome> done) {}
+      LongFunction<Message> request, Caller caller, long arrivedAt, Consumer<WriteOutcome> done) {}
 
   private static final class Sent {
     Write write;
@@ -79,6 +84,9 @@ final class Writes {
   private @Nullable Member bouncedBy;
   private long bouncedAt;
 
+  /** The last that a primary gave. */
+  private volatile Stamp stamp = Stamp.NONE;
+
   // The primary that was at work at the last tick, and the epoch then.
   private Optional<Member> working = Optional.empty();
   private Epoch workingIn = Epoch.NONE;
@@ -92,13 +100,15 @@ final class Writes {
   }
 
   /** Any thread. */
-  CompletableFuture<WriteOutcome> write(byte[] body, @Nullable String key) {
+  CompletableFuture<WriteOutcome> write(byte[] body, @Nullable String key, Caller caller) {
     if (!budget.tryTake(body)) {
       return CompletableFuture.completedFuture(WriteBudget.SPENT);
     }
     CompletableFuture<WriteOutcome> result = new CompletableFuture<>();
+    Stamp before = stamp;
     send(
-        id -> new Forward(id, body, key),
+        id -> new Forward(id, body, key, before),
+        caller,
         outcome -> {
           budget.giveBack(body);
           result.complete(outcome);
@@ -107,26 +117,29 @@ final class Writes {
   }
 
   /** Any thread. */
-  CompletableFuture<WriteOutcome> reconfigure(ConfigChange change) {
+  CompletableFuture<WriteOutcome> reconfigure(ConfigChange change, Caller caller) {
     try {
       self.store().config().ifPresent(config -> change.requireFormats(config.formats()));
     } catch (Refusal refusal) {
-      return CompletableFuture.completedFuture(
-          new WriteOutcome.Refused(refusal.code(), refusal.detail()));
+      return CompletableFuture.completedFuture(refused(refusal));
     }
     CompletableFuture<WriteOutcome> result = new CompletableFuture<>();
-    send(id -> new Reconfigure(id, change), result::complete);
+    send(id -> new Reconfigure(id, change, Stamp.NONE), caller, result::complete);
     return result;
   }
 
-  void onReply(Message reply) {
+  void onReply(Member from, Message reply) {
     if (reply instanceof Forwarded forwarded) {
+      stamp = Objects.requireNonNullElse(forwarded.sentAt(), Stamp.NONE);
       takeSent(forwarded.id()).ifPresent(write -> finish(write, forwarded.outcome()));
+    } else if (reply instanceof AskWanted question) {
+      onAskWanted(from, question);
     } else if (reply instanceof Message.Working(long id)) {
       Sent one = sent.get(id);
       if (one != null) {
         // If it is bounced later, it is held as long as one that had just arrived.
-        one.write = new Write(one.write.request(), self.now(), one.write.done());
+        one.write =
+            new Write(one.write.request(), one.write.caller(), self.now(), one.write.done());
         one.deadline = self.now() + TIMEOUT.toNanos();
       }
     } else if (reply instanceof Bounced bounced) {
@@ -137,6 +150,28 @@ final class Writes {
         hold(one.write);
       }
     }
+  }
+
+  private void onAskWanted(Member from, AskWanted question) {
+    stamp = question.asked();
+    Consumer<Boolean> tell = yes -> deliver(from, new Wanted(question.id(), question.asked(), yes));
+    Sent one = sent.get(question.id());
+    if (one == null) {
+      tell.accept(false);
+      return;
+    }
+    one.write
+        .caller()
+        .confirm(
+            () -> self.loop().execute(() -> tell.accept(sent.containsKey(question.id()))),
+            refusal ->
+                self.loop()
+                    .execute(
+                        () -> {
+                          takeSent(question.id())
+                              .ifPresent(write -> finish(write, refused(refusal)));
+                          tell.accept(false);
+                        }));
   }
 
   /** A handover is under way. The successor must be told, since it stops hearing the primary. */
@@ -202,8 +237,14 @@ final class Writes {
     return self.primary().filter(primary -> !self.isUnreachable(primary));
   }
 
-  private void send(LongFunction<Message> request, Consumer<WriteOutcome> done) {
-    self.loop().execute(() -> route(new Write(request, self.now(), done)));
+  private void send(LongFunction<Message> request, Caller caller, Consumer<WriteOutcome> done) {
+    caller.confirm(
+        () -> self.loop().execute(() -> route(new Write(request, caller, self.now(), done))),
+        refusal -> done.accept(refused(refusal)));
+  }
+
+  private static WriteOutcome refused(Refusal refusal) {
+    return new WriteOutcome.Refused(refusal.code(), refusal.detail());
   }
 
   private void route(Write write) {
@@ -216,12 +257,18 @@ final class Writes {
     long id = self.nextId();
     Message request = write.request().apply(id);
     sent.put(id, new Sent(write, primary.get(), self.now() + TIMEOUT.toNanos()));
-    if (!primary.get().name().equals(self.name())) {
-      self.send(primary.get(), request);
-    } else if (request instanceof Forward batch) {
-      intake.take(batch, this::onReply);
+    deliver(primary.get(), request);
+  }
+
+  private void deliver(Member primary, Message message) {
+    if (!primary.name().equals(self.name())) {
+      self.send(primary, message);
+    } else if (message instanceof Forward batch) {
+      intake.take(batch, reply -> onReply(primary, reply));
+    } else if (message instanceof Wanted answer) {
+      intake.onWanted(answer);
     } else {
-      intake.take((Reconfigure) request, this::onReply);
+      intake.take((Reconfigure) message, reply -> onReply(primary, reply));
     }
   }
 

@@ -8,6 +8,9 @@ import java.time.Duration;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import tessera.cluster.ClusterStatus;
 import tessera.cluster.ClusterStatus.Missing;
 import tessera.cluster.NodeStatus;
@@ -24,8 +27,10 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** Answers operators, load balancers and monitors. */
 final class Administration {
-  private final Service service;
+  /** For how long an operator's request waits for the news that its client has left. */
+  static final Duration SETTLING = Duration.ofMillis(100);
 
+  private final Service service;
   private final Metrics metrics;
   private final ClusterMetrics clusterMetrics;
   private volatile boolean draining;
@@ -84,7 +89,10 @@ final class Administration {
     Arguments arguments = Arguments.of(exchange);
     String successor = arguments.takeText("successor");
     arguments.refuseRest();
-    exchange.respondWhen(service.handOver(successor), Administration::namePrimary);
+    exchange.change(
+        SETTLING,
+        caller ->
+            exchange.respondWhen(service.handOver(successor, caller), Administration::namePrimary));
   }
 
   void remove(Exchange exchange) {
@@ -94,8 +102,9 @@ final class Administration {
     if (name == null) {
       throw INVALID_REQUEST.because("name: which node to remove is required");
     }
-    exchange.respondWhen(
-        service.remove(name),
+    ifStillWanted(
+        exchange,
+        () -> service.remove(name),
         removed -> Response.json(Json.MAPPER.createObjectNode().put("removed", removed)));
   }
 
@@ -107,7 +116,19 @@ final class Administration {
       throw INVALID_REQUEST.because(
           "accept_data_loss: must be true, since writes that only absent nodes hold are given up");
     }
-    exchange.respondWhen(service.forceRecovery(), Administration::namePrimary);
+    ifStillWanted(exchange, service::forceRecovery, Administration::namePrimary);
+  }
+
+  /** For an action that tests for itself, when it acts, that the cluster still calls for it. */
+  private static <T> void ifStillWanted(
+      Exchange exchange, Supplier<CompletableFuture<T>> action, Function<T, Response> answer) {
+    exchange.change(
+        SETTLING,
+        caller -> {
+          var confirmed = new CompletableFuture<Boolean>();
+          caller.confirm(() -> confirmed.complete(true), confirmed::completeExceptionally);
+          exchange.respondWhen(confirmed.thenCompose(_ -> action.get()), answer);
+        });
   }
 
   static String nameOf(Role role) {

@@ -88,7 +88,10 @@ final class Reconfigurations {
   }
 
   private void submit(Exchange exchange, ConfigChange change) {
-    exchange.respondWhen(service.reconfigure(change), Reconfigurations::answer);
+    exchange.change(
+        Administration.SETTLING,
+        caller ->
+            exchange.respondWhen(service.reconfigure(change, caller), Reconfigurations::answer));
   }
 
   private static Response answer(WriteOutcome outcome) {

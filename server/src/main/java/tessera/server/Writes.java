@@ -3,6 +3,7 @@ package tessera.server;
 import static tessera.index.Refusal.Code.INVALID_REQUEST;
 import static tessera.index.Refusal.Code.TOO_LARGE;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
@@ -16,9 +17,15 @@ import tessera.server.http.Response;
 import tessera.store.write.WriteOutcome;
 import tools.jackson.databind.node.ObjectNode;
 
-/** Passes batches to the service. One whose client leaves goes on to commit or not, unheard. */
+/**
+ * Passes batches to the service. One whose client leaves after it has been started goes on,
+ * unheard.
+ */
 final class Writes {
   private static final int MAX_KEY_BYTES = 256;
+
+  /** It delays every batch, so it covers only a proxy or a link close by. */
+  private static final Duration SETTLING = Duration.ofMillis(2);
 
   private final Service service;
 
@@ -41,7 +48,10 @@ final class Writes {
   }
 
   private void submit(Exchange exchange, byte[] ndjson) {
-    exchange.respondWhen(service.write(ndjson, idempotencyKey(exchange)), Writes::answer);
+    String key = idempotencyKey(exchange);
+    exchange.change(
+        SETTLING,
+        caller -> exchange.respondWhen(service.write(ndjson, key, caller), Writes::answer));
   }
 
   private static @Nullable String idempotencyKey(Exchange exchange) {

@@ -25,8 +25,10 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tessera.cluster.Backups;
+import tessera.cluster.Caller;
 import tessera.cluster.ClusterStatus;
 import tessera.cluster.NodeStatus;
 import tessera.cluster.ReadTerms;
@@ -203,8 +205,15 @@ final class FakeService implements Service {
   }
 
   @Override
-  public CompletableFuture<WriteOutcome> write(byte[] ndjson, String idempotencyKey) {
-    return onWrite.apply(ndjson, idempotencyKey);
+  public CompletableFuture<WriteOutcome> write(
+      byte[] ndjson, String idempotencyKey, Caller caller) {
+    return ifWaiting(caller, () -> onWrite.apply(ndjson, idempotencyKey));
+  }
+
+  private <T> CompletableFuture<T> ifWaiting(Caller caller, Supplier<CompletableFuture<T>> change) {
+    var confirmed = new CompletableFuture<Boolean>();
+    caller.confirm(() -> confirmed.complete(true), confirmed::completeExceptionally);
+    return confirmed.thenCompose(_ -> change.get());
   }
 
   @Override
@@ -286,12 +295,16 @@ final class FakeService implements Service {
   }
 
   @Override
-  public CompletableFuture<String> handOver(String successor) {
-    return completedFuture(successor == null ? "either" : successor);
+  public CompletableFuture<String> handOver(String successor, Caller caller) {
+    return ifWaiting(caller, () -> completedFuture(successor == null ? "either" : successor));
   }
 
   @Override
-  public CompletableFuture<WriteOutcome> reconfigure(ConfigChange change) {
+  public CompletableFuture<WriteOutcome> reconfigure(ConfigChange change, Caller caller) {
+    return ifWaiting(caller, () -> apply(change));
+  }
+
+  private CompletableFuture<WriteOutcome> apply(ConfigChange change) {
     config = change.applyTo(config, 1042);
     return completedFuture(new WriteOutcome.Saved(new Token(1, EPOCH, 1042), List.of()));
   }

@@ -237,16 +237,35 @@ public sealed interface Message {
 
   // Writes.
 
-  /** A client's batch, on its way to the primary. */
-  record Forward(long id, byte[] body, @Nullable String key) implements Message {}
+  /** A reading of one run's elapsed clock. Only that run can tell its age. */
+  record Stamp(long incarnation, long nanos) {
+    /** For a sender that has none yet. */
+    public static final Stamp NONE = new Stamp(0, 0);
+  }
+
+  /**
+   * A client's batch, on its way to the primary.
+   *
+   * @param wantedAt the client was seen waiting after this. Releases that leave it out cannot
+   *     answer {@link AskWanted}.
+   */
+  record Forward(long id, byte[] body, @Nullable String key, @Nullable Stamp wantedAt)
+      implements Message {}
 
   /**
    * An operator's change, on its way to the primary, which answers as it does a {@link Forward}.
    */
-  record Reconfigure(long id, ConfigChange change) implements Message {}
+  record Reconfigure(long id, ConfigChange change, @Nullable Stamp wantedAt) implements Message {}
 
-  /** The primary's answer to a {@link Forward}. */
-  record Forwarded(long id, WriteOutcome outcome) implements Message {}
+  /**
+   * Asks whether the client of a {@link Forward} still waits. Until it is told so, it does nothing.
+   */
+  record AskWanted(long id, Stamp asked) implements Message {}
+
+  record Wanted(long id, Stamp asked, boolean yes) implements Message {}
+
+  /** The primary's answer to a {@link Forward}, with a stamp for the sender's next ones. */
+  record Forwarded(long id, WriteOutcome outcome, @Nullable Stamp sentAt) implements Message {}
 
   /** The receiver of a {@link Forward} takes no writes just now, and did nothing with it. */
   record Bounced(long id) implements Message {}

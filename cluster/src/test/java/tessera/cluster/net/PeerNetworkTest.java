@@ -100,7 +100,7 @@ class PeerNetworkTest {
     Peer a = new Peer();
     Peer b = new Peer();
     for (int id = 0; id < 2000; id++) {
-      a.send(b.address, new Forward(id, new byte[id % 200 == 0 ? 3 * MIB : id], null));
+      a.send(b.address, new Forward(id, new byte[id % 200 == 0 ? 3 * MIB : id], null, null));
     }
     for (int id = 0; id < 2000; id++) {
       assertThat(((Forward) b.next()).id()).isEqualTo(id);
@@ -124,15 +124,16 @@ class PeerNetworkTest {
                 SslContextBuilder.forClient().keyManager(foreign.key(), foreign.certificate())));
     for (PeerTls tls : strangers) {
       Peer stranger = new Peer(tls);
-      stranger.send(member.address, new Forward(1, new byte[100], null));
+      stranger.send(member.address, new Forward(1, new byte[100], null, null));
       assertThat(stranger.next()).isEqualTo(member.address);
     }
     Peer impostor = new Peer(PeerTls.of(foreign));
-    member.send(impostor.address, new Forward(2, new byte[100], null));
+    member.send(impostor.address, new Forward(2, new byte[100], null, null));
     assertThat(member.next()).isEqualTo(impostor.address);
     assertThat(impostor.poll(100)).isNull();
 
-    new Peer(PeerTls.of(authority)).send(member.address, new Forward(3, new byte[3 * MIB], null));
+    new Peer(PeerTls.of(authority))
+        .send(member.address, new Forward(3, new byte[3 * MIB], null, null));
     assertThat(((Forward) member.next()).id()).isEqualTo(3);
   }
 
@@ -152,7 +153,7 @@ class PeerNetworkTest {
     Peer b = new Peer();
     byte[] body = new byte[256 * MIB];
     new Random(1).nextBytes(body);
-    a.send(b.address, new Forward(1, body, null));
+    a.send(b.address, new Forward(1, body, null, null));
     assertThat(Arrays.mismatch(((Forward) b.next()).body(), body)).isEqualTo(-1);
   }
 
@@ -162,7 +163,7 @@ class PeerNetworkTest {
     Peer b = new Peer();
     byte[] body = new byte[MIB];
     for (int id = 0; id < 1000; id++) {
-      a.send(b.address, new Forward(id, body, null));
+      a.send(b.address, new Forward(id, body, null, null));
     }
     // Longer than a silent connection would be kept.
     Thread.sleep(3000);
@@ -179,7 +180,7 @@ class PeerNetworkTest {
     }
     assertThat(ids).isSorted().doesNotHaveDuplicates().hasSizeBetween(32, 200);
     assertThat(a.poll(0)).isNull();
-    a.send(b.address, new Forward(-1, body, null));
+    a.send(b.address, new Forward(-1, body, null, null));
     assertThat(((Forward) b.next()).id()).isEqualTo(-1);
   }
 

@@ -20,6 +20,7 @@ import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.handler.ssl.SslCloseCompletionEvent;
 import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
 import java.time.Duration;
@@ -78,6 +79,12 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private final HttpLoop loop;
   private final BooleanSupplier crowded;
   private final Deadline deadline;
+  private final Pauses pauses;
+
+  /** What is still unread arrived after this many pauses of the process. */
+  private int pausesBeforeUnread;
+
+  private boolean tlsEnded;
 
   /** What a client sent ahead. Reading and decoding stop while it holds anything. */
   private final Queue<HttpObject> backlog = new ArrayDeque<>();
@@ -98,7 +105,11 @@ final class Connection extends ChannelInboundHandlerAdapter {
       Application application,
       HttpLimits limits,
       Budgets budgets,
-      BooleanSupplier crowded) {
+      BooleanSupplier crowded,
+      Pauses pauses,
+      int pausesBeforeConnecting) {
+    this.pauses = pauses;
+    this.pausesBeforeUnread = pausesBeforeConnecting;
     this.crowded = crowded;
     this.channel = channel;
     this.application = application;
@@ -132,6 +143,32 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   boolean isClosed() {
     return closed;
+  }
+
+  /** As far as has been read. A client that has shut only its sending side looks the same. */
+  boolean hasClientLeft() {
+    return tlsEnded || !channel.isActive();
+  }
+
+  int pauses() {
+    return pauses.count();
+  }
+
+  int pausesBeforeUnread() {
+    return pausesBeforeUnread;
+  }
+
+  /** Once all that came during the pauses so far has been read, later requests are free of them. */
+  void outlivePauses() {
+    int count = pauses.count();
+    if (count != pausesBeforeUnread) {
+      loop.afterNextPoll(
+          () -> {
+            if (backlog.isEmpty() && !(state instanceof Receiving)) {
+              pausesBeforeUnread = count;
+            }
+          });
+    }
   }
 
   ByteBufAllocator allocator() {
@@ -180,6 +217,12 @@ final class Connection extends ChannelInboundHandlerAdapter {
   }
 
   @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    tlsEnded |= event instanceof SslCloseCompletionEvent;
+    context.fireUserEventTriggered(event);
+  }
+
+  @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable failure) {
     if (!(failure instanceof IOException || failure.getCause() instanceof SSLException)) {
       LOG.error("Closing the connection from {}", channel.remoteAddress(), failure);
@@ -188,6 +231,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   }
 
   private void watch() {
+    outlivePauses();
     if (deadline.hasPassed()
         || (state instanceof Waiting
             && deadline.hasRunFor(CROWDED_IDLE)

@@ -17,6 +17,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import tessera.cluster.Caller;
 
 /** One request, and the means to answer it once. */
 public final class Exchange {
@@ -32,11 +33,13 @@ public final class Exchange {
   private final Body body;
   private final Allowance arguments;
   private final Allowance answer;
+  private final int pausesBefore;
   private final long startNanos = System.nanoTime();
 
   Exchange(
       Connection connection, HttpRequest head, Target target, Endpoint endpoint, Budgets budgets) {
     this.connection = connection;
+    this.pausesBefore = connection.pausesBeforeUnread();
     this.head = head;
     this.target = target;
     this.endpoint = endpoint;
@@ -67,6 +70,17 @@ public final class Exchange {
   /** Whether the client has gone. Cheap, and safe on any thread. */
   public boolean isAbandoned() {
     return connection.isClosed();
+  }
+
+  /**
+   * Has a request for a change handled, unless it is past its deadline. The change must be started
+   * only once the caller is confirmed.
+   *
+   * @param settling how long to wait for the news that the client has left
+   */
+  public void change(Duration settling, Consumer<Caller> handler) {
+    var client = new WaitingClient(connection, pausesBefore, this, settling);
+    client.refusalIfOverdue().ifPresentOrElse(this::respond, () -> handler.accept(client));
   }
 
   /**

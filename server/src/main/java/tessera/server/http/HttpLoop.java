@@ -28,6 +28,8 @@ final class HttpLoop extends SingleThreadIoEventLoop {
   private final ReadQueue reads = new ReadQueue();
   private final Queue<Runnable> deferred = new ArrayDeque<>();
   private final Queue<Runnable> flushes = new ArrayDeque<>();
+  private final Queue<Runnable> beforePoll = new ArrayDeque<>();
+  private final Queue<Runnable> afterPoll = new ArrayDeque<>();
 
   /** Whether the last round ended with work left. */
   private boolean unfinished;
@@ -56,6 +58,11 @@ final class HttpLoop extends SingleThreadIoEventLoop {
     flushes.add(flush);
   }
 
+  /** Runs a task once the sockets have been read again. Call it on the loop. */
+  void afterNextPoll(Runnable task) {
+    beforePoll.add(task);
+  }
+
   /** Returns whether it was idle. */
   boolean wakeIfIdle() {
     if (!idle) {
@@ -77,19 +84,26 @@ final class HttpLoop extends SingleThreadIoEventLoop {
   /** Netty asks this before it lets the thread sleep. */
   @Override
   protected boolean hasTasks() {
-    return unfinished || !deferred.isEmpty() || super.hasTasks();
+    return unfinished
+        || !deferred.isEmpty()
+        || !beforePoll.isEmpty()
+        || !afterPoll.isEmpty()
+        || super.hasTasks();
   }
 
   /** Netty calls this each time that it has read the ready sockets. */
   @Override
   protected boolean runAllTasks(long timeoutNanos) {
     idle = false;
+    runAll(afterPoll);
     boolean ranTasks = super.runAllTasks(timeoutNanos);
     runAll(deferred);
     runAll(flushes);
     callForHelpIfBehind();
     unfinished = answerReads();
     runAll(flushes);
+    afterPoll.addAll(beforePoll);
+    beforePoll.clear();
     idle = !unfinished;
     return ranTasks;
   }

@@ -1,5 +1,6 @@
 package tessera.server.http;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.netty.bootstrap.ServerBootstrap;
@@ -12,6 +13,7 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.channel.nio.NioIoHandler;
@@ -23,12 +25,20 @@ import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Semaphore;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import tessera.cluster.net.Encryption;
+import tessera.store.env.ElapsedClock;
 
 /** A listening socket, its connections, and one event loop for each core. */
 public final class Listener implements AutoCloseable {
   private static final int LOOPS = Runtime.getRuntime().availableProcessors();
   private static final AttributeKey<Semaphore> SLOTS = AttributeKey.valueOf("slots");
+
+  private static final AttributeKey<Integer> PAUSES_BEFORE = AttributeKey.valueOf("pausesBefore");
+
+  /** More than the kernel queues, so that one round of the acceptor leaves none behind. */
+  private static final int ACCEPTS_PER_ROUND = 1 << 16;
 
   private final Encryption encryption;
   private final Application application;
@@ -43,6 +53,12 @@ public final class Listener implements AutoCloseable {
       new MultiThreadIoEventLoopGroup(
           1, new DefaultThreadFactory("accept"), NioIoHandler.newFactory());
 
+  private final Pauses pauses;
+
+  // The acceptor's own: the pauses at its last look, and those whose connections it has all taken.
+  private int pausesSeen;
+  private int pausesBeforeUnaccepted;
+
   private final ChannelGroup channels;
   private final Channel socket;
   private final InetSocketAddress address;
@@ -51,6 +67,17 @@ public final class Listener implements AutoCloseable {
   public Listener(
       InetSocketAddress wanted, Encryption encryption, Application application, HttpLimits limits)
       throws IOException {
+    this(wanted, encryption, application, limits, ElapsedClock.over(System::nanoTime)::nanos);
+  }
+
+  Listener(
+      InetSocketAddress wanted,
+      Encryption encryption,
+      Application application,
+      HttpLimits limits,
+      LongSupplier elapsedNanos)
+      throws IOException {
+    this.pauses = new Pauses(elapsedNanos);
     this.encryption = encryption;
     this.application = application;
     this.limits = limits;
@@ -69,6 +96,8 @@ public final class Listener implements AutoCloseable {
     this.socket = bound.channel();
     channels.add(bound.channel());
     this.address = (InetSocketAddress) bound.channel().localAddress();
+    long period = Pauses.PERIOD.toNanos();
+    var _ = acceptor.scheduleWithFixedDelay(this::watchForPauses, 0, period, NANOSECONDS);
   }
 
   public InetSocketAddress address() {
@@ -108,11 +137,23 @@ public final class Listener implements AutoCloseable {
     stopLoops();
   }
 
+  private void watchForPauses() {
+    if (pausesBeforeUnaccepted != pausesSeen) {
+      pausesBeforeUnaccepted = pausesSeen;
+      tellEach(Connection::outlivePauses);
+    }
+    pausesSeen = pauses.count();
+  }
+
   private void windDown(boolean hurried) {
+    tellEach(connection -> connection.windDown(hurried));
+  }
+
+  private void tellEach(Consumer<Connection> task) {
     for (Channel channel : channels) {
       Connection connection = channel.pipeline().get(Connection.class);
       if (connection != null) {
-        channel.eventLoop().execute(() -> connection.windDown(hurried));
+        channel.eventLoop().execute(() -> task.accept(connection));
       }
     }
   }
@@ -127,6 +168,9 @@ public final class Listener implements AutoCloseable {
         .group(acceptor, loops)
         .channel(NioServerSocketChannel.class)
         .option(ChannelOption.SO_REUSEADDR, true)
+        .option(
+            ChannelOption.RECVBUF_ALLOCATOR,
+            new ServerChannelRecvByteBufAllocator().maxMessagesPerRead(ACCEPTS_PER_ROUND))
         // With less room, a request of the usual size would often take a second system call.
         .childOption(
             ChannelOption.RECVBUF_ALLOCATOR, new AdaptiveRecvByteBufAllocator(2048, 2048, 64 << 10))
@@ -153,6 +197,7 @@ public final class Listener implements AutoCloseable {
     for (Semaphore slots : List.of(connectionSlots, overflowSlots)) {
       if (slots.tryAcquire()) {
         channel.attr(SLOTS).set(slots);
+        channel.attr(PAUSES_BEFORE).set(pausesBeforeUnaccepted);
         return true;
       }
     }
@@ -164,11 +209,14 @@ public final class Listener implements AutoCloseable {
     Semaphore slots = channel.attr(SLOTS).get();
     var _ = channel.closeFuture().addListener(_ -> slots.release());
     encryption.addTo(channel);
+    int pausesBefore = channel.attr(PAUSES_BEFORE).get();
     var overflow = new Overflow(application, limits);
     var connection =
         slots.equals(connectionSlots)
-            ? new Connection(channel, application, limits, budgets, this::isCrowded)
-            : new Connection(channel, overflow, overflow.limits(), budgets, () -> false);
+            ? new Connection(
+                channel, application, limits, budgets, this::isCrowded, pauses, pausesBefore)
+            : new Connection(
+                channel, overflow, overflow.limits(), budgets, () -> false, pauses, pausesBefore);
     channel.pipeline().addLast(new RequestDecoder(connection::wantsMore), connection);
     channels.add(channel);
   }

@@ -20,6 +20,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import tessera.cluster.Caller;
 import tessera.cluster.env.Message;
 import tessera.cluster.env.Message.Channel;
 import tessera.index.schema.Schema;
@@ -335,7 +336,7 @@ final class Injector {
     String name = dice.chance(0.5) ? successor.name() : null;
     var _ =
         through
-            .call(service -> service.handOver(name))
+            .call(service -> service.handOver(name, Caller.PATIENT))
             .thenRun(() -> cluster.world().coverage().count("handovers done"));
   }
 }

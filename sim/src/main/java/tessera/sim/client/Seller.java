@@ -7,6 +7,8 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import tessera.cluster.Caller;
+import tessera.index.Refusal;
 import tessera.store.write.WriteOutcome;
 import tessera.verify.history.Answer;
 import tessera.verify.history.SentBatch;
@@ -79,7 +81,7 @@ final class Seller {
   private void send(SentBatch sent, Visit visit) {
     awaited = visit;
     visit.ask(
-        service -> service.write(sent.body(), sent.key()),
+        service -> service.write(sent.body(), sent.key(), callerOf(visit)),
         outcome -> {
           if (outcome instanceof WriteOutcome.Saved acknowledged) {
             market.acknowledged.add(acknowledged.token());
@@ -94,6 +96,20 @@ final class Seller {
             answered(sent, visit, Answer.NONE);
           }
         });
+  }
+
+  /** Every second batch goes as through a proxy, which hides it when the seller gives a try up. */
+  private Caller callerOf(Visit visit) {
+    if (batchCount % 2 == 0) {
+      return Caller.PATIENT;
+    }
+    return (waiting, gone) -> {
+      if (visit.equals(awaited)) {
+        waiting.run();
+      } else {
+        gone.accept(Refusal.Code.UNAVAILABLE.because("the seller has left"));
+      }
+    };
   }
 
   private SentBatch draw() {

@@ -10,6 +10,7 @@ import static tessera.sim.cluster.Cluster.sentTo;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import tessera.cluster.Caller;
 import tessera.cluster.env.Message.Ack;
 import tessera.cluster.env.Message.AskChunk;
 import tessera.cluster.env.Message.Chunk;
@@ -89,7 +90,7 @@ class BulkTest extends Scenario {
     CompletableFuture<WriteOutcome> outcome = write(r, RENAME, null);
     cluster.runFor(ofSeconds(20));
 
-    var _ = p.call(node -> node.handOver(s1.name()));
+    var _ = p.call(node -> node.handOver(s1.name(), Caller.PATIENT));
     awaitPrimary(s1);
     p.loop().unstall(Lane.MERGE);
 

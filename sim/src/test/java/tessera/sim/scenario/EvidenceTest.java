@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import tessera.cluster.Caller;
 import tessera.cluster.Service;
 import tessera.cluster.env.Message.Append;
 import tessera.cluster.env.Message.Decline;
@@ -69,7 +70,8 @@ class EvidenceTest extends Scenario {
     cluster.runFor(ofSeconds(2));
 
     assertThatExceptionOfType(Refusal.class)
-        .isThrownBy(() -> cluster.await(s2.call(service -> service.handOver(p.name()))))
+        .isThrownBy(
+            () -> cluster.await(s2.call(service -> service.handOver(p.name(), Caller.PATIENT))))
         .withMessageContaining("no primary");
   }
 

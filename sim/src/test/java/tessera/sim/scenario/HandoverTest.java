@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import tessera.cluster.Caller;
 import tessera.cluster.env.Message.Append;
 import tessera.cluster.env.Message.Bounced;
 import tessera.cluster.env.Message.Succeed;
@@ -29,7 +30,7 @@ class HandoverTest extends Scenario {
   void theSuccessorIsSlowToFormItsGroup() {
     start(5);
     var records = hold(sentBy(s1).and(carrying(Append.class)));
-    var _ = p.call(node -> node.handOver(s1.name()));
+    var _ = p.call(node -> node.handOver(s1.name(), Caller.PATIENT));
     writeEverywhereFor(ofMillis(2500));
     assertThat(roster().claimant()).isNotNull();
     records.lift();
@@ -40,7 +41,7 @@ class HandoverTest extends Scenario {
   void theOldPrimarysAnswersAreLate() {
     start(5);
     var answers = hold(sentBy(p).and(carrying(Bounced.class)));
-    var _ = p.call(node -> node.handOver(s1.name()));
+    var _ = p.call(node -> node.handOver(s1.name(), Caller.PATIENT));
     writeEverywhereFor(ofMillis(1500));
     assertThat(answers.caught()).isPositive();
     answers.lift();
@@ -51,7 +52,7 @@ class HandoverTest extends Scenario {
   void theSuccessorIsSlowToClaim() {
     start(5);
     var claims = impose(Fate.HELD, Kind.COMPARE_AND_SET, s1);
-    var _ = p.call(node -> node.handOver(s1.name()));
+    var _ = p.call(node -> node.handOver(s1.name(), Caller.PATIENT));
     writeEverywhereFor(ofMillis(1800));
     claims.lift();
     assertAllAreSavedUnder(s1);
@@ -61,7 +62,7 @@ class HandoverTest extends Scenario {
   void theSuccessorNeverTakesOver() {
     start(5);
     drop(carrying(Succeed.class));
-    var _ = p.call(node -> node.handOver(s1.name()));
+    var _ = p.call(node -> node.handOver(s1.name(), Caller.PATIENT));
     assertAllAreSavedUnder(p);
   }
 

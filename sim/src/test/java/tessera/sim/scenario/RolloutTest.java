@@ -12,6 +12,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import tessera.cluster.Caller;
 import tessera.cluster.ClusterStatus;
 import tessera.cluster.Service;
 import tessera.sim.cluster.Machine;
@@ -62,7 +63,7 @@ class RolloutTest extends Scenario {
     start(4);
     List.of(p, s1, s2).forEach(this::upgrade);
     if (cluster.primary().equals(r)) {
-      cluster.await(p.call(service -> service.handOver(null)));
+      cluster.await(p.call(service -> service.handOver(null, Caller.PATIENT)));
     }
     cluster.runFor(LONG_ENOUGH);
     assertThat(formatsOf(cluster.primary())).as("the formats, with one old node").isEqualTo(OLD);

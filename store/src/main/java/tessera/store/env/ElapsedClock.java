@@ -7,7 +7,7 @@ import java.util.function.LongSupplier;
  * The monotonic clock, plus every forward step that the wall clock has made against it. A machine
  * that wakes from sleep shows as such a step. Backward steps are ignored.
  */
-final class ElapsedClock {
+public final class ElapsedClock {
   /** Smaller differences are rounding. They are kept, and count once they add up to a step. */
   private static final long STEP_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
@@ -25,7 +25,12 @@ final class ElapsedClock {
     this.offsets = new Offsets(wallNanos.getAsLong() - before, 0);
   }
 
-  long nanos() {
+  public static ElapsedClock over(LongSupplier monotonicNanos) {
+    return new ElapsedClock(
+        monotonicNanos, () -> TimeUnit.MILLISECONDS.toNanos(System.currentTimeMillis()));
+  }
+
+  public long nanos() {
     // The thread may lose its core between two readings. Bracketing the wall clock's bounds the
     // lead from both sides, so that such a delay never passes for a step.
     Offsets known = offsets;

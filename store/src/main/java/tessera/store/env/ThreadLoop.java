@@ -1,6 +1,5 @@
 package tessera.store.env;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -38,8 +37,7 @@ public final class ThreadLoop implements Loop, AutoCloseable {
   private static final long JVM_BYTES = 1L << 30;
 
   private final long startNanos = System.nanoTime();
-  private final ElapsedClock elapsed =
-      new ElapsedClock(this::nanos, () -> MILLISECONDS.toNanos(System.currentTimeMillis()));
+  private final ElapsedClock elapsed = ElapsedClock.over(this::nanos);
   private final ThreadPoolExecutor loop;
   private final ScheduledThreadPoolExecutor timers;
   private final Map<Lane, ThreadPoolExecutor> lanes = new EnumMap<>(Lane.class);

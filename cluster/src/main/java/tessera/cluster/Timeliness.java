@@ -1,0 +1,89 @@
+package tessera.cluster;
+
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import tessera.cluster.env.Message;
+import tessera.cluster.env.Message.AskWanted;
+import tessera.cluster.env.Message.Stamp;
+import tessera.cluster.env.Message.Wanted;
+import tessera.cluster.env.Self;
+
+/**
+ * Lets a request through to the primary's writer only if its client was waiting a moment ago.
+ *
+ * <p>A request may have lain in a paused node or link for any time. It carries a reading of this
+ * node's clock that its sender had before it last saw the client waiting. If that is old, the
+ * sender is asked again. Only this node's clock is ever read, and it counts this node's pauses.
+ */
+final class Timeliness {
+  private static final Duration RECENT = Duration.ofMillis(250);
+
+  /** A question, or its answer, may be lost with its connection. */
+  private static final Duration PATIENCE = Duration.ofSeconds(4);
+
+  private record Held(long id, Consumer<Message> reply, Runnable start, Runnable drop) {}
+
+  private record Question(Held request, Stamp asked, long allowedNanos) {}
+
+  private final Self self;
+  private final Map<Long, Question> questions = new HashMap<>();
+
+  Timeliness(Self self) {
+    this.self = self;
+  }
+
+  Stamp now() {
+    return new Stamp(self.member().incarnation(), self.loop().elapsedNanos());
+  }
+
+  /**
+   * Runs either {@code start} or {@code drop}, now or later.
+   *
+   * @param wantedAt absent if the sender is of a release that cannot be asked
+   */
+  void admit(
+      long id, @Nullable Stamp wantedAt, Consumer<Message> reply, Runnable start, Runnable drop) {
+    if (wantedAt == null || ageNanos(wantedAt) <= RECENT.toNanos()) {
+      start.run();
+    } else {
+      ask(new Held(id, reply, start, drop), RECENT.toNanos());
+    }
+  }
+
+  void onWanted(Wanted answer) {
+    Question question = questions.get(answer.id());
+    if (question == null || !question.asked().equals(answer.asked())) {
+      return;
+    }
+    questions.remove(answer.id());
+    long tookNanos = ageNanos(question.asked());
+    if (!answer.yes() || tookNanos > PATIENCE.toNanos()) {
+      question.request().drop().run();
+    } else if (tookNanos <= question.allowedNanos()) {
+      question.request().start().run();
+    } else {
+      // Either the answer was held up, and the next will say no, or the link is always this slow.
+      ask(question.request(), 2 * tookNanos);
+    }
+  }
+
+  private void ask(Held request, long allowedNanos) {
+    var question = new Question(request, now(), allowedNanos);
+    questions.put(request.id(), question);
+    self.loop().schedule(PATIENCE, expiry(request.id(), question.asked()));
+    request.reply().accept(new AskWanted(request.id(), question.asked()));
+  }
+
+  /** It holds nothing of the request, which would otherwise stay on the heap until it runs. */
+  private Runnable expiry(long id, Stamp asked) {
+    return () -> onWanted(new Wanted(id, asked, false));
+  }
+
+  private long ageNanos(Stamp stamp) {
+    Stamp now = now();
+    return stamp.incarnation() == now.incarnation() ? now.nanos() - stamp.nanos() : Long.MAX_VALUE;
+  }
+}

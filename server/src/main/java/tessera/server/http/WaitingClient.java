@@ -1,0 +1,91 @@
+package tessera.server.http;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static tessera.index.Refusal.Code.INVALID_REQUEST;
+import static tessera.index.Refusal.Code.UNAVAILABLE;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.function.Consumer;
+import tessera.cluster.Caller;
+import tessera.index.Json;
+import tessera.index.Refusal;
+
+/**
+ * Tells whether the client of a request for a change still waits for it. There are three signs that
+ * it may not: its connection has ended, the deadline that it gave has passed, or this process has
+ * stood still since the request can have arrived. The last is for proxies, which may keep their
+ * connection after the client has closed its own.
+ */
+final class WaitingClient implements Caller {
+  private static final String DEADLINE = "Tessera-Deadline";
+  private static final String NOT_APPLIED = "; it was not applied, and may be sent again";
+
+  private final Connection connection;
+  private final int pausesBefore;
+  private final long deadlineMillis;
+
+  /**
+   * A link that has stood still delivers a request just ahead of the news that its client has left,
+   * so nothing is confirmed before this.
+   */
+  private final long notBeforeNanos;
+
+  WaitingClient(Connection connection, int pausesBefore, Exchange exchange, Duration settling) {
+    this.connection = connection;
+    this.pausesBefore = pausesBefore;
+    this.deadlineMillis = deadlineOf(exchange.headers(DEADLINE));
+    this.notBeforeNanos = System.nanoTime() + settling.toNanos();
+  }
+
+  private static long deadlineOf(List<String> values) {
+    try {
+      return values.stream().mapToLong(Long::parseLong).min().orElse(Long.MAX_VALUE);
+    } catch (NumberFormatException e) {
+      throw INVALID_REQUEST.because(DEADLINE + ": must be a number of milliseconds since 1970");
+    }
+  }
+
+  /** The answer to a request that came late. It gives the time, in case the clocks differ. */
+  Optional<Response> refusalIfOverdue() {
+    long nowMillis = System.currentTimeMillis();
+    return nowMillis <= deadlineMillis
+        ? Optional.empty()
+        : Optional.of(
+            Problem.of(overdue())
+                .toResponse(Json.MAPPER.createObjectNode().put("now_ms", nowMillis)));
+  }
+
+  @Override
+  public void confirm(Runnable waiting, Consumer<Refusal> gone) {
+    HttpLoop loop = connection.loop();
+    Runnable judge = () -> objection().ifPresentOrElse(gone, waiting);
+    try {
+      var _ =
+          loop.schedule(
+              () -> loop.afterNextPoll(judge), notBeforeNanos - System.nanoTime(), NANOSECONDS);
+    } catch (RejectedExecutionException stopped) {
+      gone.accept(UNAVAILABLE.because("this node is stopping" + NOT_APPLIED));
+    }
+  }
+
+  private Optional<Refusal> objection() {
+    if (connection.hasClientLeft()) {
+      return Optional.of(UNAVAILABLE.because("the request's client has left" + NOT_APPLIED));
+    }
+    if (connection.pauses() != pausesBefore) {
+      return Optional.of(
+          UNAVAILABLE.because(
+              "this node stood still while it had the request, which may be out of date"
+                  + NOT_APPLIED));
+    }
+    return System.currentTimeMillis() > deadlineMillis ? Optional.of(overdue()) : Optional.empty();
+  }
+
+  private static Refusal overdue() {
+    return UNAVAILABLE.because(
+        "by this node's clock the request is past its " + DEADLINE + NOT_APPLIED);
+  }
+}

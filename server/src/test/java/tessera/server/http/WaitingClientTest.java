@@ -1,0 +1,178 @@
+package tessera.server.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.time.Duration;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import tessera.cluster.Caller;
+import tessera.cluster.net.Encryption;
+import tessera.index.Json;
+
+@Timeout(60)
+class WaitingClientTest {
+  private static final String WAITING = "waiting";
+
+  private record Change(Exchange exchange, Caller caller, CompletableFuture<String> atOnce) {}
+
+  private final AtomicLong clock = new AtomicLong();
+  private final BlockingQueue<Change> changes = new LinkedBlockingQueue<>();
+  private final Semaphore stuck = new Semaphore(0);
+  private final Semaphore unstuck = new Semaphore(0);
+  private Listener listener;
+
+  @BeforeEach
+  void listen() throws IOException {
+    Application application =
+        new Application() {
+          @Override
+          public Endpoint endpointFor(String method, String path) {
+            return new Endpoint(
+                path,
+                _ -> null,
+                100,
+                path.equals("/stick") ? each -> stick(each) : each -> take(each));
+          }
+
+          @Override
+          public void answered(String route, String code, long elapsedNanos) {}
+        };
+    var anyPort = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+    listener = new Listener(anyPort, Encryption.NONE, application, HttpLimits.DEFAULT, clock::get);
+  }
+
+  @AfterEach
+  void close() {
+    unstuck.release();
+    listener.close();
+  }
+
+  @Test
+  void aClientIsConfirmedUntilItLeaves() throws Exception {
+    Change change;
+    try (Socket client = connect()) {
+      send(client, "/change", "");
+      change = changes.take();
+      assertThat(change.atOnce().get()).isEqualTo(WAITING);
+    }
+    assertThat(verdictOn(change.caller()).get()).contains("has left");
+  }
+
+  @Test
+  void aRequestWhoseClientLeftBeforeItWasReadIsRefused() throws Exception {
+    try (Socket client = connect()) {
+      standStill(client);
+      send(client, "/change", "");
+      client.shutdownOutput();
+      unstuck.release();
+      assertThat(changes.take().atOnce().get()).contains("has left");
+    }
+  }
+
+  @Test
+  void requestsThatWaitedOutAPauseAreRefusedThoughTheirConnectionLives() throws Exception {
+    try (Socket proxy = connect()) {
+      standStill(proxy);
+      send(proxy, "/change", "");
+      send(proxy, "/change", "");
+      clock.addAndGet(SECONDS.toNanos(2));
+      unstuck.release();
+      for (int i = 0; i < 2; i++) {
+        Change change = changes.take();
+        assertThat(change.atOnce().get()).contains("stood still");
+        Thread.sleep(Pauses.PERIOD.multipliedBy(4));
+        answer(change.exchange());
+      }
+      assertServedAgain(proxy);
+    }
+  }
+
+  @Test
+  void aPauseEndsTheRequestsInHandAndSparesLaterOnes() throws Exception {
+    try (Socket before = connect()) {
+      send(before, "/change", "");
+      Change change = changes.take();
+      assertThat(change.atOnce().get()).isEqualTo(WAITING);
+      clock.addAndGet(SECONDS.toNanos(2));
+
+      assertThat(verdictOn(change.caller()).get()).contains("stood still");
+      try (Socket after = connect()) {
+        assertServedAgain(after);
+      }
+    }
+  }
+
+  @Test
+  void aRequestPastItsDeadlineIsRefusedWithTheTime() throws Exception {
+    try (Socket client = connect()) {
+      send(client, "/change", "Tessera-Deadline: 1000\r\nConnection: close\r\n");
+      assertThat(new String(client.getInputStream().readAllBytes(), UTF_8))
+          .startsWith("HTTP/1.1 503")
+          .contains("Tessera-Deadline", "\"now_ms\":");
+    }
+    assertThat(changes).isEmpty();
+  }
+
+  private void assertServedAgain(Socket client) throws Exception {
+    for (String verdict = ""; !verdict.equals(WAITING); Thread.sleep(Pauses.PERIOD)) {
+      send(client, "/change", "");
+      Change change = changes.take();
+      verdict = change.atOnce().get();
+      answer(change.exchange());
+    }
+  }
+
+  /** Stops the connection's loop, until it is unstuck. */
+  private void standStill(Socket client) throws Exception {
+    send(client, "/stick", "");
+    stuck.acquire();
+  }
+
+  private void stick(Exchange exchange) {
+    answer(exchange);
+    exchange.onLoop(
+        () -> {
+          stuck.release();
+          unstuck.acquireUninterruptibly();
+        });
+  }
+
+  private void take(Exchange exchange) {
+    exchange.change(
+        Duration.ZERO, caller -> changes.add(new Change(exchange, caller, verdictOn(caller))));
+  }
+
+  private static CompletableFuture<String> verdictOn(Caller caller) {
+    var verdict = new CompletableFuture<String>();
+    caller.confirm(() -> verdict.complete(WAITING), refusal -> verdict.complete(refusal.detail()));
+    return verdict;
+  }
+
+  private static void answer(Exchange exchange) {
+    exchange.respond(Response.json(Json.MAPPER.createObjectNode()));
+  }
+
+  private Socket connect() throws IOException {
+    var socket = new Socket(listener.address().getAddress(), listener.address().getPort());
+    socket.setTcpNoDelay(true);
+    return socket;
+  }
+
+  private static void send(Socket client, String path, String headers) throws IOException {
+    String request = "POST " + path + " HTTP/1.1\r\nHost: a\r\n" + headers + "\r\n";
+    client.getOutputStream().write(request.getBytes(UTF_8));
+  }
+}
