@@ -8,6 +8,8 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.apache.lucene.util.BytesRefBuilder;
 import org.jspecify.annotations.Nullable;
@@ -102,14 +104,37 @@ final class Shop {
     return view(arena, open(segment(0, 300), arena), open(segment(300, 9), arena));
   }
 
-  /** Fails unless the answer is JSON. */
+  /** Fails unless the answer is JSON, and the same after a try that was cut short halfway. */
   static Optional<SearchAfter> search(
       IndexView view, SearchRequest request, @Nullable SearchAfter after) {
+    var searcher = new Searcher();
+    var checkpoints = new AtomicInteger();
     var json = new BytesRefBuilder();
     json.append((byte) '{');
-    Optional<SearchAfter> next = new Searcher().search(view, request, after, () -> {}, json);
+    Optional<SearchAfter> next =
+        searcher.search(view, request, after, checkpoints::incrementAndGet, json);
     json.append((byte) '}');
     requireJson(json);
+
+    Runnable cancels =
+        () -> {
+          if (checkpoints.addAndGet(-2) <= 0) {
+            throw new CancellationException();
+          }
+        };
+    var again = new BytesRefBuilder();
+    try {
+      var _ = searcher.search(view, request, after, cancels, again);
+    } catch (CancellationException asked) {
+      // What it leaves behind is what is tested.
+    }
+    again.clear();
+    again.append((byte) '{');
+    var _ = searcher.search(view, request, after, () -> {}, again);
+    again.append((byte) '}');
+    if (!again.get().equals(json.get())) {
+      throw new AssertionError("another answer: " + again.get().utf8ToString());
+    }
     return next;
   }
 

@@ -7,15 +7,10 @@ import tessera.index.schema.Field;
 
 /** Tells whether stored listings have any text in a field. One thread reuses it. */
 public final class Presence {
-  private final Field field;
   private final BytesRefBuilder json = new BytesRefBuilder();
 
-  public Presence(Field field) {
-    this.field = field;
-  }
-
   /** Takes the stored form, packed or not. An empty list is no text. */
-  public boolean isIn(BytesRef stored) {
+  public boolean isIn(Field field, BytesRef stored) {
     for (Members member = new Members(stored); member.next() && member.tag <= field.ordinal(); ) {
       if (member.tag == field.ordinal()) {
         json.clear();

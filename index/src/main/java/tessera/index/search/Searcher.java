@@ -3,6 +3,7 @@ package tessera.index.search;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BiFunction;
 import org.apache.lucene.util.BytesRefBuilder;
 import org.jspecify.annotations.Nullable;
 import tessera.index.Refusal;
@@ -30,13 +31,27 @@ import tessera.index.segment.IdFinder;
 import tessera.index.segment.IndexView;
 import tessera.index.segment.LiveSegment;
 
-/** Answers searches and gets for one thread, reusing its buffers. */
+/**
+ * Answers searches and gets for one thread. It reuses its buffers, but only those of a read that
+ * has succeeded: one that throws, wherever and for whatever reason, takes them with it.
+ */
 public final class Searcher {
-  private final DocBatch batch = new DocBatch();
-  private final long[] values = new long[DocBatch.CAPACITY];
-  private final HitWriter hitWriter = new HitWriter();
+  private static final class Scratch {
+    final DocBatch batch = new DocBatch();
+    final long[] values = new long[DocBatch.CAPACITY];
+    final HitWriter hitWriter = new HitWriter();
+    final FacetCounter facets;
+
+    Scratch(HeapBudget budget) {
+      facets = new FacetCounter(batch, values, budget);
+    }
+  }
+
   private final HeapBudget budget;
-  private final FacetCounter facets;
+  private @Nullable Gaps gaps;
+
+  /** Null while a read has it. */
+  private @Nullable Scratch spare;
 
   public Searcher() {
     this(HeapBudget.OF_THIS_JVM);
@@ -44,12 +59,11 @@ public final class Searcher {
 
   Searcher(HeapBudget budget) {
     this.budget = budget;
-    facets = new FacetCounter(batch, values, budget);
   }
 
   /** See {@link HitWriter#leaveGaps}. */
   public void leaveGaps(@Nullable Gaps into) {
-    hitWriter.leaveGaps(into);
+    gaps = into;
   }
 
   /**
@@ -57,7 +71,8 @@ public final class Searcher {
    * it throws, what it has appended is to be discarded; the searcher can be used again.
    *
    * @param after where the page before stopped
-   * @param checkpoint run between batches of work, so it must be cheap; it cancels by throwing
+   * @param checkpoint run between batches of work, so it must be cheap; it cancels by throwing. It
+   *     may wait, so no lock is held while it runs.
    * @return where the next page starts, if this one is full
    * @throws Refusal if the answer would be too large
    */
@@ -67,12 +82,13 @@ public final class Searcher {
       @Nullable SearchAfter after,
       Runnable checkpoint,
       BytesRefBuilder json) {
-    return view.read(readers -> answer(readers, request, after, checkpoint, json));
+    return read(
+        view, (readers, scratch) -> answer(readers, scratch, request, after, checkpoint, json));
   }
 
   /** Appends the listing with this id as a JSON object, or nothing if there is none. */
   public boolean get(IndexView view, byte[] id, Projection fields, BytesRefBuilder json) {
-    return view.read(readers -> find(readers, id, fields, json));
+    return read(view, (readers, scratch) -> find(readers, scratch.hitWriter, id, fields, json));
   }
 
   /**
@@ -82,34 +98,47 @@ public final class Searcher {
    */
   public void getAll(IndexView view, GetsRequest request, BytesRefBuilder json) {
     var _ =
-        view.read(
-            readers -> {
-              findAll(readers, request, json);
+        read(
+            view,
+            (readers, scratch) -> {
+              findAll(readers, scratch.hitWriter, request, json);
               return json;
             });
   }
 
+  private <T> T read(IndexView view, BiFunction<IndexView, Scratch, T> work) {
+    Scratch scratch = spare == null ? new Scratch(budget) : spare;
+    spare = null;
+    scratch.hitWriter.leaveGaps(gaps);
+    T result = view.read(readers -> work.apply(readers, scratch));
+    scratch.hitWriter.leaveGaps(null);
+    spare = scratch;
+    return result;
+  }
+
   private Optional<SearchAfter> answer(
       IndexView view,
+      Scratch scratch,
       SearchRequest request,
       @Nullable SearchAfter after,
       Runnable checkpoint,
       BytesRefBuilder json) {
+    DocBatch batch = scratch.batch;
     FrequentRanges.of(view).note(request.query);
     MatchTiers strata = MatchTiers.of(view, request.query, batch, checkpoint);
     RankOrder ranked = new RankOrder(view, batch);
-    Sidebar sidebar = new Sidebar(view, request, ranked, facets, checkpoint);
+    Sidebar sidebar = new Sidebar(view, request, ranked, scratch.facets, checkpoint);
     long count = sidebar.count(request.facets.orElse(List.of()), strata);
-    Collectors collectors = new Collectors(ranked, batch, values, checkpoint);
+    Collectors collectors = new Collectors(ranked, batch, scratch.values, checkpoint);
     Pager pager = new Pager(view, request, new MatchSet(request.query, strata), collectors, budget);
     List<Entry> hits = pager.page(after);
 
     JsonOutput out = new JsonOutput(json);
     for (Entry entry : hits) {
-      hitWriter.add(entry.hit().live(), entry.hit().doc());
+      scratch.hitWriter.add(entry.hit().live(), entry.hit().doc());
     }
     out.raw("\"hits\":");
-    hitWriter.writePage(request.fields, out, json);
+    scratch.hitWriter.writePage(request.fields, out, json);
     pager.writeScores(hits, out);
     if (request.highlight.isPresent()) {
       new Highlighter(view.schema().analysis(), strata.soughtWords(), checkpoint)
@@ -131,7 +160,8 @@ public final class Searcher {
         : Optional.of(hits.getLast().place(request.fingerprint()));
   }
 
-  private boolean find(IndexView view, byte[] id, Projection fields, BytesRefBuilder json) {
+  private static boolean find(
+      IndexView view, HitWriter hitWriter, byte[] id, Projection fields, BytesRefBuilder json) {
     for (LiveSegment live : view.segments()) {
       int doc = live.find(id);
       if (doc >= 0) {
@@ -142,7 +172,8 @@ public final class Searcher {
     return false;
   }
 
-  private void findAll(IndexView view, GetsRequest request, BytesRefBuilder json) {
+  private static void findAll(
+      IndexView view, HitWriter hitWriter, GetsRequest request, BytesRefBuilder json) {
     IdFinder finder = new IdFinder(view.segments(), request.ids());
     List<byte[]> missing = new ArrayList<>();
     for (int i = 0; i < request.ids().size(); i++) {

@@ -16,8 +16,10 @@ public final class ColdListing {
   private final int doc;
   private final long offset;
 
-  /** The listing and its checksum. */
-  private final byte[] bytes;
+  private final int sizeBytes;
+
+  /** The listing and its checksum. It takes no room until it is to be read. */
+  private byte[] bytes = BytesRef.EMPTY_BYTES;
 
   private boolean isRead;
 
@@ -26,11 +28,12 @@ public final class ColdListing {
     this.paging = paging;
     this.doc = doc;
     this.offset = offset;
-    bytes = new byte[sizeBytes];
+    this.sizeBytes = sizeBytes;
   }
 
   /** Waits while the disk reads them together, verifies them, and caches them for later readers. */
   public static void readAll(List<ColdListing> listings) {
+    listings.forEach(each -> each.bytes = new byte[each.sizeBytes]);
     DiskRead.all(
         listings.stream()
             .map(each -> each.paging.read(each.offset, MemorySegment.ofArray(each.bytes)))
@@ -43,7 +46,11 @@ public final class ColdListing {
   }
 
   public int sizeBytes() {
-    return bytes.length;
+    return sizeBytes;
+  }
+
+  boolean isRead() {
+    return isRead;
   }
 
   /** The listing as its segment has it, once it has been {@linkplain #readAll read}. */

@@ -96,7 +96,7 @@ public final class ListingReader {
       fetchOrThrow(from, Math.min(count, from + GROUP), whole);
       for (int i = 0; hasUnread && i < GROUP; i++) {
         ColdListing listing = cold[i];
-        if (listing != null) {
+        if (listing != null && unreadBytes < MAX_BYTES_AHEAD) {
           unread.add(listing);
           unreadBytes += listing.sizeBytes();
         }
@@ -112,7 +112,9 @@ public final class ListingReader {
   public BytesRef written() {
     ColdListing own = cold();
     if (own != null) {
-      readColdFrom(current % GROUP);
+      if (!own.isRead()) {
+        readColdFrom(current % GROUP);
+      }
       return own.written();
     }
     segment(current).segment().stored(docs[current], written);
@@ -133,12 +135,19 @@ public final class ListingReader {
     current = -1;
   }
 
-  /** Reads the rest of the group's cold listings together, unless that has been done. */
+  /** Reads the group's next cold listings together, and lets go of the earlier ones. */
   private void readColdFrom(int first) {
-    if (hasUnread) {
-      hasUnread = false;
-      ColdListing.readAll(Arrays.stream(cold, first, GROUP).filter(Objects::nonNull).toList());
+    Arrays.fill(cold, 0, first, null);
+    List<ColdListing> unread = new ArrayList<>();
+    long unreadBytes = 0;
+    for (int i = first; i < GROUP && unreadBytes < MAX_BYTES_AHEAD; i++) {
+      ColdListing listing = cold[i];
+      if (listing != null) {
+        unread.add(listing);
+        unreadBytes += listing.sizeBytes();
+      }
     }
+    ColdListing.readAll(unread);
   }
 
   private void fetchOrThrow(int from, int to, boolean whole) {

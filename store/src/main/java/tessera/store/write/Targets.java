@@ -128,7 +128,7 @@ final class Targets {
     LongStream.Builder places = LongStream.builder();
     long count = 0;
     for (int segment = 0; segment < view.segments().size(); segment++) {
-      Plan plan = Planner.plan(view, view.segments().get(segment), query, noWords, batch);
+      Plan plan = Planner.plan(view, view.segments().get(segment), query, noWords, batch, () -> {});
       for (int next = plan == null ? 0 : plan.start(); plan != null && next < plan.end(); ) {
         next = plan.read(next, plan.end(), DocBatch.CAPACITY, batch);
         count += batch.count;

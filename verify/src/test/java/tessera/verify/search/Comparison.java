@@ -83,6 +83,11 @@ final class Comparison {
     record(new Export(body.deepCopy(), snapshots.get().token().seq()), found);
   }
 
+  /** See {@link Reader#abandon}. This thread's next read has whatever that leaves behind. */
+  boolean abandon(JsonNode body, Snapshot snapshot, int atCheckpoint, int atByte) {
+    return readers.get().abandon(snapshot, body, atCheckpoint, atByte);
+  }
+
   void get(String id, Snapshot snapshot) {
     record(new Get(id, snapshot.token().seq()), readers.get().get(snapshot, id).stream().toList());
   }

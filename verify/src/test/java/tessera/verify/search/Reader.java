@@ -1,8 +1,13 @@
 package tessera.verify.search;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
 
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadInfo;
 import java.util.Optional;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import org.apache.lucene.util.BytesRefBuilder;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +47,42 @@ final class Reader {
     return new Page(
         "{" + json.get().utf8ToString() + (next.isPresent() ? ",\"next\":1}" : "}"),
         next.map(SearchAfter::encode).orElse(null));
+  }
+
+  /**
+   * Begins a search and cuts it short, unless it ends first. Fails if a checkpoint finds a monitor
+   * held.
+   *
+   * @return whether it was cut short
+   */
+  boolean abandon(Snapshot snapshot, JsonNode body, int atCheckpoint, int atByte) {
+    SearchRequest request = SearchRequest.parse(body, snapshot.index().schema());
+    AtomicInteger passed = new AtomicInteger();
+    Runnable checkpoint =
+        () -> {
+          long[] self = {Thread.currentThread().threadId()};
+          ThreadInfo info = ManagementFactory.getThreadMXBean().getThreadInfo(self, true, false)[0];
+          assertThat(info.getLockedMonitors()).as("monitors held in %s", body).isEmpty();
+          if (passed.incrementAndGet() == atCheckpoint) {
+            throw new CancellationException();
+          }
+        };
+    BytesRefBuilder json =
+        new BytesRefBuilder() {
+          @Override
+          public void grow(int capacity) {
+            if (capacity > atByte) {
+              throw new CancellationException();
+            }
+            super.grow(capacity);
+          }
+        };
+    try {
+      var _ = searcher.search(snapshot.index(), request, null, checkpoint, json);
+      return false;
+    } catch (CancellationException asked) {
+      return true;
+    }
   }
 
   Optional<String> get(Snapshot snapshot, String id) {

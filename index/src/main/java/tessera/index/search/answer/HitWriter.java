@@ -7,7 +7,10 @@ import tessera.index.segment.ColdListing;
 import tessera.index.segment.ListingReader;
 import tessera.index.segment.LiveSegment;
 
-/** Writes listings as JSON, one at a time or as a page of hits. One thread reuses it. */
+/**
+ * Writes listings as JSON, one at a time or as a page of hits. One thread reuses it, unless it has
+ * thrown.
+ */
 public final class HitWriter {
   private final ListingReader listings = new ListingReader();
   private @Nullable Gaps gaps;
@@ -24,28 +27,22 @@ public final class HitWriter {
 
   /** Appends a list of the hits that were added, and forgets them. */
   public void writePage(Projection fields, JsonOutput out, BytesRefBuilder json) {
-    try {
-      out.raw("[");
-      for (int i = 0; listings.next(); i++) {
-        out.commaUnlessFirst(i);
-        writePresent(fields, json);
-        out.requireRoom();
-      }
-      out.raw("]");
-    } finally {
-      listings.clear();
+    out.raw("[");
+    for (int i = 0; listings.next(); i++) {
+      out.commaUnlessFirst(i);
+      writePresent(fields, json);
+      out.requireRoom();
     }
+    out.raw("]");
+    listings.clear();
   }
 
   /** Appends one listing. */
   public void write(LiveSegment live, int doc, Projection fields, BytesRefBuilder json) {
-    try {
-      listings.add(live, doc);
-      listings.next();
-      writePresent(fields, json);
-    } finally {
-      listings.clear();
-    }
+    listings.add(live, doc);
+    listings.next();
+    writePresent(fields, json);
+    listings.clear();
   }
 
   private void writePresent(Projection fields, BytesRefBuilder json) {

@@ -233,7 +233,7 @@ public final class MatchTiers {
   }
 
   private @Nullable Matches matches(SegmentTerms terms, Demand demand) {
-    Plan plan = Planner.plan(view, terms.live, query, demand, batch);
+    Plan plan = Planner.plan(view, terms.live, query, demand, batch, checkpoint);
     return plan == null ? null : new Matches(plan, checkpoint);
   }
 

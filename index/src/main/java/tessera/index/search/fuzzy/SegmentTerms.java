@@ -33,6 +33,8 @@ public final class SegmentTerms {
   private static final int COST_PER_PLAN = 4_000;
   private static final int COST_PER_PROBE = 8;
 
+  private static final int WORDS_PER_CHECKPOINT = 16;
+
   // A grade's parts. Each is more than all that a query can add up to in the parts before it.
   static final int OUTSIDE_HEADLINE = 1 << 13;
   static final int TYPO = 1 << 20;
@@ -320,6 +322,9 @@ public final class SegmentTerms {
   private UnionPostings exact(int word) {
     UnionPostings holders = exact[word];
     if (holders == null) {
+      if ((word + 1) % WORDS_PER_CHECKPOINT == 0) {
+        checkpoint.run();
+      }
       holders = measured(words.get(word).exactlyIn(index, batch));
       exact[word] = holders;
     }

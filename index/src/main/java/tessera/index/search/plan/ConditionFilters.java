@@ -5,13 +5,11 @@ import java.util.List;
 import java.util.stream.IntStream;
 import tessera.index.columns.KeywordColumn;
 import tessera.index.columns.NumericColumn;
-import tessera.index.listing.Presence;
 import tessera.index.postings.Postings;
 import tessera.index.schema.Field;
 import tessera.index.schema.FieldType;
 import tessera.index.search.request.Condition;
 import tessera.index.segment.IdFinder;
-import tessera.index.segment.ListingReader;
 import tessera.index.segment.LiveSegment;
 
 /**
@@ -20,7 +18,8 @@ import tessera.index.segment.LiveSegment;
  * <p>A batch goes through the parts of an "all" in turn, and shrinks as it goes. "Any" is the
  * complement of "all fail", so there each part sees only the docs that no earlier one has admitted.
  */
-record ConditionFilters(LiveSegment live, KeywordLists keywordLists, DocBatch batch) {
+record ConditionFilters(
+    LiveSegment live, KeywordLists keywordLists, DocBatch batch, Runnable checkpoint) {
   private static final DocFilter NONE = (_, _) -> 0;
 
   /** Keeps the docs for which the condition holds, or those for which it does not. */
@@ -126,7 +125,7 @@ record ConditionFilters(LiveSegment live, KeywordLists keywordLists, DocBatch ba
       return constant(holds);
     }
     if (field.type() == FieldType.TEXT) {
-      return ofText(new Presence(field), holds);
+      return (docs, count) -> batch.text().keep(live, field, holds, docs, count, checkpoint);
     }
     KeywordColumn column = live.segment().keywords(field);
     if (column.valueCount() == 0) {
@@ -139,23 +138,6 @@ record ConditionFilters(LiveSegment live, KeywordLists keywordLists, DocBatch ba
       for (int i = 0; i < count; i++) {
         docs[kept] = docs[i];
         kept += Integer.signum(column.valueCountAt(batch.places[i])) ^ invert;
-      }
-      return kept;
-    };
-  }
-
-  /** Words do not say which field they are from, so this reads the listings. No patch has text. */
-  private DocFilter ofText(Presence text, boolean holds) {
-    ListingReader listings = new ListingReader();
-    return (docs, count) -> {
-      listings.clear();
-      for (int i = 0; i < count; i++) {
-        listings.add(live, docs[i]);
-      }
-      int kept = 0;
-      for (int i = 0; listings.next(); i++) {
-        docs[kept] = docs[i];
-        kept += text.isIn(listings.written()) == holds ? 1 : 0;
       }
       return kept;
     };

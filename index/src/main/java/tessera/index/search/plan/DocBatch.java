@@ -29,6 +29,7 @@ public final class DocBatch {
   private final Sweep sweep = new Sweep(this);
 
   private @Nullable UnionScratch aside;
+  private @Nullable TextTester text;
 
   public Sweep sweep() {
     return sweep;
@@ -39,6 +40,13 @@ public final class DocBatch {
       aside = new UnionScratch();
     }
     return aside;
+  }
+
+  TextTester text() {
+    if (text == null) {
+      text = new TextTester();
+    }
+    return text;
   }
 
   public static int nextWant(int want) {

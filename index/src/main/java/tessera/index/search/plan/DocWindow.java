@@ -1,5 +1,6 @@
 package tessera.index.search.plan;
 
+import java.util.Objects;
 import org.apache.lucene.util.IntsRef;
 import tessera.index.postings.PostingList;
 
@@ -13,29 +14,35 @@ final class DocWindow {
   private final long[] bits = new long[SPAN / Long.SIZE];
   private final long[] inUse = new long[bits.length / Long.SIZE];
 
+  /** Room for a list's docs on their way in. The filter may use any scratch but the window's. */
+  final int[] members = new int[UnionScratch.CAPACITY];
+
   /** Those that have yet to be filtered. */
   private final int[] waiting = new int[UnionScratch.CAPACITY];
 
   private int waitingCount;
   private int first;
+  private int end;
   private DocFilter filter = DocFilter.ALL;
 
-  /** Readies an empty window for docs from one on, of which it takes those that pass a filter. */
-  void start(int firstDoc, DocFilter passes) {
+  /** Readies an empty window for a range of docs, of which it takes those that pass a filter. */
+  void start(int firstDoc, int endDoc, DocFilter passes) {
     first = firstDoc;
+    end = endDoc;
     filter = passes;
   }
 
-  void add(int[] docs, int count) {
+  /** Adds the first so many of {@link #members}. */
+  void addMembers(int count) {
     if (waitingCount + count > waiting.length) {
       flush();
     }
-    System.arraycopy(docs, 0, waiting, waitingCount, count);
+    System.arraycopy(members, 0, waiting, waitingCount, count);
     waitingCount += count;
   }
 
-  /** Adds the docs of any postings that lie between the window's first and an end. */
-  void addPostings(IntsRef postings, int end) {
+  /** Adds the docs of any postings that lie in its range. */
+  void addPostings(IntsRef postings) {
     for (int from = 0; from < postings.length; from += waiting.length) {
       flush();
       int count = 0;
@@ -51,11 +58,10 @@ final class DocWindow {
   /**
    * Empties the window into a batch, as far as that has room.
    *
-   * @param end no doc at or after this one was added
    * @param horizon those from this one on are dropped
    * @return the first doc that the batch does not speak for
    */
-  int drain(int end, int horizon, DocBatch batch) {
+  int drain(int horizon, DocBatch batch) {
     flush();
     filter = DocFilter.ALL;
     int[] docs = batch.docs;
@@ -84,7 +90,8 @@ final class DocWindow {
     int count = filter.keep(waiting, waitingCount);
     waitingCount = 0;
     for (int i = 0; i < count; i++) {
-      int offset = waiting[i] - first;
+      // A doc past the end would not be drained, and a later search would take it for a match.
+      int offset = Objects.checkIndex(waiting[i] - first, end - first);
       bits[offset >>> 6] |= 1L << offset;
       inUse[offset >>> 12] |= 1L << (offset >>> 6);
     }

@@ -53,14 +53,19 @@ public final class Planner {
   private int start;
   private int end;
 
-  private Planner(IndexView view, LiveSegment live, KeywordLists keywordLists, DocBatch batch) {
+  private Planner(
+      IndexView view,
+      LiveSegment live,
+      KeywordLists keywordLists,
+      DocBatch batch,
+      Runnable checkpoint) {
     this.keywordLists = keywordLists;
     this.view = view;
     this.live = live;
     this.segment = live.segment();
     this.rank = view.schema().rank();
     this.batch = batch;
-    conditions = new ConditionFilters(live, keywordLists, batch);
+    conditions = new ConditionFilters(live, keywordLists, batch, checkpoint);
     end = segment.size();
   }
 
@@ -75,7 +80,10 @@ public final class Planner {
         Shortlist.of(view, terms, query.words().size(), batch, checkpoint);
     KeywordLists keywordLists = new KeywordLists(view, shortlist);
     for (RequiredLists opened : shortlist) {
-      Planner planner = new Planner(view, opened.live(), keywordLists, batch);
+      if (!plans.isEmpty()) {
+        checkpoint.run();
+      }
+      Planner planner = new Planner(view, opened.live(), keywordLists, batch, checkpoint);
       Plan plan = planner.plan(query, opened, List.of(), List.of());
       if (plan != null) {
         plans.add(plan);
@@ -86,8 +94,13 @@ public final class Planner {
 
   /** The plan for a query's filters and a demand that takes the place of its words. */
   public static @Nullable Plan plan(
-      IndexView view, LiveSegment live, Query query, Demand demand, DocBatch batch) {
-    Planner planner = new Planner(view, live, new KeywordLists(live), batch);
+      IndexView view,
+      LiveSegment live,
+      Query query,
+      Demand demand,
+      DocBatch batch,
+      Runnable checkpoint) {
+    Planner planner = new Planner(view, live, new KeywordLists(live), batch, checkpoint);
     List<UnionPostings> unions = new ArrayList<>(1);
     List<Postings> lists = new ArrayList<>();
     for (UnionPostings holders : demand.words()) {

@@ -209,16 +209,16 @@ public final class UnionPostings implements Clause {
         (int) Math.min(to, from + Math.clamp(expected * segmentSize / size(), 1, DocWindow.SPAN));
     prefetch(from, end);
     DocWindow window = scratch.takeWindow();
-    window.start(from, filter);
-    window.addPostings(pool, end);
+    window.start(from, end, filter);
+    window.addPostings(pool);
     int horizon = end;
-    int[] docs = scratch.members;
+    int[] docs = window.members;
     for (Source source : sources) {
       int count = source.list().decode(from, horizon, docs, docs.length);
       horizon = count == docs.length ? docs[count - 1] + 1 : horizon;
-      window.add(docs, source.keepOthers(docs, count, false));
+      window.addMembers(source.keepOthers(docs, count, false));
     }
-    int next = window.drain(end, horizon, batch);
+    int next = window.drain(horizon, batch);
     scratch.giveBack(window);
     return next;
   }

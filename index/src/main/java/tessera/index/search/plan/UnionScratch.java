@@ -13,8 +13,7 @@ public final class UnionScratch {
   /** The longs in each of {@link #bitmaps}. */
   public static final int BITMAP_LONGS = 1 << 10;
 
-  // For one step of a UnionPostings.
-  final int[] members = new int[CAPACITY];
+  // For one step of a UnionPostings, which runs no filter and finds no list while it uses them.
   final int[] docs = new int[CAPACITY];
   final Candidates candidates = new Candidates();
   final DocSet found = new DocSet();
@@ -25,6 +24,7 @@ public final class UnionScratch {
   public final int[] scores = new int[DocBatch.CAPACITY];
 
   private final int[] passed = new int[DocBatch.CAPACITY + 1];
+  private final int[] appended = new int[CAPACITY];
   private final IntsRefBuilder pool = new IntsRefBuilder();
   private long[][] bitmaps = {};
   private int draws;
@@ -48,9 +48,9 @@ public final class UnionScratch {
 
   /** Appends the postings of a list that has no more than a batch of them. */
   public void append(Postings list, IntsRefBuilder to) {
-    int count = list.decodePostings(0, members);
+    int count = list.decodePostings(0, appended);
     to.grow(to.length() + count);
-    System.arraycopy(members, 0, to.ints(), to.length(), count);
+    System.arraycopy(appended, 0, to.ints(), to.length(), count);
     to.setLength(to.length() + count);
   }
 
@@ -68,7 +68,7 @@ public final class UnionScratch {
     return Integer.toUnsignedLong(++draws * 0x9E3779B9) * 0x1p-32;
   }
 
-  /** Takes the window, so that a read that fails halfway leaves no docs in it for the next. */
+  /** Takes the window. A read within this one, or after one that has failed, gets a new one. */
   DocWindow takeWindow() {
     DocWindow taken = window == null ? new DocWindow() : window;
     window = null;

@@ -17,7 +17,8 @@ import tessera.index.segment.LiveSegment;
  * thread.
  *
  * <p>It stands at one snapshot, and a search moves it to its own through the journals. Searches
- * take turns, since a turn is far shorter than the scan that it spares.
+ * take turns at that, since a turn is far shorter than the scan that it spares. Building it passes
+ * checkpoints, which may wait, so that is done outside the lock, and other searches scan meanwhile.
  */
 final class ValueHistogram {
   /** A smaller segment is scanned in a tenth of a millisecond. */
@@ -48,6 +49,9 @@ final class ValueHistogram {
 
   /** The snapshot that the counts are of; null if they are of none. */
   private @Nullable LiveSegment at;
+
+  /** While this is set, the counts belong to the search that is building them. */
+  private boolean isBeingBuilt;
 
   private ValueHistogram(LiveSegment live, Field field) {
     NumericColumn column = live.numbers(field);
@@ -109,26 +113,43 @@ final class ValueHistogram {
   }
 
   @SuppressWarnings("ReferenceEquality") // Places mean nothing in other journals.
-  private synchronized long sum(
-      LiveSegment live, int from, int to, DocBatch batch, Runnable checkpoint) {
+  private long sum(LiveSegment live, int from, int to, DocBatch batch, Runnable checkpoint) {
     if (counts == null || first.deletes() != live.deletes() || first.patches() != live.patches()) {
       return -1;
     }
-    LiveSegment before = at;
-    boolean isNear = before != null && isNear(before, live);
-    if (before != null && !isNear && live.stamp() < before.stamp()) {
-      return -1;
+    synchronized (this) {
+      LiveSegment before = at;
+      boolean isNear = before != null && isNear(before, live);
+      if (isBeingBuilt || (before != null && !isNear && live.stamp() < before.stamp())) {
+        return -1;
+      }
+      at = null; // Either way may fail halfway.
+      if (before != null && isNear) {
+        move(counts, before, live);
+        at = live;
+        return sum(counts, from, to);
+      }
+      isBeingBuilt = true;
     }
-    at = null; // A search may be cancelled halfway.
-    if (before != null && isNear) {
-      move(counts, before, live);
-    } else {
+    LiveSegment built = null;
+    try {
       build(counts, live, batch, checkpoint);
+      built = live;
+      return sum(counts, from, to);
+    } finally {
+      publish(built);
     }
-    at = live;
+  }
+
+  private synchronized void publish(@Nullable LiveSegment built) {
+    at = built;
+    isBeingBuilt = false;
+  }
+
+  private static long sum(Ints buckets, int from, int to) {
     long sum = 0;
     for (int bucket = from; bucket < to; bucket++) {
-      sum += counts.get(bucket);
+      sum += buckets.get(bucket);
     }
     return sum;
   }
