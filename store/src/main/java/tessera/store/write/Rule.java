@@ -27,9 +27,11 @@ record Rule(
     try {
       ListingFilter where = filter(verb, operation.where(), schema);
       // A program that builds its filter from an empty form should not empty the catalogue.
-      if (where != null && !where.query().isFiltered()) {
+      if (where != null && where.asksNothing()) {
         throw INVALID_REQUEST.because(
-            verb + ": has no condition; every listing is {\"id\": {\"exists\": true}}");
+            verb
+                + ": has no condition, or an empty part that lets any listing through;"
+                + " every listing is {\"id\": {\"exists\": true}}");
       }
       return new Rule(
           where, filter("if", operation.precondition(), schema), operation.increments());
@@ -50,7 +52,7 @@ record Rule(
   /**
    * The plain line that one with this rule comes to, for a listing as it is now.
    *
-   * @throws Refusal if the precondition fails, or a sum is out of range
+   * @throws Refusal if the precondition fails, or a sum cannot be made
    */
   Batch.Line resolve(Batch.Line line, @Nullable Listing listing, Schema schema) {
     try {

@@ -8,6 +8,7 @@ import tessera.index.listing.Listing;
 import tessera.index.schema.Field;
 import tessera.index.schema.FieldType;
 import tessera.index.schema.Schema;
+import tools.jackson.databind.JsonNode;
 
 /**
  * The filter of a write. It can be put to one listing, which need not be indexed, and it gives the
@@ -15,15 +16,24 @@ import tessera.index.schema.Schema;
  */
 public final class ListingFilter {
   private final Query query;
+  private final boolean asksNothing;
 
-  private ListingFilter(Query query) {
+  private ListingFilter(Query query, boolean asksNothing) {
     this.query = query;
+    this.asksNothing = asksNothing;
   }
 
   /** Reads what a search's {@code filter} may hold, or throws a {@link tessera.index.Refusal}. */
   public static ListingFilter parse(byte[] json, Schema schema) {
-    Filter filter = new Filter(FilterReader.read(Json.read(json), schema), List.of());
-    return new ListingFilter(Query.of(filter, schema));
+    JsonNode given = Json.read(json);
+    Filter filter = new Filter(FilterReader.read(given, schema), List.of());
+    return new ListingFilter(
+        Query.of(filter, schema), Emptiness.of(given) == Emptiness.SELECTS_ALL);
+  }
+
+  /** Whether it is empty, or an empty part of it makes all its conditions void. */
+  public boolean asksNothing() {
+    return asksNothing;
   }
 
   public Query query() {
