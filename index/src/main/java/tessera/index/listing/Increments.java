@@ -47,12 +47,16 @@ public final class Increments {
   /**
    * The patch, made to set the sums as well. A value that is absent counts as 0.
    *
-   * @throws Refusal if a field cannot hold its sum
+   * @throws Refusal if a field cannot hold its sum, or the value that it has
    */
   public Operation.Patch addedTo(Operation.Patch patch, @Nullable Listing listing) {
     List<Member> changes = Members.decode(patch.changes());
     amounts.forEach(
         (field, amount) -> {
+          if (listing != null && listing.hasMisfit(field)) {
+            throw refusal(field.name(), "holds a value that does not fit its type; set it first")
+                .at("add");
+          }
           long before = listing == null ? 0 : listing.number(field).orElse(0);
           changes.add(
               new Member(field.ordinal(), Member.NONE, new BytesRef(sum(field, before, amount))));

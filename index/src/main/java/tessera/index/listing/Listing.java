@@ -107,6 +107,11 @@ public final class Listing {
     return OptionalLong.of(sortable(field, json));
   }
 
+  /** Whether it stores a value for the field that does not fit it, and so is not indexed. */
+  boolean hasMisfit(Field field) {
+    return new MisfitFinder(field).isIn(new BytesRef(stored));
+  }
+
   /** Decodes, in one pass, every field of the schema that it has but the id. */
   public void visit(Visitor visitor) {
     Members members = new Members(stored, 0, stored.length);

@@ -45,6 +45,11 @@ record DependentLine(ObjectNode json, Schema schema) {
     return line.without(List.of("delete_where", "patch_where", "set", "if", "add"));
   }
 
+  /** Whether it adds to a value that does not fit its field, as the listing is indexed. */
+  boolean addsToMisfit(Item listing) {
+    return json.path("add").propertyNames().stream().anyMatch(listing::onlyStores);
+  }
+
   /** Puts the sums into a plain patch, and says whether the fields can hold them all. */
   boolean addSums(ObjectNode plain, @Nullable Item listing) {
     for (Map.Entry<String, JsonNode> amount : json.path("add").properties()) {

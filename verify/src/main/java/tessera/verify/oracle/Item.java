@@ -118,6 +118,11 @@ final class Item {
     return unindexed.keySet().stream().anyMatch(name -> under.field(name).isPresent());
   }
 
+  /** Whether it has a member of this name that is not indexed. */
+  boolean onlyStores(String name) {
+    return unindexed.containsKey(name);
+  }
+
   Stream<Cell> cells() {
     return Arrays.stream(cellsByOrdinal).filter(Objects::nonNull);
   }

@@ -208,7 +208,9 @@ public final class Oracle {
 
     private Line resolve(DependentLine dependent, String id) {
       ObjectNode plain = dependent.plain(id);
-      isRefused |= !dependent.addSums(plain, find(seq, id)) || !dependent.admits(find(seq, id));
+      Item listing = find(seq, id);
+      isRefused |= !dependent.addSums(plain, listing) || !dependent.admits(listing);
+      isRefused |= listing != null && dependent.addsToMisfit(under(schemaAt(seq), listing));
       return line(plain);
     }
 
