@@ -2,15 +2,25 @@ package tessera.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import tools.jackson.core.TokenStreamFactory;
+import tools.jackson.core.json.JsonFactory;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 /** A node's whole answer to one request: its HTTP status and its body. */
 public record Reply(int status, byte[] body) {
-  /** Keeps every digit of a number, since listings come back with the values they were given. */
+  /**
+   * Keeps every digit of a number, since listings come back with the values they were given. It
+   * keeps no table of names, which sellers' names of one shape would overflow.
+   */
   static final JsonMapper JSON =
-      JsonMapper.builder().enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS).build();
+      JsonMapper.builder(
+              JsonFactory.builder()
+                  .disable(TokenStreamFactory.Feature.CANONICALIZE_PROPERTY_NAMES)
+                  .build())
+          .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
+          .build();
 
   public boolean isOk() {
     return status == 200;

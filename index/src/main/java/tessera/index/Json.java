@@ -4,6 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static tessera.index.Refusal.Code.INVALID_REQUEST;
 import static tessera.index.Refusal.Code.TOO_LARGE;
 
+import java.nio.ByteBuffer;
+import java.nio.CharBuffer;
+import java.nio.charset.CharsetDecoder;
+import java.nio.charset.CoderResult;
 import java.util.regex.Pattern;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.StreamReadConstraints;
@@ -16,22 +20,29 @@ import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
-/** How all JSON is read: UTF-8 only, decimals exact, no repeated member and nothing left over. */
+/**
+ * How all JSON is read: UTF-8 only, decimals exact, no repeated member and nothing left over.
+ *
+ * <p>Jackson's table of names is off. Clients choose the names, and with it on, what one has sent
+ * stays on the heap and can fail or slow the parsing of another's. Without it Jackson reads chars,
+ * so its locations have no byte offset, and it does not check that bytes are UTF-8.
+ */
 public final class Json {
   public static final int MAX_DEPTH = 100;
   public static final int MAX_NUMBER_DIGITS = 1000;
-  public static final int MAX_NAME_BYTES = 50_000;
+  public static final int MAX_NAME_CHARS = 50_000;
 
   public static final JsonFactory FACTORY =
       JsonFactory.builder()
           .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
           .disable(TokenStreamFactory.Feature.CHARSET_DETECTION)
+          .disable(TokenStreamFactory.Feature.CANONICALIZE_PROPERTY_NAMES)
           .recyclerPool(JsonRecyclerPools.threadLocalPool())
           .streamReadConstraints(
               StreamReadConstraints.builder()
                   .maxNestingDepth(MAX_DEPTH)
                   .maxNumberLength(MAX_NUMBER_DIGITS)
-                  .maxNameLength(MAX_NAME_BYTES)
+                  .maxNameLength(MAX_NAME_CHARS)
                   .build())
           .build();
 
@@ -53,6 +64,11 @@ public final class Json {
 
   /** Reads one value from a client, or throws a {@link Refusal}. No input gives a missing node. */
   public static JsonNode read(byte[] json) {
+    int malformedAt = firstMalformed(json);
+    if (malformedAt < json.length) {
+      throw INVALID_REQUEST.because(
+          "not valid JSON: byte " + (malformedAt + 1) + " is not valid UTF-8");
+    }
     try {
       return MAPPER.readTree(json);
     } catch (JacksonException e) {
@@ -60,6 +76,18 @@ public final class Json {
     } catch (NumberFormatException e) {
       throw INVALID_REQUEST.because("a number's exponent is out of range");
     }
+  }
+
+  /** Where the bytes stop being UTF-8, or their length. */
+  public static int firstMalformed(byte[] bytes) {
+    CharsetDecoder decoder = UTF_8.newDecoder();
+    ByteBuffer in = ByteBuffer.wrap(bytes);
+    CharBuffer discarded = CharBuffer.allocate(Math.min(bytes.length, 4096));
+    CoderResult result;
+    do {
+      result = decoder.decode(in, discarded.clear(), true);
+    } while (result.isOverflow());
+    return in.position();
   }
 
   /** What to tell a client whose JSON could not be read. */

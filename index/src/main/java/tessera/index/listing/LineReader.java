@@ -24,9 +24,10 @@ import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
 import tools.jackson.core.ObjectReadContext;
+import tools.jackson.core.TokenStreamLocation;
 
 /** Checks one line of a batch in one pass, noting where each value's bytes lie. Used once. */
-final class LineReader {
+final class LineReader implements AutoCloseable {
   private static final List<String> VERBS =
       List.of("put", "patch", "delete", "patch_where", "delete_where");
   private static final String SHAPE =
@@ -39,6 +40,7 @@ final class LineReader {
   private static final int USUAL_MEMBERS = 16;
 
   private final BytesRef text;
+  private final String chars;
   private final JsonParser parser;
   private final Schema schema;
   private final List<Member> members = new ArrayList<>(USUAL_MEMBERS);
@@ -53,9 +55,14 @@ final class LineReader {
   /** The end of the last string that the parser was not asked to read. */
   private int skippedEnd;
 
-  private LineReader(BytesRef text, JsonParser parser, Schema schema) {
+  // The last place that was asked for, in chars and in bytes.
+  private int charOffset;
+  private int byteOffset;
+
+  private LineReader(BytesRef text, Schema schema) {
     this.text = text;
-    this.parser = parser;
+    this.chars = new String(text.bytes, text.offset, text.length, UTF_8);
+    this.parser = Json.FACTORY.createParser(ObjectReadContext.empty(), chars);
     this.schema = schema;
   }
 
@@ -63,10 +70,8 @@ final class LineReader {
     if (text.length > MAX_LINE_BYTES) {
       throw listingTooLarge();
     }
-    try (JsonParser parser =
-        Json.FACTORY.createParser(
-            ObjectReadContext.empty(), text.bytes, text.offset, text.length)) {
-      return new LineReader(text, parser, schema).operation(line);
+    try (LineReader reader = new LineReader(text, schema)) {
+      return reader.operation(line);
     } catch (JacksonException e) {
       throw Json.refusal(e);
     }
@@ -74,15 +79,18 @@ final class LineReader {
 
   /** Whether a write could give this JSON, which is not null, as the field's value. */
   static boolean fits(BytesRef value, Field field, Schema schema) {
-    try (JsonParser parser =
-        Json.FACTORY.createParser(
-            ObjectReadContext.empty(), value.bytes, value.offset, value.length)) {
-      parser.nextToken();
-      new LineReader(value, parser, schema).check(field);
+    try (LineReader reader = new LineReader(value, schema)) {
+      reader.parser.nextToken();
+      reader.check(field);
       return true;
-    } catch (Refusal misfit) {
+    } catch (Refusal | JacksonException misfit) {
       return false;
     }
+  }
+
+  @Override
+  public void close() {
+    parser.close();
   }
 
   static Refusal listingTooLarge() {
@@ -373,7 +381,7 @@ final class LineReader {
   }
 
   private int tokenStart() {
-    return (int) parser.currentTokenLocation().getByteOffset();
+    return byteOffsetOf(parser.currentTokenLocation());
   }
 
   private int valueEnd() {
@@ -381,7 +389,19 @@ final class LineReader {
   }
 
   private int tokenEnd() {
-    return (int) parser.currentLocation().getByteOffset();
+    return byteOffsetOf(parser.currentLocation());
+  }
+
+  /** Counts on from the last place, since the parser only goes forward. */
+  private int byteOffsetOf(TokenStreamLocation location) {
+    int wanted = (int) location.getCharOffset();
+    if (chars.length() == text.length) {
+      return wanted;
+    }
+    Objects.checkFromToIndex(charOffset, wanted, chars.length());
+    byteOffset += UnicodeUtil.calcUTF16toUTF8Length(chars, charOffset, wanted - charOffset);
+    charOffset = wanted;
+    return byteOffset;
   }
 
   private static String field(String name) {

@@ -5,10 +5,6 @@ import static tessera.index.Refusal.Code.INVALID_REQUEST;
 import static tessera.index.Refusal.Code.TOO_LARGE;
 
 import java.io.ByteArrayOutputStream;
-import java.nio.ByteBuffer;
-import java.nio.CharBuffer;
-import java.nio.charset.CharsetDecoder;
-import java.nio.charset.CoderResult;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -40,7 +36,7 @@ public final class Operations {
     if (ndjson.length > MAX_BATCH_BYTES) {
       throw TOO_LARGE.because("a batch may hold up to " + MAX_BATCH_BYTES + " bytes");
     }
-    int malformedAt = firstMalformed(ndjson);
+    int malformedAt = Json.firstMalformed(ndjson);
     List<Operation> operations = new ArrayList<>();
     for (int line = 1, from = textStart(ndjson); from < ndjson.length; line++) {
       int start = skipBlanks(ndjson, from);
@@ -105,18 +101,6 @@ public final class Operations {
     result.writeBytes(opening.getBytes(UTF_8));
     result.write(json, members, json.length - members);
     return result.toByteArray();
-  }
-
-  /** Where the bytes stop being UTF-8, or their length. Jackson lets overlong forms through. */
-  private static int firstMalformed(byte[] bytes) {
-    CharsetDecoder decoder = UTF_8.newDecoder();
-    ByteBuffer in = ByteBuffer.wrap(bytes);
-    CharBuffer discarded = CharBuffer.allocate(Math.min(bytes.length, 4096));
-    CoderResult result;
-    do {
-      result = decoder.decode(in, discarded.clear(), true);
-    } while (result.isOverflow());
-    return in.position();
   }
 
   private static int textStart(byte[] bytes) {
