@@ -287,9 +287,7 @@ class LenientSearchTest {
             Stream.of(titles.split(",\\s*"))
                 .map(title -> "{\"id\":\"%1$s\",\"title\":\"%1$s\"}".formatted(title)));
     return new IndexView(
-        view.schema(),
-        view.segments(),
-        Synonyms.parse(Json.read(synonyms.getBytes(UTF_8)), view.schema().analysis()));
+        view.schema(), view.segments(), Synonyms.of(synonyms, view.schema().analysis()));
   }
 
   private static String quoted(String json) {

@@ -119,7 +119,7 @@ class SpellingTest {
         new IndexView(
             schema,
             SearcherTest.view(schema, listings).segments(),
-            Synonyms.parse(SYNONYMS, schema.analysis()));
+            Synonyms.of(SYNONYMS.toString(), schema.analysis()));
     JsonNode body = ((ObjectNode) Json.read(("{" + members + "}").getBytes(UTF_8))).put("q", q);
     BytesRefBuilder json = new BytesRefBuilder();
     new Searcher().search(view, SearchRequest.parse(body, schema), null, () -> {}, json);

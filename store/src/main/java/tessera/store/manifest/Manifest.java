@@ -1,7 +1,5 @@
 package tessera.store.manifest;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -9,7 +7,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import tessera.index.Json;
 import tessera.index.schema.Schema;
 import tessera.index.text.Synonyms;
 import tessera.store.Config;
@@ -76,8 +73,7 @@ public record Manifest(
                   && before.config.synonyms().equals(config.synonyms())
                   && before.schema.analysis().equals(schema.analysis())
               ? before.synonyms
-              : Synonyms.parse(
-                  Json.read(config.synonyms().json().getBytes(UTF_8)), schema.analysis()));
+              : Synonyms.of(config.synonyms().json(), schema.analysis()));
     }
   }
 
