@@ -11,6 +11,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.PriorityBlockingQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import tessera.store.env.Loop;
 
 /**
@@ -28,6 +29,9 @@ public final class SteppedLoop implements Loop {
 
   /** What a store is next opened with. */
   long indexMemoryBytes;
+
+  /** Is asked about each job, which throws instead of running if so. */
+  Predicate<Lane> meetsBug = _ -> false;
 
   private volatile long nanos;
 
@@ -67,12 +71,17 @@ public final class SteppedLoop implements Loop {
   @Override
   public <T> void offload(
       Lane lane, Callable<T> job, Consumer<T> done, Consumer<Exception> failed) {
-    Runnable work = () -> execute(Loop.callbackAfter(job, done, failed));
+    Callable<T> chosen = meetsBug.test(lane) ? SteppedLoop::bug : job;
+    Runnable work = () -> execute(Loop.callbackAfter(chosen, done, failed));
     if (heldUp.containsKey(lane)) {
       heldUp.get(lane).add(work);
     } else {
       execute(work);
     }
+  }
+
+  private static <T> T bug() {
+    throw new IllegalStateException("a bug that the test planted");
   }
 
   void holdUp(Lane lane) {

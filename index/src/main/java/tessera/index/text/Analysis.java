@@ -5,10 +5,13 @@ import com.ibm.icu.util.VersionInfo;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.UnicodeUtil;
 import org.jspecify.annotations.Nullable;
+import tessera.index.ByteSearch;
+import tessera.index.Json;
 
 /**
  * How one schema turns text into words. Thread-safe, and independent of the locale.
@@ -28,6 +31,8 @@ public record Analysis(int version, List<Language> languages) {
 
   /** Each respelling of a stretch takes it through the rules again, so a vast one gets none. */
   private static final int MAX_RESPELT_CHARS = 10_000;
+
+  private static final AtomicBoolean HAS_FAILED = new AtomicBoolean();
 
   /** No word is longer than this as UTF-8, and none is empty. */
   public static final int MAX_WORD_BYTES =
@@ -64,6 +69,38 @@ public record Analysis(int version, List<Language> languages) {
     new Stretches(shown, this, sink).run();
     if (language != null) {
       language.indexStems(shown.utf8ToString(), stem -> sink.accept(new BytesRef(stem)));
+    }
+  }
+
+  /**
+   * As {@link #indexWords}, but it never throws, since a stored listing must be indexed whatever it
+   * holds. If the rules or a library fail on a text, each part of it between spaces is taken by
+   * itself, and only the parts on which they fail again lack words.
+   */
+  public void indexWordsDespiteFaults(
+      BytesRef text, @Nullable Language language, Consumer<BytesRef> sink) {
+    if (!tryToIndex(text, language, sink)) {
+      for (int from = text.offset, end = from + text.length, to; from < end; from = to + 1) {
+        to = ByteSearch.indexOf(text.bytes, from, end, ' ');
+        var _ = tryToIndex(new BytesRef(text.bytes, from, to - from), language, sink);
+      }
+    }
+  }
+
+  private boolean tryToIndex(BytesRef text, @Nullable Language language, Consumer<BytesRef> sink) {
+    try {
+      indexWords(text, language, sink);
+      return true;
+    } catch (RuntimeException | StackOverflowError fault) {
+      if (!HAS_FAILED.getAndSet(true)) {
+        System.getLogger(Analysis.class.getName())
+            .log(
+                System.Logger.Level.ERROR,
+                "A text could not be analysed whole, and may lack words. No later one is reported: "
+                    + Json.excerpt(text.utf8ToString()),
+                fault);
+      }
+      return false;
     }
   }
 

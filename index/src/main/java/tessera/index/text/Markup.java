@@ -4,7 +4,6 @@ import static java.util.stream.Collectors.joining;
 
 import java.io.IOException;
 import java.io.Reader;
-import java.io.StringReader;
 import java.io.UncheckedIOException;
 import java.util.regex.Pattern;
 import org.apache.lucene.analysis.charfilter.HTMLStripCharFilter;
@@ -43,11 +42,42 @@ final class Markup {
   }
 
   private static String shown(String html) {
-    try (Reader shown = new HTMLStripCharFilter(new StringReader(html))) {
+    try (Reader shown = new HTMLStripCharFilter(new Source(html))) {
       return shown.readAllAsString();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  /**
+   * When one token has left the filter's buffer room for just one char, and that is half a pair,
+   * the filter throws. It gets a space there, after which it enlarges the buffer.
+   */
+  private static final class Source extends Reader {
+    private final String html;
+    private int at;
+
+    Source(String html) {
+      this.html = html;
+    }
+
+    @Override
+    public int read(char[] buffer, int offset, int length) {
+      if (at == html.length()) {
+        return -1;
+      }
+      if (length == 1 && Character.isHighSurrogate(html.charAt(at))) {
+        buffer[offset] = ' ';
+        return 1;
+      }
+      int count = Math.min(length, html.length() - at);
+      html.getChars(at, at + count, buffer, offset);
+      at += count;
+      return count;
+    }
+
+    @Override
+    public void close() {}
   }
 
   private static boolean has(BytesRef text, char wanted) {

@@ -173,7 +173,7 @@ public final class Document {
       addTerm(field.ordinal(), value, false);
     }
     if (field.searched()) {
-      analysis.indexWords(
+      analysis.indexWordsDespiteFaults(
           value, field.language(), word -> addTerm(Term.WORD, word, field.headline()));
     }
   }

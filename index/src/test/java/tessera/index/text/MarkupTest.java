@@ -2,6 +2,13 @@ package tessera.index.text;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
+import java.io.Reader;
+import java.io.StringReader;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.apache.lucene.analysis.charfilter.HTMLStripCharFilter;
 import org.apache.lucene.util.BytesRef;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -23,6 +30,42 @@ class MarkupTest {
   void noTextIsLostOrPartedHoweverManyTagsThereAre() {
     assertThat(strip("a<b>b</b>c<i></i><u>".repeat(2_000) + "d"))
         .isEqualTo("abc".repeat(2_000) + "d");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"<", "<?", "x<a b=\"", "<!--#", "&", "<br></"})
+  void aPairAtTheEndOfTheFiltersBufferIsTakenAndNoOtherTextChanges(String start)
+      throws IOException {
+    for (int buffer : new int[] {1 << 14, 1 << 15}) {
+      for (int length = buffer - 12; length < buffer + 4; length++) {
+        for (String filler : List.of("a".repeat(length), "😀".repeat(length / 2))) {
+          String html = start + filler + "😀 kettle<br>";
+          String stripped = strip(html);
+          try (Reader plain = new HTMLStripCharFilter(new StringReader(html))) {
+            assertThat(stripped).isEqualTo(plain.readAllAsString().replace('\n', ' '));
+          } catch (IndexOutOfBoundsException halfAPair) {
+            assertThat(stripped).contains("😀 kettle");
+          }
+        }
+      }
+    }
+  }
+
+  @Test
+  void aTextOnWhichAnalysisFailsKeepsItsOtherWords() {
+    Set<String> words = new HashSet<>();
+    new Analysis(Analysis.VERSION, List.of())
+        .indexWordsDespiteFaults(
+            new BytesRef("red poison kettle"),
+            null,
+            word -> {
+              if (word.utf8ToString().equals("poison")) {
+                throw new StackOverflowError();
+              }
+              words.add(word.utf8ToString());
+            });
+
+    assertThat(words).containsExactlyInAnyOrder("red", Plurals.fold("kettle"));
   }
 
   private static String strip(String html) {

@@ -16,6 +16,11 @@ public record Host(
     Room room,
     Tuning tuning,
     Consumer<CorruptDataException> onDamage) {
+  /** Whether a job's failure is neither damage nor a full disk. */
+  public static boolean isBug(Exception failure) {
+    return !(failure instanceof CorruptDataException || failure instanceof DiskFullException);
+  }
+
   /** Deals with a job's failure if it is damage or a full disk. Any other ends the process. */
   public void absorb(Exception failure) {
     switch (failure) {

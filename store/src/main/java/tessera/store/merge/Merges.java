@@ -11,6 +11,8 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import tessera.index.io.CorruptDataException;
 import tessera.index.schema.Schema;
 import tessera.index.write.Rows;
@@ -51,6 +53,7 @@ public final class Merges {
   /** Rewrites for a change of schema take no more than this many cores from writes. */
   private static final int MAX_RUNNING_ALONE = 2;
 
+  private static final Logger LOG = LoggerFactory.getLogger(Merges.class);
   private static final Duration PAUSE_AFTER_FAILURE = Duration.ofSeconds(1);
 
   private final Host host;
@@ -345,7 +348,13 @@ public final class Merges {
   private void failed(Merge merge, Exception failure) {
     end(merge);
     resumeNanos = host.jobs().nanos() + PAUSE_AFTER_FAILURE.toNanos();
-    if (!closed) {
+    if (closed) {
+      return;
+    }
+    if (Host.isBug(failure) && tail.staged().nextSchema() != null) {
+      // The next primary would meet it too, and so would each after a restart.
+      LOG.error("A rewrite for the next schema failed; `schema cancel` stops the tries", failure);
+    } else {
       host.absorb(failure);
     }
   }

@@ -252,6 +252,7 @@ final class BulkWriter {
       case Refusal refusal -> refuse(task, refusal);
       case RecordTooLargeException tooLarge ->
           refuse(task, TOO_LARGE.because("this batch's record comes to " + tooLarge.getMessage()));
+      case Exception bug when Host.isBug(bug) -> refuse(task, Faults.refusalFor(bug));
       default -> {
         host.absorb(failure);
         boolean isFull = failure instanceof DiskFullException;

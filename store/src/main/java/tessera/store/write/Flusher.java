@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tessera.index.Refusal;
 import tessera.store.SizeLimits;
@@ -47,7 +48,7 @@ final class Flusher {
 
   private boolean lastWasAlone = true;
 
-  /** So many requests at the head of the queue get a flush each: together they were too large. */
+  /** So many requests at the head of the queue get a flush each: together they failed. */
   private int flushedAlone;
 
   /** {@code onGap} runs when a flush has ended, and when the next has come due. */
@@ -186,17 +187,19 @@ final class Flusher {
         onGap.run();
         return;
       } catch (RecordTooLargeException tooLarge) {
-        splitOrRefuse(tooLarge);
+        splitOrRefuse(
+            () ->
+                TOO_LARGE.because(
+                    "this batch's index comes to " + tooLarge.getMessage() + "; split it"));
         return;
       }
       sweptMillis = flush.sweptMillis();
       answer();
     }
 
-    private void splitOrRefuse(RecordTooLargeException tooLarge) {
+    private void splitOrRefuse(Supplier<Refusal> why) {
       if (requests.size() == 1) {
-        String detail = "this batch's index comes to " + tooLarge.getMessage() + "; split it";
-        answers.refuse(requests.getFirst(), TOO_LARGE, detail);
+        answers.refuseJudged(requests.getFirst(), why.get());
       } else {
         flushedAlone = requests.size();
         requeueAfter(0);
@@ -236,11 +239,19 @@ final class Flusher {
               },
               failure -> {
                 if (this.equals(running)) {
-                  host.absorb(failure);
-                  refuse("the primary found damaged data");
-                  onGap.run();
+                  fail(failure);
                 }
               });
+    }
+
+    private void fail(Exception failure) {
+      if (Host.isBug(failure)) {
+        splitOrRefuse(() -> Faults.refusalFor(failure));
+      } else {
+        host.absorb(failure);
+        refuse("the primary found damaged data");
+        onGap.run();
+      }
     }
 
     private <T> void step(List<DataFile> uses, Callable<T> job, Consumer<T> next) {

@@ -45,13 +45,17 @@ final class Rereading {
     for (Request request : waiting) {
       running++;
       host.jobs()
-          .runOrDie(
+          .run(
               Lane.PARSE,
               List.of(),
               () -> request.batch().under(schema),
               batch -> {
                 running--;
                 submit.accept(batch, request.done());
+              },
+              bug -> {
+                running--;
+                answers.refuseInvalid(request, Faults.refusalFor(bug));
               });
     }
     waiting.clear();
