@@ -71,17 +71,18 @@ public final class SteppedLoop implements Loop {
   @Override
   public <T> void offload(
       Lane lane, Callable<T> job, Consumer<T> done, Consumer<Exception> failed) {
-    Callable<T> chosen = meetsBug.test(lane) ? SteppedLoop::bug : job;
+    Callable<T> chosen =
+        !meetsBug.test(lane)
+            ? job
+            : () -> {
+              throw new IllegalStateException("a bug that the test planted");
+            };
     Runnable work = () -> execute(Loop.callbackAfter(chosen, done, failed));
     if (heldUp.containsKey(lane)) {
       heldUp.get(lane).add(work);
     } else {
       execute(work);
     }
-  }
-
-  private static <T> T bug() {
-    throw new IllegalStateException("a bug that the test planted");
   }
 
   void holdUp(Lane lane) {

@@ -175,7 +175,8 @@ final class SynonymTable {
       if (analysis.isExtended() && rules.size() == 1) {
         return new int[] {rules.getFirst()};
       }
-      if (!analysis.isExtended() && numbers.get(key) instanceof Integer itself) {
+      Integer itself = numbers.get(key);
+      if (!analysis.isExtended() && itself != null) {
         marks[itself] = mark;
       }
       IntStream.Builder useful = IntStream.builder();
