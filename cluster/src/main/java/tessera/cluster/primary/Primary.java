@@ -48,6 +48,11 @@ public final class Primary implements Post {
   /** Taking writes again while the successor is about to claim would leave those in doubt. */
   private static final Duration HANDOVER = Duration.ofSeconds(5);
 
+  /**
+   * A change of the group would defeat a successor's claim, so a handover puts it off this long.
+   */
+  private static final Duration RECORD_LEFT_ALONE = Duration.ofSeconds(1);
+
   /** With its own sync this far behind a standby's, the primary's disk is taken to hang. */
   private static final Duration HUNG = Duration.ofSeconds(5);
 
@@ -281,7 +286,11 @@ public final class Primary implements Post {
           .distinct()
           .forEach(node -> self.send(node, new Invite(self.roster())));
     }
-    standbys.advance();
+    if (handover == null
+        || standbys.isChanging()
+        || self.passed(RECORD_LEFT_ALONE, handover.since())) {
+      standbys.advance();
+    }
   }
 
   /** A primary whose sync hangs commits nothing but goes on vouching, so nobody else would act. */
@@ -333,7 +342,7 @@ public final class Primary implements Post {
       return;
     }
     writer.giveUpBuilds();
-    if (writer.isDrained() && underWay.repeat().isDue()) {
+    if (writer.isDrained() && !standbys.isChanging() && underWay.repeat().isDue()) {
       self.send(underWay.successor(), new Succeed());
     }
   }

@@ -81,6 +81,11 @@ final class Standbys {
     return listed.contains(node) || proposed.contains(node);
   }
 
+  /** Whether a change may have reached the coordinator, and its outcome is not known yet. */
+  boolean isChanging() {
+    return sent != null;
+  }
+
   /** Aims for these standbys, unless a change is under way. There can never be none. */
   void propose(List<Member> standbys) {
     if (sent == null) {
