@@ -150,9 +150,13 @@ final class RelayTree {
         .flatMap(List::stream);
   }
 
-  /** Ancestors fail together when a zone does, so a few nodes from anywhere stand by as well. */
+  /**
+   * Ancestors fail together when a zone does, so a few nodes from anywhere stand by as well. The
+   * primary's children have enough callers in a failover, so a parent's sibling stands in for them.
+   */
   private Stream<Member> furtherDown(int place) {
-    Stream<Integer> ancestors = Stream.of(parentOf(place), parentOf(parentOf(place)));
+    int parent = parentOf(place);
+    Stream<Integer> ancestors = Stream.of(parent, parent < TOP ? parent ^ 1 : parentOf(parent));
     return Stream.concat(ancestors, strangers(order.size())).map(order::get);
   }
 
