@@ -131,6 +131,11 @@ public final class LoneStore implements Service {
   }
 
   @Override
+  public long clusterId() {
+    return store.clusterId();
+  }
+
+  @Override
   public boolean isServing() {
     return serving;
   }

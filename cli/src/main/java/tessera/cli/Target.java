@@ -3,6 +3,7 @@ package tessera.cli;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import tessera.client.NodeClient;
@@ -26,6 +27,8 @@ final class Target {
 
   @Mixin Login login;
 
+  private @Nullable String clusterId;
+
   /** The answer, if the request succeeded. */
   JsonNode ask(Request request) throws IOException {
     try (NodeClient client = connect()) {
@@ -35,8 +38,19 @@ final class Target {
     }
   }
 
+  /** All of a command's clients keep to the cluster that had the address when it began. */
   NodeClient connect() throws IOException {
-    return new NodeClient(address.toString(), login.credentials());
+    var client = new NodeClient(address.toString(), login.credentials());
+    try {
+      if (clusterId == null) {
+        clusterId = require(client, NodeClient::status).json().path("cluster_id").stringValue(null);
+      }
+      client.keepTo(clusterId);
+      return client;
+    } catch (IOException | RuntimeException e) {
+      client.close();
+      throw e;
+    }
   }
 
   /** The reply, if the request succeeded. */

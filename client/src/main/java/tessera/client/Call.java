@@ -212,6 +212,11 @@ final class Call {
       cluster.suspect(node);
       return null;
     }
+    if (!cluster.admits(node, reply)) {
+      lastFailure =
+          new UnavailableException(cluster.transport.identity.describeStranger(node.address), null);
+      return null;
+    }
     node.answered();
     if (reply.isOk()) {
       sample(done);

@@ -6,13 +6,18 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.time.Duration;
 import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadFactory;
 import java.util.function.Consumer;
+import tessera.client.Identity.Origin;
 import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
 
 /**
  * What a client's sessions share: the connections, and a view of the nodes that is kept current.
@@ -22,6 +27,7 @@ final class Cluster implements AutoCloseable {
   private static final Duration TICK = Duration.ofMillis(500);
   private static final Duration CHECK_TIMEOUT = Duration.ofSeconds(3);
   private static final int TICKS_PER_REFRESH = 20;
+  private static final Request TOKEN = Request.search(Query.NOTHING.toString());
 
   final Nodes nodes;
   final Transport transport;
@@ -52,19 +58,67 @@ final class Cluster implements AutoCloseable {
     };
   }
 
-  /** Asks each seed at most once for the list of nodes, and from then on keeps it current. */
+  /** Learns from the seeds which cluster this is and what nodes it has, and keeps that current. */
   void discover() {
     try {
-      nodes.update(Call.once(this, Request.CLUSTER).run().json());
+      JsonNode described = Call.once(this, Request.CLUSTER).run().json();
+      described.required("nodes");
+      if (transport.identity.id() == null) {
+        askForToken();
+      }
+      if (transport.identity.id() != null) {
+        requireOneCluster();
+        nodes.update(described);
+      }
     } catch (JacksonException e) {
       throw new UnavailableException("the address is not a Tessera node's HTTP address", null);
     }
     Future<?> unused = every(TICK, this::tick);
   }
 
+  /** Whether the answer may be this cluster's. If not, its node is kept away from. */
+  boolean admits(Node node, Reply reply) {
+    Origin origin = transport.identity.of(reply);
+    if (origin == Origin.OWN) {
+      node.proven = true;
+    } else if (origin == Origin.FOREIGN) {
+      suspect(node);
+    }
+    return origin != Origin.FOREIGN;
+  }
+
+  /** A node of an earlier release names its cluster only in tokens. */
+  private void askForToken() {
+    try {
+      Call.once(this, TOKEN).run();
+    } catch (UnavailableException notServing) {
+      // Only the seeds are used, until one has answered a read or a write.
+    }
+  }
+
+  /** Otherwise the cluster would be that of whichever seed answered first. */
+  private void requireOneCluster() {
+    Map<Node, CompletableFuture<Reply>> answers = new HashMap<>();
+    nodes.all().stream()
+        .filter(seed -> !seed.proven && !seed.suspect)
+        .forEach(seed -> answers.put(seed, ask(seed, TOKEN)));
+    List<String> own =
+        nodes.all().stream().filter(seed -> seed.proven).map(seed -> seed.address).toList();
+    answers.forEach(
+        (seed, answer) -> {
+          Reply reply = answer.exceptionally(silence -> null).join();
+          if (reply != null && !admits(seed, reply)) {
+            throw new UnavailableException(
+                String.join(", ", own) + " and " + seed.address + " belong to different clusters",
+                null);
+          }
+        });
+  }
+
   /** Keeps requests from the node until it passes a health check. */
   void suspect(Node node) {
     node.suspect = true;
+    node.proven = false;
     doubt();
   }
 
@@ -95,18 +149,24 @@ final class Cluster implements AutoCloseable {
 
   /** Sends a request that nobody waits for, and passes on its answer if one comes in time. */
   private void check(Node node, Request request, Consumer<Reply> onReply) {
+    Future<?> unused =
+        ask(node, request)
+            .whenComplete(
+                (answer, failure) -> {
+                  if (failure != null) {
+                    node.suspect = true;
+                    node.proven = false;
+                  } else if (admits(node, answer)) {
+                    onReply.accept(answer);
+                  }
+                });
+  }
+
+  private CompletableFuture<Reply> ask(Node node, Request request) {
     CompletableFuture<Reply> reply = transport.start(node.address, request);
-    Future<?> unusedExpiry =
+    Future<?> unused =
         timer.schedule(() -> reply.cancel(true), CHECK_TIMEOUT.toMillis(), MILLISECONDS);
-    Future<?> unusedOutcome =
-        reply.whenComplete(
-            (answer, failure) -> {
-              if (failure == null) {
-                onReply.accept(answer);
-              } else {
-                node.suspect = true;
-              }
-            });
+    return reply;
   }
 
   void requireOpen() {
@@ -133,8 +193,9 @@ final class Cluster implements AutoCloseable {
     if (++ticks % TICKS_PER_REFRESH == 0 || doubted) {
       // The doubt stands until an answer names a primary.
       doubted = true;
-      nodes.forRead(Set.of()).ifPresent(node -> check(node, Request.CLUSTER, this::refresh));
+      nodes.forRead(Set.of()).ifPresent(this::refreshFrom);
     }
+    nodes.unprovenPrimary().ifPresent(this::refreshFrom);
   }
 
   private void suspectIfUnready(Node node, Reply ready) {
@@ -150,8 +211,14 @@ final class Cluster implements AutoCloseable {
     }
   }
 
-  private void refresh(Reply cluster) {
-    if (cluster.isOk()) {
+  private void refreshFrom(Node node) {
+    check(node, Request.CLUSTER, reply -> refresh(node, reply));
+  }
+
+  private void refresh(Node source, Reply cluster) {
+    if (cluster.isOk() && !source.proven) {
+      check(source, TOKEN, reply -> {});
+    } else if (cluster.isOk()) {
       nodes.update(cluster.json());
       doubted = nodes.all().stream().noneMatch(node -> node.primary && !node.suspect);
     }

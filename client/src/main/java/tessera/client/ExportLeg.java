@@ -42,10 +42,17 @@ final class ExportLeg implements AutoCloseable {
     Export response = transport.stream(node.address, Request.export(query.toString()), silence);
     try {
       Optional<Reply> refusal = response.refusal();
+      if (refusal.isPresent() && transport.identity.of(refusal.get()) == Identity.Origin.FOREIGN) {
+        throw new IOException(transport.identity.describeStranger(node.address));
+      }
       if (refusal.isPresent()) {
         throw new RefusedException(node.address, refusal.get());
       }
-      return new ExportLeg(node, response);
+      var leg = new ExportLeg(node, response);
+      if (transport.identity.ofToken(leg.token) == Identity.Origin.FOREIGN) {
+        throw new IOException(transport.identity.describeStranger(node.address));
+      }
+      return leg;
     } catch (IOException | RuntimeException e) {
       response.close();
       throw e;

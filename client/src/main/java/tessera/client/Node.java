@@ -31,6 +31,9 @@ final class Node {
   /** Whether it has failed, and not passed a health check since. */
   volatile boolean suspect;
 
+  /** Whether an answer has shown that it is of this cluster, since it last failed. */
+  volatile boolean proven;
+
   /**
    * Whether it has shed a read or been slow with one, so that it is worth asking if it is ready.
    */

@@ -43,6 +43,16 @@ public final class NodeClient implements AutoCloseable {
     return address;
   }
 
+  /**
+   * Has every later request refused, with {@code wrong_cluster}, if the address has passed to
+   * another cluster than the one with this {@code cluster_id}. Null changes nothing.
+   */
+  public void keepTo(@Nullable String clusterId) {
+    if (transport.identity.ofCluster(clusterId) == Identity.Origin.FOREIGN) {
+      throw new IllegalStateException("the client already keeps to another cluster");
+    }
+  }
+
   public Reply write(String ndjson) throws IOException {
     return write(ndjson.getBytes(UTF_8), null);
   }

@@ -5,6 +5,7 @@ import static java.util.Comparator.comparing;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -82,8 +83,22 @@ final class Nodes {
     return Optional.of(random.nextDouble() * (odds + 1) < odds ? one : other);
   }
 
-  /** The primary, which saves a hop, or else any node that can pass a write on to it. */
+  /**
+   * The primary, which saves a hop, or else any node that can pass a write on to it. An address
+   * that might lead to another cluster is taken only if there is no other.
+   */
   Optional<Node> forWrite(Set<Node> except) {
+    Set<Node> unsure = new HashSet<>(except);
+    all.stream().filter(node -> !node.proven || node.suspect).forEach(unsure::add);
+    return primaryOrAny(unsure).or(() -> primaryOrAny(except));
+  }
+
+  /** The primary, if it is yet to show that it is this cluster's. */
+  Optional<Node> unprovenPrimary() {
+    return all.stream().filter(node -> node.primary && !node.proven && !node.suspect).findAny();
+  }
+
+  private Optional<Node> primaryOrAny(Set<Node> except) {
     return bestTier(except).stream()
         .filter(node -> node.primary)
         .findAny()

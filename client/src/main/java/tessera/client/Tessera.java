@@ -112,9 +112,9 @@ public final class Tessera extends Session implements AutoCloseable {
     }
 
     /**
-     * Asks one of the addresses for the cluster's nodes.
+     * Asks the addresses for their cluster's id and nodes. The client keeps to that cluster.
      *
-     * @throws UnavailableException if none of them answers
+     * @throws UnavailableException if none of them answers, or they belong to different clusters
      * @throws RefusedException if the credentials are refused
      */
     public Tessera connect() {

@@ -22,6 +22,7 @@ final class Transport implements AutoCloseable {
   static final String UNUSABLE =
       " is not HOST:PORT as Java takes it; for a host whose name has an underscore, give its IP address";
 
+  final Identity identity = new Identity();
   private final Credentials credentials;
   private final HttpClient http;
 
@@ -91,6 +92,10 @@ final class Transport implements AutoCloseable {
   private HttpRequest toHttp(String address, Request request) {
     HttpRequest.Builder builder = credentials.request(address, request.target());
     request.headers().forEach(builder::header);
+    String cluster = identity.id();
+    if (cluster != null) {
+      builder.header(Identity.HEADER, cluster);
+    }
     byte[] body = request.body();
     return builder
         .method(

@@ -6,8 +6,9 @@
  * tessera.client.NodeClient} talks to a single node, for tools.
  *
  * <p>Every try of a batch has the same key and bytes. A write is reported as not applied only if
- * every try was refused or could not connect. An export never ends early without an exception. What
- * the client believes about nodes affects only speed. No call waits without a limit.
+ * every try was refused or could not connect. An export never ends early without an exception. Only
+ * one cluster is ever believed ({@code Identity}). What else the client believes about nodes
+ * affects only speed. No call waits without a limit.
  *
  * <p>Everything may be shared by any number of threads, except an export. The package runs on Java
  * 17.

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import tools.jackson.databind.JsonNode;
 
@@ -27,7 +28,7 @@ final class FakeCluster implements AutoCloseable {
     System.setProperty("sun.net.httpserver.nodelay", "true");
   }
 
-  record Seen(int node, String target, String key, String body) {
+  record Seen(int node, String target, String key, String body, String cluster) {
     JsonNode json() {
       return Reply.JSON.readTree(body);
     }
@@ -47,6 +48,12 @@ final class FakeCluster implements AutoCloseable {
 
   /** The node that is listed under a name which the JDK refuses before any look-up. */
   volatile int misnamed = -1;
+
+  /** Null for a release that neither gives its cluster's id nor looks at a request's. */
+  volatile String id = "1";
+
+  /** Where the nodes are said to be. */
+  volatile IntFunction<String> listedAt = this::address;
 
   private final List<HttpServer> servers = new ArrayList<>();
   private final ExecutorService threads = Executors.newCachedThreadPool();
@@ -71,7 +78,7 @@ final class FakeCluster implements AutoCloseable {
   }
 
   static Answer problem(int status, String code) {
-    boolean retryable = status == 429 || status > 500;
+    boolean retryable = status == 421 || status == 429 || status > 500;
     return new Answer(
         status,
         "{\"status\":%d,\"code\":\"%s\",\"detail\":\"line 1: no\",\"retryable\":%b}"
@@ -106,7 +113,8 @@ final class FakeCluster implements AutoCloseable {
             node,
             exchange.getRequestURI().toString(),
             exchange.getRequestHeaders().getFirst("Idempotency-Key"),
-            new String(exchange.getRequestBody().readAllBytes(), UTF_8));
+            new String(exchange.getRequestBody().readAllBytes(), UTF_8),
+            exchange.getRequestHeaders().getFirst("Tessera-Cluster"));
     try (exchange) {
       Answer answer = answer(request);
       if (!answer.equals(HANG_UP)) {
@@ -119,6 +127,9 @@ final class FakeCluster implements AutoCloseable {
   }
 
   private Answer answer(Seen request) throws InterruptedException {
+    if (id != null && request.cluster != null && !request.cluster.equals(id)) {
+      return problem(421, "wrong_cluster");
+    }
     if (request.target.equals("/health/ready")) {
       return request.node == unready ? problem(503, "lagging") : new Answer(200, "{}");
     }
@@ -128,9 +139,10 @@ final class FakeCluster implements AutoCloseable {
               .mapToObj(
                   n ->
                       "{\"name\":\"n%d\",\"http\":\"%s\",\"serving\":true}"
-                          .formatted(n, n == misnamed ? "shop_node:7400" : address(n)))
+                          .formatted(n, n == misnamed ? "shop_node:7400" : listedAt.apply(n)))
               .collect(joining(","));
-      return new Answer(200, "{\"primary\":\"n0\",\"nodes\":[" + nodes + "]}");
+      String named = id == null ? "" : "\"cluster_id\":\"" + id + "\",";
+      return new Answer(200, "{" + named + "\"primary\":\"n0\",\"nodes\":[" + nodes + "]}");
     }
     seen.add(request);
     return script.answer(request);

@@ -42,6 +42,11 @@ record NodeService(
   }
 
   @Override
+  public long clusterId() {
+    return parts.self().store().clusterId();
+  }
+
+  @Override
   public boolean isServing() {
     return parts.freshness().isServing();
   }

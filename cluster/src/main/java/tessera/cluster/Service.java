@@ -35,6 +35,9 @@ public interface Service {
     return reconfigure(change, Caller.PATIENT);
   }
 
+  /** 0 until the node has joined a cluster, and fixed from then on. */
+  long clusterId();
+
   boolean isServing();
 
   /** Lets the node judge its fitness by what its server sees, too. */

@@ -72,7 +72,7 @@ final class Administration {
 
   void status(Exchange exchange) {
     Arguments.of(exchange).refuseRest();
-    exchange.respondWhen(service.status(), Administration::describeNode);
+    exchange.respondWhen(service.status(), this::describeNode);
   }
 
   void storage(Exchange exchange) {
@@ -82,7 +82,7 @@ final class Administration {
 
   void cluster(Exchange exchange) {
     Arguments.of(exchange).refuseRest();
-    exchange.respondWhen(service.cluster(), Administration::describeCluster);
+    exchange.respondWhen(service.cluster(), this::describeCluster);
   }
 
   void handOver(Exchange exchange) {
@@ -139,11 +139,16 @@ final class Administration {
     return Response.json(Json.MAPPER.createObjectNode().put("primary", name));
   }
 
-  private static Response describeNode(NodeStatus node) {
+  /** The id is text, since JavaScript would round it. */
+  private ObjectNode namingCluster() {
+    long id = service.clusterId();
+    return Json.MAPPER.createObjectNode().put("cluster_id", id == 0 ? null : Long.toString(id));
+  }
+
+  private Response describeNode(NodeStatus node) {
     StoreStats store = node.store();
     ObjectNode json =
-        Json.MAPPER
-            .createObjectNode()
+        namingCluster()
             .put("name", node.name())
             .put("role", nameOf(node.role()))
             .put("epoch", node.epoch().value())
@@ -179,10 +184,9 @@ final class Administration {
     return Response.json(json);
   }
 
-  private static Response describeCluster(ClusterStatus cluster) {
+  private Response describeCluster(ClusterStatus cluster) {
     ObjectNode json =
-        Json.MAPPER
-            .createObjectNode()
+        namingCluster()
             .put("epoch", cluster.epoch().value())
             .put("primary", cluster.primary())
             .put("can_fail_over", cluster.canFailOver())

@@ -46,7 +46,7 @@ final class Routes implements Application {
       Metrics metrics,
       Gate gate) {
     this.metrics = metrics;
-    this.gate = gate;
+    this.gate = new ClusterGate(service::clusterId, gate);
     this.front = new ServerFront(warming);
     service.watch(front);
     var gets = searches.newGets();

@@ -7,6 +7,9 @@ info:
 
     Each read is answered from one snapshot, and each write becomes visible whole or not at all.
     A request with an unknown member or parameter is refused. Answers may gain members.
+
+    Any request may have a header `Tessera-Cluster` with a `cluster_id`. A node of another cluster
+    refuses it with `wrong_cluster`, and does nothing.
 servers:
   - url: /
 # A cluster that runs without secrets needs no key.
@@ -1053,6 +1056,7 @@ components:
             - write_lost
             - precondition_failed
             - too_large
+            - wrong_cluster
             - key_reused
             - overloaded
             - internal_error
@@ -1152,6 +1156,7 @@ components:
       required: [name, role, epoch, serving, snapshot, oldest_snapshot, lag_ms, listings, segments,
                  merges, disk_bytes, pinned_bytes, free_disk_bytes, short_of_disk]
       properties:
+        cluster_id: {type: [string, "null"], description: "Null until the node has joined a cluster."}
         name: {type: string}
         role: {$ref: "#/components/schemas/Role"}
         epoch: {type: integer, format: int64}
@@ -1170,6 +1175,7 @@ components:
       type: object
       required: [epoch, primary, can_fail_over, waiting_for, nodes]
       properties:
+        cluster_id: {type: [string, "null"], description: "Null until the node has joined a cluster."}
         epoch: {type: integer, format: int64}
         primary: {type: [string, "null"]}
         can_fail_over: {type: boolean}

@@ -13,7 +13,7 @@ class AdministrationTest extends ServerFixture {
   void statusHasEveryFigure() throws IOException {
     String expected =
         """
-        {"name":"n1","role":"standby","epoch":3,"serving":true,"snapshot":1042,
+        {"cluster_id":"77","name":"n1","role":"standby","epoch":3,"serving":true,"snapshot":1042,
          "oldest_snapshot":1000,"lag_ms":12,"listings":5,"segments":6,"merges":7,
          "disk_bytes":8000,"pinned_bytes":900,"free_disk_bytes":70000,"short_of_disk":false}
         """;
@@ -26,7 +26,7 @@ class AdministrationTest extends ServerFixture {
   void theClusterListsItsNodes() throws IOException {
     String expected =
         """
-        {"epoch":3,"primary":"n0","can_fail_over":false,"waiting_for":["n2"],
+        {"cluster_id":"77","epoch":3,"primary":"n0","can_fail_over":false,"waiting_for":["n2"],
          "cannot_fail_over_because":"of reasons",
          "coordinators":[{"address":"c:1","up":true},{"address":"c:2","up":false}],
          "formats":{"wire":1,"log":2,"segment":3,"analysis":4},"nodes":[

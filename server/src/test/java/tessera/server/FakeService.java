@@ -222,6 +222,11 @@ final class FakeService implements Service {
   }
 
   @Override
+  public long clusterId() {
+    return CLUSTER_ID;
+  }
+
+  @Override
   public boolean isServing() {
     return serving;
   }

@@ -44,6 +44,8 @@ public final class Shop implements AutoCloseable {
 
   /** Ends only by being interrupted, or by failing. */
   public void run() throws IOException, InterruptedException {
+    String cluster = nodes.getFirst().status().json().path("cluster_id").stringValue(null);
+    nodes.forEach(node -> node.keepTo(cluster));
     out.println();
     load();
     printExamples();

@@ -1,0 +1,76 @@
+package tessera.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.Base64;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import tessera.client.FakeCluster.Answer;
+import tessera.client.FakeCluster.Script;
+
+class OtherClusterTest {
+  @AutoClose FakeCluster own;
+  @AutoClose FakeCluster other;
+
+  @BeforeEach
+  void start() throws IOException {
+    own = new FakeCluster();
+    own.script = answersOf(1);
+    other = new FakeCluster();
+    other.id = "2";
+    other.script = answersOf(2);
+  }
+
+  /** As through a tunnel. A cluster without an id is one of an earlier release. */
+  @ParameterizedTest
+  @CsvSource({"1,2", ",2", "1,", ","})
+  void listedAddressesThatLeadElsewhereGetNoWriteAndGiveNoAnswer(String ownId, String otherId) {
+    own.id = ownId;
+    other.id = otherId;
+    own.listedAt = other::address;
+    try (Tessera tessera = own.client().connect()) {
+      for (int i = 0; i < 20; i++) {
+        assertThat(tessera.delete("a").seq()).isEqualTo(1);
+      }
+      assertThat(other.seen).noneMatch(request -> request.target().equals("/v1/writes"));
+    }
+    try (Tessera tessera = own.client().connect()) {
+      assertThat(tessera.search(Query.all()).snapshot()).isEqualTo(1);
+    }
+    try (Tessera tessera = own.client().connect();
+        ExportStream export = tessera.export(Query.all())) {
+      assertThat(export.snapshot()).isEqualTo(1);
+    }
+  }
+
+  @Test
+  void whenEveryAddressHasPassedToAnotherClusterAWriteFailsAndIsNotApplied() {
+    try (Tessera tessera = own.client().writeTimeout(Duration.ofSeconds(1)).connect()) {
+      own.id = "2";
+      assertThatThrownBy(() -> tessera.delete("a")).isInstanceOf(TesseraException.class);
+      assertThat(own.seen).isEmpty();
+    }
+  }
+
+  @Test
+  void addressesOfTwoClustersAreRefused() {
+    assertThatThrownBy(() -> Tessera.connect(own.address(0), other.address(0)))
+        .hasMessageContainingAll("different clusters", own.address(0), other.address(0));
+  }
+
+  /** Each seq and snapshot is the cluster's id. */
+  private static Script answersOf(long cluster) {
+    byte[] bytes = ByteBuffer.allocate(29).put((byte) 1).putLong(cluster).array();
+    String token = Base64.getUrlEncoder().withoutPadding().encodeToString(bytes);
+    String answer =
+        "{\"seq\":%d,\"snapshot\":%d,\"token\":\"%s\"}\n".formatted(cluster, cluster, token);
+    return request -> new Answer(200, answer);
+  }
+}
