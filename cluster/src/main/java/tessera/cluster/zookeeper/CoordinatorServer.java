@@ -1,6 +1,7 @@
 package tessera.cluster.zookeeper;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -10,11 +11,13 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import javax.security.sasl.SaslException;
 import org.apache.zookeeper.server.DatadirCleanupManager;
+import org.apache.zookeeper.server.ZKDatabase;
 import org.apache.zookeeper.server.admin.AdminServer.AdminServerException;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
 import org.apache.zookeeper.server.quorum.QuorumPeer;
 import org.apache.zookeeper.server.quorum.QuorumPeerConfig;
 import org.apache.zookeeper.server.quorum.QuorumPeerMain;
+import org.apache.zookeeper.server.util.ZxidUtils;
 import org.apache.zookeeper.util.ServiceUtils;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -223,8 +226,32 @@ public final class CoordinatorServer implements AutoCloseable {
 
     @Override
     public synchronized void start() {
+      try {
+        finishRejoining();
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
       super.start();
       started.complete(this);
+    }
+
+    /**
+     * A member that rejoins stores what it has missed and then its epoch, and ZooKeeper refuses to
+     * start between the two. A transaction of an epoch comes after all that the epoch began with,
+     * so the member can truthfully vote as of the epoch of its last one.
+     */
+    private void finishRejoining() throws IOException {
+      Path files = data.getSnapDir().toPath();
+      if (!Files.exists(files.resolve(CURRENT_EPOCH_FILENAME))
+          || !Files.exists(files.resolve(ACCEPTED_EPOCH_FILENAME))
+          || getCurrentEpoch() >= getAcceptedEpoch()) {
+        return;
+      }
+      long stored = ZxidUtils.getEpochFromZxid(new ZKDatabase(data).loadDataBase());
+      if (stored > getCurrentEpoch() && stored <= getAcceptedEpoch()) {
+        LOG.info("This coordinator stopped while it rejoined, with data of epoch {}", stored);
+        setCurrentEpoch(stored);
+      }
     }
 
     @Override

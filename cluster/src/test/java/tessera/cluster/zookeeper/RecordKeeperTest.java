@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static tessera.cluster.net.Loopback.eventually;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
@@ -18,6 +19,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tessera.cluster.env.Coordinator.Versioned;
 import tessera.cluster.group.ClusterRecord;
 import tessera.cluster.group.Member;
@@ -145,5 +148,24 @@ class RecordKeeperTest {
     ensemble.stop(2);
     assertThatThrownBy(() -> ensemble.start(2, ensemble.data(1), false))
         .hasMessageContaining("belongs to coordinator 1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aMemberThatStoppedBeforeItStoredItsEpochStartsAndVotes(boolean hadBegunTo) throws Exception {
+    ensemble.stop(3);
+    Versioned newest = answered(() -> keeper.compareAndSet(CREATED, claimedBy("a"))).orElseThrow();
+    ensemble.stop(1);
+    ensemble.stop(2);
+    Path files = ensemble.data(1).resolve("version-2");
+    Files.writeString(files.resolve("currentEpoch"), "0");
+    if (hadBegunTo) {
+      Files.writeString(files.resolve("currentEpoch.tmp"), "");
+    }
+
+    ensemble.start(1, ensemble.data(1), false);
+    ensemble.start(3, ensemble.data(3), false);
+
+    assertThat(answered(keeper::read)).contains(newest);
   }
 }
