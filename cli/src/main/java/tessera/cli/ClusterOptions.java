@@ -28,16 +28,22 @@ final class ClusterOptions {
 
   /** The first record of a new cluster. */
   ClusterRecord newCluster(int nodesPerDisk) throws IOException {
-    return firstRecord(newClusterId(), nodesPerDisk);
+    return firstRecord(newClusterId(), Roster.INITIAL, nodesPerDisk);
+  }
+
+  /** What stands in for the lost record of a cluster that has run before. */
+  ClusterRecord inPlaceOfLost(long clusterId) throws IOException {
+    return firstRecord(clusterId, Roster.LOST, 1);
   }
 
   static long newClusterId() {
     return new SecureRandom().nextLong(1, Long.MAX_VALUE);
   }
 
-  ClusterRecord firstRecord(long clusterId, int nodesPerDisk) throws IOException {
+  private ClusterRecord firstRecord(long clusterId, Roster roster, int nodesPerDisk)
+      throws IOException {
     var config = new Config(schema(Analysis.VERSION).toJson(), limits.orDefaults(nodesPerDisk));
-    return new ClusterRecord(clusterId, config, Roster.INITIAL);
+    return new ClusterRecord(clusterId, config, roster);
   }
 
   private Schema schema(int analysis) throws IOException {

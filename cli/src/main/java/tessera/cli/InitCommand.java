@@ -40,7 +40,7 @@ final class InitCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     exposure.permit(coordinators.addresses);
     ClusterRecord asked =
-        clusterId == null ? options.newCluster(1) : options.firstRecord(clusterId, 1);
+        clusterId == null ? options.newCluster(1) : options.inPlaceOfLost(clusterId);
     var keeper = new RecordKeeper(coordinators.addresses, coordinators.tls(exposure.secrets));
     ClusterRecord actual = Coordinators.await(() -> keeper.createIfAbsent(asked), timeout);
     if (clusterId != null && clusterId != actual.clusterId()) {
@@ -48,14 +48,18 @@ final class InitCommand implements Callable<Integer> {
           "the coordinators already hold cluster " + actual.clusterId() + "; nothing was changed");
     }
     options.requireAgreement(asked.config(), actual.config());
+    String news =
+        clusterId == null
+            ? "is ready for its nodes. It serves once two have started."
+            : "waits for its last primary and one of its standbys. If they have lost their data,"
+                + " start every node that has some, and run 'tessera recover'.";
     spec.commandLine()
         .getOut()
         .println(
-            actual.equals(asked)
-                ? "Cluster "
-                    + actual.clusterId()
-                    + " is ready for its nodes. It serves once two have started."
-                : "Cluster " + actual.clusterId() + " already exists; nothing was changed.");
+            "Cluster "
+                + actual.clusterId()
+                + " "
+                + (actual.equals(asked) ? news : "already exists; nothing was changed."));
     return 0;
   }
 }

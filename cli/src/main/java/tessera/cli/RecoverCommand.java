@@ -1,6 +1,7 @@
 package tessera.cli;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -14,6 +15,9 @@ import tessera.client.NodeClient;
     sortOptions = false,
     description = "Go on without the nodes that the cluster is waiting for.")
 final class RecoverCommand implements Callable<Integer> {
+  /** The answer comes only once a standby has copied the log. */
+  private static final Duration PATIENCE = Duration.ofHours(12);
+
   @Mixin Target target;
 
   @Option(
@@ -30,8 +34,12 @@ final class RecoverCommand implements Callable<Integer> {
           "recovery gives up any acknowledged write that only absent nodes hold;"
               + " if they cannot be brought back, add --accept-data-loss");
     }
-    String primary = target.ask(NodeClient::recover).path("primary").asString();
-    spec.commandLine().getOut().println(primary + " is now the primary.");
+    try (var client =
+        new NodeClient(target.address.toString(), PATIENCE, target.login.credentials())) {
+      String primary =
+          target.require(client, NodeClient::recover).json().path("primary").asString();
+      spec.commandLine().getOut().println(primary + " is now the primary.");
+    }
     return 0;
   }
 }

@@ -50,6 +50,7 @@ import tessera.cluster.fresh.LatestQueries;
 import tessera.cluster.group.Member;
 import tessera.cluster.post.Aside;
 import tessera.cluster.post.Host;
+import tessera.cluster.post.Mandate;
 import tessera.cluster.post.Parts;
 import tessera.cluster.post.Post;
 import tessera.cluster.primary.Claimant;
@@ -103,7 +104,7 @@ public final class Node implements Network.Listener, AutoCloseable {
         new Parts(
             new Transitions(),
             self,
-            new Coordination(self, environment.coordinator()),
+            new Coordination(self, environment.coordinator(), polls),
             polls,
             congestion,
             freshness,
@@ -360,12 +361,12 @@ public final class Node implements Network.Listener, AutoCloseable {
 
   private final class Transitions implements Host {
     @Override
-    public void claim(Versioned record, boolean forced) {
-      if (self.isLeaving(member()) && !forced) {
+    public void claim(Versioned record, Mandate mandate) {
+      if (self.isLeaving(member()) && !mandate.forced()) {
         return;
       }
       post.close();
-      post = new Claimant(parts, record, forced);
+      post = new Claimant(parts, record, mandate);
     }
 
     @Override

@@ -1,34 +1,23 @@
 package tessera.cluster;
 
 import java.time.Duration;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tessera.cluster.env.Coordinator;
 import tessera.cluster.env.Coordinator.Sighting;
 import tessera.cluster.env.Message.HandOver;
-import tessera.cluster.env.Message.LogEnd;
-import tessera.cluster.env.Message.Opinion;
 import tessera.cluster.env.Self;
-import tessera.cluster.group.Evidence;
 import tessera.cluster.group.Member;
-import tessera.cluster.group.Roster;
-import tessera.cluster.post.Aside;
 import tessera.cluster.post.Parts;
 import tessera.cluster.post.Post;
-import tessera.cluster.replica.Mender;
 import tessera.index.Refusal;
 import tessera.index.Refusal.Code;
 import tessera.store.log.Epoch;
-import tessera.store.log.Jump;
 
 /**
  * What an operator asks of a node: how things stand, a handover, a removal, or a recovery by force.
@@ -168,70 +157,7 @@ final class Operator {
   }
 
   void forceRecovery(CompletableFuture<String> result) {
-    pollAll(
-        opinions -> {
-          Optional<String> objection = objectionToForce(opinions);
-          if (objection.isPresent()) {
-            result.completeExceptionally(Code.INVALID_REQUEST.because(objection.get()));
-            return;
-          }
-          if (post.get() instanceof Mender) {
-            parts.host().startOver("an operator is forcing a recovery, and no node is sound");
-            forceRecovery(result);
-            return;
-          }
-          Roster polled = self.roster();
-          parts
-              .coordination()
-              .read(
-                  read -> {
-                    if (read.isEmpty()
-                        || !read.get().record().roster().equals(polled)
-                        || post.get() instanceof Aside) {
-                      result.completeExceptionally(
-                          Code.UNAVAILABLE.because(
-                              "the coordinators did not answer, or a takeover has begun"));
-                      return;
-                    }
-                    parts.host().claim(read.get(), true);
-                    awaitPrimaryAfter(polled.epoch(), self.now(), result);
-                  });
-        });
-  }
-
-  private Optional<String> objectionToForce(Map<Member, Opinion> opinions) {
-    if (opinions.size() < 2) {
-      return Optional.of("recovery needs a second node, to be the standby");
-    }
-    if (survey.workingPrimary(opinions).isPresent()
-        || new Evidence(self.roster(), Opinion.witnesses(opinions)).suffices()) {
-      return Optional.of("the cluster is not waiting for any node, so nothing need be given up");
-    }
-    for (Map.Entry<Member, Opinion> entry : opinions.entrySet()) {
-      if (entry.getValue().reads().newest().log() < Jump.BY_EPOCH.logFormat()) {
-        return Optional.of(
-            "upgrade "
-                + entry.getKey().name()
-                + " first, or stop it: its release cannot replay this recovery");
-      }
-    }
-    Map.Entry<Member, Opinion> best =
-        Collections.max(
-            opinions.entrySet(),
-            Comparator.<Map.Entry<Member, Opinion>, Boolean>comparing(
-                    entry -> entry.getValue().trouble() == null)
-                .thenComparing(entry -> entry.getValue().log(), LogEnd.WORST_FIRST));
-    String elsewhere =
-        "; send the request to " + best.getKey().name() + " at " + best.getKey().http();
-    if (post.get() instanceof Aside aside && best.getValue().trouble() == null) {
-      return Optional.of("this node " + aside.trouble() + elsewhere);
-    }
-    LogEnd log = best.getValue().log();
-    if (log.last().compareTo(self.store().last()) > 0
-        && log.retainedAfter().isAfter(self.store().committed().position())) {
-      return Optional.of("this node is too far behind" + elsewhere);
-    }
-    return Optional.empty();
+    new Forcing(parts, survey, post, result).start();
   }
 
   private void awaitPrimaryAfter(Epoch epoch, long since, CompletableFuture<String> result) {
@@ -243,9 +169,5 @@ final class Operator {
     } else {
       self.loop().schedule(RECHECK, () -> awaitPrimaryAfter(epoch, since, result));
     }
-  }
-
-  private void pollAll(Consumer<Map<Member, Opinion>> done) {
-    parts.polls().ask(self.others().toList(), Survey.POLL, done);
   }
 }

@@ -129,7 +129,7 @@ final class Survey {
         Opinion.witnesses(opinions).stream()
             .filter(node -> !primary.equals(Optional.of(node)))
             .toList();
-    Evidence evidence = new Evidence(self.roster(), survivors);
+    Evidence evidence = parts.coordination().weigh(survivors);
     long serving =
         survivors.stream()
             .filter(node -> Objects.requireNonNull(opinions.get(node)).serving())

@@ -261,8 +261,13 @@ public final class Store implements AutoCloseable {
     return Optional.of(ledger().committed()).filter(Manifest::isReadable).map(Manifest::config);
   }
 
-  /** The last committed group, as given to {@link Writer#logGroup}. */
+  /** The last group in the log, committed or not, as given to {@link Writer#logGroup}. */
   public Optional<byte[]> group() {
+    for (long at = last().position().value(); at > committed().position().value(); at--) {
+      if (read(new Position(at)).edit() instanceof Edit.Group(byte[] group)) {
+        return Optional.of(group.clone());
+      }
+    }
     return ledger().committed().group().map(edit -> edit.group().clone());
   }
 

@@ -1,12 +1,15 @@
 package tessera.cluster.env;
 
 import java.time.Duration;
+import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.cluster.env.Coordinator.Versioned;
+import tessera.cluster.env.Message.Opinion;
+import tessera.cluster.group.Evidence;
 import tessera.cluster.group.Member;
 import tessera.cluster.group.Roster;
 
@@ -23,17 +26,21 @@ public final class Coordination {
   private static final Duration EAGER_POLL_PER_NODE = Duration.ofMillis(10);
 
   private static final Duration OUT_OF_TOUCH = Duration.ofSeconds(5);
+  private static final Duration ASK_GROUP = Duration.ofSeconds(2);
 
   private final Self self;
   private final Coordinator coordinator;
+  private final Polls polls;
   private final Pace complaints;
   private boolean joined;
   private boolean hasRegistry;
   private boolean polling;
+  private boolean lost;
   private long polledAt = -POLL.toNanos();
   private long reachedAt;
 
-  public Coordination(Self self, Coordinator coordinator) {
+  public Coordination(Self self, Coordinator coordinator, Polls polls) {
+    this.polls = polls;
     this.self = self;
     this.coordinator = coordinator;
     this.complaints = new Pace(self, Duration.ofSeconds(10));
@@ -48,6 +55,9 @@ public final class Coordination {
     polledAt = self.now();
     if (joined) {
       coordinator.members(this::registryRead);
+      if (lost) {
+        coordinator.glance(read -> read.filter(this::isOurs).ifPresent(this::learn));
+      }
     } else {
       coordinator.glance(this::join);
     }
@@ -70,28 +80,56 @@ public final class Coordination {
     }
   }
 
+  /** Whether a takeover can be had, under the newest known roster, if these nodes answer. */
+  public Evidence weigh(Collection<Member> answered) {
+    return lost ? Evidence.ofBeingNewest(known(), answered) : new Evidence(self.roster(), answered);
+  }
+
   /**
    * Reads the record and learns its roster. One that is older than what this node knew beforehand
-   * was rolled back: it is repaired, and the read gives nothing.
+   * was rolled back: it is repaired, and the read gives nothing. The same goes for one that was
+   * lost, but only if the group shows that what this node knows is the newest.
    */
   public void read(Consumer<Optional<Versioned>> done) {
-    Roster known =
-        self.epoch().isAfter(self.roster().epoch())
-            ? self.roster().raisedTo(self.epoch(), self.member())
-            : self.roster();
+    Roster known = known();
     coordinator.read(
         read -> {
           Optional<Versioned> ours = read.filter(this::isOurs);
-          if (ours.isPresent() && known.isAfter(ours.get().record().roster())) {
-            LOG.warn(
-                "The coordinator's record went back to {}; restoring {}",
-                ours.get().record().roster(),
-                known);
-            compareAndSet(ours.get(), known, _ -> done.accept(Optional.empty()));
-          } else {
+          if (ours.isEmpty() || !known.isAfter(ours.get().record().roster())) {
             learnAndPass(ours, done);
+          } else if (ours.get().record().roster().isLost()) {
+            restoreIfNewest(ours.get(), done);
+          } else {
+            restore(ours.get(), known, done);
           }
         });
+  }
+
+  /** The newest roster, under the newest epoch. */
+  private Roster known() {
+    return self.epoch().isAfter(self.roster().epoch())
+        ? self.roster().raisedTo(self.epoch(), self.member())
+        : self.roster();
+  }
+
+  private void restoreIfNewest(Versioned record, Consumer<Optional<Versioned>> done) {
+    learn(record);
+    polls.ask(
+        self.others().toList(),
+        ASK_GROUP,
+        opinions -> {
+          if (Evidence.ofBeingNewest(known(), Opinion.witnesses(opinions)).suffices()) {
+            restore(record, known(), done);
+          } else {
+            done.accept(Optional.of(record));
+          }
+        });
+  }
+
+  private void restore(Versioned record, Roster known, Consumer<Optional<Versioned>> done) {
+    LOG.warn(
+        "The coordinator's record went back to {}; restoring {}", record.record().roster(), known);
+    compareAndSet(record, known, _ -> done.accept(Optional.empty()));
   }
 
   /** See {@link Coordinator#compareAndSet}: an empty result leaves the outcome open. */
@@ -112,6 +150,7 @@ public final class Coordination {
 
   private void learn(Versioned read) {
     reachedAt = self.now();
+    lost = read.record().roster().isLost();
     self.learn(read.record().roster());
   }
 

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import tessera.cluster.env.Message.Ask;
 import tessera.cluster.env.Message.Opinion;
@@ -17,6 +18,7 @@ import tessera.cluster.group.Member;
 public final class Polls {
   private record Poll(
       List<Member> asked,
+      Predicate<Member> excused,
       Map<Member, Opinion> opinions,
       Runnable onFirstAnswer,
       Consumer<Map<Member, Opinion>> done) {}
@@ -44,9 +46,19 @@ public final class Polls {
       Duration patience,
       Runnable onFirstAnswer,
       Consumer<Map<Member, Opinion>> done) {
+    open(
+        new Poll(nodes, self::isUnreachable, new LinkedHashMap<>(), onFirstAnswer, done), patience);
+  }
+
+  /** Waits even for nodes that seem to be down, which may have started again since. */
+  public void askAll(List<Member> nodes, Duration patience, Consumer<Map<Member, Opinion>> done) {
+    open(new Poll(nodes, _ -> false, new LinkedHashMap<>(), () -> {}, done), patience);
+  }
+
+  private void open(Poll poll, Duration patience) {
     long id = self.nextId();
-    open.put(id, new Poll(nodes, new LinkedHashMap<>(), onFirstAnswer, done));
-    nodes.forEach(node -> self.send(node, new Ask(id)));
+    open.put(id, poll);
+    poll.asked().forEach(node -> self.send(node, new Ask(id)));
     self.loop().schedule(patience, () -> finish(id));
   }
 
@@ -65,9 +77,9 @@ public final class Polls {
     }
     poll.opinions().put(from, opinion);
     Set<String> answered =
-        poll.opinions().keySet().stream().map(Member::name).collect(Collectors.toSet());
+        poll.opinions().keySet().stream().map(Member::peer).collect(Collectors.toSet());
     if (poll.asked().stream()
-        .allMatch(node -> answered.contains(node.name()) || self.isUnreachable(node))) {
+        .allMatch(node -> answered.contains(node.peer()) || poll.excused().test(node))) {
       finish(opinion.id());
     }
   }

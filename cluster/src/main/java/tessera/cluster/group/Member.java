@@ -10,6 +10,11 @@ package tessera.cluster.group;
  */
 public record Member(
     String name, long incarnation, long diskId, String peer, String http, String zone) {
+  /** Whether the two are runs at one address, of which only one can be there to answer. */
+  public boolean sharesAddressWith(Member other) {
+    return peer.equals(other.peer);
+  }
+
   /** The node as it would be after giving up its log. */
   public Member emptied() {
     return new Member(name, ~incarnation, ~diskId, peer, http, zone);

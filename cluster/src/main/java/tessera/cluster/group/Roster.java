@@ -19,6 +19,16 @@ public record Roster(
   /** What {@code init} writes. */
   public static final Roster INITIAL = new Roster(Epoch.NONE, 0, null, null, Epoch.NONE);
 
+  private static final Member UNKNOWN =
+      new Member("the nodes of the lost record", 0, 0, "", "", "");
+
+  /**
+   * What {@code init} writes in place of a record that was lost. No node can answer for its group,
+   * so there is no evidence under it, and any roster that the cluster has had comes after it.
+   */
+  public static final Roster LOST =
+      new Roster(Epoch.NONE, 1, null, new Group(UNKNOWN, List.of(UNKNOWN)), Epoch.NONE);
+
   /**
    * What a restore writes: a group of the one disk that has the data, as its own standby, so that
    * there is no evidence without it. Where its node listens is not known until it registers.
@@ -32,11 +42,8 @@ public record Roster(
     return new Roster(epoch.next(), revision + 1, node, group, forcedIn);
   }
 
-  /**
-   * A claim that goes on without evidence. Its epoch is far on, since the new seq follows from it.
-   */
-  public Roster forcedBy(Member node, long wallMillis) {
-    Epoch forced = Jump.forcedAfter(epoch, wallMillis);
+  /** A claim that goes on without evidence, to an epoch that {@link Jump} chose. */
+  public Roster forcedBy(Member node, Epoch forced) {
     return new Roster(forced, revision + 1, node, group, forced);
   }
 
@@ -53,17 +60,22 @@ public record Roster(
     return epoch.equals(other.epoch) ? revision > other.revision : epoch.isAfter(other.epoch);
   }
 
+  /** Whether its group is that of {@link #LOST}. */
+  public boolean isLost() {
+    return group != null && group.primary().equals(UNKNOWN);
+  }
+
   /** The group's primary, unless its place has been claimed. */
   public Optional<Member> primary() {
-    return group != null && claimant == null ? Optional.of(group.primary()) : Optional.empty();
+    return claimant == null ? members().stream().findFirst() : Optional.empty();
   }
 
   public List<Member> standbys() {
-    return group == null ? List.of() : group.standbys();
+    return group == null || isLost() ? List.of() : group.standbys();
   }
 
   public List<Member> members() {
-    return group == null ? List.of() : group.members();
+    return group == null || isLost() ? List.of() : group.members();
   }
 
   public boolean lists(String name) {

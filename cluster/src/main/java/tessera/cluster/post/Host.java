@@ -8,7 +8,7 @@ import tessera.store.Image;
 /** What a post may ask of its node. A change of post closes the one that asked for it. */
 public interface Host {
   /** Becomes a claimant of the epoch after this record's. */
-  void claim(Versioned record, boolean forced);
+  void claim(Versioned record, Mandate mandate);
 
   /** Becomes the primary of a claimed epoch, with these nodes as its first choice of standbys. */
   void lead(Versioned claim, List<Member> recruits);

@@ -25,11 +25,14 @@ import tessera.cluster.env.Self;
 import tessera.cluster.group.Evidence;
 import tessera.cluster.group.Member;
 import tessera.cluster.group.Roster;
+import tessera.cluster.post.Mandate;
 import tessera.cluster.post.Parts;
 import tessera.cluster.post.Post;
 import tessera.cluster.ship.Subscription;
 import tessera.store.Blob;
 import tessera.store.Store;
+import tessera.store.log.Epoch;
+import tessera.store.log.Jump;
 import tessera.store.log.LogId;
 
 /**
@@ -43,6 +46,12 @@ public final class Claimant implements Post {
 
   /** How long nodes outside the group get to answer, when the group's word is not enough. */
   private static final Duration ASK_ALL = Duration.ofMillis(500);
+
+  /** How long those get that are known to run. An answer takes three syncs. */
+  private static final Duration ASK_PRESENT = Duration.ofSeconds(3);
+
+  /** A forced claim never goes on without them, so it can only wait or be given up. */
+  private static final Duration FORCED_STALLED = Duration.ofSeconds(30);
 
   private static final int MOST_RECRUITS = 4;
 
@@ -62,22 +71,24 @@ public final class Claimant implements Post {
   private final Self self;
   private final Roster claim;
   private final boolean forced;
+  private final List<Member> present;
   private final Map<Member, LogEnd> answers = new LinkedHashMap<>();
   private final Pace repeat;
   private Stage stage = new Asking();
   private long movedAt;
   private boolean askAll;
 
-  /** Claims the epoch after this record's. A {@code forced} claim goes on without evidence. */
-  public Claimant(Parts parts, Versioned record, boolean forced) {
+  /** Claims an epoch after this record's. */
+  public Claimant(Parts parts, Versioned record, Mandate mandate) {
     this.parts = parts;
     this.self = parts.self();
-    this.forced = forced;
+    this.forced = mandate.forced();
+    this.present = mandate.present();
     this.repeat = new Pace(self, Duration.ofMillis(100));
     Roster roster = record.record().roster();
     this.claim =
         forced
-            ? roster.forcedBy(self.member(), self.loop().wallMillis())
+            ? roster.forcedBy(self.member(), forcedEpoch(roster))
             : roster.claimedBy(self.member());
     this.movedAt = self.now();
     LOG.info("Claiming epoch {}{}", claim.epoch(), forced ? " by force" : "");
@@ -93,6 +104,14 @@ public final class Claimant implements Post {
                 ifClaimStands(_ -> fence());
               }
             });
+  }
+
+  /** Once the record is lost nobody knows how far the epochs went, just as after a backup. */
+  private Epoch forcedEpoch(Roster recorded) {
+    long wallMillis = self.loop().wallMillis();
+    return recorded.isLost()
+        ? Jump.restoredAfter(self.epoch(), wallMillis)
+        : Jump.forcedAfter(recorded.epoch(), wallMillis);
   }
 
   @Override
@@ -113,8 +132,12 @@ public final class Claimant implements Post {
 
   @Override
   public void tick() {
-    if (self.passed(STALLED, movedAt) || parts.fetcher().isStalledFor(STALLED)) {
-      giveUp("it stalled");
+    Duration patience = forced ? FORCED_STALLED : STALLED;
+    if (self.passed(patience, movedAt) || parts.fetcher().isStalledFor(patience)) {
+      giveUp(
+          stage instanceof Fencing
+              ? "it stalled, with no answer from " + unheard().stream().map(Member::name).toList()
+              : "it stalled");
       return;
     }
     switch (stage) {
@@ -212,31 +235,38 @@ public final class Claimant implements Post {
 
   private void gatherEvidence() {
     Evidence evidence = new Evidence(claim, answers.keySet());
-    if (!askAll && evidence.restsOnRestarted() && (forced || evidence.suffices())) {
+    if (!askAll && (forced || (evidence.restsOnRestarted() && evidence.suffices()))) {
       // The others get their full time, however long the group took.
       askAll = true;
       movedAt = self.now();
       repeat.postpone(Duration.ZERO);
     }
-    List<Member> unheard =
-        self.others()
-            .filter(node -> askAll || claim.lists(node.name()))
-            .filter(
-                node ->
-                    answers.keySet().stream()
-                        .noneMatch(answered -> answered.name().equals(node.name())))
-            .toList();
+    List<Member> unheard = unheard();
     if (repeat.isDue()) {
       unheard.forEach(node -> self.send(node, new Fence(claim)));
     }
-    boolean heardEnough =
-        !evidence.restsOnRestarted()
-            || unheard.stream().allMatch(self::isUnreachable)
-            || self.passed(ASK_ALL, movedAt);
+    boolean heardThosePresent =
+        present.stream().allMatch(this::hasAnswered)
+            || (!forced && self.passed(ASK_PRESENT, movedAt));
+    boolean heardTheRest =
+        unheard.stream().allMatch(self::isUnreachable) || self.passed(ASK_ALL, movedAt);
+    boolean heardEnough = !askAll || (heardThosePresent && heardTheRest);
     if ((evidence.suffices() || forced) && heardEnough) {
       moveTo(new Asking());
       ifClaimStands(this::chooseLog);
     }
+  }
+
+  private List<Member> unheard() {
+    return Stream.concat(self.others(), present.stream())
+        .filter(node -> askAll || claim.lists(node.name()))
+        .filter(node -> !hasAnswered(node))
+        .distinct()
+        .toList();
+  }
+
+  private boolean hasAnswered(Member node) {
+    return answers.keySet().stream().anyMatch(node::sharesAddressWith);
   }
 
   private void chooseLog(Versioned record) {

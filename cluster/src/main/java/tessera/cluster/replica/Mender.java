@@ -16,7 +16,6 @@ import tessera.cluster.env.Message.Chunk;
 import tessera.cluster.env.Message.Opinion;
 import tessera.cluster.env.Pace;
 import tessera.cluster.env.Self;
-import tessera.cluster.group.Evidence;
 import tessera.cluster.group.Member;
 import tessera.cluster.group.Roster;
 import tessera.cluster.post.Aside;
@@ -194,6 +193,6 @@ public final class Mender implements Aside {
     List<Member> after = new ArrayList<>();
     opinions.forEach(
         (node, opinion) -> after.add(opinion.trouble() == null ? node : node.emptied()));
-    return new Evidence(self.roster(), after).suffices();
+    return parts.coordination().weigh(after).suffices();
   }
 }

@@ -17,6 +17,7 @@ import tessera.cluster.env.Self;
 import tessera.cluster.group.Evidence;
 import tessera.cluster.group.Member;
 import tessera.cluster.group.Roster;
+import tessera.cluster.post.Mandate;
 import tessera.cluster.post.Parts;
 import tessera.store.log.Epoch;
 import tessera.store.log.LogId;
@@ -82,7 +83,7 @@ final class Vigil {
   /** The primary has asked this node to take over. */
   void succeed() {
     Epoch asked = self.epoch();
-    claimIf(roster -> roster.epoch().equals(asked));
+    claimIf(List.of(), roster -> roster.epoch().equals(asked));
   }
 
   void close() {
@@ -127,7 +128,8 @@ final class Vigil {
       deferringSince = OptionalLong.empty();
       return;
     }
-    Evidence evidence = new Evidence(roster, Opinion.witnesses(opinions));
+    List<Member> witnesses = Opinion.witnesses(opinions);
+    Evidence evidence = parts.coordination().weigh(witnesses);
     if (!evidence.suffices() || opinions.size() < 2) {
       // The links may be slow rather than the nodes away.
       patience = Collections.min(List.of(patience.plus(POLL), LONGEST_POLL));
@@ -145,7 +147,7 @@ final class Vigil {
           "Taking over: {}, and {} agree",
           roster.primary().map(this::describeSilence).orElse("there is no primary"),
           opinions.keySet().stream().map(Member::name).toList());
-      claimIf(read -> read.equals(roster) && isSilent());
+      claimIf(witnesses, read -> read.equals(roster) && isSilent());
     }
   }
 
@@ -188,7 +190,7 @@ final class Vigil {
         .allMatch(opinion -> opinion.log().last().compareTo(self.store().last()) <= 0);
   }
 
-  private void claimIf(Predicate<Roster> stillRight) {
+  private void claimIf(List<Member> present, Predicate<Roster> stillRight) {
     busy = true;
     parts
         .coordination()
@@ -196,7 +198,7 @@ final class Vigil {
             read -> {
               busy = false;
               if (!closed && read.isPresent() && stillRight.test(read.get().record().roster())) {
-                parts.host().claim(read.get(), false);
+                parts.host().claim(read.get(), new Mandate(/* forced= */ false, present));
               }
             });
   }

@@ -59,6 +59,9 @@ final class CommittedIsDurable implements Invariant {
 
   private void check() {
     checked = history.last();
+    if (cluster.coordinator().roster().isLost()) {
+      return;
+    }
     if (!checked.equals(LogId.START) && cluster.group().filter(this::hasSynced).isEmpty()) {
       throw cluster.stuck(
           checked + " is committed, but not synced by the listed primary and a listed standby");

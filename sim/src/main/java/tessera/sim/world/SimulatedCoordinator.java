@@ -111,6 +111,13 @@ public final class SimulatedCoordinator {
     current = earlier;
   }
 
+  /** Starts anew, as a new ensemble does after {@code init --cluster-id}. */
+  public void loseAll() {
+    world.note(() -> "the coordinator loses its record");
+    current = new Versioned(current.record().with(Roster.LOST), 0);
+    registry.clear();
+  }
+
   public Rule impose(Fate fate, Predicate<Call> chosen) {
     return new Rule(fate, chosen);
   }

@@ -3,12 +3,17 @@ package tessera.sim.scenario;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
+import static tessera.sim.cluster.Cluster.around;
+import static tessera.sim.cluster.Cluster.carrying;
+import static tessera.sim.cluster.Cluster.sentBy;
 
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import tessera.cluster.Service;
+import tessera.cluster.env.Message.Fenced;
+import tessera.cluster.group.Roster;
 import tessera.index.Refusal;
 import tessera.index.Refusal.Code;
 import tessera.sim.cluster.Cluster;
@@ -77,6 +82,64 @@ class ForcedRecoveryTest extends Scenario {
     recoverAndWrite(replicas, W);
     cluster.machines().forEach(each -> each.install(Formats.Range.THIS_RELEASE));
     assertRecoversWith(W + 0);
+  }
+
+  @Test
+  void theBestLogWinsThoughItsNodeIsSlowToAnswerTheFence() {
+    leaveBestLogOnS1();
+    cluster.network().slow(sentBy(s1).and(carrying(Fenced.class)), ofSeconds(6));
+
+    cluster.await(s2.call(Service::forceRecovery));
+
+    assertRecoversWith(W);
+  }
+
+  @Test
+  void theBestLogWinsThoughItsNodeStandsStillWhenTheRequestComes() {
+    leaveBestLogOnS1();
+    s1.pause();
+    world.after(ofSeconds(5), s1::resume);
+
+    cluster.await(s2.call(Service::forceRecovery));
+
+    assertRecoversWith(W);
+  }
+
+  @Test
+  void aNodeThatRunsButCannotBeReachedIsNamedAndNothingIsGivenUp() {
+    leaveBestLogOnS1();
+    drop(around(s1));
+    Roster before = roster();
+
+    assertThatExceptionOfType(Refusal.class)
+        .isThrownBy(() -> cluster.await(s2.call(Service::forceRecovery)))
+        .withMessageContaining(s1 + " must answer");
+
+    assertThat(roster()).isEqualTo(before);
+  }
+
+  @Test
+  void theClaimIsGivenUpIfTheBestLogFallsSilentAfterThePoll() {
+    leaveBestLogOnS1();
+    var silence = drop(sentBy(s1).and(carrying(Fenced.class)));
+
+    assertThatExceptionOfType(Refusal.class)
+        .isThrownBy(() -> cluster.await(s2.call(Service::forceRecovery)))
+        .withMessageContaining("given up");
+
+    silence.lift();
+    cluster.await(s2.call(Service::forceRecovery));
+    assertRecoversWith(W);
+  }
+
+  /** The primary is gone, and both standbys have restarted. A replica could be the new standby. */
+  private void leaveBestLogOnS1() {
+    start(4);
+    saveOnlyOn(s1);
+    cluster.machines().forEach(Machine::kill);
+    cluster.heal();
+    boot(s1, s2, r);
+    cluster.runFor(A_WHILE);
   }
 
   private List<Token> recoverAndWrite(List<Machine> survivors, String prefix) {

@@ -1,0 +1,125 @@
+package tessera.sim.scenario;
+
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+import static tessera.sim.cluster.Cluster.around;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import tessera.cluster.Service;
+import tessera.index.Refusal.Code;
+import tessera.sim.cluster.Machine;
+import tessera.store.Token;
+
+/** The coordinators have lost their data, and {@code init --cluster-id} has been run. */
+class LostRecordTest extends Scenario {
+  @Test
+  void emptyNodesBeginNoHistoryAndTheSurvivorsIsKept() {
+    start(3);
+    Token w = cluster.save(W).token();
+    cluster.awaitHealthy();
+    s2.kill();
+    List.of(p, s1).forEach(Machine::wipe);
+    cluster.coordinator().loseAll();
+
+    boot(p, s1);
+    assertNobodyLeads();
+    assertThat(waitingFor(p)).isNotEmpty();
+    boot(s2);
+    assertNobodyLeads();
+    assertThat(waitingFor(s1)).containsExactly(p.name());
+
+    cluster.await(s2.call(Service::forceRecovery));
+    assertRecoversWith(W);
+    assertThat(refusalOf(p, after(w))).isEmpty();
+  }
+
+  @Test
+  void anOldPrimaryThatRestartsAndEmptyNodesReuseNoEpochOfItsSuccessor() {
+    loseTheSuccessors(/* restarted= */ true);
+  }
+
+  @Test
+  void anOldPrimaryThatRunsOnAndEmptyNodesReuseNoEpochOfItsSuccessor() {
+    loseTheSuccessors(/* restarted= */ false);
+  }
+
+  private void loseTheSuccessors(boolean restarted) {
+    start(3);
+    drop(around(p));
+    cutFromCoordinator(p);
+    cluster.awaitPrimaryOtherThan(p);
+    Token lost = cluster.save(W).token();
+    List.of(s1, s2).forEach(Machine::wipe);
+    cluster.coordinator().loseAll();
+    if (restarted) {
+      p.restart();
+    }
+    cluster.heal();
+
+    boot(s1, s2);
+    assertNobodyLeads();
+    assertThat(waitingFor(p)).containsExactlyInAnyOrder(s1.name(), s2.name());
+
+    cluster.await(p.call(Service::forceRecovery));
+    assertRecoversWith("first");
+    assertThat(cluster.save("next").token().seq()).isGreaterThan(lost.seq());
+    assertThat(refusalOf(p, after(lost))).contains(Code.WRITE_LOST);
+  }
+
+  @Test
+  void aRecoveryPassesAnEarlierOneThatNoNodeRemembers() {
+    start(5);
+    List<Machine> replicas = cluster.replicas();
+    List.of(p, s1, s2).forEach(Machine::kill);
+    cluster.runFor(A_WHILE);
+    cluster.await(r.call(Service::forceRecovery));
+    Token lost = cluster.save(W).token();
+    replicas.forEach(Machine::wipe);
+    cluster.coordinator().loseAll();
+    boot(s1, s2);
+    assertNobodyLeads();
+
+    cluster.await(s1.call(Service::forceRecovery));
+
+    assertThat(cluster.save("next").token().seq()).isGreaterThan(lost.seq());
+  }
+
+  @Test
+  void aWorkingPrimaryWritesTheRecordAgainAndStays() {
+    start(4);
+    var before = roster();
+    cluster.coordinator().loseAll();
+
+    cluster.await("the record is back", () -> roster().equals(before));
+
+    cluster.save(W);
+    cluster.runFor(A_WHILE);
+    assertThat(roster()).isEqualTo(before);
+  }
+
+  @Test
+  void theLastPrimaryAndOneStandbyGoOnByThemselvesThoughTheirGroupIsNew() {
+    start(3);
+    cluster.save(W);
+    takeOver(s1);
+    cluster.awaitHealthy();
+    cluster.runFor(ofSeconds(1));
+    cluster.machines().forEach(Machine::kill);
+    s2.wipe();
+    cluster.coordinator().loseAll();
+
+    assertRecoversWith(W);
+    assertThat(roster().forcedIn().value()).isZero();
+  }
+
+  private void assertNobodyLeads() {
+    cluster.runFor(A_WHILE);
+    assertThat(roster().primary()).as("the primary, without evidence").isEmpty();
+    assertThat(cluster.machines()).noneMatch(Machine::isServing);
+  }
+
+  private List<String> waitingFor(Machine asked) {
+    return cluster.await(asked.call(Service::cluster)).waitingFor();
+  }
+}
