@@ -88,8 +88,8 @@
         <version>3.6.1</version>
         <configuration>
           <argLine>${test.jvm}</argLine>
-          <!-- One cluster for every ten cores. -->
-          <forkCount>0.1C</forkCount>
+          <!-- One cluster for every six cores. -->
+          <forkCount>0.17C</forkCount>
           <systemPropertyVariables>
             <tessera.home>${project.basedir}/..</tessera.home>
             <tessera.version>${project.version}</tessera.version>

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
@@ -14,31 +13,22 @@ import java.util.stream.Stream;
 record Release(Path home) {
   static final Release THIS = new Release(Path.of("..").toAbsolutePath().normalize());
 
-  private static final String PREVIOUS_COMMIT = "3657139";
-  private static final String PREVIOUS_HOME = "tessera.previous";
+  static final String FIRST = "3657139";
+  static final String SECOND = "7a438ea";
 
-  /** The last release, which is built from the history once. Skips the test if there is none. */
-  static Release previous() throws IOException, InterruptedException {
-    String given = System.getProperty(PREVIOUS_HOME);
-    if (given != null) {
-      return new Release(Path.of(given).toAbsolutePath());
-    }
-    Path home = Path.of("target", "release-" + PREVIOUS_COMMIT).toAbsolutePath();
-    if (!Files.exists(home.resolve("pom.xml"))) {
-      Files.createDirectories(home);
-      String unpack = "set -o pipefail; git archive \"$0\" | tar -x -C \"$1\"";
-      Process git =
-          new ProcessBuilder("bash", "-c", unpack, PREVIOUS_COMMIT, home.toString())
-              .directory(THIS.home.toFile())
-              .start();
-      assumeTrue(
-          git.waitFor() == 0,
-          "the history lacks the last release, %s; give its directory as -D%s"
-              .formatted(PREVIOUS_COMMIT, PREVIOUS_HOME));
-    }
-    Release previous = new Release(home);
-    previous.run("--help"); // A checkout builds itself.
-    return previous;
+  /** What {@code bin/unpack-release} ends with if the history lacks the commit. */
+  private static final int NO_SUCH_COMMIT = 3;
+
+  /** An earlier release, which is built from the history once. Skips the test if there is none. */
+  static Release of(String commit) throws IOException, InterruptedException {
+    Process unpack =
+        new ProcessBuilder(THIS.home.resolve("bin/unpack-release").toString(), commit)
+            .redirectErrorStream(true)
+            .start();
+    String output = new String(unpack.getInputStream().readAllBytes(), UTF_8);
+    assumeTrue(unpack.waitFor() != NO_SUCH_COMMIT, output);
+    assertThat(unpack.exitValue()).as(output).isZero();
+    return new Release(THIS.home.resolve("target/releases").resolve(commit));
   }
 
   List<String> command(List<?> arguments) {

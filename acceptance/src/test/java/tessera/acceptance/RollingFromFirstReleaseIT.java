@@ -1,0 +1,7 @@
+package tessera.acceptance;
+
+class RollingFromFirstReleaseIT extends RollingUpgrade {
+  RollingFromFirstReleaseIT() {
+    super(Release.FIRST);
+  }
+}

@@ -1,0 +1,7 @@
+package tessera.acceptance;
+
+class RollingFromSecondReleaseIT extends RollingUpgrade {
+  RollingFromSecondReleaseIT() {
+    super(Release.SECOND);
+  }
+}

@@ -1,0 +1,155 @@
+package tessera.acceptance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.io.CleanupMode.ON_SUCCESS;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import tessera.bench.cluster.ClusterLimits;
+import tessera.bench.soak.Audit;
+import tessera.bench.workload.Market;
+import tessera.bench.workload.Workload;
+import tessera.client.Written;
+import tessera.index.schema.Schema;
+import tessera.store.Formats;
+import tessera.verify.check.Verdict;
+import tessera.verify.history.History;
+import tessera.verify.oracle.Json;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * This release takes over from the real build of an earlier one. The reference workload leaves that
+ * release's patches in its logs, checkpoints and merges, and the market's leaves more segments.
+ */
+@Timeout(value = 900, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+abstract class Upgrade {
+  private static final ClusterLimits LIMITS = Testbed.limits(5, 300, 0);
+  static final Duration UNTIL_THE_FORMATS_RISE = Duration.ofMinutes(3);
+
+  private static final List<String> VERSIONED =
+      List.of(
+          "{\"put\":{\"id\":\"kettle\",\"price\":19.99,\"stock\":3},\"version\":1}",
+          "{\"patch\":{\"id\":\"kettle\",\"stock\":2},\"version\":3}",
+          "{\"put\":{\"id\":\"gone\"},\"version\":1}",
+          "{\"delete\":{\"id\":\"gone\"},\"version\":5}");
+  static final List<String> LATE =
+      List.of(
+          "{\"put\":{\"id\":\"gone\"},\"version\":4}",
+          "{\"patch\":{\"id\":\"kettle\",\"stock\":9},\"version\":2}");
+
+  @TempDir(cleanup = ON_SUCCESS)
+  Path directory;
+
+  Release previous;
+  @AutoClose MixedCluster cluster;
+  @AutoClose Shop shop;
+  private Written versioned;
+
+  /** Leaves versions, remembered deletes, keys, synonyms, an added field and merged segments. */
+  void startOn(String commit, String workload) throws Exception {
+    previous = Release.of(commit);
+    String lease = "--pin-lease=" + LIMITS.pinLease().toSeconds() + "s";
+    cluster = new MixedCluster(directory.resolve("cluster"), previous, "--replicas=3", lease);
+    cluster.startAll(previous);
+    shop = new Shop(cluster.nodes.stream().map(cluster::address).toList(), Shop.Lines.of(workload));
+    // Nodes come and go from here on, so their pins may go unheard.
+    shop.driver.history().add(new History.Fault(0, Long.MAX_VALUE));
+    shop.load();
+    versioned = shop.write("versioned", VERSIONED);
+    shop.driver.setSynonyms(synonyms(workload));
+    addField("colour", "keyword");
+    for (int i = 0; i < 300; i++) {
+      shop.update();
+    }
+  }
+
+  private static JsonNode synonyms(String workload) {
+    List<String> words =
+        workload.equals("market")
+            ? new Market(1, Shop.LISTINGS).commonWords(2)
+            : Workload.synonyms().getFirst();
+    ArrayNode rules = Json.object().putArray("rules");
+    words.forEach(rules.addObject().putArray("words")::add);
+    return rules;
+  }
+
+  void addField(String name, String type) throws Exception {
+    String to = http(primary());
+    previous.run("schema", "add", name, "--type", type, "--to", to);
+    noteSchema();
+  }
+
+  void noteSchema() throws Exception {
+    JsonNode config = cluster.ask(primary(), "/v1/config?fresh=true&wait_ms=5000");
+    Schema schema = Schema.parse(config.required("schema").toString());
+    shop.driver
+        .history()
+        .add(new History.SchemaChange(config.required("schema_since").longValue(), schema));
+  }
+
+  void replace(String node, Release release) throws Exception {
+    stop(node);
+    start(node, release);
+  }
+
+  void stop(String node) throws InterruptedException {
+    cluster.process(node).stop();
+    noteRestart(node);
+  }
+
+  void start(String node, Release release) throws Exception {
+    cluster.start(node, release);
+    cluster.awaitHealth();
+  }
+
+  void noteRestart(String node) {
+    shop.driver.history().add(new History.Restart(node, shop.driver.nowNanos()));
+  }
+
+  void assertNothingIsForgotten(String key) {
+    assertThat(shop.repeat("versioned", VERSIONED)).isEqualTo(versioned);
+    assertThat(shop.write(key.replace(' ', '-'), LATE).stale()).containsExactly("gone", "kettle");
+  }
+
+  void assertPromisesKept() throws InterruptedException {
+    shop.readEveryNode();
+    for (String node : cluster.nodes) {
+      assertThat(shop.driver.search(node, byColour()).json().path("hits")).isNotEmpty();
+    }
+    Verdict verdict = Audit.check(shop.driver, LIMITS, false);
+    assertThat(verdict.violations()).isEmpty();
+    assertThat(verdict.coverage().endStateCompared()).isTrue();
+    System.out.println(verdict.coverage() + "; refusals " + shop.driver.refusals());
+  }
+
+  static ObjectNode byColour() {
+    ObjectNode request = Testbed.fresh().put("sort", "price:asc");
+    request.putObject("filter").put("colour", "c3");
+    return request;
+  }
+
+  JsonNode formats() {
+    return cluster.ask(cluster.nodes.getFirst(), "/v1/cluster").path("formats");
+  }
+
+  static JsonNode newest() {
+    Formats formats = Formats.Range.THIS_RELEASE.newest();
+    return Json.parse(
+        "{\"wire\":%d,\"log\":%d,\"segment\":%d,\"analysis\":%d}"
+            .formatted(formats.wire(), formats.log(), formats.segment(), formats.analysis()));
+  }
+
+  String primary() {
+    return cluster.withRole("primary").getFirst();
+  }
+
+  String http(String node) {
+    return cluster.address(node).http();
+  }
+}
