@@ -276,23 +276,27 @@ class ApiContractIT {
   }
 
   @Test
-  void everyNodeDescribesItselfAndTheCluster() throws IOException {
+  void everyNodeDescribesItselfAndTheCluster() throws Exception {
     for (NodeClient node : nodes) {
-      ok(node.ready());
+      Eventually.holds(() -> ok(node.ready()));
       assertThat(status(node).propertyNames())
           .containsExactlyInAnyOrderElementsOf(
               List.of(
                   ("name role epoch serving snapshot oldest_snapshot lag_ms listings segments"
                           + " merges disk_bytes pinned_bytes free_disk_bytes short_of_disk")
                       .split(" ", -1)));
-      JsonNode all = ok(node.cluster());
-      assertThat(all.get("primary")).isEqualTo(status(nodeThatIs("primary")).get("name"));
-      assertThat(all.get("can_fail_over").booleanValue()).isTrue();
-      assertThat(all.get("waiting_for")).isEmpty();
-      assertThat(all.findValuesAsString("role"))
-          .containsExactlyInAnyOrder("primary", "standby", "standby", "replica");
-      assertThat(all.findValuesAsString("http"))
-          .containsExactlyInAnyOrderElementsOf(nodes.stream().map(NodeClient::address).toList());
+      Eventually.holds(
+          () -> {
+            JsonNode all = ok(node.cluster());
+            assertThat(all.get("primary")).isEqualTo(status(nodeThatIs("primary")).get("name"));
+            assertThat(all.get("can_fail_over").booleanValue()).isTrue();
+            assertThat(all.get("waiting_for")).isEmpty();
+            assertThat(all.findValuesAsString("role"))
+                .containsExactlyInAnyOrder("primary", "standby", "standby", "replica");
+            assertThat(all.findValuesAsString("http"))
+                .containsExactlyInAnyOrderElementsOf(
+                    nodes.stream().map(NodeClient::address).toList());
+          });
       assertThat(node.metrics().text()).contains("tessera_serving 1.0", "route=\"cluster\"");
     }
     assertProblem(nodes.getFirst().recover(), 400, "invalid_request");

@@ -139,8 +139,10 @@ class DashboardIT {
       type("key", tessera(0, "secrets", "key", secrets, "admin").strip() + Keys.ENTER);
       browser.findElement(By.cssSelector("#troubles button")).click();
       await("#tree-note", notes -> notes.getFirst().startsWith("2 of 2"));
-      assertThat(client.cluster().json().findValuesAsString("up"))
-          .containsExactly("true", "true", "true");
+      Eventually.holds(
+          () ->
+              assertThat(client.cluster().json().findValuesAsString("up"))
+                  .containsExactly("true", "true", "true"));
 
       cluster.nodes().getFirst().pause();
       Await.until(

@@ -65,7 +65,7 @@ class LagIT {
 
         bed.cluster.node(primary).resume();
         Await.until("the replica to serve", PATIENCE, () -> get(bed, replica).isOk());
-        assertThat(client.ready().isOk()).isTrue();
+        Eventually.holds(() -> assertThat(client.ready().isOk()).isTrue());
       }
       bed.assertPromisesKept();
     }

@@ -53,6 +53,7 @@ final class Proxy implements AutoCloseable {
           timeout connect 10s
           timeout client 60s
           timeout server 60s
+          timeout check 10s
           option httpchk
           server node NODE check inter 100ms
         """),

@@ -64,7 +64,7 @@ final class Testbed implements AutoCloseable {
   }
 
   String primary() {
-    return driver.nodesWithRole("primary").getFirst();
+    return Eventually.first("a primary", () -> driver.nodesWithRole("primary"));
   }
 
   List<String> replicas() {

@@ -146,7 +146,7 @@ abstract class Upgrade {
   }
 
   String primary() {
-    return cluster.withRole("primary").getFirst();
+    return Eventually.first("a primary", () -> cluster.withRole("primary"));
   }
 
   String http(String node) {

@@ -16,7 +16,6 @@ import tessera.bench.traffic.Driver;
 import tessera.verify.history.Answer;
 import tessera.verify.history.ExportTrace;
 import tessera.verify.history.SentBatch;
-import tessera.verify.oracle.Json;
 import tools.jackson.databind.node.ObjectNode;
 
 /** What each earlier release has stored is of use to this one. */
@@ -65,13 +64,13 @@ class UpgradeIT extends Upgrade {
   void aReindexUnderLoadGivesItsDirectoriesTheNewAnalysis() throws Exception {
     startOn(Release.FIRST, "market");
     shop.write("case", List.of("{\"put\":{\"id\":\"case\",\"title\":\"iPad case\"}}"));
-    ObjectNode search = Json.object().put("q", "case for ipad").put("fresh", true);
+    ObjectNode search = Testbed.fresh().put("q", "case for ipad");
     shop.open();
     for (String node : cluster.nodes) {
       replace(node, THIS);
     }
     Await.until("the newest formats", UNTIL_THE_FORMATS_RISE, () -> formats().equals(newest()));
-    assertThat(shop.driver.search(primary(), search).json().path("hits")).isEmpty();
+    assertThat(shop.driver.search(primary(), search).json().required("hits")).isEmpty();
 
     THIS.run("reindex", "--to", http(primary()));
 

@@ -53,7 +53,7 @@ final class Departure {
     if (!isNeeded()) {
       result.complete(true);
     } else {
-      parts.polls().ask(asked, POLL, this::polled);
+      parts.polls().ask(asked, POLL, opinions -> polled(asked, opinions));
     }
   }
 
@@ -62,9 +62,15 @@ final class Departure {
     return roster.members().contains(self.member()) || self.member().equals(roster.claimant());
   }
 
-  private void polled(Map<Member, Opinion> opinions) {
+  private void polled(List<Member> asked, Map<Member, Opinion> opinions) {
     List<Member> staying = Opinion.witnesses(opinions);
-    if (staying.size() < 2 || !parts.coordination().isInTouch() || self.passed(PATIENCE, since)) {
+    long merelyLate =
+        asked.stream()
+            .filter(node -> !opinions.containsKey(node) && !self.isUnreachable(node))
+            .count();
+    if (staying.size() + merelyLate < 2
+        || !parts.coordination().isInTouch()
+        || self.passed(PATIENCE, since)) {
       if (isNeeded()) {
         LOG.warn("Stopping as a member of the group, since no other group can be formed just now");
       }
@@ -72,7 +78,7 @@ final class Departure {
       return;
     }
     self.roster().standbys().stream()
-        .filter(standby -> staying.contains(standby) && post.get().leads())
+        .filter(standby -> staying.size() >= 2 && staying.contains(standby) && post.get().leads())
         .min(
             Comparator.comparing(
                 standby -> Objects.requireNonNull(opinions.get(standby)).shortOfDisk()))

@@ -24,6 +24,34 @@ import tessera.store.write.WriteOutcome.Saved;
 
 /** A handover on busy machines takes seconds, and must still cost writes nothing but time. */
 class HandoverTest extends Scenario {
+  @Test
+  void aStoppingPrimaryOutwaitsAStandbyThatStalls() {
+    start(3);
+    s2.pause();
+    var stopped = p.stop();
+    cluster.runFor(ofMillis(600));
+    s2.resume();
+
+    assertThat(cluster.await(stopped)).as("whether it left the group").isTrue();
+  }
+
+  @Test
+  void aHandoverIsNotDefeatedByAChangeOfTheGroup() {
+    start(3);
+    s2.kill();
+    cluster.await("a group without it", () -> roster().standbys().size() == 1);
+    var slowListing = imposeOnListing(Fate.HELD, p);
+    s2.start();
+    cluster.await("the change is on its way", () -> slowListing.caught() > 0);
+    var requests = watch(carrying(Succeed.class));
+    var _ = p.call(node -> node.handOver(s1.name(), Caller.PATIENT));
+    cluster.runFor(ofMillis(200));
+
+    assertThat(requests).as("requests to claim a record that is about to change").isEmpty();
+    slowListing.lift();
+    awaitPrimary(s1);
+  }
+
   private final List<CompletableFuture<WriteOutcome>> outcomes = new ArrayList<>();
 
   @Test
