@@ -38,7 +38,9 @@ public final class Versions {
     return new Versions(json);
   }
 
-  /** Whether they are those of a delete that the cluster remembers. */
+  /**
+   * Whether the listing is absent: the cluster remembers its delete, or patches that came early.
+   */
   public boolean isDeleted() {
     return json.path("deleted").asBoolean(false);
   }
@@ -60,14 +62,11 @@ public final class Versions {
     } else if (patches.isEmpty()) {
       steps.add(at(whole, Operation.delete(id)));
     } else {
-      // Only a listing that exists takes patches, so it is put just before the delete's version.
-      // There is none before 0, so there the put sets the version and the delete leaves it.
-      // It has the held values, since in a repeat the patches that would set them are stale.
-      ObjectNode held = Reply.JSON.createObjectNode();
-      json.path("held").forEachEntry(held::set);
-      steps.add(at(whole > 0 ? whole - 1 : whole, Operation.put(held.put("id", id))));
+      // With no version of the whole, there may never have been a delete, but only early patches.
+      if (whole >= 0) {
+        steps.add(at(whole, Operation.delete(id)));
+      }
       steps.addAll(patches);
-      steps.add(at(whole > 0 ? whole : -1, Operation.delete(id)));
     }
     return steps;
   }

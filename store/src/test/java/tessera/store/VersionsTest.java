@@ -85,6 +85,57 @@ class VersionsTest {
   }
 
   @Test
+  void everyOrderOfPutsPatchesAndADeleteEndsTheSame() {
+    List<String> updates =
+        new ArrayList<>(
+            List.of(
+                op("put", 1, "'price':1,'stock':1"),
+                op("patch", 2, "'price':2,'colour':'red'"),
+                op("delete", 3, ""),
+                op("put", 4, "'title':'four','price':4,'stock':4,'note':'n'"),
+                op("patch", 5, "'price':5,'note':null"),
+                op("patch", 6, "'title':'six','size':[6]")));
+    Random random = new Random(1);
+    for (int round = 0; round < 60; round++) {
+      String id = "'id':'r" + round + "'";
+      Collections.shuffle(updates, random);
+      updates.forEach(update -> save(update.replace("'id':'a'", id)));
+
+      assertThat(get("r" + round))
+          .as("after %s", updates)
+          .isEqualTo("{" + id + ",'title':'six','price':5,'stock':4,'size':[6]}");
+    }
+  }
+
+  @Test
+  void anEarlyPatchOutlivesARestartWithoutItsSumsAndGoesInTime() {
+    String early = "{'patch':{'id':'a','price':8},'add':{'stock':-1},'version':2}\n";
+    assertThat(save(early, early.replace("'a'", "'b'")).missing()).containsExactly("a", "b");
+    assertThat(get()).isEmpty();
+    rig.restart();
+    rig.lead(LIMITS, false);
+
+    String put = op("put", 1, "'price':10,'stock':5");
+    save(put);
+    rig.loop.pass(KEEP.plusSeconds(1));
+    save(put.replace("'a'", "'b'"));
+
+    assertThat(get()).isEqualTo("{'id':'a','price':8,'stock':5}");
+    assertThat(get("b")).isEqualTo("{'id':'b','price':10,'stock':5}");
+  }
+
+  @Test
+  void earlyPatchesHoldNoMoreThanAListingMay() {
+    String half = "'%s':'" + "x".repeat(600_000) + "'";
+    save(op("patch", 2, half.formatted("one")));
+
+    WriteOutcome outcome = rig.write(json(op("patch", 3, half.formatted("two"))), null);
+
+    assertThat(outcome).isInstanceOf(WriteOutcome.Refused.class);
+    assertThat(((WriteOutcome.Refused) outcome).code()).isEqualTo(Refusal.Code.TOO_LARGE);
+  }
+
+  @Test
   void aDeleteThatComesFirstKeepsItsPutOut() {
     assertThat(save(op("delete", 5, "")).missing()).containsExactly("a");
 

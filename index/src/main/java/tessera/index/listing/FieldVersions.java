@@ -28,8 +28,8 @@ import tessera.index.schema.Schema;
  * field    = tag name? above value     tag and name as in a {@link Member}; its version above whole or 0
  * </pre>
  *
- * A value is there only while the listing is deleted. A put that arrives then may be newer than the
- * delete and older than the patch, whose value it must not undo.
+ * A value is there only while the listing is absent: deleted, or not yet put. A put that arrives
+ * then may be older than the patch, whose value it must not undo.
  */
 public final class FieldVersions {
   public static final FieldVersions NONE =
@@ -78,6 +78,20 @@ public final class FieldVersions {
       next.put(change.nameIn(schema), new Newer(patch.version(), Member.NONE));
     }
     return new FieldVersions(whole, next);
+  }
+
+  /** The same, if there is no listing to take the patch's values, which are then held here. */
+  public FieldVersions holdingAlso(Operation.Patch patch, Schema schema) {
+    SortedMap<String, Newer> next = new TreeMap<>(newer);
+    for (Member change : Members.decode(patch.changes())) {
+      next.put(change.nameIn(schema), new Newer(patch.version(), change.value()));
+    }
+    return new FieldVersions(whole, next);
+  }
+
+  /** The size of the values that it holds. */
+  public long heldBytes() {
+    return newer.values().stream().mapToLong(field -> field.value.length).sum();
   }
 
   /**

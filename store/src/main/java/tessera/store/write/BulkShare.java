@@ -190,7 +190,9 @@ final class BulkShare {
               ? rule.resolve(sent, now.exists() ? updater.listingOf(now) : null, base.schema())
               : sent;
       Operation operation = line.operation();
-      Operation admitted = versions.admit(line, now.exists() ? () -> updater.listingOf(now) : null);
+      Operation admitted =
+          versions.admit(
+              line, sent.operation(), now.exists() ? () -> updater.listingOf(now) : null);
       if (admitted == null && isNamed) {
         stale.put(operation.line(), new String(operation.id(), UTF_8));
       }

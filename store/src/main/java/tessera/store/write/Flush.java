@@ -281,7 +281,10 @@ final class Flush {
       }
       Operation sent = line.operation();
       Operation admitted =
-          versions.admit(line, now.exists() ? () -> listings.listingOf(now) : null);
+          versions.admit(
+              line,
+              lines.get(index).operation(),
+              now.exists() ? () -> listings.listingOf(now) : null);
       hasVersions |= sent.version() != Operation.UNVERSIONED;
       if (admitted == null) {
         stale.add(new String(sent.id(), UTF_8));

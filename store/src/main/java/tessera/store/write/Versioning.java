@@ -145,9 +145,11 @@ final class Versioning {
     /**
      * What the operation comes to, or null if it is newer in no field.
      *
+     * @param sent the line's operation before any sums were put into it
      * @param listing gives the listing as it is, or is null if there is none
      */
-    @Nullable Operation admit(Batch.Line line, @Nullable Supplier<Listing> listing) {
+    @Nullable Operation admit(
+        Batch.Line line, Operation sent, @Nullable Supplier<Listing> listing) {
       Operation operation = line.operation();
       Entry now = needsEntry(line) ? entryOf(line.id()) : Entry.NONE;
       if (operation.version() == UNVERSIONED) {
@@ -160,6 +162,11 @@ final class Versioning {
         Optional<Operation.Patch> admitted = now.versions().admitted(patch, schema);
         if (admitted.isPresent() && listing != null) {
           write(line, now.with(now.versions().after(admitted.get(), schema), NOT_DELETED));
+        } else if (listing == null) {
+          // Not the sums, which lack the values that they should have started from.
+          now.versions()
+              .admitted((Operation.Patch) sent, schema)
+              .ifPresent(early -> hold(line, now, early));
         }
         return admitted.orElse(null);
       }
@@ -182,6 +189,17 @@ final class Versioning {
     void accept() {
       changes.putAll(own);
       acceptedBytes += sizeBytes;
+    }
+
+    /** Keeps a patch that may have overtaken its put, for as long as a delete is kept. */
+    private void hold(Batch.Line line, Entry now, Operation.Patch patch) {
+      FieldVersions next = now.versions().holdingAlso(patch, schema);
+      if (next.heldBytes() > Operations.MAX_LISTING_BYTES) {
+        throw Refusal.Code.TOO_LARGE.because(
+            "line %d: the patches that wait for this listing's put would pass %d bytes"
+                .formatted(patch.line(), Operations.MAX_LISTING_BYTES));
+      }
+      write(line, now.with(next, servedMillis));
     }
 
     private void noteUnversioned(Batch.Line line, Entry now, @Nullable Supplier<Listing> listing) {
@@ -213,7 +231,9 @@ final class Versioning {
     private void write(Batch.Line line, Entry entry) {
       byte[] bytes = entry.versions().encode(schema);
       // A delete is never refused: all that it adds is values, and a listing's are bounded.
-      if (entry.deletedMillis() == NOT_DELETED && bytes.length > Operations.MAX_VERSIONS_BYTES) {
+      if (bytes.length > Operations.MAX_VERSIONS_BYTES
+          && !(line.operation() instanceof Operation.Delete)
+          && bytes.length - entry.versions().heldBytes() > Operations.MAX_VERSIONS_BYTES) {
         throw Refusal.Code.TOO_LARGE.because(
             "line %d: the names and versions of the listing's patched fields would pass %d bytes; put it whole, with a newer version"
                 .formatted(line.operation().line(), Operations.MAX_VERSIONS_BYTES));

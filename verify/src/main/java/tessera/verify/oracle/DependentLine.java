@@ -5,6 +5,7 @@ import java.math.RoundingMode;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tessera.index.schema.Field;
@@ -45,9 +46,13 @@ record DependentLine(ObjectNode json, Schema schema) {
     return line.without(List.of("delete_where", "patch_where", "set", "if", "add"));
   }
 
+  Set<String> added() {
+    return Set.copyOf(json.path("add").propertyNames());
+  }
+
   /** Whether it adds to a value that does not fit its field, as the listing is indexed. */
   boolean addsToMisfit(Item listing) {
-    return json.path("add").propertyNames().stream().anyMatch(listing::onlyStores);
+    return added().stream().anyMatch(listing::onlyStores);
   }
 
   /** Puts the sums into a plain patch, and says whether the fields can hold them all. */

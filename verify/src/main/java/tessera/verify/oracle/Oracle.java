@@ -52,12 +52,17 @@ public final class Oracle {
   public record Outcome(
       List<String> missing, @Nullable List<String> stale, @Nullable List<Integer> matched) {}
 
-  /** If it is {@code dependent}, the other components are those of its plain form. */
+  /**
+   * If it is {@code dependent}, the other components are those of its plain form.
+   *
+   * @param added those of its names whose values are sums
+   */
   private record Line(
       String verb,
       List<String> names,
       Item members,
       OptionalLong version,
+      Set<String> added,
       @Nullable DependentLine dependent) {}
 
   /** The last schema, for which every listing is analysed when it is written. */
@@ -211,7 +216,8 @@ public final class Oracle {
       Item listing = find(seq, id);
       isRefused |= !dependent.addSums(plain, listing) || !dependent.admits(listing);
       isRefused |= listing != null && dependent.addsToMisfit(under(schemaAt(seq), listing));
-      return line(plain);
+      Line line = line(plain);
+      return new Line(line.verb, line.names, line.members, line.version, dependent.added(), null);
     }
 
     /** Returns false if it is stale. */
@@ -235,6 +241,9 @@ public final class Oracle {
       addVersion(members, members);
     } else if (current != null) {
       addVersion(members, verb.equals("patch") ? current.patched(names, members) : null);
+      if (verb.equals("delete") && stampsById.containsKey(members.id())) {
+        stampsById.get(members.id()).held = current;
+      }
     }
   }
 
@@ -243,8 +252,15 @@ public final class Oracle {
     Stamps stamps = stampsById.computeIfAbsent(members.id(), _ -> new Stamps());
     if (line.verb().equals("patch")) {
       List<String> newer = stamps.olderThan(version, line.names());
-      stamps.stamp(current == null ? List.of() : newer, version);
-      apply("patch", newer, members.only(newer), current);
+      if (current == null) {
+        List<String> set = newer.stream().filter(name -> !line.added().contains(name)).toList();
+        Item early = members.only(set);
+        stamps.stamp(set, version);
+        stamps.held = stamps.held == null ? early : stamps.held.patched(set, early);
+      } else {
+        stamps.stamp(newer, version);
+        apply("patch", newer, members.only(newer), current);
+      }
       return !newer.isEmpty();
     }
     if (!stamps.stampEveryField(version)) {
@@ -252,7 +268,7 @@ public final class Oracle {
     }
     List<String> kept = stamps.notOlderThan(version);
     if (line.verb().equals("put") && !kept.isEmpty()) {
-      Item last = Objects.requireNonNull(byId.get(members.id())).lastLive();
+      Item last = current != null ? current : Objects.requireNonNull(stamps.held);
       members = members.patched(kept, last.only(kept));
     }
     apply(line.verb(), line.names(), members, current);
@@ -337,7 +353,7 @@ public final class Oracle {
     if (DependentLine.isOne(line)) {
       DependentLine dependent = new DependentLine(line, last);
       Line plain = line(dependent.plain(""));
-      return new Line(plain.verb, plain.names, plain.members, plain.version, dependent);
+      return new Line(plain.verb, plain.names, plain.members, plain.version, Set.of(), dependent);
     }
     JsonNode version = line.remove("version");
     Map.Entry<String, JsonNode> operation = line.properties().iterator().next();
@@ -349,6 +365,7 @@ public final class Oracle {
         version == null || version.isNull()
             ? OptionalLong.empty()
             : OptionalLong.of(version.longValue()),
+        Set.of(),
         null);
   }
 

@@ -3,6 +3,7 @@ package tessera.verify.oracle;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The greatest {@code version} with which each field of one id has been written. They are kept for
@@ -12,9 +13,13 @@ final class Stamps {
   private long ofEveryField = -1;
   private final Map<String, Long> byField = new HashMap<>();
 
+  /** While the id is absent, what it last held, with the patches that have come since. */
+  @Nullable Item held;
+
   Stamps copy() {
     Stamps copy = new Stamps();
     copy.ofEveryField = ofEveryField;
+    copy.held = held;
     copy.byField.putAll(byField);
     return copy;
   }

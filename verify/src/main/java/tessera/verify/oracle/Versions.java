@@ -2,7 +2,6 @@ package tessera.verify.oracle;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Everything that one id has ever been. */
@@ -24,15 +23,6 @@ final class Versions {
   /** Forgets what it has been from a seq on. */
   void dropFrom(long seq) {
     oldestFirst.removeIf(version -> version.seq() >= seq);
-  }
-
-  /** What it is, or was before it was deleted. */
-  Item lastLive() {
-    return oldestFirst.reversed().stream()
-        .map(Version::item)
-        .filter(Objects::nonNull)
-        .findFirst()
-        .orElseThrow();
   }
 
   @Nullable Item at(long seq) {
