@@ -24,6 +24,7 @@ import tessera.bench.cluster.LocalCluster;
 import tessera.client.ExportStream;
 import tessera.client.Listing;
 import tessera.client.NodeClient;
+import tessera.client.Operation;
 import tessera.client.Query;
 import tessera.client.Tessera;
 import tessera.client.Writer;
@@ -113,6 +114,75 @@ class FilesIT {
     assertThat(everything()).isEqualTo(before);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"odd.ndjson", "odd.json", "odd.csv", "odd.tsv"})
+  void anExportOfOddMembersImportsAsTheSameListings(String file) throws Exception {
+    String batch =
+        """
+        {"put":{"id":"a","title":"Mug","Price":"12","Stock":"plenty","popularity":1e-05}}
+        {"put":{"id":"b","grams":3.0e2,"gift":true,"box":{"w":1.50},"sizes":[38,40],"\\"q\\"":"x"}}
+        {"put":{"id":"c","grams":"300","gift":"true","box":"{\\"w\\":1}","sizes":"[38]","":1}}
+        {"put":{"id":"d","tessera:deleted":"a","tessera:versions":{"deleted":true,"whole":9}}}
+        {"put":{"id":"e","data":{"title":"Inner"},"two\\nlines":" x "}}
+        {"put":{"id":"id","title":"title","brand":"brand"}}
+        """;
+    try (var node = new NodeClient(address())) {
+      assertThat(node.write(batch).code()).isEmpty();
+    }
+    List<String> before = everything().stream().map(Listing::toString).toList();
+    assertThat(run("export", file).status).isZero();
+    deleteEverything();
+
+    assertThat(run("import", file).output).contains("Imported 6 listings");
+    assertThat(everything()).map(Listing::toString).isEqualTo(before);
+  }
+
+  @Test
+  void aPipeIsSpoiltByAFailureBeforeTheFirstListing() throws Exception {
+    assertThat(run("export", "--filter=nothing=1").output).contains("INCOMPLETE");
+    assertThat(run("export", "--no-such-option").output).contains("INCOMPLETE");
+  }
+
+  @Test
+  void argumentsMeanTheSameWithNoLocale() throws Exception {
+    tessera.put(Map.of("id", "k1", "brand", "Müller"));
+    String search = "exec \"$0\" \"$@\" --filter \"brand=$(printf 'M\\%sller')\"";
+    for (String locale : List.of("LC_ALL=C", "LC_ALL=xx_XX.UTF-8")) {
+      List<String> shell = List.of("env", locale, "sh", "-c", search.formatted("303\\274"));
+      assertThat(Launcher.tessera(shell, 0, "search", "--to", address())).contains("k1", "Müller");
+    }
+    List<String> latin = List.of("env", "LC_ALL=C", "sh", "-c", search.formatted("374"));
+    assertThat(Launcher.tessera(latin, 2, "search", "--to", address())).contains("UTF-8");
+  }
+
+  @Test
+  void convertingMisfitsAndPatchingAttributesUndoNoOtherWrite(@TempDir Path data) throws Exception {
+    try (LocalCluster own = LocalCluster.create(data, 1, Testbed.limits(15, 300, 0));
+        Tessera client = Tessera.connect(own.nodes().getFirst().address().http())) {
+      String to = "--to=" + own.nodes().getFirst().address().http();
+      for (String id : List.of("idle", "patched", "removed")) {
+        client.put(Map.of("id", id, "grams", "300", "specs", Map.of("size", "L")));
+      }
+      Launcher.tessera(0, "schema", "add", "specs", "--type", "attributes", to);
+      assertThat(Launcher.tessera(0, "schema", "add", "grams", "--type", "integer", to))
+          .contains("tessera export --misfits grams");
+      Path file = directory.resolve("misfits.csv");
+      Launcher.tessera(0, "export", file, "--misfits", "grams", to);
+      client.patch("patched", Map.of("grams", 999));
+      client.write(List.of(Operation.remove("removed", "grams")));
+      assertThat(Launcher.tessera(1, "import", file, "--patch", to)).contains("2 rows rejected");
+
+      Files.writeString(file, "id,specs.colour\nidle,red\n");
+      Launcher.tessera(0, "import", file, "--patch", to);
+      assertThat(client.getAll(List.of("idle", "patched", "removed"), Query.all().fresh()))
+          .map(listing -> listing.toString().replace('"', '\''))
+          .containsExactly(
+              "{'id':'idle','specs':{'size':'L','colour':'red'},'grams':300}",
+              "{'id':'patched','specs':{'size':'L'},'grams':999}",
+              "{'id':'removed','specs':{'size':'L'}}");
+    }
+  }
+
   @Test
   void aFailedExportLeavesTheOldFileAndSpoilsAPipe() throws Exception {
     Files.writeString(
@@ -138,7 +208,7 @@ class FilesIT {
     tessera.put(Map.of("id", "k1", "title", "Red kettle"));
     Files.writeString(directory.resolve("ranks.csv"), "id,popularity\nk1,7\nk2,8\n");
 
-    assertThat(run("import", "ranks.csv").output).contains("no row has title", "--patch");
+    assertThat(run("import", "ranks.csv").output).contains("line 2 has no title", "--patch");
     Outcome patched = run("import", "ranks.csv", "--patch");
 
     assertThat(patched.status).isEqualTo(1);

@@ -1,5 +1,6 @@
 package tessera.cli;
 
+import java.io.Console;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -16,6 +17,9 @@ import picocli.CommandLine.Spec;
 import tessera.cli.feed.Carried;
 import tessera.cli.feed.Exporter;
 import tessera.cli.feed.Format;
+import tessera.cli.feed.Layout;
+import tessera.cli.feed.Lines;
+import tessera.cli.feed.Output;
 import tessera.cli.feed.Progress;
 import tessera.client.Query;
 import tessera.client.Tessera;
@@ -60,10 +64,38 @@ final class ExportCommand implements Callable<Integer> {
           "Leave out versions and remembered deletes, for a file that is not to be imported.")
   boolean noVersions;
 
+  @Option(
+      names = "--misfits",
+      paramLabel = "FIELD",
+      description = "Only the values that do not fit this field, for import --patch to convert.")
+  @Nullable String misfits;
+
   @Spec CommandSpec spec;
 
+  /** The output is opened first, so that any failure spoils a pipe. */
   @Override
   public Integer call() throws IOException, InterruptedException {
+    try (var output = new Output(file)) {
+      export(output);
+    }
+    return 0;
+  }
+
+  /** Whoever reads its pipe must not take a mistyped command for an empty catalogue. */
+  void onMisuse() {
+    if (Format.isStandardStream(file)
+        && Stream.ofNullable(System.console()).noneMatch(Console::isTerminal)) {
+      spec.commandLine().getOut().append(Output.SPOILER).flush();
+    }
+  }
+
+  private void export(Output output) throws IOException, InterruptedException {
+    if (misfits != null) {
+      selection.fields.add(misfits);
+      if (selection.fields.stream().distinct().count() > 1) {
+        throw new Failure("--misfits gives only its own field, so it cannot go with --fields");
+      }
+    }
     if (parts != null && (parts < 1 || parts > MAX_PARTS)) {
       throw new Failure("--parts must be from 1 to " + MAX_PARTS);
     }
@@ -82,10 +114,16 @@ final class ExportCommand implements Callable<Integer> {
         columns.addAll(Carried.COLUMNS);
         query = withVersions(query, progress);
       }
+      if (misfits != null) {
+        columns.add(Carried.WAS);
+        query = query.misfitsOf(misfits);
+      }
       int count =
           parts != null ? parts : Math.clamp(tessera.replicas().size(), 1, MAX_DEFAULT_PARTS);
-      var exporter = new Exporter(tessera, layout, columns, progress);
-      long listings = exporter.run(query, count, file);
+      var exporter =
+          new Exporter(
+              tessera, Layout.of(layout, new Lines(cluster.schema(), misfits), columns), progress);
+      long listings = exporter.run(query, count, output);
       progress.say(
           "Exported %s from snapshot %d%s."
               .formatted(
@@ -95,7 +133,6 @@ final class ExportCommand implements Callable<Integer> {
     } finally {
       progress.clear();
     }
-    return 0;
   }
 
   private static boolean hasVersions(JsonNode config, Progress progress) {
@@ -117,12 +154,16 @@ final class ExportCommand implements Callable<Integer> {
   /** A table's header comes first, so its fields outside the schema are those of the first hits. */
   private List<String> columns(Connection cluster, Query query) {
     if (!selection.fields.isEmpty()) {
-      return Stream.concat(Stream.of("id"), selection.fields.stream()).distinct().toList();
+      return Stream.concat(Stream.of("id"), selection.fields.stream())
+          .map(Carried::escape)
+          .distinct()
+          .toList();
     }
     Stream<String> stored =
         cluster.tessera().search(query.limit(COLUMN_SAMPLE)).hits().stream()
             .flatMap(hit -> hit.json().propertyNames().stream());
     return Stream.concat(cluster.schema().fields().stream().map(Field::name), stored)
+        .map(Carried::escape)
         .distinct()
         .toList();
   }

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.regex.Pattern;
@@ -77,6 +78,7 @@ public final class Main {
   private Main() {}
 
   public static void main(String[] arguments) {
+    Locale.setDefault(Locale.ROOT);
     Address.forgetLookUpsSoon();
     var status = new CompletableFuture<Integer>();
     Thread command = Thread.currentThread();
@@ -107,8 +109,22 @@ public final class Main {
         .registerConverter(Address.class, converter(Address::parse))
         .registerConverter(Duration.class, converter(Units::parseDuration))
         .registerConverter(Units.Size.class, converter(Units::parseSize))
+        .setExecutionStrategy(Main::runIfDecoded)
         .setParameterExceptionHandler(Main::misused)
         .setExecutionExceptionHandler(Main::failed);
+  }
+
+  /** The JVM turns bytes that it cannot decode into U+FFFD, and the argument into another. */
+  private static int runIfDecoded(ParseResult parsed) {
+    for (String argument : parsed.originalArgs()) {
+      if (argument.indexOf('\uFFFD') >= 0) {
+        throw new ParameterException(
+            parsed.asCommandLineList().getLast(),
+            "the argument '%s' is not in the locale's encoding, %s: set LC_ALL to one that it is in"
+                .formatted(argument, System.getProperty("native.encoding")));
+      }
+    }
+    return new CommandLine.RunLast().execute(parsed);
   }
 
   static <T> ITypeConverter<T> converter(Function<String, T> parser) {
@@ -146,6 +162,9 @@ public final class Main {
 
   private static int misused(ParameterException misuse, String[] arguments) {
     CommandLine command = misuse.getCommandLine();
+    if (command.getCommand() instanceof ExportCommand export) {
+      export.onMisuse();
+    }
     if (arguments.length == 0) {
       command.usage(command.getErr());
     } else {

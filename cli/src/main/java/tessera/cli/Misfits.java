@@ -46,7 +46,7 @@ final class Misfits {
     if (misfits > 0) {
       out.printf(
           "Once the field is in force, this converts those that can be, and lists the rest:%n"
-              + "  tessera export --fields %s --to NODE | tessera import - --patch --to NODE%n",
+              + "  tessera export --misfits %s --to NODE | tessera import - --patch --to NODE%n",
           field);
     }
   }

@@ -146,6 +146,16 @@ public final class Operation {
     return with(more);
   }
 
+  /**
+   * This operation, which refuses its whole batch with {@code precondition_failed} unless each of
+   * these members is stored with just this value. A null in a {@code Map} stands for no value.
+   */
+  public Operation onlyIfStored(Object members) {
+    ObjectNode more = copyOfOthers();
+    more.withObjectProperty("if").withObjectProperty("$stored").setAll(tree(members));
+    return with(more);
+  }
+
   /** Empty if a filter selects its listings. */
   public String id() {
     return id;

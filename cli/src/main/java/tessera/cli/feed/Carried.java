@@ -5,6 +5,7 @@ import org.jspecify.annotations.Nullable;
 import tessera.client.Listing;
 import tessera.client.Versions;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.JsonNodeFactory;
 import tools.jackson.databind.node.ObjectNode;
 import tools.jackson.databind.node.StringNode;
 
@@ -13,8 +14,15 @@ import tools.jackson.databind.node.StringNode;
  * under another name, so that a reader that knows nothing of deletes cannot take it for a listing.
  */
 public final class Carried {
-  static final String VERSIONS = "tessera:versions";
-  static final String DELETED = "tessera:deleted";
+  static final String PREFIX = "tessera:";
+  static final String VERSIONS = PREFIX + "versions";
+  static final String DELETED = PREFIX + "deleted";
+
+  /** Marks a row whose members are named as they are stored, so that none is taken for a field. */
+  static final String VERBATIM = PREFIX + "verbatim";
+
+  /** The stored values that a patch is to replace. It applies only while they are unchanged. */
+  public static final String WAS = PREFIX + "was";
 
   /** The last columns of a table that has versions. */
   public static final List<String> COLUMNS = List.of(VERSIONS, DELETED);
@@ -23,7 +31,7 @@ public final class Carried {
 
   /** An exported listing or delete, as one line of JSON. */
   public static String line(Listing listing) {
-    String json = listing.toString();
+    String json = escapeNames(listing.toString());
     if (listing.versions().isEmpty()) {
       return json;
     }
@@ -34,7 +42,42 @@ public final class Carried {
     return opening + ",\"" + VERSIONS + "\":" + listing.versions().get() + "}";
   }
 
-  /** Takes the versions out of a row, and gives a delete its id. Throws {@link BadRow}. */
+  /** A listing's own member that starts with the prefix has it twice in a file. */
+  public static String escape(String name) {
+    return name.startsWith(PREFIX) ? PREFIX + name : name;
+  }
+
+  /** Whether it is one of these members, and no listing's own. */
+  static boolean isCarried(String name) {
+    return COLUMNS.contains(name) || name.equals(VERBATIM) || name.equals(WAS);
+  }
+
+  private static String escapeNames(String json) {
+    if (!json.contains('"' + PREFIX)) {
+      return json;
+    }
+    ObjectNode escaped = JsonNodeFactory.instance.objectNode();
+    JsonValues.read(json).forEachEntry((name, value) -> escaped.set(escape(name), value));
+    return escaped.toString();
+  }
+
+  /** Takes {@link #WAS} out of a row. It is empty if there is none. Throws {@link BadRow}. */
+  static ObjectNode takeWas(ObjectNode row) {
+    JsonNode was = row.remove(WAS);
+    if (was != null && was.isString()) {
+      was = Cells.readTyped(was.asString());
+    }
+    return switch (was) {
+      case null -> row.objectNode();
+      case ObjectNode values -> values;
+      default -> throw new BadRow(WAS + ": is not as an export writes it");
+    };
+  }
+
+  /**
+   * Takes the versions out of a row, gives a delete its id, and the listing's members their own
+   * names. Throws {@link BadRow}.
+   */
   static @Nullable Versions take(ObjectNode row) {
     JsonNode text = row.remove(VERSIONS);
     JsonNode deleted = row.remove(DELETED);
@@ -51,6 +94,11 @@ public final class Carried {
     if (deleted != null) {
       row.removeAll().set(Names.ID, deleted);
     }
+    List<String> escaped =
+        row.propertyNames().stream().filter(name -> name.startsWith(PREFIX + PREFIX)).toList();
+    ObjectNode own = row.objectNode();
+    escaped.forEach(name -> own.set(name.substring(PREFIX.length()), row.remove(name)));
+    row.setAll(own);
     return versions;
   }
 }

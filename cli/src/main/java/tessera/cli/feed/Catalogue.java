@@ -1,10 +1,17 @@
 package tessera.cli.feed;
 
+import static java.util.stream.Collectors.toSet;
+
 import java.util.Collection;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.apache.lucene.util.UnicodeUtil;
 import tessera.client.ExportStream;
 import tessera.client.Query;
 import tessera.client.Tessera;
+import tessera.index.listing.Operations;
+import tools.jackson.databind.JsonNode;
 
 /** The listings that an import may replace. Any thread may ask. */
 public interface Catalogue {
@@ -12,6 +19,20 @@ public interface Catalogue {
 
   /** Passes on those that exist, each as an {@linkplain Carried#line export's line}. */
   void find(Collection<String> ids, boolean withVersions, Consumer<String> found);
+
+  /** Passes on the listings that the rows name, one at a time, since they may be large. */
+  default void forEachOf(Stream<Draft> rows, boolean withVersions, Consumer<JsonNode> found) {
+    Set<String> ids = rows.map(Draft::id).filter(Catalogue::isId).collect(toSet());
+    if (!ids.isEmpty()) {
+      find(ids, withVersions, line -> found.accept(JsonValues.read(line)));
+    }
+  }
+
+  private static boolean isId(String id) {
+    return !id.isEmpty()
+        && id.length() <= Operations.MAX_ID_BYTES
+        && UnicodeUtil.validUTF16String(id);
+  }
 
   static Catalogue of(Tessera tessera) {
     if (tessera.search(Query.all().fresh().limit(1).fields(Names.ID)).hits().isEmpty()) {

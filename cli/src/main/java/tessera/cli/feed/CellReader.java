@@ -1,6 +1,7 @@
 package tessera.cli.feed;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tessera.cli.feed.Dialect.Apostrophes;
@@ -26,6 +27,11 @@ final class CellReader {
 
   private final Schema schema;
   private final boolean isExport;
+  private final boolean isTyped;
+
+  /** An earlier release's export of some fields looks like this too. */
+  private final boolean isQuotedByAnother;
+
   private final boolean mayBeResavedExport;
   private final @Nullable Apostrophes apostrophes;
   private final @Nullable List<String> nulls;
@@ -33,30 +39,21 @@ final class CellReader {
   CellReader(Header header, boolean isExport, Dialect dialect, Schema schema) {
     this.schema = schema;
     this.isExport = isExport;
-    this.mayBeResavedExport = header.hasColumnsOf(schema);
+    this.isTyped = header.look() == Header.Look.EXPORT;
+    this.isQuotedByAnother = header.look() == Header.Look.QUOTED && !isExport;
+    this.mayBeResavedExport = header.hasColumnsOf(schema) || isQuotedByAnother;
     this.apostrophes =
-        dialect.apostrophes == null && header.savedLikeExport()
-            ? Apostrophes.STRIP
-            : dialect.apostrophes;
+        dialect.apostrophes == null && isExport ? Apostrophes.STRIP : dialect.apostrophes;
     this.nulls = dialect.nulls == null && isExport ? List.of() : dialect.nulls;
   }
 
   /** Sets the field to what a cell that is not blank holds, or throws {@link BadRow}. */
   void read(String cell, boolean quoted, String name, ObjectNode members) {
-    Field attribute = isExport ? null : Attributes.resolve(name, schema).orElse(null);
-    if (attribute == null) {
-      read(cell, quoted, name, schema.field(name).orElse(null), members);
-      return;
-    }
-    String whole = schema.fields().get(attribute.ordinal()).name();
-    if (!members.path(whole).isObject() && members.hasNonNull(whole)) {
-      throw BadRow.value(whole, JsonValues.text(members.path(whole)), "is not a JSON object");
-    }
-    read(cell, quoted, Attributes.nameIn(attribute), attribute, members.withObjectProperty(whole));
-  }
-
-  private void read(
-      String cell, boolean quoted, String name, @Nullable Field field, ObjectNode members) {
+    Field field =
+        schema
+            .field(name)
+            .or(() -> isExport ? Optional.empty() : Attributes.resolve(name, schema))
+            .orElse(null);
     boolean isNumeric = field != null && field.type().isNumeric();
     String text = cell.strip();
     // A database puts the text NULL in quotes, but so does a program that quotes every cell.
@@ -76,19 +73,21 @@ final class CellReader {
       String otherwise = isNumeric ? "" : ", or else --null ''";
       throw BadRow.value(
           name, text, "may stand for no value: if so give --null '" + text + "'" + otherwise);
-    } else if (field != null && field.type() == FieldType.ATTRIBUTES && name.equals(field.name())) {
-      addAttributes(text, name, members);
+    } else if (field != null
+        && field.type() == FieldType.ATTRIBUTES
+        && Attributes.nameIn(field).isEmpty()) {
+      members.set(name, attributes(text, name));
+    } else if (field == null && isTyped) {
+      members.set(name, Cells.readTyped(text));
     } else {
       members.set(name, field == null || isExport ? Cells.read(text) : listOrText(text));
     }
   }
 
-  /** Columns named {@code FIELD.NAME} may have given some already. */
-  private static void addAttributes(String text, String name, ObjectNode members) {
+  private static ObjectNode attributes(String text, String name) {
     try {
       if (LISTS.readTree(text) instanceof ObjectNode attributes) {
-        members.withObjectProperty(name).setAll(attributes);
-        return;
+        return attributes;
       }
     } catch (JacksonException prose) {
       // It is refused as any other text is.
@@ -102,11 +101,13 @@ final class CellReader {
       return Cells.isGuarded(cell.stripLeading());
     }
     String text = cell.strip();
-    if (apostrophes == Apostrophes.KEEP || !Cells.isGuarded(text)) {
+    if (apostrophes == Apostrophes.KEEP
+        || !Cells.isGuarded(isQuotedByAnother ? cell.stripLeading() : text)) {
       return false;
     }
-    if (YEAR.matcher(text).matches() && !mayBeResavedExport && !name.equals(Names.ID)) {
-      return false;
+    boolean mayBeYear = YEAR.matcher(text).matches() && !name.equals(Names.ID);
+    if (mayBeYear ? !mayBeResavedExport : isQuotedByAnother) {
+      return !mayBeYear;
     }
     throw BadRow.value(
         name,

@@ -10,7 +10,7 @@ import tools.jackson.databind.node.StringNode;
 /**
  * How text and lists are written in a table, and read back. A list is a JSON array. Text that a
  * spreadsheet would take for a formula, a number or a date gets an apostrophe in front, as does
- * text that an import would take for a list or for no value.
+ * text that an import would take for JSON or for no value.
  */
 final class Cells {
   /** What databases write for no value. */
@@ -53,6 +53,7 @@ final class Cells {
   private static final String WORDED_DATE =
       "(?=.{0,10}\\d)(?i:[\\d .,:/-]*+(" + MONTH + ")?[\\d .,:/-]*+([ap]m?)?)$";
   private static final String WORD = "(?i:true|false|#n/a|(grand |sub)?total:?)$";
+  private static final Pattern STARTS_JSON = Pattern.compile("[\\[{\\d-]|true$|false$");
   private static final Pattern STARTS_LIST = Pattern.compile(LIST);
   private static final Pattern LOOSE_LIST = Pattern.compile("\\[\\s*([\"'\\]]|\\d+\\s*,)");
   private static final Pattern NEEDS_GUARD =
@@ -63,7 +64,7 @@ final class Cells {
 
   static String write(JsonNode value) {
     if (!value.isString()) {
-      return value.toString();
+      return JsonValues.text(value);
     }
     return needsGuard(value.asString()) ? GUARD + value.asString() : value.asString();
   }
@@ -74,6 +75,23 @@ final class Cells {
 
   static boolean isGuarded(String cell) {
     return cell.startsWith(GUARD) && needsGuard(cell.substring(GUARD.length()));
+  }
+
+  static String unguarded(String cell) {
+    return isGuarded(cell) ? cell.substring(GUARD.length()) : cell.strip();
+  }
+
+  /** An export guards all text that is also JSON, so in its cells JSON stands for itself. */
+  static JsonNode readTyped(String text) {
+    if (STARTS_JSON.matcher(text).lookingAt()) {
+      try {
+        JsonNode value = JsonValues.read(text);
+        return value.isMissingNode() ? StringNode.valueOf(text) : value;
+      } catch (JacksonException prose) {
+        return StringNode.valueOf(text);
+      }
+    }
+    return StringNode.valueOf(text);
   }
 
   /**
@@ -101,6 +119,8 @@ final class Cells {
     return unguarded.strip().length() < unguarded.length()
         || NEEDS_GUARD.matcher(text).lookingAt()
         || looksLikeList(unguarded)
+        || ((unguarded.endsWith("}") || unguarded.endsWith("]"))
+            && readTyped(unguarded).isContainer())
         || NULLS.contains(unguarded)
         || DOUBTFUL_NULLS.contains(unguarded)
         || isError(unguarded);

@@ -1,12 +1,10 @@
 package tessera.cli.feed;
 
+import java.util.BitSet;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.StringJoiner;
-import org.apache.lucene.internal.hppc.LongArrayList;
-import org.apache.lucene.internal.hppc.LongIntHashMap;
-import org.apache.lucene.util.BytesRef;
-import org.apache.lucene.util.StringHelper;
 import org.jspecify.annotations.Nullable;
 import tessera.index.schema.FieldType;
 import tessera.index.schema.Schema;
@@ -17,33 +15,44 @@ import tools.jackson.databind.node.ObjectNode;
  * does for a product's variants, images and translations. It sees the rows in order, on one thread.
  */
 final class Continuations {
-  /** They take some 150 MiB. Past them, a row is compared only with the one above it. */
-  private static final int MAX_REMEMBERED_IDS = 5_000_000;
+  private static final int MAX_NAMES = 10_000;
+  private static final int MAX_SHAPE_BITS = 1 << 28;
 
-  /** The fields of a row are a set of bits. All that come after these share the last. */
-  private static final int DISTINCT_FIELDS = Integer.SIZE - 1;
+  /** What a shape takes beside its own bits. */
+  private static final int SHAPE_OVERHEAD_BITS = 800;
+
+  /** Stands for the fields that there is no room to remember. No row is known to have them. */
+  private static final int OTHER_FIELDS = 0;
+
+  private static final BitSet UNKNOWN = BitSet.valueOf(new long[] {1L << OTHER_FIELDS});
 
   private final Schema schema;
   private final String title;
+  private final Repeats repeats;
   private final boolean guardsIds;
   private final boolean guardsTitles;
-  private final Map<String, Integer> bits = new LinkedHashMap<>();
+  private final Map<String, Integer> bitByName = new LinkedHashMap<>();
 
-  /** For each id, its last row's line in the high half and that row's fields in the low. */
-  private final LongArrayList lastRows = new LongArrayList();
+  /** Each set of fields is kept once. */
+  private final Map<BitSet, BitSet> shapes = new HashMap<>();
 
-  private final LongIntHashMap indexByIdHash = new LongIntHashMap();
+  /** For each id that may repeat, its last row's line and fields. */
+  private final long[] lastLines;
 
-  private long aboveHash;
-  private long above;
+  private final BitSet[] lastShapes;
+
+  private long shapeBits;
   private @Nullable ObjectNode titled;
   private long titledLine;
 
-  Continuations(Schema schema, boolean guardsIds, boolean guardsTitles) {
+  Continuations(Schema schema, Repeats repeats, boolean guardsIds, boolean guardsTitles) {
     this.schema = schema;
     this.title = Names.titleOf(schema);
+    this.repeats = repeats;
     this.guardsIds = guardsIds;
     this.guardsTitles = guardsTitles;
+    this.lastLines = new long[repeats.size()];
+    this.lastShapes = new BitSet[repeats.size()];
   }
 
   /**
@@ -51,35 +60,35 @@ final class Continuations {
    *
    * @throws BadRow if it only continues an earlier row
    */
-  long see(long line, ObjectNode row) {
-    String id = JsonValues.text(row.path(Names.ID));
-    if (id.isEmpty()) {
+  long see(long line, Draft row) {
+    if (row.id().isEmpty()) {
       return 0;
     }
-    long hash = StringHelper.murmurhash3_x64_128(new BytesRef(id))[0];
-    int index = indexByIdHash.getOrDefault(hash, -1);
-    long before = index >= 0 ? lastRows.get(index) : hash == aboveHash ? above : 0;
-    long lineBefore = before >>> Integer.SIZE;
-    int fields = fieldsOf(row);
-    int lost = (int) before & ~fields;
-    if (guardsIds && lost != 0) {
+    int number = repeats.numberOf(row.id());
+    long lineBefore = number < 0 ? 0 : lastLines[number];
+    BitSet fields = guardsIds && number >= 0 ? fieldsOf(row.members()) : UNKNOWN;
+    if (guardsIds && lineBefore > 0) {
+      requireAll(lastShapes[number], fields, lineBefore);
+    }
+    if (guardsTitles) {
+      requireOwnTitle(line, row.members());
+    }
+    if (number >= 0) {
+      lastLines[number] = line;
+      lastShapes[number] = kept(fields);
+    }
+    return lineBefore;
+  }
+
+  private void requireAll(BitSet before, BitSet fields, long lineBefore) {
+    BitSet lost = (BitSet) before.clone();
+    lost.andNot(fields);
+    if (!lost.isEmpty() || before.get(OTHER_FIELDS)) {
       throw new BadRow(
-          ("has the id of line %d and lacks its %s, which it would erase: give it an id of its own,"
+          ("has the id of line %d and %s, which it would erase: give it an id of its own,"
                   + " or give --replace if the last row is to win")
               .formatted(lineBefore, namesOf(lost)));
     }
-    if (guardsTitles) {
-      requireOwnTitle(line, row);
-    }
-    aboveHash = hash;
-    above = line << Integer.SIZE | Integer.toUnsignedLong(fields);
-    if (index >= 0) {
-      lastRows.set(index, above);
-    } else if (lastRows.size() < MAX_REMEMBERED_IDS) {
-      indexByIdHash.put(hash, lastRows.size());
-      lastRows.add(above);
-    }
-    return lineBefore;
   }
 
   /** A variant's row leaves the title out, and repeats its product's key or has no text at all. */
@@ -106,21 +115,28 @@ final class Continuations {
         .count();
   }
 
-  private int fieldsOf(ObjectNode row) {
-    int fields = 0;
-    for (String name : row.propertyNames()) {
-      if (bits.size() < DISTINCT_FIELDS) {
-        bits.putIfAbsent(name, 1 << bits.size());
+  private BitSet fieldsOf(ObjectNode row) {
+    var fields = new BitSet();
+    for (String name : Losses.namesIn(row, schema)) {
+      if (bitByName.size() < MAX_NAMES) {
+        bitByName.putIfAbsent(name, bitByName.size() + 1);
       }
-      fields |= bits.getOrDefault(name, 1 << DISTINCT_FIELDS);
+      fields.set(bitByName.getOrDefault(name, OTHER_FIELDS));
     }
     return fields;
   }
 
-  private String namesOf(int fields) {
-    var names = new StringJoiner(", ").setEmptyValue("other fields");
-    bits.entrySet().stream()
-        .filter(each -> (fields & each.getValue()) != 0)
+  private BitSet kept(BitSet fields) {
+    if (shapeBits < MAX_SHAPE_BITS && shapes.putIfAbsent(fields, fields) == null) {
+      shapeBits += fields.size() + SHAPE_OVERHEAD_BITS;
+    }
+    return shapes.getOrDefault(fields, UNKNOWN);
+  }
+
+  private String namesOf(BitSet fields) {
+    var names = new StringJoiner(", ", "lacks its ", "").setEmptyValue("may lack fields of it");
+    bitByName.entrySet().stream()
+        .filter(each -> fields.get(each.getValue()))
         .forEach(each -> names.add(each.getKey()));
     return names.toString();
   }

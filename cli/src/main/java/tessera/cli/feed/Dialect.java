@@ -1,7 +1,5 @@
 package tessera.cli.feed;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.nio.charset.Charset;
 import java.time.ZoneId;
 import java.util.ArrayList;
@@ -62,8 +60,10 @@ public final class Dialect {
   @Option(
       names = "--encoding",
       paramLabel = "NAME",
-      description = "Of a file without a byte-order mark, such as windows-1252. Default: UTF-8.")
-  Charset encoding = UTF_8;
+      description =
+          "Of a file without a byte-order mark, such as windows-1252."
+              + " Default: UTF-8, or what XML declares.")
+  @Nullable Charset encoding;
 
   @Option(
       names = "--decimal",

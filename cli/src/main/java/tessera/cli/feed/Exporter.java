@@ -1,7 +1,6 @@
 package tessera.cli.feed;
 
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletionService;
@@ -25,22 +24,18 @@ public final class Exporter {
   private final AtomicLong deletes = new AtomicLong();
   private final AtomicLong written = new AtomicLong();
 
-  /** The columns matter only to a table. */
-  public Exporter(Tessera tessera, Format format, List<String> columns, Progress progress)
-      throws IOException {
+  public Exporter(Tessera tessera, Layout layout, Progress progress) {
     this.tessera = tessera;
-    this.layout = Layout.of(format, columns);
+    this.layout = layout;
     this.progress = progress;
   }
 
   /** Returns the number of listings. The query must name its snapshot. */
-  public long run(Query query, int parts, Path file) throws IOException, InterruptedException {
-    try (var output = new Output(file)) {
-      output.write(layout.start());
-      copyParts(query, parts, output);
-      output.write(layout.end());
-      output.finish();
-    }
+  public long run(Query query, int parts, Output output) throws IOException, InterruptedException {
+    output.write(layout.start());
+    copyParts(query, parts, output);
+    output.write(layout.end());
+    output.finish();
     return written.get();
   }
 

@@ -5,6 +5,7 @@ import de.siegmar.fastcsv.reader.CsvReader;
 import de.siegmar.fastcsv.reader.CsvRecord;
 import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.regex.Pattern;
@@ -17,21 +18,28 @@ import tessera.index.schema.Schema;
  * A table's first row that names the id's column, and what it shows of how the table was written.
  *
  * @param padded whether a space follows every separator
- * @param savedLikeExport whether it has a byte-order mark, {@code id} first, every name in quotes
- *     and CRLF, as an export's has
  */
-record Header(
-    long line, char separator, List<String> columns, boolean padded, boolean savedLikeExport) {
+record Header(long line, char separator, List<String> columns, boolean padded, Look look) {
+  /** Both kinds of export have a byte-order mark, {@code id} first, and CRLF. */
+  enum Look {
+    /** Every name but {@code id} is in quotes that it does not need, as only an export has them. */
+    EXPORT,
+    /** Every name is in quotes, as from an earlier release's export, or from PowerShell. */
+    QUOTED,
+    OTHER
+  }
+
+  static final Pattern OF_EXPORT = Pattern.compile("id([,\t])\"[^\",;\\s]+\"(\\1\"|\r\n)");
+  private static final Pattern ALL_QUOTED = Pattern.compile("\"id\"([,\t]\"[^\r\n]*\")?\r\n");
   private static final int MAX_LINE = 20;
-  private static final Pattern OF_EXPORT = Pattern.compile("\"id\"([,\t]\"[^\r\n]*\")?\r\n");
 
   /** Looks in the start of a file. Where several separators would do, the usual one wins. */
   static Header find(String start, boolean marked, char usual, boolean quoted, Names names)
       throws IOException {
-    boolean likeExport = marked && OF_EXPORT.matcher(start).lookingAt();
+    Look look = marked ? lookOf(start) : Look.OTHER;
     Optional<Header> first =
         Stream.of(usual, ',', ';', '\t', '|')
-            .flatMap(separator -> findWith(separator, start, quoted, likeExport, names).stream())
+            .flatMap(separator -> findWith(separator, start, quoted, look, names).stream())
             .reduce((best, other) -> other.line < best.line ? other : best);
     if (first.isPresent()) {
       return first.get();
@@ -67,27 +75,63 @@ record Header(
   /** The names in a row. One that follows a padded separator still has its quotes. */
   static List<String> stripped(List<String> cells) {
     return cells.stream()
-        .map(cell -> Cells.isGuarded(cell) ? cell.substring(1) : cell.strip())
+        .map(Cells::unguarded)
         .map(name -> name.matches("\"[^\"]*\"") ? name.substring(1, name.length() - 1) : name)
         .toList();
   }
 
-  private static Optional<Header> findWith(
-      char separator, String start, boolean quoted, boolean likeExport, Names names) {
-    try (Stream<CsvRecord> rows = reader(separator, quoted, false).ofCsvRecord(start).stream()) {
-      return rows.takeWhile(row -> row.getStartingLineNumber() <= MAX_LINE)
-          .map(row -> of(row, separator, likeExport))
-          .filter(row -> row.columns.stream().map(names::fieldOf).anyMatch(Names.ID::equals))
-          .findFirst();
-    } catch (CsvParseException wrongSeparator) {
-      return Optional.empty();
+  /** How many columns there are, up to the last that has a name. */
+  int namedWidth() {
+    int width = columns.size();
+    while (look != Look.EXPORT && width > 0 && columns.get(width - 1).isEmpty()) {
+      width--;
     }
+    return width;
   }
 
-  private static Header of(CsvRecord row, char separator, boolean likeExport) {
+  private static Look lookOf(String start) {
+    if (OF_EXPORT.matcher(start).lookingAt()) {
+      return Look.EXPORT;
+    }
+    return ALL_QUOTED.matcher(start).lookingAt() ? Look.QUOTED : Look.OTHER;
+  }
+
+  private static Optional<Header> findWith(
+      char separator, String start, boolean quoted, Look look, Names names) {
+    List<Header> above = new ArrayList<>();
+    try (var rows = reader(separator, quoted, false).ofCsvRecord(start)) {
+      for (CsvRecord cells : rows) {
+        if (cells.getStartingLineNumber() > MAX_LINE) {
+          break;
+        }
+        Header row = of(cells, separator, look);
+        if (row.columns.stream().map(names::fieldOf).anyMatch(Names.ID::equals)
+            && above.stream().allMatch(other -> row.outranks(other, names))) {
+          return Optional.of(row);
+        }
+        above.add(row);
+      }
+    } catch (CsvParseException | IOException wrongSeparator) {
+      // Another may do.
+    }
+    return Optional.empty();
+  }
+
+  /** Otherwise the line above may be the header, and this a row with a cell such as Idaho's ID. */
+  private boolean outranks(Header above, Names names) {
+    return namedWidth() > above.namedWidth() || fields(names) > Math.max(1, above.fields(names));
+  }
+
+  private long fields(Names names) {
+    return columns.stream().map(Names::loose).distinct().filter(names.known()::contains).count();
+  }
+
+  private static Header of(CsvRecord row, char separator, Look look) {
     List<String> cells = row.getFields();
     boolean padded =
         cells.size() > 1 && cells.stream().skip(1).allMatch(cell -> cell.startsWith(" "));
-    return new Header(row.getStartingLineNumber(), separator, stripped(cells), padded, likeExport);
+    List<String> columns =
+        look == Look.EXPORT ? cells.stream().map(Cells::unguarded).toList() : stripped(cells);
+    return new Header(row.getStartingLineNumber(), separator, columns, padded, look);
   }
 }

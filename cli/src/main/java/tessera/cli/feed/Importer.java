@@ -1,24 +1,28 @@
 package tessera.cli.feed;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.IOException;
+import java.nio.charset.Charset;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import tessera.client.Operation;
 import tessera.client.Written;
 import tessera.index.schema.Schema;
-import tools.jackson.databind.node.ObjectNode;
 
-/** Reads a file through to learn how it is written, and again to write its rows in order. */
+/** Reads a file to learn how it is written, to see what it would erase, and to write its rows. */
 public final class Importer implements AutoCloseable {
   private static final int HOPELESS_ROWS_LISTED = 5;
 
   /** A row with its values, if they could be read, and its operation or else its fault. */
   private record Verdict(
-      long line, @Nullable ObjectNode members, @Nullable Operation operation, String fault) {}
+      long line, @Nullable Draft draft, @Nullable Operation operation, String fault) {}
 
   private final Format format;
   private final Dialect dialect;
@@ -27,6 +31,8 @@ public final class Importer implements AutoCloseable {
   private final Progress progress;
   private final Names names;
   private final Source source;
+  private final Widths widths = new Widths();
+  private final Repeats repeats;
 
   public Importer(
       Path file, Format format, Dialect dialect, Mode mode, Schema schema, Progress progress)
@@ -44,6 +50,7 @@ public final class Importer implements AutoCloseable {
     this.progress = progress;
     this.names = new Names(schema, dialect);
     this.source = new Source(file);
+    this.repeats = new Repeats(source.sizeBytes());
   }
 
   /**
@@ -58,13 +65,19 @@ public final class Importer implements AutoCloseable {
       Function<Operation, CompletableFuture<Written>> writer,
       Ledger ledger)
       throws IOException {
-    Survey survey = survey(catalogue, fromLine);
-    try (Text text = new Text(source.open(), dialect.encoding)) {
-      Rows rows = rows(text);
+    Survey survey = survey();
+    if (mode.isGuarded() && !catalogue.equals(Catalogue.EMPTY)) {
+      try (Text text = open()) {
+        Rows rows = rows(text, _ -> {});
+        new LossCheck(schema, names, mode, catalogue, fromLine)
+            .run(rows, continuations(rows), () -> showRead("Comparing with the listings", text));
+      }
+    }
+    try (Text text = open()) {
+      Rows rows = rows(text, _ -> {});
       Listings listings = explain(survey, rows);
-      boolean isForeignTable = rows instanceof TableRows table && !table.isExport();
-      var continuations =
-          new Continuations(schema, mode.isGuarded(), mode.isGuarded() && isForeignTable);
+      Continuations continuations = continuations(rows);
+      var attributes = new AttributePatches(schema, catalogue, repeats);
       Pass.over(
           rows,
           chunk -> chunk.stream().map(row -> judge(row, listings, fromLine)).toList(),
@@ -72,7 +85,17 @@ public final class Importer implements AutoCloseable {
             if (fromLine <= 1 && ledger.isBlank() && verdicts.size() < survey.rows()) {
               requireHope(verdicts, ledger);
             }
-            verdicts.forEach(each -> deliver(each, continuations, fromLine, writer, ledger));
+            attributes.startChunk(
+                verdicts.stream()
+                    .filter(row -> row.operation != null)
+                    .map(Verdict::draft)
+                    .toList());
+            for (Verdict row : verdicts) {
+              String fault = deliver(row, continuations, attributes, writer, ledger);
+              if (!fault.isEmpty() && row.line >= fromLine) {
+                ledger.reject(row.line, fault);
+              }
+            }
             progress.update(ledger.imported(), ", " + percentRead(text) + "% read");
           });
     }
@@ -84,31 +107,56 @@ public final class Importer implements AutoCloseable {
     source.close();
   }
 
-  private Survey survey(Catalogue catalogue, long fromLine) throws IOException {
+  private Survey survey() throws IOException {
     var survey = new Survey(schema, dialect, mode, names);
-    try (Text text = new Text(source.open(), dialect.encoding)) {
+    try (Text text = open()) {
       Pass.over(
-          rows(text),
-          chunk -> survey.of(chunk, catalogue, fromLine),
+          rows(text, survey::noteDropped),
+          survey::of,
           part -> {
             survey.add(part);
-            progress.show(() -> "Checking the file: " + percentRead(text) + "%");
+            LongStream.of(part.idHashes()).forEach(repeats::see);
+            showRead("Checking the file", text);
           });
     }
+    widths.settle();
     survey.requireSound();
+    if (mode.isGuarded() && !repeats.isComplete()) {
+      throw new IOException(
+          "over %,d ids may occur twice, which is too many to check: split the file, or give --replace"
+              .formatted(Repeats.MAX_IDS));
+    }
     return survey;
   }
 
-  private Rows rows(Text text) throws IOException {
-    var json = new JsonRows(text, names, dialect.path());
+  private Text open() throws IOException {
+    Charset encoding = dialect.encoding;
+    if (encoding == null) {
+      encoding =
+          format == Format.XML ? XmlRows.declaredEncoding(source.open()).orElse(UTF_8) : UTF_8;
+    }
+    return new Text(source.open(), encoding);
+  }
+
+  private Rows rows(Text text, Consumer<String> onDropped) throws IOException {
+    var json = new JsonRows(text, names, dialect.path(), onDropped);
     return switch (format) {
-      case CSV -> new TableRows(text, ',', dialect, schema, names);
-      case TSV -> new TableRows(text, '\t', dialect, schema, names);
+      case CSV -> new TableRows(text, ',', dialect, schema, names, widths);
+      case TSV -> new TableRows(text, '\t', dialect, schema, names, widths);
       case JSON -> json.byValue();
       // A wrapper's line may hold any number of listings, so it cannot be one row.
       case NDJSON -> dialect.path().isEmpty() ? json.byLine() : json.byValue();
-      case XML -> new XmlRows(text, names);
+      case XML -> new XmlRows(text, schema, names, onDropped);
     };
+  }
+
+  private Continuations continuations(Rows rows) {
+    boolean isForeignTable = rows instanceof TableRows table && !table.isExport();
+    return new Continuations(schema, repeats, mode.isGuarded(), mode.isGuarded() && isForeignTable);
+  }
+
+  private void showRead(String activity, Text text) {
+    progress.show(() -> activity + ": " + percentRead(text) + "%");
   }
 
   /** Says how the file will be read, and returns what reads it so. */
@@ -156,37 +204,40 @@ public final class Importer implements AutoCloseable {
 
   /** A row that is skipped still has its values read, since the next may continue it. */
   private Verdict judge(Row row, Listings listings, long fromLine) {
-    ObjectNode members = null;
+    Draft draft = null;
     try {
-      members = mode.patch ? row.members().get() : row.members().get().removeNulls();
+      Draft given = Draft.of(row, schema, names);
+      draft = mode.patch ? given : given.withoutNulls();
       boolean isSkipped =
-          row.line() < fromLine || (mode.noVersions && members.has(Carried.DELETED));
-      return new Verdict(row.line(), members, isSkipped ? null : listings.operation(members), "");
+          row.line() < fromLine || (mode.noVersions && draft.members().has(Carried.DELETED));
+      return new Verdict(row.line(), draft, isSkipped ? null : listings.operation(draft), "");
     } catch (BadRow fault) {
-      return new Verdict(row.line(), members, null, String.valueOf(fault.getMessage()));
+      return new Verdict(row.line(), draft, null, String.valueOf(fault.getMessage()));
     }
   }
 
-  private void deliver(
+  /** Writes the row, or returns its fault. */
+  private String deliver(
       Verdict row,
       Continuations continuations,
-      long fromLine,
+      AttributePatches attributes,
       Function<Operation, CompletableFuture<Written>> writer,
       Ledger ledger) {
-    String fault = row.fault;
+    Draft draft = row.draft;
     try {
-      long earlierLine = row.members == null ? 0 : continuations.see(row.line, row.members);
-      if (row.operation != null) {
+      long earlierLine = draft == null ? 0 : continuations.see(row.line, draft);
+      if (draft != null && row.operation != null) {
         if (earlierLine > 0 && !mode.patch) {
-          ledger.repeat(row.line, earlierLine, row.operation.id());
+          ledger.repeat(row.line, earlierLine, draft.id());
         }
-        ledger.sent(row.line, row.operation.id(), mode.patch, writer.apply(row.operation));
+        CompletableFuture<Written> outcome =
+            writer.apply(draft.partial().isEmpty() ? row.operation : attributes.complete(draft));
+        attributes.sent(draft, outcome);
+        ledger.sent(row.line, draft.id(), mode.patch, outcome);
       }
-    } catch (BadRow continuation) {
-      fault = String.valueOf(continuation.getMessage());
-    }
-    if (!fault.isEmpty() && row.line >= fromLine) {
-      ledger.reject(row.line, fault);
+      return row.fault;
+    } catch (BadRow fault) {
+      return String.valueOf(fault.getMessage());
     }
   }
 }

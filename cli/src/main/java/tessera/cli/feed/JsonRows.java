@@ -3,6 +3,7 @@ package tessera.cli.feed;
 import java.io.IOException;
 import java.io.LineNumberReader;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tessera.index.Json;
 import tools.jackson.core.JacksonException;
@@ -20,8 +21,10 @@ final class JsonRows {
   private final Text text;
   private final Names names;
   private final List<String> path;
+  private final Consumer<String> onDropped;
 
-  JsonRows(Text text, Names names, List<String> path) {
+  JsonRows(Text text, Names names, List<String> path, Consumer<String> onDropped) {
+    this.onDropped = onDropped;
     this.text = text;
     this.names = names;
     this.path = path;
@@ -115,6 +118,7 @@ final class JsonRows {
       } else if (names.fieldOf(name).equals(Names.ID)) {
         id = JsonValues.read(parser);
       } else {
+        onDropped.accept(name);
         parser.skipChildren();
       }
     }

@@ -1,6 +1,7 @@
 package tessera.cli.feed;
 
 import tessera.index.Json;
+import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
 import tools.jackson.core.ObjectReadContext;
@@ -19,6 +20,15 @@ final class JsonValues {
 
   static JsonParser parser(String json) {
     return Json.FACTORY.createParser(ObjectReadContext.empty(), json);
+  }
+
+  /** Throws a {@link JacksonException}, or gives a missing node, unless it is one JSON value. */
+  static JsonNode read(String json) {
+    try (JsonParser parser = parser(json)) {
+      parser.nextToken();
+      JsonNode value = read(parser);
+      return parser.nextToken() == null ? value : NODES.missingNode();
+    }
   }
 
   /** Reads the value that starts at the parser's token. */

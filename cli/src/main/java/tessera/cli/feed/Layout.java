@@ -13,43 +13,50 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.StringNode;
 
 /** An export's text: its start, runs of listings with a separator between them, and its end. */
-record Layout(String start, Items items, String separator, String end) {
+public record Layout(String start, Items items, String separator, String end) {
   /** Tells spreadsheets that the file is UTF-8. */
   private static final String BYTE_ORDER_MARK = "\uFEFF";
 
-  interface Items {
+  /** The text of a run of listings. */
+  public interface Items {
     String of(List<Listing> listings) throws IOException;
   }
 
-  static Layout of(Format format, List<String> columns) throws IOException {
+  /** The columns matter only to a table. */
+  public static Layout of(Format format, Lines lines, List<String> columns) throws IOException {
     return switch (format) {
-      case NDJSON -> new Layout("", listings -> lines(listings, "\n") + "\n", "", "");
-      case JSON -> new Layout("[\n", listings -> lines(listings, ",\n"), ",\n", "\n]\n");
-      case CSV -> table(',', columns);
-      case TSV -> table('\t', columns);
+      case NDJSON -> new Layout("", listings -> joined(listings, lines, "\n") + "\n", "", "");
+      case JSON -> new Layout("[\n", listings -> joined(listings, lines, ",\n"), ",\n", "\n]\n");
+      case CSV -> table(',', lines, columns);
+      case TSV -> table('\t', lines, columns);
       case XML -> throw new IOException("XML is only imported: export NDJSON, JSON, CSV or TSV");
     };
   }
 
-  private static String lines(List<Listing> listings, String separator) {
-    return listings.stream().map(Carried::line).collect(joining(separator));
+  private static String joined(List<Listing> listings, Lines lines, String separator) {
+    return listings.stream().map(lines::marked).collect(joining(separator));
   }
 
-  private static Layout table(char separator, List<String> columns) throws IOException {
+  private static Layout table(char separator, Lines lines, List<String> columns)
+      throws IOException {
     var header = new StringWriter();
     try (CsvWriter csv = writer(header, separator)) {
       csv.writeRecord(columns.stream().map(StringNode::valueOf).map(Cells::write).toList());
     }
+    // An id without quotes tells an import that this is an export, and changes nothing for others.
+    String signed = header.toString().replaceFirst("^\"id\"", "id");
+    String start = Header.OF_EXPORT.matcher(signed).lookingAt() ? signed : header.toString();
     return new Layout(
-        BYTE_ORDER_MARK + header, listings -> rows(listings, separator, columns), "", "");
+        BYTE_ORDER_MARK + start, listings -> rows(listings, separator, lines, columns), "", "");
   }
 
-  private static String rows(List<Listing> listings, char separator, List<String> columns)
+  private static String rows(
+      List<Listing> listings, char separator, Lines lines, List<String> columns)
       throws IOException {
     var rows = new StringWriter();
     try (CsvWriter csv = writer(rows, separator)) {
       for (Listing listing : listings) {
-        csv.writeRecord(cells(listing, columns));
+        csv.writeRecord(cells(listing, lines, columns));
       }
     }
     return rows.toString();
@@ -65,9 +72,9 @@ record Layout(String start, Items items, String separator, String end) {
         .build(out);
   }
 
-  private static List<String> cells(Listing listing, List<String> columns) throws IOException {
-    JsonNode json =
-        listing.versions().isEmpty() ? listing.json() : Json.MAPPER.readTree(Carried.line(listing));
+  private static List<String> cells(Listing listing, Lines lines, List<String> columns)
+      throws IOException {
+    JsonNode json = JsonValues.read(lines.unmarked(listing));
     for (String name : json.propertyNames()) {
       if (!columns.contains(name)) {
         throw new IOException(

@@ -39,7 +39,7 @@ public final class Ledger {
     return rejected.get();
   }
 
-  /** Rows that replaced an earlier one with their id, among the file's first five million ids. */
+  /** Rows that replaced an earlier one with their id. Up to five million ids are counted. */
   public long repeats() {
     return repeats;
   }
@@ -74,7 +74,11 @@ public final class Ledger {
               if (failure == null) {
                 settle(line, id, isPatch, written);
               } else if (failure instanceof RefusedException refusal && refusal.isAboutContent()) {
-                reject(line, Listings.withoutLine(refusal.detail()));
+                reject(
+                    line,
+                    refusal.code().equals("precondition_failed")
+                        ? "its listing has changed since it was read, so it is left as it is"
+                        : Listings.withoutLine(refusal.detail()));
               } else {
                 firstUnwritten.accumulate(line);
               }

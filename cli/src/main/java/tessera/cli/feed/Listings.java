@@ -29,14 +29,12 @@ import tessera.index.schema.Schema;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.BooleanNode;
-import tools.jackson.databind.node.NullNode;
 import tools.jackson.databind.node.ObjectNode;
 import tools.jackson.databind.node.StringNode;
 
 /** Makes listings of rows, by giving their values the schema's types. Any thread may use it. */
 final class Listings {
   private static final Pattern DIGITS = Pattern.compile("-?\\d+");
-  private static final Pattern BRACKETED = Pattern.compile("\\[[^\\[\\]]*]|\\{[^{}]*}");
   private static final Pattern LONG_FRACTION = Pattern.compile("-?(?=.{17,24}$)\\d+\\.\\d+");
   private static final MathContext SURE_DIGITS = new MathContext(15);
   private static final Pattern COUNT = Pattern.compile("-?\\d{1,15}");
@@ -44,14 +42,14 @@ final class Listings {
   private final Schema schema;
   private final Map<String, Conventions> conventions;
   private final @Nullable ZoneId zone;
-  private final Map<String, Pattern> separators;
+  private final Map<String, Splitter> separators;
   private final Mode mode;
 
   Listings(
       Schema schema,
       Map<String, Conventions> conventions,
       @Nullable ZoneId zone,
-      Map<String, Pattern> separators,
+      Map<String, Splitter> separators,
       Mode mode) {
     this.schema = schema;
     this.conventions = conventions;
@@ -61,7 +59,11 @@ final class Listings {
   }
 
   /** An operation that the cluster will accept, or throws {@link BadRow}. It changes the row. */
-  Operation operation(ObjectNode row) {
+  Operation operation(Draft draft) {
+    if (!draft.was().isEmpty() && !mode.patch) {
+      throw new BadRow("has " + Carried.WAS + ", so it is only part of a listing: give --patch");
+    }
+    ObjectNode row = draft.members();
     Versions versions = Carried.take(row);
     separators.forEach((field, separator) -> split(row, field, separator));
     for (Field field : schema.fields()) {
@@ -92,7 +94,7 @@ final class Listings {
     } catch (Refusal refusal) {
       throw new BadRow(withoutLine(refusal.detail()));
     }
-    return operation;
+    return draft.was().isEmpty() ? operation : operation.onlyIfStored(draft.was());
   }
 
   private Operation operation(String id, ObjectNode row, @Nullable Versions versions) {
@@ -106,18 +108,13 @@ final class Listings {
     return mode.patch ? Operation.patch(id, row) : Operation.put(row);
   }
 
-  /** A list may also stand in brackets or braces, as PostgreSQL writes it. */
-  private static void split(ObjectNode row, String field, Pattern separator) {
+  private static void split(ObjectNode row, String field, Splitter splitter) {
     if (row.path(field).isString()) {
-      String text = row.path(field).asString().strip();
-      String inner =
-          BRACKETED.matcher(text).matches() ? text.substring(1, text.length() - 1) : text;
-      ArrayNode list = row.putArray(field);
-      separator
-          .splitAsStream(inner)
-          .map(String::strip)
-          .filter(value -> !value.isEmpty())
-          .forEach(list::add);
+      try {
+        splitter.split(row.path(field).asString().strip()).forEach(row.putArray(field)::add);
+      } catch (BadRow fault) {
+        throw fault.in(field);
+      }
     }
   }
 
@@ -148,9 +145,6 @@ final class Listings {
   /** The value is a string, or a number from JSON. */
   private JsonNode typed(Field field, JsonNode value) {
     String text = JsonValues.text(value);
-    if (field.type().isNumeric() && text.isBlank()) {
-      return NullNode.getInstance();
-    }
     return switch (field.type()) {
       case ID -> {
         if (!value.isString() && !DIGITS.matcher(text).matches()) {

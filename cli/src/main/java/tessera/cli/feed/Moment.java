@@ -3,7 +3,6 @@ package tessera.cli.feed;
 import static tessera.cli.feed.Dialect.DateStyle.DMY;
 import static tessera.cli.feed.Dialect.DateStyle.MDY;
 
-import java.text.Normalizer;
 import java.text.ParsePosition;
 import java.time.DateTimeException;
 import java.time.LocalDate;
@@ -51,7 +50,7 @@ record Moment(Map<DateStyle, LocalDate> readings, LocalTime time, @Nullable Zone
   }
 
   static Optional<Moment> parse(String text) {
-    Matcher parts = PARTS.matcher(Normalizer.normalize(text, Normalizer.Form.NFKC).strip());
+    Matcher parts = PARTS.matcher(Numeral.folded(text));
     if (text.length() > MAX_CHARS || !parts.matches()) {
       return Optional.empty();
     }

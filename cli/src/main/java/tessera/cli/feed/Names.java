@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.text.Normalizer;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -25,7 +26,6 @@ final class Names {
   /** The field of a column that is not imported. */
   static final String DROPPED = "";
 
-  private static final Pattern GAPS = Pattern.compile("[\\s_-]+");
   private static final Set<String> MONGO_TYPES =
       Set.of("$oid", "$date", "$numberInt", "$numberLong", "$numberDouble", "$numberDecimal");
   private static final int MAX_REMEMBERED = 1000;
@@ -34,7 +34,7 @@ final class Names {
   private final Map<String, String> fieldsByLooseName = new HashMap<>();
   private final Map<String, String> renamesByLooseName = new HashMap<>();
   private final Map<String, String> unmetByLooseName = new ConcurrentHashMap<>();
-  private final Map<String, Pattern> separators = new LinkedHashMap<>();
+  private final Map<String, Splitter> separators = new LinkedHashMap<>();
   private final Map<String, String> remembered = new ConcurrentHashMap<>();
 
   Names(Schema schema, Dialect dialect) throws IOException {
@@ -47,6 +47,7 @@ final class Names {
       }
       unmetByLooseName.put(loose(pair[0]), pair[0]);
     }
+    Map<String, String> patterns = new LinkedHashMap<>();
     for (String split : dialect.splits) {
       String[] pair = pair(split, "--split", "FIELD=SEPARATOR");
       String field = fieldOf(pair[0]);
@@ -56,8 +57,9 @@ final class Names {
             "--split needs a field of text or keywords and a separator, such as 'tags=|'");
       }
       String separator = pair[1].equals("\\n") ? "\\R" : Pattern.quote(pair[1]);
-      separators.merge(field, Pattern.compile(separator), (a, b) -> Pattern.compile(a + "|" + b));
+      patterns.merge(field, separator, (a, b) -> a + "|" + b);
     }
+    patterns.forEach((field, pattern) -> separators.put(field, new Splitter(pattern)));
   }
 
   /** The field that says what a listing is: the first text field, or else the id. */
@@ -74,19 +76,20 @@ final class Names {
   }
 
   /** What separates the values of each field that {@code --split} names. */
-  Map<String, Pattern> separators() {
+  Map<String, Splitter> separators() {
     return separators;
   }
 
   /** An object's members under their fields' names, or throws {@link BadRow}. */
   ObjectNode byField(JsonNode object) {
     ObjectNode members = JsonNodeFactory.instance.objectNode();
+    boolean isVerbatim = object.has(Carried.VERBATIM);
     for (Map.Entry<String, JsonNode> member : object.properties()) {
       String name = member.getKey();
       String field = fieldOf(name);
-      // Beside "price", a member "Price" is another, which an export may well hold.
-      if (!field.equals(name) && object.has(field) && !isRenamed(name)) {
-        field = name;
+      // Beside "price", a member "Price" is another.
+      if (!field.equals(name) && (isVerbatim || object.has(field))) {
+        field = exactFieldOf(name);
       }
       boolean dropped = field.equals(DROPPED) && !name.isEmpty();
       if (!dropped && members.replace(field, plain(member.getValue(), field)) != null) {
@@ -110,6 +113,22 @@ final class Names {
     return field;
   }
 
+  /** Only {@code --map} makes it another. */
+  String exactFieldOf(String column) {
+    return isRenamed(column) ? fieldOf(column) : column;
+  }
+
+  /** The names that would make a column a field's, as {@link #loose} gives them. */
+  Set<String> known() {
+    Set<String> known = new HashSet<>(fieldsByLooseName.keySet());
+    known.addAll(renamesByLooseName.keySet());
+    return known;
+  }
+
+  boolean isRenamedTo(String field) {
+    return renamesByLooseName.containsValue(field);
+  }
+
   boolean isRenamed(String column) {
     return renamesByLooseName.containsKey(loose(column));
   }
@@ -130,7 +149,7 @@ final class Names {
     boolean isTyped =
         value.isObject()
             && value.size() == 1
-            && isIndexed(field)
+            && schema.field(field).filter(own -> own.type() != FieldType.ATTRIBUTES).isPresent()
             && MONGO_TYPES.containsAll(value.propertyNames());
     return isTyped ? plain(value.iterator().next(), field) : value;
   }
@@ -143,8 +162,16 @@ final class Names {
     return pair;
   }
 
-  private static String loose(String name) {
+  /** A name without what does not count in it. */
+  static String loose(String name) {
     String plain = Normalizer.normalize(name, Normalizer.Form.NFKC).toLowerCase(Locale.ROOT);
-    return GAPS.matcher(plain).replaceAll("");
+    var kept = new StringBuilder(plain.length());
+    for (int i = 0; i < plain.length(); i++) {
+      char next = plain.charAt(i);
+      if (next != '_' && next != '-' && !Character.isWhitespace(next)) {
+        kept.append(next);
+      }
+    }
+    return kept.toString();
   }
 }

@@ -55,8 +55,7 @@ record Numeral(String currency, Map<DecimalMark, String> readings) {
           new Numeral(
               "", text.indexOf('.') < 0 ? Map.of(POINT, text, COMMA, text) : Map.of(POINT, text)));
     }
-    String plain = Normalizer.normalize(text, Normalizer.Form.NFKC).strip();
-    plain = NO_CENTS.matcher(plain).replaceFirst("00");
+    String plain = NO_CENTS.matcher(folded(text)).replaceFirst("00");
     Matcher parts = PARTS.matcher(plain.replace('−', '-').replace('’', '\''));
     if (!parts.matches() || hasBoth(parts, "before", "after") || hasBoth(parts, "sign", "late")) {
       return Optional.empty();
@@ -76,6 +75,13 @@ record Numeral(String currency, Map<DecimalMark, String> readings) {
           }
         });
     return readings.isEmpty() ? Optional.empty() : Optional.of(new Numeral(currency, readings));
+  }
+
+  /** With plain digits and spaces for wide ones. Raised digits, as in {@code 19⁹⁹}, stay. */
+  static String folded(String text) {
+    return text.codePoints().anyMatch(each -> Character.getType(each) == Character.OTHER_NUMBER)
+        ? text
+        : Normalizer.normalize(text, Normalizer.Form.NFKC).strip();
   }
 
   /**

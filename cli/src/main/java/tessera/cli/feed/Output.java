@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
  * whole. A pipe cannot be taken back, so one that is not whole ends with a line that no parser of
  * CSV or JSON accepts.
  */
-final class Output implements AutoCloseable {
-  private static final String SPOILER = "\n\"THIS EXPORT FAILED AND IS INCOMPLETE\n";
+public final class Output implements AutoCloseable {
+  public static final String SPOILER = "\n\"THIS EXPORT FAILED AND IS INCOMPLETE\n";
 
   private record Piece(byte[] plain, byte[] stored) {}
 
@@ -27,7 +27,7 @@ final class Output implements AutoCloseable {
   private boolean hasItems;
   private boolean whole;
 
-  Output(Path name) throws IOException {
+  public Output(Path name) throws IOException {
     gzip = Format.isGzip(name) ? new GzipMember() : null;
     boolean piped = Format.isStandardStream(name);
     boolean exists = !piped && Files.exists(name);

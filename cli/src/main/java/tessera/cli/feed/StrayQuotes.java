@@ -29,13 +29,16 @@ final class StrayQuotes {
 
   /** Prose may have one line with just a row's separators by chance, so it takes two. */
   private static boolean holdsRows(String[] lines, int before, int after, Header header) {
-    int perRow = header.columns().size() - 1;
+    // Rows may end with a separator that the header lacks, or the other way round.
+    int fewest = header.namedWidth() - 1;
+    int most = Math.max(header.columns().size() - 1, before + after);
     int last = lines.length - 1;
     int rows = 0;
     boolean hasSeparator = false;
     for (int i = 0; i <= last; i++) {
       int inside = separators(lines[i], header);
-      boolean isRow = (i == 0 ? before : 0) + inside + (i == last ? after : 0) == perRow;
+      int all = (i == 0 ? before : 0) + inside + (i == last ? after : 0);
+      boolean isRow = all >= fewest && all <= most;
       rows += isRow ? 1 : 0;
       hasSeparator |= isRow && inside > 0;
     }

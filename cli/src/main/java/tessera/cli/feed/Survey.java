@@ -9,7 +9,9 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
+import org.apache.lucene.internal.hppc.LongArrayList;
 import tessera.index.Json;
 import tessera.index.schema.Field;
 import tessera.index.schema.FieldType;
@@ -30,7 +32,8 @@ final class Survey {
   private final Names names;
   private final Map<Field, Evidence> evidence = new LinkedHashMap<>();
   private final Wrappers wrappers;
-  private final Losses losses;
+  private final LongArrayList idHashes = new LongArrayList();
+  private final Set<String> dropped = new LinkedHashSet<>();
   private final Set<String> members = new LinkedHashSet<>();
 
   /** For each keyword field, a note of the first value that may be a list. */
@@ -45,31 +48,35 @@ final class Survey {
     this.mode = mode;
     this.names = names;
     this.wrappers = new Wrappers(schema, names);
-    this.losses = new Losses(schema);
     schema.fields().stream()
         .filter(field -> field.type().isNumeric())
         .forEach(field -> evidence.put(field, new Evidence()));
   }
 
   /** The survey of one chunk. Any thread may ask. */
-  Survey of(List<Row> chunk, Catalogue catalogue, long fromLine) {
+  Survey of(List<Row> chunk) {
     var part = new Survey(schema, dialect, mode, names);
     part.rows = chunk.size();
-    boolean compares = mode.isGuarded() && !catalogue.equals(Catalogue.EMPTY);
     for (Row row : chunk) {
       try {
-        ObjectNode values = row.members().get();
-        part.see(row.line(), values);
-        if (compares) {
-          part.losses.see(
-              row.line(), values.removeNulls(), /* isWritten= */ row.line() >= fromLine);
-        }
+        part.see(row.line(), Draft.of(row, schema, names));
       } catch (BadRow reportedLater) {
-        // The second reading lists it, in its place among the others.
+        // The last reading lists it, in its place among the others.
       }
     }
-    part.losses.check(catalogue, !mode.noVersions);
     return part;
+  }
+
+  /** Those of one chunk's rows. */
+  long[] idHashes() {
+    return idHashes.toArray();
+  }
+
+  /** Hears of a part of the file that belongs to no listing. */
+  void noteDropped(String name) {
+    if (dropped.size() < Schema.MAX_FIELDS) {
+      dropped.add(name);
+    }
   }
 
   void add(Survey later) {
@@ -77,7 +84,6 @@ final class Survey {
     later.evidence.forEach(
         (field, found) -> Objects.requireNonNull(evidence.get(field)).add(found));
     wrappers.add(later.wrappers);
-    losses.add(later.losses);
     if (members.size() < Schema.MAX_FIELDS) {
       members.addAll(later.members);
     }
@@ -91,10 +97,10 @@ final class Survey {
 
   /** Throws if the file as a whole would store something other than its owner means. */
   void requireSound() throws IOException {
-    if (dialect.wrapper == null) {
-      wrappers.requireNone(mode.patch);
+    Optional<String> complaint = wrappers.complaint(mode.patch);
+    if (dialect.wrapper == null && complaint.isPresent()) {
+      throw new IOException(complaint.get());
     }
-    losses.requireNone();
   }
 
   /** For each numeric field. */
@@ -115,11 +121,14 @@ final class Survey {
     }
     String unindexed =
         members.stream()
-            .filter(name -> !names.isIndexed(name) && !Carried.COLUMNS.contains(name))
+            .filter(name -> !names.isIndexed(name) && !Carried.isCarried(name))
             .limit(Schema.MAX_FIELDS)
             .collect(joining(", "));
     if (!unindexed.isEmpty()) {
       notes.add("not in the schema, so stored and not indexed (see --map): " + unindexed);
+    }
+    if (!dropped.isEmpty()) {
+      notes.add("not imported: " + String.join(", ", dropped));
     }
     if (isTable && firstLineWithNull > 0 && dialect.nulls == null) {
       notes.add(
@@ -136,10 +145,16 @@ final class Survey {
     return notes;
   }
 
-  private void see(long line, ObjectNode row) {
+  private void see(long line, Draft draft) {
+    ObjectNode row = draft.members();
+    if (!draft.id().isEmpty()) {
+      idHashes.add(Repeats.hashOf(draft.id()));
+    }
     members.addAll(row.propertyNames());
     evidence.forEach((field, found) -> found.see(field, row.path(field.name())));
-    wrappers.see(line, row);
+    if (!draft.isVerbatim()) {
+      wrappers.see(line, row);
+    }
     for (Field field : schema.fields()) {
       if (field.type() == FieldType.KEYWORD && row.path(field.name()).isString()) {
         noteList(line, field.name(), row.path(field.name()).asString());

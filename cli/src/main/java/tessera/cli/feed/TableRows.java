@@ -32,16 +32,20 @@ final class TableRows implements Rows {
   private final List<String> fields;
   private final boolean isExport;
   private final CellReader cellReader;
+  private final Joins joins;
+  private final Widths widths;
   private final LineFeed feed;
 
   /** Which cells of the row that the parser last read were in quotes. */
   private final BitSet quotedCells = new BitSet();
 
-  TableRows(Text text, char usualSeparator, Dialect dialect, Schema schema, Names names)
+  TableRows(
+      Text text, char usualSeparator, Dialect dialect, Schema schema, Names names, Widths widths)
       throws IOException {
     this.text = text;
     this.names = names;
     this.dialect = dialect;
+    this.widths = widths;
     var reader = new BufferedReader(text);
     reader.mark(HEADER_CHARS);
     char[] start = new char[HEADER_CHARS];
@@ -54,9 +58,13 @@ final class TableRows implements Rows {
             usualSeparator,
             !dialect.unquoted,
             names);
-    fields = header.columns().stream().map(names::fieldOf).toList();
+    isExport =
+        header.look() == Header.Look.EXPORT
+            || (header.look() == Header.Look.QUOTED && header.hasColumnsOf(schema));
+    fields =
+        header.columns().stream().map(isExport ? names::exactFieldOf : names::fieldOf).toList();
     requireUsableHeader();
-    isExport = header.savedLikeExport() && header.hasColumnsOf(schema);
+    joins = new Joins(header, fields.indexOf(Names.ID), names);
     cellReader = new CellReader(header, isExport, dialect, schema);
     feed = new LineFeed(reader);
   }
@@ -95,7 +103,8 @@ final class TableRows implements Rows {
         List<String> cells = record.getFields();
         // The parser may have read on, to see whether a line feed follows a carriage return.
         long breaks = feed.line() == line ? 0 : breaksIn(cells);
-        if (line > header.line() && holdsData(cells)) {
+        if (line > header.line() && holdsData(cells, line)) {
+          widths.see(cells.size(), header);
           sink.accept(row(cells, line, line + breaks));
         }
         line += breaks + 1;
@@ -151,16 +160,13 @@ final class TableRows implements Rows {
     return cells.stream().mapToLong(cell -> (cell + ".").lines().count() - 1).sum();
   }
 
-  /** Files that were joined repeat their header. */
-  private boolean holdsData(List<String> cells) {
-    boolean repeatsHeader =
-        cells.getFirst().contains(header.columns().getFirst())
-            && Header.stripped(cells).equals(header.columns());
-    return !repeatsHeader && !cells.stream().allMatch(String::isBlank);
+  private boolean holdsData(List<String> cells, long line) throws IOException {
+    return !cells.stream().allMatch(String::isBlank)
+        && !joins.repeatsHeader(cells, quotedCells.get(0), line);
   }
 
   private ObjectNode members(List<String> cells, BitSet quoted, long line, long lastLine) {
-    if (cells.size() < header.columns().size() && hasNameFrom(cells.size())) {
+    if (cells.size() < header.namedWidth() || cells.size() > widths.allowed()) {
       throw wrongWidth(cells, line, lastLine);
     }
     ObjectNode members = Json.MAPPER.createObjectNode();
@@ -172,11 +178,12 @@ final class TableRows implements Rows {
       if (i >= fields.size()) {
         throw wrongWidth(cells, line, lastLine);
       }
-      if (header.columns().get(i).isEmpty()) {
+      boolean isUnnamed = header.columns().get(i).isEmpty();
+      if (isUnnamed && header.look() != Header.Look.EXPORT) {
         throw BadRow.value(cell, "is in column " + (i + 1) + ", which has no name");
       }
       String field = fields.get(i);
-      if (!field.equals(Names.DROPPED)) {
+      if (isUnnamed || !field.equals(Names.DROPPED)) {
         text.requireDecoded(cell);
         if (field.equals(Names.ID)) {
           requireIntactId(cell.strip());
@@ -184,7 +191,7 @@ final class TableRows implements Rows {
         cellReader.read(cell, quoted.get(i), field, members);
       }
     }
-    return members;
+    return isExport ? members.put(Carried.VERBATIM, true) : members;
   }
 
   private static void requireIntactId(String id) {
@@ -201,13 +208,9 @@ final class TableRows implements Rows {
     }
   }
 
-  private boolean hasNameFrom(int column) {
-    return header.columns().stream().skip(column).anyMatch(name -> !name.isEmpty());
-  }
-
   private BadRow wrongWidth(List<String> cells, long line, long lastLine) {
     return new BadRow(
-        "has %d cells, where the header has %d".formatted(cells.size(), fields.size())
+        "has %d cells, where the header names %d".formatted(cells.size(), header.namedWidth())
             + (lastLine > line ? ", and a quotation mark makes it run to line " + lastLine : ""));
   }
 
@@ -220,6 +223,9 @@ final class TableRows implements Rows {
     if (!names.unmet().isEmpty()) {
       throw new IOException(
           "--map names %s, but the columns are %s".formatted(names.unmet(), header.columns()));
+    }
+    if (!fields.contains(Names.ID)) {
+      throw new IOException("no column is called id: name one with --map COLUMN=id");
     }
     for (int i = 0; i < fields.size(); i++) {
       int first = fields.indexOf(fields.get(i));

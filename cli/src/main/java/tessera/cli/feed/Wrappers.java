@@ -1,7 +1,7 @@
 package tessera.cli.feed;
 
-import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tessera.index.Json;
@@ -46,6 +46,7 @@ final class Wrappers {
       return;
     }
     for (Field field : schema.fields()) {
+      anyHasField |= field.type() == FieldType.ATTRIBUTES && row.has(field.name());
       if (row.path(field.name()).isValueNode() || row.path(field.name()).path(0).isValueNode()) {
         anyHasText |= field.searched();
         anyHasField |= field.type() != FieldType.ID;
@@ -56,7 +57,9 @@ final class Wrappers {
     if (rows == 1 && !row.has(Names.ID)) {
       protocol = protocolOf(line, row);
     }
-    row.forEachEntry((name, value) -> look(line, name, value, false));
+    row.propertyStream()
+        .filter(member -> !isAttributes(member.getKey()))
+        .forEach(member -> look(line, member.getKey(), member.getValue(), false));
   }
 
   /** Takes in what another saw of the rows that follow. */
@@ -72,13 +75,13 @@ final class Wrappers {
     }
   }
 
-  /** A patch may well set nothing but one object outside the schema. */
-  void requireNone(boolean isPatch) throws IOException {
+  /** What is wrong, if they do. A patch may well set nothing but one object outside the schema. */
+  Optional<String> complaint(boolean isPatch) {
     if (protocol != null) {
-      throw new IOException(protocol);
+      return Optional.of(protocol);
     }
     if (encoded != null && !anyHasField && !isPatch) {
-      throw new IOException(
+      return Optional.of(
           "no row has a field of the schema, and "
               + encoded
               + " holds JSON as text: import that JSON, or give --unwrap '' to store it as it is");
@@ -88,10 +91,15 @@ final class Wrappers {
         && ((!anyHasField && (!isPatch || best.fields > 0))
             || (best.hasText && !anyHasText)
             || (best.hasText && best.isListed && rows == 1 && !anyHasProductField))) {
-      throw new IOException(
+      return Optional.of(
           "the listings seem to lie in the member %s, as on line %d: give --unwrap %s, or --unwrap '' if they do not"
               .formatted(Json.excerpt(best.path), best.line, best.path));
     }
+    return Optional.empty();
+  }
+
+  private boolean isAttributes(String name) {
+    return schema.field(name).filter(field -> field.type() == FieldType.ATTRIBUTES).isPresent();
   }
 
   private static @Nullable String protocolOf(long line, ObjectNode row) {

@@ -1,12 +1,23 @@
 package tessera.cli.feed;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import java.io.IOException;
+import java.io.InputStream;
+import java.nio.charset.Charset;
+import java.util.HashMap;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import javax.xml.stream.XMLInputFactory;
 import javax.xml.stream.XMLStreamConstants;
 import javax.xml.stream.XMLStreamException;
 import javax.xml.stream.XMLStreamReader;
 import tessera.index.Json;
+import tessera.index.schema.Schema;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.JsonNodeFactory;
@@ -20,13 +31,42 @@ import tools.jackson.databind.node.StringNode;
 final class XmlRows implements Rows {
   private static final Set<String> ROWS = Set.of("item", "entry");
 
+  private static final Set<String> UNITS = Set.of("unit", "units", "uom");
+  private static final Pattern CURRENCY_SIGN = Pattern.compile("[A-Z]{0,3}\\p{Sc}");
+
   private final Text text;
+  private final Schema schema;
   private final Names names;
+  private final Consumer<String> onDropped;
+  private final Map<String, String> unitByField = new HashMap<>();
   private long rowChars;
 
-  XmlRows(Text text, Names names) {
+  XmlRows(Text text, Schema schema, Names names, Consumer<String> onDropped) {
     this.text = text;
+    this.schema = schema;
     this.names = names;
+    this.onDropped = onDropped;
+  }
+
+  /**
+   * The encoding that a file declares, if the declaration could be in it. Closes the file.
+   *
+   * @throws IOException if Java does not know it
+   */
+  static Optional<Charset> declaredEncoding(InputStream file) throws IOException {
+    try (var start = new Text(file, ISO_8859_1)) {
+      String name =
+          XMLInputFactory.newDefaultFactory()
+              .createXMLStreamReader(start)
+              .getCharacterEncodingScheme();
+      return Optional.ofNullable(name)
+          .map(Charset::forName)
+          .filter(charset -> new String(new byte[] {'<'}, charset).equals("<"));
+    } catch (XMLStreamException reportedWhenRead) {
+      return Optional.empty();
+    } catch (IllegalArgumentException unknown) {
+      throw new IOException("line 1 declares an unknown encoding: give --encoding", unknown);
+    }
   }
 
   @Override
@@ -45,7 +85,7 @@ final class XmlRows implements Rows {
           hasRows = true;
           rowChars = 0;
           int line = xml.getLocation().getLineNumber();
-          JsonNode item = element(xml);
+          JsonNode item = element(xml, 0);
           sink.accept(new Row(line, rowChars, () -> names.byField(item)));
         }
       }
@@ -61,7 +101,7 @@ final class XmlRows implements Rows {
   }
 
   /** Its text, or if it has none, its attributes and the elements in it. */
-  private JsonNode element(XMLStreamReader xml) throws XMLStreamException {
+  private JsonNode element(XMLStreamReader xml, int depth) throws XMLStreamException, IOException {
     ObjectNode members = JsonNodeFactory.instance.objectNode();
     for (int i = 0; i < xml.getAttributeCount(); i++) {
       add(members, xml.getAttributeLocalName(i), StringNode.valueOf(xml.getAttributeValue(i)));
@@ -71,7 +111,7 @@ final class XmlRows implements Rows {
     while (xml.next() != XMLStreamConstants.END_ELEMENT) {
       if (xml.isStartElement()) {
         hasElements = true;
-        add(members, xml.getLocalName(), element(xml));
+        add(members, xml.getLocalName(), element(xml, depth + 1));
       } else if (xml.isCharacters()) {
         characters.append(xml.getText());
       }
@@ -82,7 +122,42 @@ final class XmlRows implements Rows {
       throw new XMLStreamException(
           "<" + xml.getLocalName() + "> mixes text and markup: put it in CDATA", xml.getLocation());
     }
-    return own.isEmpty() ? members : StringNode.valueOf(own);
+    return own.isEmpty() ? members : StringNode.valueOf(qualified(own, members, xml, depth));
+  }
+
+  /** An element's text, with what its attributes say of a number. The others are dropped. */
+  private String qualified(String own, ObjectNode attributes, XMLStreamReader xml, int depth)
+      throws IOException {
+    if (attributes.isEmpty()) {
+      return own;
+    }
+    String field = depth == 1 ? names.fieldOf(xml.getLocalName()) : "";
+    boolean isNumber = schema.field(field).filter(each -> each.type().isNumeric()).isPresent();
+    String qualified = own;
+    for (Map.Entry<String, JsonNode> attribute : attributes.properties()) {
+      String name = attribute.getKey().toLowerCase(Locale.ROOT);
+      String value = JsonValues.text(attribute.getValue()).strip();
+      if (isNumber && (name.contains("currency") || name.equals("cur") || name.equals("ccy"))) {
+        if (!own.contains(value)) {
+          qualified = CURRENCY_SIGN.matcher(own).replaceAll("") + " " + value;
+        }
+        continue;
+      }
+      if (isNumber && UNITS.contains(name)) {
+        requireOneUnit(field, value, xml.getLocation().getLineNumber());
+      }
+      onDropped.accept(xml.getLocalName() + "@" + attribute.getKey());
+    }
+    return qualified;
+  }
+
+  private void requireOneUnit(String field, String unit, int line) throws IOException {
+    String first = unitByField.computeIfAbsent(field, _ -> unit);
+    if (!first.equalsIgnoreCase(unit)) {
+      throw new IOException(
+          "line %d has %s in %s, and an earlier line in %s: convert them to one unit"
+              .formatted(line, field, Json.excerpt(unit), Json.excerpt(first)));
+    }
   }
 
   private static void add(ObjectNode members, String name, JsonNode value) {

@@ -25,9 +25,9 @@ class CellsTest {
           String text) {
     String cell = Cells.write(StringNode.valueOf(text));
     assertThat(cell).isNotBlank();
-    var header = new Header(1, ',', List.of("id", "title"), false, /* savedLikeExport= */ true);
+    var header = new Header(1, ',', List.of("id", "title"), false, Header.Look.EXPORT);
     ObjectNode row = Json.MAPPER.createObjectNode();
-    new CellReader(header, /* isExport= */ false, new Dialect(), Schema.listings())
+    new CellReader(header, /* isExport= */ true, new Dialect(), Schema.listings())
         .read(cell, /* quoted= */ true, "title", row);
     assertThat(row.path("title").stringValue()).isEqualTo(text);
   }

@@ -150,7 +150,7 @@ class MisreadingsTest {
             .mapToObj(n -> n + ",5\n")
             .collect(joining("", "id,popularity\n", ""));
     assertThatThrownBy(() -> run.of("a.csv", table))
-        .hasMessageContainingAll("no row has title, colour", "line 3001", "--patch", "--replace");
+        .hasMessageContainingAll("line 3001 has no title, colour", "--patch", "--replace");
     assertThatThrownBy(() -> run.of("a.csv", "id,title,colour\n1,Cup,blue\n2999,,green\n"))
         .hasMessageContaining("line 3 has no title");
     assertThat(run.operations).isEmpty();

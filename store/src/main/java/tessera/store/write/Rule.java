@@ -20,7 +20,7 @@ import tessera.index.search.request.ListingFilter;
  */
 record Rule(
     @Nullable ListingFilter where,
-    @Nullable ListingFilter precondition,
+    @Nullable Precondition precondition,
     @Nullable Increments increments) {
   static Rule of(Operation.Dependent operation, Schema schema) {
     String verb = operation.plain() instanceof Operation.Delete ? "delete_where" : "patch_where";
@@ -33,8 +33,7 @@ record Rule(
                 + ": has no condition, or an empty part that lets any listing through;"
                 + " every listing is {\"id\": {\"exists\": true}}");
       }
-      return new Rule(
-          where, filter("if", operation.precondition(), schema), operation.increments());
+      return new Rule(where, precondition(operation, schema), operation.increments());
     } catch (Refusal refusal) {
       throw refusal.at("line " + operation.line());
     }
@@ -56,7 +55,7 @@ record Rule(
    */
   Batch.Line resolve(Batch.Line line, @Nullable Listing listing, Schema schema) {
     try {
-      if (precondition != null && !precondition.holdsFor(listing)) {
+      if (precondition != null && !precondition.holdsFor(listing, schema)) {
         throw Refusal.Code.PRECONDITION_FAILED.because(
             listing == null ? "does not exist, so \"if\" does not hold" : "\"if\" does not hold");
       }
@@ -66,6 +65,15 @@ record Rule(
     } catch (Refusal refusal) {
       String id = Json.excerpt(new String(line.id().bytes(), UTF_8));
       throw refusal.at("line " + line.operation().line() + ": listing " + id);
+    }
+  }
+
+  private static @Nullable Precondition precondition(Operation.Dependent operation, Schema schema) {
+    byte[] json = operation.precondition();
+    try {
+      return json == null ? null : new Precondition(json, operation.where() == null, schema);
+    } catch (Refusal refusal) {
+      throw refusal.at("if");
     }
   }
 

@@ -1,0 +1,98 @@
+package tessera.cli.feed;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import tessera.index.schema.Field;
+import tessera.index.schema.FieldType;
+import tessera.index.schema.Schema;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * What a row sets, in whichever format it came. The checks and the write all start from this, so
+ * none can count as given what another takes for absent.
+ *
+ * @param members a null stands for no value, and a field that the row leaves out is absent
+ * @param partial the fields of attributes of which it names only some
+ * @param was the stored values on which it depends
+ * @param isVerbatim whether an export has vouched for its names
+ */
+record Draft(ObjectNode members, Set<String> partial, ObjectNode was, boolean isVerbatim) {
+  /** Throws {@link BadRow}. */
+  static Draft of(Row row, Schema schema, Names names) {
+    ObjectNode members = row.members().get();
+    boolean isVerbatim = members.remove(Carried.VERBATIM) != null;
+    var draft = new Draft(members, new HashSet<>(), Carried.takeWas(members), isVerbatim);
+    for (Field field : schema.fields()) {
+      if (field.type().isNumeric()
+          || field.type() == FieldType.ATTRIBUTES
+          || names.separators().containsKey(field.name())) {
+        draft.dropIfBlank(field.name());
+      }
+    }
+    for (Field field : schema.fields()) {
+      if (field.type() == FieldType.ATTRIBUTES) {
+        draft.gather(field.name(), name -> !isVerbatim || names.isRenamedTo(name));
+      }
+    }
+    return draft;
+  }
+
+  /** Empty if it has none. */
+  String id() {
+    return JsonValues.text(members.path(Names.ID));
+  }
+
+  /** In a put, no value is the same as none given. */
+  Draft withoutNulls() {
+    for (String field : partial) {
+      if (members.withObjectProperty(field).removeNulls().isEmpty()) {
+        members.remove(field);
+      }
+    }
+    members.removeNulls();
+    return new Draft(members, Set.of(), was, isVerbatim);
+  }
+
+  /** Blank text is an empty cell, unless it is the stored value that the row is there to mend. */
+  private void dropIfBlank(String field) {
+    if (members.path(field).isString() && members.path(field).asString().isBlank()) {
+      if (was.has(field)) {
+        members.putNull(field);
+      } else {
+        members.remove(field);
+      }
+    }
+  }
+
+  /** Moves each {@code FIELD.NAME} into the field's object. */
+  private void gather(String field, Predicate<String> mayBeAttribute) {
+    String prefix = field + ".";
+    ObjectNode all = members.objectNode();
+    boolean hasSingles = false;
+    for (String name : List.copyOf(members.propertyNames())) {
+      if (name.equals(field)) {
+        members.get(name).forEachEntry(all::set);
+      } else if (name.startsWith(prefix) && mayBeAttribute.test(name)) {
+        JsonNode value = members.remove(name);
+        if (!value.isString() || !value.asString().isBlank()) {
+          all.set(name.substring(prefix.length()), value);
+          hasSingles = true;
+        }
+      }
+    }
+    if (!hasSingles) {
+      return;
+    }
+    if (!members.has(field)) {
+      partial.add(field);
+    } else if (members.hasNonNull(field) && !members.path(field).isObject()) {
+      throw BadRow.value(field, JsonValues.text(members.path(field)), "is not a JSON object");
+    } else {
+      all.removeNulls();
+    }
+    members.set(field, all);
+  }
+}

@@ -1,0 +1,76 @@
+package tessera.cli.feed;
+
+import java.io.IOException;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/** Finds the later headers in tables that were joined into one file. */
+final class Joins {
+  private static final String BYTE_ORDER_MARK = "\uFEFF";
+
+  /** Room for quotes and spaces around a name. */
+  private static final int SLACK_CHARS = 16;
+
+  private final Header header;
+  private final int idColumn;
+  private final List<String> columns;
+  private final Set<String> known;
+  private final int longest;
+
+  Joins(Header header, int idColumn, Names names) {
+    this.header = header;
+    this.idColumn = idColumn;
+    this.columns = named(header.columns());
+    this.known = new HashSet<>(columns);
+    known.addAll(names.known());
+    known.remove("");
+    this.longest = known.stream().mapToInt(String::length).max().orElse(0) + SLACK_CHARS;
+  }
+
+  /**
+   * Whether the row repeats the header.
+   *
+   * @throws IOException if it is a header with other columns, since its rows would be misread
+   */
+  boolean repeatsHeader(List<String> cells, boolean startsQuoted, long line) throws IOException {
+    // An export quotes every id, so its rows may hold any text.
+    if ((header.look() == Header.Look.EXPORT && startsQuoted) || !isHeader(cells)) {
+      return false;
+    }
+    if (!named(cells).equals(columns)) {
+      throw new IOException(
+          "line %d seems to be the header of another table, with other columns: import each alone"
+              .formatted(line));
+    }
+    return true;
+  }
+
+  private boolean isHeader(List<String> cells) {
+    if (cells.getFirst().startsWith(BYTE_ORDER_MARK)
+        || (idColumn < cells.size()
+            && cells.get(idColumn).strip().equals(header.columns().get(idColumn)))) {
+      return true;
+    }
+    long names =
+        cells.stream()
+            .filter(cell -> cell.length() <= longest)
+            .map(Joins::nameIn)
+            .filter(known::contains)
+            .distinct()
+            .count();
+    // A file that lacks its last line break joins the next one's header to its last row.
+    return names >= 2
+        && (2 * names > cells.stream().filter(cell -> !cell.isBlank()).count()
+            || cells.size() >= header.columns().size() + names);
+  }
+
+  private static List<String> named(List<String> cells) {
+    List<String> names = cells.stream().map(Joins::nameIn).toList();
+    return names.reversed().stream().dropWhile(String::isEmpty).toList().reversed();
+  }
+
+  private static String nameIn(String cell) {
+    return Names.loose(Cells.unguarded(cell.replace(BYTE_ORDER_MARK, "").replace("\"", "")));
+  }
+}

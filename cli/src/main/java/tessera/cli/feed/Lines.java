@@ -1,0 +1,70 @@
+package tessera.cli.feed;
+
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+import tessera.client.Listing;
+import tessera.index.schema.Attributes;
+import tessera.index.schema.Schema;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** An export's listings as lines of JSON that import as they are. Any thread may use it. */
+public final class Lines {
+  private final Schema schema;
+  private final Names names;
+  private final @Nullable String misfit;
+
+  /**
+   * @param misfit the field whose value each line is to carry as its precondition
+   */
+  public Lines(Schema schema, @Nullable String misfit) throws IOException {
+    this.schema = schema;
+    this.names = new Names(schema, new Dialect());
+    this.misfit = misfit;
+  }
+
+  /** For a table, whose header vouches for all its names. */
+  String unmarked(Listing listing) {
+    String line = Carried.line(listing);
+    if (misfit == null) {
+      return line;
+    }
+    ObjectNode row = (ObjectNode) JsonValues.read(line);
+    row.putObject(Carried.WAS).set(misfit, row.get(misfit));
+    return row.toString();
+  }
+
+  /** JSON has no header, so a line that would be taken for something else says that it is not. */
+  String marked(Listing listing) {
+    String line = unmarked(listing);
+    return wouldBeMisread(line)
+        ? line.substring(0, line.length() - 1) + ",\"" + Carried.VERBATIM + "\":true}"
+        : line;
+  }
+
+  private boolean wouldBeMisread(String line) {
+    boolean mayWrap = false;
+    try (JsonParser parser = JsonValues.parser(line)) {
+      parser.nextToken();
+      for (String name = parser.nextName(); name != null; name = parser.nextName()) {
+        JsonToken value = parser.nextToken();
+        if (!names.isIndexed(name) && !Carried.isCarried(name)) {
+          if (!names.fieldOf(name).equals(name) || Attributes.resolve(name, schema).isPresent()) {
+            return true;
+          }
+          mayWrap |= value.isStructStart() || parser.getString().startsWith("{");
+        }
+        parser.skipChildren();
+      }
+    }
+    return mayWrap && seemsWrapper(JsonValues.read(line));
+  }
+
+  private boolean seemsWrapper(JsonNode row) {
+    var wrappers = new Wrappers(schema, names);
+    wrappers.see(1, (ObjectNode) row);
+    return wrappers.complaint(/* isPatch= */ false).isPresent();
+  }
+}

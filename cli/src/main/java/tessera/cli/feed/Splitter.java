@@ -1,0 +1,68 @@
+package tessera.cli.feed;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Makes a list of a text, for {@code --split}. Any thread may use it. */
+final class Splitter {
+  private static final Pattern BRACKETED = Pattern.compile("\\[[^\\[\\]]*]");
+  private static final Pattern ESCAPE = Pattern.compile("(?s)\\\\(.)");
+
+  private final Pattern separator;
+
+  /** One value of a PostgreSQL array: in quotes, or plain. */
+  private final Pattern element;
+
+  Splitter(String separatorPattern) {
+    separator = Pattern.compile(separatorPattern);
+    element =
+        Pattern.compile(
+            "(?s) *+(?:\"([^\"\\\\]*+(?:\\\\.[^\"\\\\]*+)*+)\" *?|([^\"{}]*?))(?:"
+                + separatorPattern
+                + "|\\z)");
+  }
+
+  /** The list may stand in brackets, or in braces as PostgreSQL has it. Throws {@link BadRow}. */
+  List<String> split(String text) {
+    if (text.startsWith("{") && text.endsWith("}")) {
+      return elements(text);
+    }
+    boolean isBracketed = BRACKETED.matcher(text).matches();
+    List<String> values =
+        separator
+            .splitAsStream(isBracketed ? text.substring(1, text.length() - 1) : text)
+            .map(String::strip)
+            .filter(value -> !value.isEmpty())
+            .toList();
+    for (String value : values) {
+      boolean opensQuote = value.startsWith("\"") && value.indexOf('"', 1) < 0;
+      if (opensQuote || (isBracketed && (value.startsWith("\"") || value.startsWith("'")))) {
+        throw unsplittable(text);
+      }
+    }
+    return values;
+  }
+
+  private List<String> elements(String text) {
+    List<String> values = new ArrayList<>();
+    Matcher next = element.matcher(text);
+    for (int at = 1; at < text.length() - 1; at = next.end()) {
+      if (!next.region(at, text.length() - 1).lookingAt()) {
+        throw unsplittable(text);
+      }
+      if (next.group(1) != null) {
+        values.add(ESCAPE.matcher(next.group(1)).replaceAll("$1"));
+      } else if (!next.group(2).isBlank() && !next.group(2).strip().equals("NULL")) {
+        values.add(next.group(2).strip());
+      }
+    }
+    return values;
+  }
+
+  private static BadRow unsplittable(String text) {
+    return BadRow.value(
+        text, "cannot be split, for its quotation marks or braces: write it as a JSON list");
+  }
+}

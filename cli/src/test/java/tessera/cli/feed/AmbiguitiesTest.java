@@ -1,0 +1,136 @@
+package tessera.cli.feed;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import tessera.client.Operation;
+
+/** Rows, headers and values that have a second reading. */
+class AmbiguitiesTest {
+  private ImportRun run;
+
+  @BeforeEach
+  void prepare(@TempDir Path directory) {
+    run = new ImportRun(directory);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "id,title,price,stock\na,Mug,5,3\nx,Kettle,19,99,\nb,Cup,6,\n",
+        "id,title,price,stock\na,Mug,5,3,\nx,Kettle,19,99,,\nb,Cup,6,,\n",
+        "id,title,price,stock,\na,Mug,5,3,\nx,Kettle,19,99,,\nb,Cup,6,\n",
+        "id,title,price,stock,\na,Mug,5,3\nx,Kettle,19,99,\nb,Cup,6,\n"
+      })
+  void aRowThatIsWiderThanTheOthersIsRejected(String table) throws IOException {
+    run.of("a.csv", table);
+    assertThat(run.operations).extracting(Operation::id).containsExactly("a", "b");
+    assertThat(run.said()).containsPattern("line 3: has \\d cells");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "id,brand,title",
+        "\uFEFF\"ID\",\"Brand\",\"Title\"",
+        "sku,brand,title",
+        "id,colour,size",
+        "b,Cup,Acmeid,brand,title"
+      })
+  void aSecondHeaderWithOtherColumnsRefusesTheFile(String header) {
+    assertThatThrownBy(() -> run.of("a.csv", "id,title,brand\na,Mug,Acme\n" + header + "\nc,d,e\n"))
+        .hasMessageContaining("line 3 seems to be the header of another table");
+    assertThat(run.operations).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"\uFEFFid,title,brand", "\uFEFF\"id\",\"title\",\"brand\"", "ID,Title,Brand"})
+  void aSecondHeaderWithTheSameColumnsIsSkipped(String header) throws IOException {
+    run.of("a.csv", "id,title,brand\na,Mug,Acme\n" + header + "\nb,Stock,Acme\n");
+    assertThat(run.operations).extracting(Operation::id).containsExactly("a", "b");
+    assertThat(run.ledger.rejected()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"sku,title,country", "Artikel,Name,Land", ",Artikel,Land"})
+  void aRowWithTheCellIdIsNoHeader(String header) {
+    assertThatThrownBy(() -> run.of("a.csv", header + "\nA1,Sarong,ID\nA2,Mug,DE\n"))
+        .hasMessageContaining("no column is called id");
+  }
+
+  @Test
+  void aStrayQuoteIsFoundInRowsThatEndWithASeparator() {
+    String table = "id,title,price\nq1,\"Big,100,\nq2,Monitor 24\",200,\nq3,Cable,5,\n";
+    assertThatThrownBy(() -> run.of("a.csv", table)).hasMessageContaining("mark on line 2");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          price   | $19⁹⁹                          | is not a number
+          price   | 1½                             | is not a number
+          stock   | 10²                            | is not a number
+          created | 2026-01-3¹ 09:30Z              | is not a date
+          tags    | {gift,"on sale","a,\\"b",NULL} | "tags":["gift","on sale","a,\\"b"]}
+          tags    | {{a,b},{c,d}}                  | cannot be split
+          tags    | gift,"red, white"              | cannot be split
+          tags    | 12" pizza,"Best" buy           | "tags":["12\\" pizza","\\"Best\\" buy"]}
+          """)
+  void aValueIsReadAsItIsMeantOrRejected(String column, String cell, String outcome)
+      throws IOException {
+    run.of("a.csv", "id;" + column + "\na;" + cell + "\n", "--split", "tags=,");
+    assertThat(run.listings() + run.said()).contains(outcome);
+  }
+
+  @Test
+  void aTableThatQuotesEveryCellIsNotTakenForAnExport() throws IOException {
+    run.of("a.csv", "\uFEFF\"id\",\"brand\"\r\n\"a\",\"'47\"\r\n");
+    assertThat(run.operations).isEmpty();
+    assertThat(run.said()).contains("--apostrophes strip or keep");
+  }
+
+  @Test
+  void aCurrencyInAnAttributeIsTheNumbers() throws IOException {
+    String feed =
+        "<rss><item><id>a</id><price currency='EUR'>19.99</price></item>\n"
+            + "<item><id>b</id><price currencyID='JPY' tax='net'>¥2500</price></item></rss>";
+    run.of("a.xml", feed, "--currency", "EUR");
+    assertThat(run.operations).extracting(Operation::id).containsExactly("a");
+    assertThat(run.said()).contains("line 2", "--currency JPY", "not imported: price@tax");
+  }
+
+  @Test
+  void aNumberInSeveralUnitsRefusesTheFeed() {
+    String feed =
+        "<rss><item><id>a</id><stock unit='box'>1</stock></item>\n"
+            + "<item><id>b</id><stock unit='piece'>12</stock></item></rss>";
+    assertThatThrownBy(() -> run.of("a.xml", feed)).hasMessageContainingAll("line 2", "piece");
+  }
+
+  @Test
+  void xmlIsReadInTheEncodingThatItDeclares() throws IOException {
+    String feed =
+        "<?xml version='1.0' encoding='ISO-8859-1'?><item><id>a</id><title>Café</title></item>";
+    run.of("a.xml", feed.getBytes(ISO_8859_1));
+    assertThat(run.listings().getFirst().path("title").asString()).isEqualTo("Café");
+  }
+
+  @Test
+  void whatUnwrappingLeavesOutIsNamed() throws IOException {
+    run.of("a.json", "[{\"id\":1,\"price\":5,\"it\":{\"title\":\"Mug\"}}]", "--unwrap", "it");
+    assertThat(run.said()).contains("not imported: price");
+  }
+}

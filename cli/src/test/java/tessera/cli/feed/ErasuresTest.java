@@ -1,0 +1,113 @@
+package tessera.cli.feed;
+
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import tessera.client.Operation;
+import tessera.index.schema.Schema;
+
+/** Files that could take from a listing what their owner never mentioned. */
+class ErasuresTest {
+  private ImportRun run;
+
+  @BeforeEach
+  void prepare(@TempDir Path directory) {
+    run = new ImportRun(directory);
+    run.schema = Schema.listings().with("{\"specs\": {\"type\": \"attributes\"}}");
+    run.existing.put("a", json("{'id':'a','price':5,'specs':{'colour':'red','size':'L'}}"));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          a.csv    | id,specs.colour,specs.size\\na,blue, | {'colour':'blue','size':'L'}
+          a.csv    | id,specs.colour\\na,NULL             | {'size':'L'}
+          a.ndjson | {'id':'a','specs.plug':2}            | {'colour':'red','size':'L','plug':'2'}
+          """)
+  void aPatchOfOneAttributeKeepsTheOthersUnlessTheyChange(String name, String text, String specs)
+      throws IOException {
+    run.of(name, json(text), "--patch");
+    assertThat(run.operations)
+        .singleElement()
+        .hasToString(
+            json(
+                "{'patch':{'id':'a','specs':%s},'if':{'$stored':{'specs':{'colour':'red','size':'L'}}}}"
+                    .formatted(specs)));
+  }
+
+  @Test
+  void aSecondRowBuildsOnTheAttributesOfTheFirst() throws IOException {
+    run.of("a.csv", "id,specs.colour,specs.size\na,blue,\na,,XL\n", "--patch");
+    assertThat(run.operations.getLast())
+        .hasToString(
+            json(
+                "{'patch':{'id':'a','specs':{'colour':'blue','size':'XL'}},"
+                    + "'if':{'$stored':{'specs':{'colour':'blue','size':'L'}}}}"));
+  }
+
+  @Test
+  void blankTextForANumberIsAnEmptyCell() throws IOException {
+    run.of(
+        "a.ndjson", json("{'id':'a','price':'','created':' ','specs':'','stock':'5'}"), "--patch");
+    assertThat(run.operations).singleElement().hasToString(json("{'patch':{'id':'a','stock':5}}"));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          a.csv    | id,price,specs.colour\\na,5,blue                         | specs.size
+          a.ndjson | {'id':'a','price':5,'specs':{'size':'S'}}                | specs.colour
+          a.ndjson | {'id':'a','price':'','specs':{'colour':'b','size':'S'}}  | price
+          a.ndjson | {'id':'b','price':1,'specs':{}}\\n{'id':'a','specs':{}}  | price
+          a.csv    | id,price,specs.colour,specs.size\\nb,1,c,d\\na,,c,d      | price
+          """)
+  void aPutThatLacksAStoredValueIsRefused(String name, String text, String lacking) {
+    assertThatThrownBy(() -> run.of(name, json(text))).hasMessageContaining("has no " + lacking);
+    assertThat(run.operations).isEmpty();
+  }
+
+  @Test
+  void aRowThatContinuesAnotherDoesNotRefuseTheFileWhenItIsImportedAgain() throws IOException {
+    run.existing.put("t", json("{'id':'t','title':'Tee'}"));
+    String between = IntStream.range(0, 2500).mapToObj(n -> n + ",Cap\n").collect(joining());
+    run.of("a.csv", "id,title\nt,Tee\n" + between + "t,\n");
+    assertThat(run.operations).hasSize(2501);
+    assertThat(run.said()).contains("line 2503: has the id of line 2");
+  }
+
+  @Test
+  void aRepeatedIdKeepsEveryOneOfManyColumns() throws IOException {
+    String names = IntStream.range(0, 70).mapToObj(n -> "c" + n).collect(joining(","));
+    String cells = "x,".repeat(70);
+    run.of("a.csv", "id," + names + ",price\nw," + cells + "9\nw," + cells + "\n");
+    assertThat(run.operations).extracting(Operation::id).containsExactly("w");
+    assertThat(run.said()).contains("line 3: has the id of line 2 and lacks its price");
+  }
+
+  @Test
+  void theValueThatAnExportSawIsAPrecondition() throws IOException {
+    run.of("a.ndjson", json("{'id':'a','stock':'3','tessera:was':{'stock':'3'}}"), "--patch");
+    assertThat(run.operations)
+        .singleElement()
+        .hasToString(json("{'patch':{'id':'a','stock':3},'if':{'$stored':{'stock':'3'}}}"));
+  }
+
+  private static String json(String text) {
+    return text.replace('\'', '"').replace("\\n", "\n");
+  }
+}
