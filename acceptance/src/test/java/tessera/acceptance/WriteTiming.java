@@ -149,7 +149,7 @@ public final class WriteTiming {
     for (; store.last().position().isAfter(counted); counted = counted.next()) {
       LogRecord record = store.read(counted.next());
       figures.shippedBytes += record.bytes().length;
-      figures.shippedBytes += record.needs().map(Blob::lengthBytes).orElse(0L);
+      figures.shippedBytes += record.needs().stream().mapToLong(Blob::lengthBytes).sum();
     }
     store.sync(() -> store.commit(store.durable()));
   }

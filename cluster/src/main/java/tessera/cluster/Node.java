@@ -59,6 +59,7 @@ import tessera.cluster.replica.Bystander;
 import tessera.cluster.replica.Fitness;
 import tessera.cluster.replica.Mender;
 import tessera.cluster.replica.Replica;
+import tessera.cluster.ship.Assembly;
 import tessera.cluster.ship.Children;
 import tessera.cluster.ship.Fetcher;
 import tessera.cluster.ship.FileService;
@@ -110,6 +111,7 @@ public final class Node implements Network.Listener, AutoCloseable {
             freshness,
             latest,
             new Children(self, freshness, this::post, fitness::condition, this::onDamage),
+            new Assembly(self),
             new Fetcher(self, store.blobs(), this::post));
     files = new FileService(self);
     reads = new Reads(self, freshness, latest);
@@ -279,6 +281,7 @@ public final class Node implements Network.Listener, AutoCloseable {
       parts.freshness().update();
       fitness.tick(post.leads() || post instanceof Aside ? 0 : post.path().size() - 1);
       parts.children().tick();
+      parts.assembly().tick();
       parts.latest().tick();
       post.tick();
     }

@@ -64,6 +64,11 @@ public record Formats(int wire, int log, int segment, int analysis) {
     return log > FIRST_LOG;
   }
 
+  /** Whether a merge's record may name files of late changes. */
+  public boolean hasRounds() {
+    return log > SECOND_LOG;
+  }
+
   /** Whether the cluster may still have a node of the first release. */
   public boolean hasFirstRelease() {
     return log == FIRST_LOG || wire == FIRST_WIRE;

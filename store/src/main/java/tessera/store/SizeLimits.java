@@ -17,7 +17,16 @@ public final class SizeLimits {
    */
   public static final int RECORD_BYTES = 255 << 20;
 
-  /** A message takes a further record while it holds less than this. */
+  /**
+   * A larger record travels in pieces of this size. Every wait for a parent must leave time for one
+   * piece, and none need leave time for more.
+   */
+  public static final int PIECE_BYTES = 64 << 10;
+
+  /**
+   * A message for a child that takes no pieces takes a further record while it holds less than
+   * this.
+   */
   public static final int APPEND_BYTES = 1 << 20;
 
   /** More than a message adds to what it carries. */

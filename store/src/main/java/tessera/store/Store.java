@@ -29,6 +29,7 @@ import tessera.store.log.Log;
 import tessera.store.log.LogId;
 import tessera.store.log.LogRecord;
 import tessera.store.log.Position;
+import tessera.store.log.RecordReader;
 import tessera.store.manifest.Ledger;
 import tessera.store.manifest.Manifest;
 import tessera.store.manifest.Tail;
@@ -202,8 +203,14 @@ public final class Store implements AutoCloseable {
     return reportingDamage(() -> log().read(position));
   }
 
+  /** The same record in pieces. Damage is for the caller to report. */
+  public RecordReader reader(Position position) {
+    return log().reader(position);
+  }
+
   /**
-   * Appends the record that follows the last, without syncing. The blob that it needs must be held.
+   * Appends the record that follows the last, without syncing. The blobs that it needs must be
+   * held.
    */
   public void append(LogRecord record) {
     requireNoWriter();
@@ -218,8 +225,8 @@ public final class Store implements AutoCloseable {
    */
   public boolean prepare(LogRecord record, Runnable done) {
     return record.edit() instanceof Edit.Merge merge
-        && record.needs().isPresent()
-        && blobs.applyAhead(record.needs().get(), merge.changes(), done);
+        && !record.needs().isEmpty()
+        && blobs.applyAhead(record.needs().getFirst(), merge.changes(), done);
   }
 
   /** Durably drops the records after this position, none of which may be committed. */

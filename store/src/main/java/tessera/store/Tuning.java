@@ -12,6 +12,7 @@ import tessera.index.memory.HeapBudget;
  * @param snapshotHeapBytes the heap that old snapshots may take, past which the node gives some up
  * @param bulkStepListings how many listings of a bulk batch are worked on at a time, and are worth
  *     a job
+ * @param lateChangesBytes the most that a merge's record carries of what changed after its files
  */
 public record Tuning(
     Duration flushInterval,
@@ -20,7 +21,8 @@ public record Tuning(
     int mergeWidth,
     long checkpointBytes,
     long snapshotHeapBytes,
-    int bulkStepListings) {
+    int bulkStepListings,
+    long lateChangesBytes) {
   private static final int USUAL_BULK_STEP = 4096;
   private static final long INLINE_BYTES_PER_LISTING = 4096;
 
@@ -43,7 +45,7 @@ public record Tuning(
         HeapBudget.OF_THIS_JVM.snapshotBytes());
   }
 
-  /** Bulk batches are divided as usual. */
+  /** Bulk batches and late changes are divided as usual. */
   public Tuning(
       Duration flushInterval,
       long logFileBytes,
@@ -58,12 +60,18 @@ public record Tuning(
         mergeWidth,
         checkpointBytes,
         snapshotHeapBytes,
-        USUAL_BULK_STEP);
+        USUAL_BULK_STEP,
+        8 * inlineMergeBytes);
   }
 
   /** The heap for what a bulk batch indexes while other writes wait. More is indexed ahead. */
   public long bulkInlineBytes() {
     return bulkStepListings * INLINE_BYTES_PER_LISTING;
+  }
+
+  /** The size of the pieces in which records travel. It is less where log files are tiny. */
+  public int pieceBytes() {
+    return (int) Math.min(SizeLimits.PIECE_BYTES, logFileBytes / 8);
   }
 
   public Tuning withSnapshotHeapBytes(long bytes) {
@@ -74,7 +82,8 @@ public record Tuning(
         mergeWidth,
         checkpointBytes,
         bytes,
-        bulkStepListings);
+        bulkStepListings,
+        lateChangesBytes);
   }
 
   public Tuning withBulkStepListings(int listings) {
@@ -85,6 +94,7 @@ public record Tuning(
         mergeWidth,
         checkpointBytes,
         snapshotHeapBytes,
-        listings);
+        listings,
+        lateChangesBytes);
   }
 }

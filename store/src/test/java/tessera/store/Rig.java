@@ -55,6 +55,8 @@ final class Rig implements AutoCloseable {
   /** What an empty log is configured with. */
   Schema schema = SCHEMA;
 
+  Formats formats = Formats.Range.THIS_RELEASE.newest();
+
   Rig(Path path) {
     this.path = path;
     disk = FileDisk.open(path);
@@ -138,7 +140,8 @@ final class Rig implements AutoCloseable {
     if (!store.promised().isAfter(store.last().epoch())) {
       store.promise(store.last().epoch().next());
     }
-    writer = store.lead(new Config(schema.toJson(), limits), forced, this::commit);
+    writer =
+        store.lead(new Config(schema.toJson(), limits).withFormats(formats), forced, this::commit);
     commit();
     loop.settle();
     writer.start();
@@ -194,7 +197,7 @@ final class Rig implements AutoCloseable {
   void follow(Rig parent) {
     while (parent.store.last().position().isAfter(store.last().position())) {
       LogRecord record = parent.store.read(store.last().position().next());
-      record.needs().ifPresent(blob -> fetch(blob, parent));
+      record.needs().forEach(blob -> fetch(blob, parent));
       store.append(LogRecord.decode(record.bytes().clone()));
     }
     store.commit(parent.store.committed().position());

@@ -13,6 +13,7 @@ import tessera.store.ConfigChange;
 import tessera.store.Formats;
 import tessera.store.Image;
 import tessera.store.Recipe;
+import tessera.store.SizeLimits;
 import tessera.store.Token;
 import tessera.store.log.LogId;
 import tessera.store.log.Position;
@@ -115,9 +116,15 @@ public sealed interface Message {
 
   /**
    * Subscribes to the records after one. Only a claimant asks for the uncommitted {@code tail}.
-   * With {@code anyOrder}, which wire format 1 lacks, the child puts appends back in order.
+   * With {@code anyOrder}, which wire format 1 lacks, the child puts appends back in order. Only a
+   * child that asks for records {@code inPieces} gets any, so that works whatever the formats are.
    */
-  record Follow(long session, LogId after, boolean tail, @Nullable Boolean anyOrder)
+  record Follow(
+      long session,
+      LogId after,
+      boolean tail,
+      @Nullable Boolean anyOrder,
+      @Nullable Boolean inPieces)
       implements Message {}
 
   /** Ends a subscription from the parent's side. */
@@ -133,15 +140,44 @@ public sealed interface Message {
   /** Ends a subscription from the child's side. */
   record Leave(long session) implements Message {}
 
-  /** The next records, if any, and the commit point. A {@code standby} must sync them. */
+  /**
+   * The next records or a piece of the next, if any, and the commit point. A {@code standby} must
+   * sync them.
+   */
   record Append(
-      long session, Position after, List<byte[]> records, Position committed, boolean standby)
-      implements Message {}
+      long session,
+      Position after,
+      List<byte[]> records,
+      @Nullable RecordPiece piece,
+      Position committed,
+      boolean standby)
+      implements Message {
+    public long dataBytes() {
+      return records.stream().mapToLong(record -> record.length).sum()
+          + (piece == null ? 0 : piece.bytes.length);
+    }
+
+    public boolean carriesData() {
+      return dataBytes() > 0;
+    }
+  }
+
+  /** The bytes at an offset of a record that is {@code recordBytes} long. */
+  record RecordPiece(LogId record, int recordBytes, int offset, byte[] bytes) {
+    public boolean isWellFormed() {
+      return offset >= 0
+          && offset <= recordBytes - bytes.length
+          && recordBytes < SizeLimits.FRAME_BYTES;
+    }
+  }
 
   /**
    * The child's log equals its parent's up to {@code matched}, and is synced up to {@code durable}.
+   *
+   * @param nextBytes how much it has of the next record, if that is coming in pieces
    */
-  record Ack(long session, Position matched, Position durable) implements Message {}
+  record Ack(long session, Position matched, Position durable, @Nullable Integer nextBytes)
+      implements Message {}
 
   // Files.
 

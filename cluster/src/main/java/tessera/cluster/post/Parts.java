@@ -6,6 +6,7 @@ import tessera.cluster.env.Polls;
 import tessera.cluster.env.Self;
 import tessera.cluster.fresh.Freshness;
 import tessera.cluster.fresh.LatestQueries;
+import tessera.cluster.ship.Assembly;
 import tessera.cluster.ship.Children;
 import tessera.cluster.ship.Fetcher;
 
@@ -19,4 +20,5 @@ public record Parts(
     Freshness freshness,
     LatestQueries latest,
     Children children,
+    Assembly assembly,
     Fetcher fetcher) {}

@@ -155,7 +155,7 @@ public final class Claimant implements Post {
     } else if (stage instanceof Adopting adopting && adopting.holder().equals(from)) {
       if (message instanceof Append append) {
         adopting.subscription().onAppend(append);
-        if (!append.records().isEmpty() || adopting.subscription().awaited().isPresent()) {
+        if (append.carriesData() || adopting.subscription().awaited().isPresent()) {
           movedAt = self.now();
         }
         adopt(adopting);
@@ -278,7 +278,10 @@ public final class Claimant implements Post {
       LOG.info("Adopting the log of {}, which ends at {}", holder.name(), end);
       moveTo(
           new Adopting(
-              record, holder, end, new Subscription(self, holder, true, parts.host()::committed)));
+              record,
+              holder,
+              end,
+              new Subscription(self, parts.assembly(), holder, true, parts.host()::committed)));
     }
   }
 
@@ -303,7 +306,8 @@ public final class Claimant implements Post {
               adopting.record(),
               adopting.holder(),
               end,
-              new Subscription(self, adopting.holder(), true, parts.host()::committed));
+              new Subscription(
+                  self, parts.assembly(), adopting.holder(), true, parts.host()::committed));
     }
   }
 

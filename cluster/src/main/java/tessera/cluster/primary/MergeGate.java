@@ -9,6 +9,7 @@ import tessera.cluster.env.Self;
 import tessera.cluster.ship.Child;
 import tessera.cluster.ship.Children;
 import tessera.store.Blob;
+import tessera.store.part.Round;
 
 /**
  * Decides when a merge whose output is being copied ahead may be logged: once a counted standby
@@ -31,6 +32,17 @@ final class MergeGate {
    * leave many segments waiting.
    */
   private static final long SLOW_BYTES_PER_SECOND = 8 << 20;
+
+  /**
+   * A round of a merge's late changes gets its time at this rate. No recipe makes it smaller, and
+   * it has only the part of a slow link that the log leaves.
+   */
+  private static final long ROUND_BYTES_PER_MILLI = 2 << 10;
+
+  /**
+   * Waiting makes the next round. Once one is over this share of the last, replicas get no grace.
+   */
+  private static final double SHRUNK = 0.6;
 
   private static final Duration STANDBY_GRACE = Duration.ofSeconds(1);
   private static final Duration BUSY = Duration.ofSeconds(2);
@@ -89,15 +101,30 @@ final class MergeGate {
   }
 
   private boolean isGraceOver(Blob offer, List<Blob> offers) {
+    if (Round.is(offer) && hasLostGround(offers.subList(0, offers.indexOf(offer) + 1))) {
+      return true;
+    }
     long offeredAt = children.offeredAt(offer);
     long heldAt = firstHeldAt(offer);
     boolean largest = offers.stream().allMatch(other -> other.lengthBytes() <= offer.lengthBytes());
     Duration slowly = Duration.ofSeconds(offer.lengthBytes() / SLOW_BYTES_PER_SECOND);
-    if (!largest) {
+    if (Round.is(offer)) {
+      slowly = Duration.ofMillis(offer.lengthBytes() / ROUND_BYTES_PER_MILLI);
+    } else if (!largest) {
       slowly = offer.lengthBytes() < Children.LARGE_BYTES ? Duration.ZERO : slowly.dividedBy(2);
     }
     return self.passed(Duration.ofNanos(GRACE_FACTOR * (heldAt - offeredAt)), heldAt)
         && self.passed(slowly, offeredAt);
+  }
+
+  /** Whether any of the rounds with which these offers end has failed to shrink. */
+  private static boolean hasLostGround(List<Blob> offers) {
+    for (int i = offers.size() - 1; i > 0 && Round.is(offers.get(i - 1)); i--) {
+      if (offers.get(i).lengthBytes() > SHRUNK * offers.get(i - 1).lengthBytes()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private long firstHeldAt(Blob offer) {

@@ -249,7 +249,7 @@ public final class Replica implements Post {
           lastAnswered = pulse.id();
           parts.congestion().pulseTook(probeAgeNanos.getAsLong());
         }
-        if (!uplink.isCopying()) {
+        if (!uplink.isCopying() && !parts.assembly().isComingAlong()) {
           slowLinks.observe(from, pulse.lagNanos(), parts.freshness().lagNanos());
         }
       }

@@ -57,7 +57,7 @@ final class Uplink {
     this.complaints = new Pace(self, Duration.ofSeconds(10));
     this.wellAt = self.now();
     this.answeredAt = wellAt;
-    this.subscription = new Subscription(self, parent, false, parts.host()::committed);
+    this.subscription = subscribe();
   }
 
   Member parent() {
@@ -157,11 +157,11 @@ final class Uplink {
       advance(copy);
       return;
     }
-    if (self.passed(STREAM_DEAD, subscription.heardAt())) {
+    if (self.passed(STREAM_DEAD, subscription.heardAt()) || !subscription.suitsTheDistance()) {
       subscription.close();
     }
     if (!subscription.isOpen() && resubscribing.isDue()) {
-      subscription = new Subscription(self, parent, false, parts.host()::committed);
+      subscription = subscribe();
     }
     subscription.retry();
     List<Blob> ahead = Stream.concat(subscription.upcoming(), offers.stream()).toList();
@@ -171,6 +171,10 @@ final class Uplink {
   void close() {
     subscription.close();
     parts.fetcher().wantNothing();
+  }
+
+  private Subscription subscribe() {
+    return new Subscription(self, parts.assembly(), parent, false, parts.host()::committed);
   }
 
   private void advance(Copy underWay) {

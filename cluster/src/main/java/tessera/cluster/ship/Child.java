@@ -5,12 +5,15 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
 import tessera.cluster.env.Message.Ack;
 import tessera.cluster.env.Message.Append;
 import tessera.cluster.env.Message.Decline;
 import tessera.cluster.env.Message.Follow;
+import tessera.cluster.env.Message.RecordPiece;
 import tessera.cluster.env.Message.Report;
 import tessera.cluster.env.Self;
 import tessera.cluster.group.Member;
@@ -18,8 +21,8 @@ import tessera.store.Blob;
 import tessera.store.SizeLimits;
 import tessera.store.Store;
 import tessera.store.log.LogId;
-import tessera.store.log.LogRecord;
 import tessera.store.log.Position;
+import tessera.store.log.RecordReader;
 
 /** A parent's end of one stream of records, and what it knows of the child at the other. */
 public final class Child {
@@ -29,12 +32,18 @@ public final class Child {
    */
   private static final long WINDOW_BYTES = 8 << 20;
 
+  /**
+   * The window starts at this, and grows by what is acknowledged. So a stream that is soon given
+   * up, or that starts with what the child has already, leaves little to clog a slow link.
+   */
+  private static final long FIRST_WINDOW_BYTES = 256 << 10;
+
   private static final Duration SILENT = Duration.ofSeconds(1);
 
   /** After this long a child that was late with a file is given another chance. */
   private static final Duration LATE_FOR = Duration.ofSeconds(5);
 
-  private record InFlight(Position upTo, long bytes) {}
+  private record InFlight(Place upTo, long bytes) {}
 
   private final Self self;
   private final Member member;
@@ -47,7 +56,12 @@ public final class Child {
   private Position matched = Position.START;
   private final Uptake uptake;
   private long inFlightBytes;
+  private long windowBytes;
   private Position sent;
+
+  /** The record after that, if some of it has been sent. */
+  private @Nullable RecordReader begun;
+
   private Position toldCommitted = Position.START;
   private boolean toldStandby;
   private boolean verified;
@@ -56,6 +70,7 @@ public final class Child {
   private Report report = Report.EMPTY;
   private OptionalLong lastProbe = OptionalLong.empty();
   private long heardAt;
+  private OptionalLong tookAt = OptionalLong.empty();
   private OptionalLong copiedAt = OptionalLong.empty();
   private OptionalLong lateAt = OptionalLong.empty();
 
@@ -72,6 +87,7 @@ public final class Child {
     this.member = member;
     this.follow = follow;
     this.uptake = new Uptake(self);
+    this.windowBytes = takesPieces() ? FIRST_WINDOW_BYTES : WINDOW_BYTES;
     this.sent = follow.after().position();
     this.heardAt = self.now();
     this.goalSetAt = heardAt;
@@ -93,6 +109,14 @@ public final class Child {
 
   public Uptake uptake() {
     return uptake;
+  }
+
+  /**
+   * Whether it has acknowledged more of the log within this time. One record may take minutes on a
+   * slow link, and each piece of it counts.
+   */
+  public boolean hasTakenLogWithin(Duration time) {
+    return tookAt.isPresent() && !self.passed(time, tookAt.getAsLong());
   }
 
   /** Whether it has come to hold another offer within this time. */
@@ -156,10 +180,15 @@ public final class Child {
     durable = durable.max(ack.durable());
     matched = matched.max(ack.matched());
     needingFiles.removeIf(position -> !position.isAfter(matched));
-    while (!inFlight.isEmpty() && !inFlight.getFirst().upTo().isAfter(ack.matched())) {
-      uptake.add(inFlight.getFirst().bytes());
-      inFlightBytes -= inFlight.removeFirst().bytes();
+    Place taken = new Place(ack.matched(), Objects.requireNonNullElse(ack.nextBytes(), 0));
+    while (!inFlight.isEmpty() && inFlight.getFirst().upTo().compareTo(taken) <= 0) {
+      long bytes = inFlight.removeFirst().bytes();
+      uptake.add(bytes);
+      tookAt = OptionalLong.of(heardAt);
+      inFlightBytes -= bytes;
+      windowBytes = Math.min(WINDOW_BYTES, windowBytes + bytes);
     }
+    skipTo(taken);
     if (!goal.isAfter(ack.matched())) {
       caughtUpAt = OptionalLong.of(goalSetAt);
 
@@ -191,6 +220,9 @@ public final class Child {
     if (store.retainedAfter().isAfter(sent)) {
       return Optional.of(Decline.Reason.RECLAIMED);
     }
+    if (begun != null && !store.contains(begun.id())) {
+      begun = null;
+    }
     Position committed = store.committed().position();
     Position limit = standby || follow.tail() ? store.last().position() : committed;
     boolean news =
@@ -199,35 +231,88 @@ public final class Child {
             || standby != toldStandby
             || committed.min(sent).isAfter(toldCommitted);
     verified = true;
-    while (news || (limit.isAfter(sent) && inFlightBytes < WINDOW_BYTES)) {
+    while (news || maySendUpTo(limit)) {
       sendNext(limit, standby);
       news = false;
     }
     return Optional.empty();
   }
 
+  private boolean takesPieces() {
+    return Boolean.TRUE.equals(follow.inPieces());
+  }
+
+  private boolean maySendUpTo(Position limit) {
+    return limit.isAfter(sent) && inFlightBytes < windowBytes;
+  }
+
+  /** The child may have had some or all of a record from an earlier stream. */
+  private void skipTo(Place taken) {
+    if (begun != null && taken.after().equals(begun.id().position())) {
+      sent = taken.after();
+      begun = null;
+    } else if (begun != null && taken.after().equals(sent)) {
+      begun.skipTo(taken.offset());
+    }
+  }
+
   private void sendNext(Position limit, boolean standby) {
     Position after = sent;
-    List<byte[]> records = new ArrayList<>();
-    long bytes = 0;
-    while (limit.isAfter(sent) && bytes < SizeLimits.APPEND_BYTES && inFlightBytes < WINDOW_BYTES) {
-      LogRecord record = self.store().read(sent.next());
-      records.add(record.bytes());
-      sent = sent.next();
-      record.needs().ifPresent(_ -> needingFiles.add(sent));
-      bytes += records.getLast().length;
-    }
-    if (bytes > 0) {
-      inFlight.addLast(new InFlight(sent, bytes));
-      inFlightBytes += bytes;
-    }
+    List<byte[]> records = begun == null ? nextRecords(limit) : List.of();
+    RecordPiece piece = records.isEmpty() ? nextPiece(limit) : null;
     toldCommitted = self.store().committed().position();
     toldStandby = standby;
-    var append = new Append(follow.session(), after, records, toldCommitted, standby);
-    if (bytes > 0 && Boolean.TRUE.equals(follow.anyOrder())) {
+    var append = new Append(follow.session(), after, records, piece, toldCommitted, standby);
+    if (append.carriesData()) {
+      Place upTo = new Place(sent, begun == null ? 0 : begun.offset());
+      inFlight.addLast(new InFlight(upTo, append.dataBytes()));
+      inFlightBytes += append.dataBytes();
+    }
+    if (append.carriesData() && Boolean.TRUE.equals(follow.anyOrder())) {
       self.sendInAnyOrder(member, append);
     } else {
       self.send(member, append);
+    }
+  }
+
+  /** Whole records, up to one that must go in pieces. */
+  private List<byte[]> nextRecords(Position limit) {
+    int enoughBytes = takesPieces() ? self.tuning().pieceBytes() : SizeLimits.APPEND_BYTES;
+    List<byte[]> records = new ArrayList<>();
+    for (long bytes = 0; maySendUpTo(limit) && bytes < enoughBytes; ) {
+      RecordReader next = self.store().reader(sent.next());
+      if (takesPieces() && next.lengthBytes() > enoughBytes) {
+        break;
+      }
+      records.add(self.store().read(sent.next()).bytes());
+      bytes += next.lengthBytes();
+      finish(next);
+    }
+    return records;
+  }
+
+  /** An empty piece only says how far the stream has come, so that the child finds any gap. */
+  private @Nullable RecordPiece nextPiece(Position limit) {
+    if (begun == null && maySendUpTo(limit)) {
+      begun = self.store().reader(sent.next());
+    }
+    RecordReader record = begun;
+    if (record == null) {
+      return null;
+    }
+    int offset = record.offset();
+    byte[] bytes = maySendUpTo(limit) ? record.next(self.tuning().pieceBytes()) : new byte[0];
+    if (record.offset() == record.lengthBytes()) {
+      finish(record);
+    }
+    return new RecordPiece(record.id(), record.lengthBytes(), offset, bytes);
+  }
+
+  private void finish(RecordReader record) {
+    sent = record.id().position();
+    begun = null;
+    if (record.needsFiles()) {
+      needingFiles.add(sent);
     }
   }
 }

@@ -26,6 +26,7 @@ import tessera.cluster.group.Member;
 import tessera.index.io.CorruptDataException;
 import tessera.store.Blob;
 import tessera.store.log.Position;
+import tessera.store.part.Round;
 
 /** The nodes that take the log from this one: records and freshness go down, reports come up. */
 public final class Children {
@@ -73,7 +74,8 @@ public final class Children {
 
   /** Whether no child need be waited for before this merge output is logged. */
   public boolean haveSettled(Blob offer) {
-    boolean small = offer.lengthBytes() < LARGE_BYTES;
+    // A child that is late with rounds would otherwise be left with all the small ones at once.
+    boolean small = offer.lengthBytes() < LARGE_BYTES && !Round.is(offer);
     return all().stream().allMatch(child -> child.hasSettled(offer) || (small && child.isLate()));
   }
 

@@ -3,19 +3,19 @@ package tessera.cluster.ship;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeSet;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.cluster.env.Message.Ack;
 import tessera.cluster.env.Message.Append;
 import tessera.cluster.env.Message.Follow;
 import tessera.cluster.env.Message.Leave;
+import tessera.cluster.env.Message.RecordPiece;
 import tessera.cluster.env.Self;
 import tessera.cluster.group.Member;
 import tessera.index.io.CorruptDataException;
@@ -36,14 +36,10 @@ import tessera.store.log.Position;
 public final class Subscription {
   private static final Logger LOG = LoggerFactory.getLogger(Subscription.class);
 
-  /**
-   * How long appends wait for an earlier one, on another connection, before it is taken as lost.
-   */
-  private static final Duration OVERTAKEN = Duration.ofMillis(500);
-
   private static final Duration LONG_WAIT = Duration.ofMillis(250);
 
   private final Self self;
+  private final Assembly assembly;
   private final Member parent;
   private final Runnable onCommit;
   private final long session;
@@ -57,10 +53,11 @@ public final class Subscription {
   /** Whether the parent is far, and may spread the stream over several connections. */
   private final boolean anyOrder;
 
-  /** Appends that have overtaken another, by the position that they follow. Bounded likewise. */
-  private final Map<Position, Append> early = new HashMap<>();
+  private final Overtakers overtakers;
 
-  private OptionalLong gapSince = OptionalLong.empty();
+  /** The latest piece of the record after {@link #received}, if that has begun to come. */
+  private @Nullable RecordPiece arriving;
+
   private OptionalLong awaitedSince = OptionalLong.empty();
   private LogId received;
   private Position matched;
@@ -71,8 +68,11 @@ public final class Subscription {
   private boolean open = true;
 
   /** Subscribes. With {@code tail}, to the parent's uncommitted records too. */
-  public Subscription(Self self, Member parent, boolean tail, Runnable onCommit) {
+  public Subscription(
+      Self self, Assembly assembly, Member parent, boolean tail, Runnable onCommit) {
     this.self = self;
+    this.assembly = assembly;
+    this.overtakers = new Overtakers(self);
     this.parent = parent;
     this.onCommit = onCommit;
     this.session = self.nextId();
@@ -81,7 +81,7 @@ public final class Subscription {
     this.received = start;
     this.matched = start.position();
     this.anyOrder = self.isFarFrom(parent);
-    self.send(parent, new Follow(session, start, tail, anyOrder));
+    self.send(parent, new Follow(session, start, tail, anyOrder, true));
   }
 
   public long session() {
@@ -98,6 +98,11 @@ public final class Subscription {
     return open;
   }
 
+  /** Whether it uses as many connections as the distance to the parent calls for. */
+  public boolean suitsTheDistance() {
+    return anyOrder == self.isFarFrom(parent);
+  }
+
   /** Whether the parent has found that its log continues this one. */
   public boolean isAccepted() {
     return accepted;
@@ -107,11 +112,12 @@ public final class Subscription {
     return matched;
   }
 
-  /** The file without which the next record cannot be appended. */
+  /** The first of the files without which the next record cannot be appended. */
   public Optional<Blob> awaited() {
-    return Optional.ofNullable(waiting.peekFirst())
-        .flatMap(LogRecord::needs)
-        .filter(blob -> !self.store().blobs().holds(blob));
+    return Stream.ofNullable(waiting.peekFirst())
+        .flatMap(record -> record.needs().stream())
+        .filter(blob -> !self.store().blobs().holds(blob))
+        .findFirst();
   }
 
   /** The files that the records which wait will need, in their order. */
@@ -120,19 +126,31 @@ public final class Subscription {
   }
 
   public void onAppend(Append append) {
-    if (!open || append.session() != session) {
+    if (!open) {
       return;
     }
-    if (append.after().isAfter(received.position())) {
-      onGap(append);
+    if (append.carriesData()) {
+      // Even if it is of an earlier stream: this one's appends wait behind that on a slow link.
+      heardAt = self.now();
+    }
+    if (append.session() != session) {
+      overtakers.restartWait();
+      return;
+    }
+    if (isEarly(append)) {
+      if (!anyOrder || !overtakers.add(append)) {
+        close();
+      }
       return;
     }
     accepted = true;
     heardAt = self.now();
     standby = append.standby();
-    committedAbove = committedAbove.max(append.committed());
-    if (append.after().equals(received.position())) {
-      receiveFrom(append);
+    overtakers.restartWait();
+    for (Append next = append;
+        next != null;
+        next = overtakers.takeUnless(this::isEarly).orElse(null)) {
+      receive(next);
     }
     advance();
   }
@@ -149,32 +167,42 @@ public final class Subscription {
     if (open) {
       open = false;
       waiting.clear();
-      early.clear();
+      overtakers.clear();
       self.send(parent, new Leave(session));
     }
   }
 
-  private void onGap(Append append) {
-    if (!anyOrder) {
-      close();
-      return;
-    }
-    if (!append.records().isEmpty()) {
-      early.put(append.after(), append);
-    }
-    if (gapSince.isEmpty()) {
-      gapSince = OptionalLong.of(self.now());
-    } else if (self.passed(OVERTAKEN, gapSince.getAsLong())) {
-      close();
+  private boolean isEarly(Append append) {
+    RecordPiece piece = append.piece();
+    return append.after().isAfter(received.position())
+        || (append.after().equals(received.position())
+            && piece != null
+            && piece.offset() > assembly.heldBytesOf(piece)
+            && !self.store().contains(piece.record()));
+  }
+
+  private void receive(Append append) {
+    committedAbove = committedAbove.max(append.committed());
+    if (append.after().equals(received.position())) {
+      append.records().forEach(this::receive);
+      if (append.piece() != null && open) {
+        receive(append.piece());
+      }
     }
   }
 
-  /** Takes the records of the append that was due, and of those that waited for it. */
-  private void receiveFrom(Append due) {
-    gapSince = OptionalLong.empty();
-    for (Append next = due; next != null; next = early.remove(received.position())) {
-      committedAbove = committedAbove.max(next.committed());
-      next.records().forEach(this::receive);
+  private void receive(RecordPiece piece) {
+    if (!piece.isWellFormed()) {
+      close();
+    } else if (self.store().contains(piece.record())) {
+      // So this log has all before it too. The acknowledgement spares the parent the other pieces.
+      waiting.clear();
+      arriving = null;
+      received = piece.record();
+      matched = received.position();
+    } else {
+      arriving = piece;
+      assembly.add(piece).ifPresent(this::receive);
     }
   }
 
@@ -182,6 +210,7 @@ public final class Subscription {
     if (!open) {
       return;
     }
+    arriving = null;
     try {
       LogRecord record = LogRecord.decode(bytes);
       if (record.previous().equals(received) && isReadableAfter(record)) {
@@ -259,7 +288,7 @@ public final class Subscription {
       LOG.info(
           "The log waited {} ms for a merge's file of {} MiB from {}",
           waitedNanos / 1_000_000,
-          record.needs().map(Blob::lengthBytes).orElse(0L) >> 20,
+          record.needs().stream().mapToLong(Blob::lengthBytes).sum() >> 20,
           parent.name());
     }
   }
@@ -273,7 +302,10 @@ public final class Subscription {
 
   private void acknowledge() {
     if (open) {
-      self.send(parent, new Ack(session, matched, matched.min(self.store().durable())));
+      // Only of the very next record, so that the window still bounds those that wait.
+      Integer nextBytes =
+          arriving != null && waiting.isEmpty() ? assembly.heldBytesOf(arriving) : null;
+      self.send(parent, new Ack(session, matched, matched.min(self.store().durable()), nextBytes));
     }
   }
 }

@@ -79,7 +79,7 @@ class LimitsAgreeTest {
                 APPEND_BYTES / SMALLEST_RECORD_BYTES, new byte[SMALLEST_RECORD_BYTES]));
     records.add(new byte[lastRecordBytes]);
     Position far = new Position(Long.MAX_VALUE);
-    return new Message.Append(Long.MAX_VALUE, far, records, far, true);
+    return new Message.Append(Long.MAX_VALUE, far, records, null, far, true);
   }
 
   private static int frameBytes(Message message) {

@@ -4,7 +4,10 @@ import java.io.IOException;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.IntConsumer;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.apache.lucene.store.ByteArrayDataInput;
 import org.apache.lucene.store.DataInput;
 import org.apache.lucene.store.DataOutput;
@@ -26,6 +29,9 @@ import tessera.index.listing.Overlay;
 public record PatchSet(byte[] bytes) {
   public static final PatchSet EMPTY = new PatchSet(new byte[0]);
 
+  /** Where a set may be of any length, about this much of it is on the heap at a time. */
+  public static final int PIECE_BYTES = 256 << 10;
+
   private static final byte MARK = 0;
 
   /** Receives one patch. */
@@ -45,13 +51,45 @@ public record PatchSet(byte[] bytes) {
     out.writeBytes(bytes, bytes.length);
   }
 
+  /**
+   * Writes the bytes of the set that joins these pieces, up to the first that is empty. Returns
+   * their length.
+   */
+  public static long writeJoined(DataOutput out, Supplier<PatchSet> pieces) throws IOException {
+    long writtenBytes = 0;
+    for (PatchSet piece = pieces.get(); !piece.isEmpty(); piece = pieces.get()) {
+      int from = writtenBytes == 0 ? 0 : 1;
+      out.writeBytes(piece.bytes, from, piece.bytes.length - from);
+      writtenBytes += piece.bytes.length - from;
+    }
+    return writtenBytes;
+  }
+
+  /** Visits in pieces a set of overlays that fills the rest of an input. */
+  public static void readInPieces(
+      DataInput in, LongSupplier remainingBytes, Consumer<PatchSet> pieces) throws IOException {
+    in.skipBytes(Math.min(1, remainingBytes.getAsLong()));
+    Builder piece = new Builder();
+    while (remainingBytes.getAsLong() > 0) {
+      if (piece.add(in.readVInt(), new Overlay(Prefixed.bytes(in))).sizeBytes() >= PIECE_BYTES) {
+        pieces.accept(piece.build());
+      }
+    }
+    pieces.accept(piece.build());
+  }
+
+  /** Whether a set that starts so is of log format 1. */
+  public static boolean isLegacy(byte first) {
+    return first != MARK;
+  }
+
   public boolean isEmpty() {
     return bytes.length == 0;
   }
 
   /** Whether it is of log format 1, and not empty. */
   public boolean isLegacy() {
-    return !isEmpty() && bytes[0] != MARK;
+    return !isEmpty() && isLegacy(bytes[0]);
   }
 
   /** Whether only log format 2 can hold it. */

@@ -36,6 +36,7 @@ public final class ClusterSimulation {
                   "commits with a segment that was built ahead",
                   "writes: precondition_failed",
                   "merges that carry patches over",
+                  "merges with rounds",
                   "images installed",
                   "files copied",
                   "repairs that kept the log",

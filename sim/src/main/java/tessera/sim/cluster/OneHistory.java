@@ -145,6 +145,9 @@ final class OneHistory implements Invariant {
     if (edit instanceof Edit.Commit && !edit.parts().stream().allMatch(Part::inline)) {
       cluster.world().coverage().count("commits with a segment that was built ahead");
     }
+    if (edit instanceof Edit.Merge merge && !merge.rounds().isEmpty()) {
+      cluster.world().coverage().count("merges with rounds");
+    }
     if (edit instanceof Edit.Commit commit && !commit.patchings().isEmpty()) {
       cluster.world().coverage().count("commits with patches in place");
     } else if (edit instanceof Edit.Merge merge && merge.patches().bytes().length > 0) {

@@ -62,7 +62,7 @@ final class Follower {
     }
     for (int i = world.dice().between(1, 8); i > 0 && !store.last().equals(source.last()); i--) {
       LogRecord record = source.read(store.last().position().next());
-      if (!holdsAll(record.needs().stream().toList(), current.process())) {
+      if (!holdsAll(record.needs(), current.process())) {
         break;
       }
       store.append(record);

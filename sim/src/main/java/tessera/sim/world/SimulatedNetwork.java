@@ -29,8 +29,7 @@ public final class SimulatedNetwork {
 
     public long payloadBytes() {
       return switch (message()) {
-        case Message.Append append ->
-            append.records().stream().mapToLong(record -> record.length).sum();
+        case Message.Append append -> append.dataBytes();
         case Message.Chunk chunk ->
             chunk.bytes().length + (chunk.recipe() == null ? 0 : chunk.recipe().steps().length);
         default -> 0;

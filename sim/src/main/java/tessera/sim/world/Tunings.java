@@ -10,7 +10,8 @@ public final class Tunings {
   private static final long AMPLE_HEAP_BYTES = 512 << 20;
 
   public static final Tuning SMALL =
-      new Tuning(Duration.ofMillis(10), 32 << 10, 8 << 10, 4, 32 << 10, AMPLE_HEAP_BYTES, 32);
+      new Tuning(
+          Duration.ofMillis(10), 32 << 10, 8 << 10, 4, 32 << 10, AMPLE_HEAP_BYTES, 32, 64 << 10);
 
   private Tunings() {}
 
@@ -22,6 +23,7 @@ public final class Tunings {
         dice.pick(mergeWidths),
         dice.spread(8 << 10, 128 << 10),
         AMPLE_HEAP_BYTES,
-        dice.pick(List.of(1, 1, 2, 8)));
+        dice.pick(List.of(1, 1, 2, 8)),
+        dice.spread(32, 4 << 10));
   }
 }

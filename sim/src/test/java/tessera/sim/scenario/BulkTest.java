@@ -121,7 +121,7 @@ class BulkTest extends Scenario {
 
   private boolean hasLoggedAFile() {
     LogRecord last = p.store().read(p.store().last().position());
-    return last.edit() instanceof Edit.Commit && last.needs().isPresent();
+    return last.edit() instanceof Edit.Commit && !last.needs().isEmpty();
   }
 
   private void assertIsAppliedOnceByARepeat() {

@@ -52,7 +52,7 @@ class FilesTest extends Scenario {
     p.cutPower();
     cluster.heal();
     takeOver(s2);
-    assertThat(s2.store().blobs().holds(merge.needs().orElseThrow())).isTrue();
+    assertThat(s2.store().blobs().holds(merge.needs().getFirst())).isTrue();
     assertRecoversWith(W);
   }
 
@@ -83,7 +83,9 @@ class FilesTest extends Scenario {
     }
     Optional<Blob> large = Optional.of(((AskChunk) asked.getFirst().message()).blob());
     BooleanSupplier isLogged =
-        () -> recordsAfter(p, before).anyMatch(record -> record.needs().equals(large));
+        () ->
+            recordsAfter(p, before)
+                .anyMatch(record -> record.needs().contains(large.orElseThrow()));
 
     // Past the usual grace, but before r gives up on its parent.
     cluster.runFor(ofMillis(1600));
@@ -112,8 +114,7 @@ class FilesTest extends Scenario {
     }
     Blob second = ((AskChunk) asked.getFirst().message()).blob();
     BooleanSupplier isLogged =
-        () ->
-            recordsAfter(p, before).anyMatch(record -> record.needs().equals(Optional.of(second)));
+        () -> recordsAfter(p, before).anyMatch(record -> record.needs().contains(second));
 
     // Past the usual grace, but within its time at a slow pace.
     cluster.runFor(ofMillis(950));
@@ -295,7 +296,7 @@ class FilesTest extends Scenario {
       Position before = p.store().last().position();
       writeFor(ofMillis(200));
       Optional<LogRecord> merge =
-          recordsAfter(p, before).filter(record -> record.needs().isPresent()).findFirst();
+          recordsAfter(p, before).filter(record -> !record.needs().isEmpty()).findFirst();
       if (merge.isPresent()) {
         return merge.get();
       }

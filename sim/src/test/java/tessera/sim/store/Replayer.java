@@ -62,7 +62,8 @@ final class Replayer {
       return;
     }
     LogRecord record = recording.record(next);
-    Blob lacking = record.needs().filter(blob -> !store.blobs().holds(blob)).orElse(null);
+    Blob lacking =
+        record.needs().stream().filter(blob -> !store.blobs().holds(blob)).findFirst().orElse(null);
     if (lacking == null) {
       store.append(record);
       store.sync(() -> step(then));

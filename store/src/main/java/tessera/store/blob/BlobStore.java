@@ -6,6 +6,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -27,6 +28,7 @@ import tessera.store.part.Changes;
 import tessera.store.part.Journals;
 import tessera.store.part.PartId;
 import tessera.store.part.Piece;
+import tessera.store.part.Round;
 import tessera.store.part.Stored;
 
 /**
@@ -38,9 +40,6 @@ import tessera.store.part.Stored;
 public final class BlobStore implements Blobs {
   private static final Logger LOG = LoggerFactory.getLogger(BlobStore.class);
   private static final Duration SPARE_LIFETIME = Duration.ofMinutes(10);
-
-  /** Changes of up to this fraction of an inline merge take the loop a millisecond or two. */
-  private static final int SMALL_CHANGES_DIVISOR = 16;
 
   private final Host host;
   private final Recipes recipes;
@@ -129,9 +128,19 @@ public final class BlobStore implements Blobs {
 
   /** Holds a file that was made here. */
   public void adopt(SealedFile finished) {
-    held.put(
-        finished.blob().name(),
-        new Held(finished.blob(), finished.extent(), finished.journals(), now()));
+    Held own = new Held(finished.blob(), finished.extent(), finished.round(), now());
+    held.put(own.blob.name(), own);
+    Journals journals = finished.journals();
+    if (journals != null) {
+      PartId id = finished.part().id();
+      own.preparation =
+          new Preparation(host, own.extent.file(), journals, ordinal -> round(id, ordinal));
+    }
+    // A round may have been waiting for its output, or the output for a round.
+    held.values().stream()
+        .map(each -> each.preparation)
+        .filter(Objects::nonNull)
+        .forEach(Preparation::advance);
   }
 
   /** Where a held blob is. */
@@ -159,41 +168,23 @@ public final class BlobStore implements Blobs {
   /** Hands over, once, the journals that were loaded when a segment was finished. */
   public @Nullable Journals takeJournals(Blob blob) {
     Held own = find(blob);
-    if (own == null) {
+    if (own == null || own.preparation == null) {
       return null;
     }
-    Journals journals = own.journals;
-    own.journals = null;
+    Journals journals = own.preparation.take();
+    own.preparation = null;
     return journals;
   }
 
   /**
-   * Applies to a held segment, off the loop, changes that its merge's record has or will start
-   * with. A large file gathers seconds of them while it is copied, which would stall the loop.
+   * Applies to a held segment, off the loop, all its rounds and then changes that its merge's
+   * record has or will start with. The rounds must be held.
    *
-   * @return false if that is not worth a job, and {@code done} will not run
+   * @return false if nothing is left that is worth a job, and {@code done} will not run
    */
   public boolean applyAhead(Blob blob, Changes changes, Runnable done) {
     Held own = find(blob);
-    Journals loaded = own == null ? null : own.journals;
-    if (own == null
-        || loaded == null
-        || !loaded.canTake(changes)
-        || changes.sizeBytes() <= host.tuning().inlineMergeBytes() / SMALL_CHANGES_DIVISOR) {
-      return false;
-    }
-    // Whoever wants them meanwhile reads the file's.
-    own.journals = null;
-    host.jobs()
-        .runOrDie(
-            Lane.FLUSH,
-            List.of(own.extent.file()),
-            () -> loaded.with(changes),
-            ready -> {
-              own.journals = ready;
-              done.run();
-            });
-    return true;
+    return own != null && own.preparation != null && own.preparation.finishWith(changes, done);
   }
 
   /** Whether {@link #read} would find it. */
@@ -286,7 +277,7 @@ public final class BlobStore implements Blobs {
     if (!committed.position().isAfter(since.committed.position())) {
       return now - Math.max(progressNanos, since.nanos) > SPARE_LIFETIME.toNanos();
     }
-    return committed.epoch().isAfter(PartId.parse(blob.name()).orElseThrow().epoch())
+    return committed.epoch().isAfter(idOf(blob).epoch())
         || now - since.nanos > SPARE_LIFETIME.toNanos();
   }
 
@@ -331,6 +322,18 @@ public final class BlobStore implements Blobs {
     }
   }
 
+  private Optional<Extent> round(PartId output, int ordinal) {
+    Round wanted = new Round(output.number(), ordinal);
+    return held.values().stream()
+        .filter(own -> wanted.equals(own.round) && idOf(own.blob).epoch().equals(output.epoch()))
+        .map(own -> own.extent)
+        .findAny();
+  }
+
+  private static PartId idOf(Blob blob) {
+    return PartId.parse(blob.name()).orElseThrow();
+  }
+
   private Held require(Blob blob) {
     Held own = find(blob);
     if (own == null) {
@@ -358,13 +361,14 @@ public final class BlobStore implements Blobs {
     final Blob blob;
     final Extent extent;
     final Moment since;
-    @Nullable Journals journals;
+    final @Nullable Round round;
+    @Nullable Preparation preparation;
     boolean claimed;
 
-    Held(Blob blob, Extent extent, @Nullable Journals journals, Moment since) {
+    Held(Blob blob, Extent extent, @Nullable Round round, Moment since) {
       this.blob = blob;
       this.extent = extent;
-      this.journals = journals;
+      this.round = round;
       this.since = since;
     }
   }

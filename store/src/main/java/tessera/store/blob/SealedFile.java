@@ -9,14 +9,17 @@ import tessera.store.file.Extent;
 import tessera.store.part.Journals;
 import tessera.store.part.Part;
 import tessera.store.part.PartId;
+import tessera.store.part.Round;
 import tessera.store.part.StoredSegment;
 
 /**
  * A part's file that is durable, warm, and cheap for the loop to put to use.
  *
  * @param journals those that a segment starts with
+ * @param round which round of a merge's late changes it is, if it is one
  */
-public record SealedFile(Part part, Extent extent, @Nullable Journals journals) {
+public record SealedFile(
+    Part part, Extent extent, @Nullable Journals journals, @Nullable Round round) {
   /** Syncs a finished file and reads all of it. Slow, so for a job. */
   public static SealedFile seal(DataFile file, Directory directory) {
     if (file.length() == 0) {
@@ -32,13 +35,14 @@ public record SealedFile(Part part, Extent extent, @Nullable Journals journals) 
     directory.sync();
     PartId id = PartId.parse(file.name()).orElseThrow();
     Journals journals = id.kind().isSegment() ? StoredSegment.loadJournals(extent) : null;
+    Round round = id.kind() == PartId.Kind.CHANGES ? Round.of(extent) : null;
     // Or the first searches would each pay for some of its page faults.
     if (journals != null && directory.memoryBudget().shares().listingsOnDiskBytes() == 0) {
       journals.bytes().fetchStored();
-    } else if (journals == null && extent.bytes().isMapped()) {
+    } else if (journals == null && round == null && extent.bytes().isMapped()) {
       extent.bytes().load();
     }
-    return new SealedFile(Part.filling(id, extent), extent, journals);
+    return new SealedFile(Part.filling(id, extent), extent, journals, round);
   }
 
   public Blob blob() {

@@ -21,7 +21,7 @@ import tessera.store.env.Loop.Lane;
  */
 public final class Directory {
   private static final Pattern OURS =
-      Pattern.compile("(log|checkpoint|segment|versions|keys|image|scratch)(-[0-9a-f]+)+");
+      Pattern.compile("(log|checkpoint|segment|versions|keys|changes|image|scratch)(-[0-9a-f]+)+");
 
   private final Disk disk;
   private final Jobs jobs;

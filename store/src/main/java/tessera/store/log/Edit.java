@@ -63,18 +63,31 @@ public sealed interface Edit {
    * Replaces segments, or runs of keys, by one.
    *
    * @param output absent if no listing was left
-   * @param deleted the output's positions that were deleted after it was written, ascending
-   * @param patches those of the output that came after it was written
+   * @param rounds files with what changed in the output after it was written, in order
+   * @param deleted the output's positions that were deleted after those, ascending
+   * @param patches those of the output that came after those
    */
-  record Merge(List<PartId> inputs, Optional<Part> output, int[] deleted, PatchSet patches)
+  record Merge(
+      List<PartId> inputs,
+      Optional<Part> output,
+      List<Part> rounds,
+      int[] deleted,
+      PatchSet patches)
       implements Edit {
+    public Merge(List<PartId> inputs, Optional<Part> output, int[] deleted, PatchSet patches) {
+      this(inputs, output, List.of(), deleted, patches);
+    }
+
     @Override
     public List<Part> parts() {
-      return output.stream().toList();
+      return Stream.concat(output.stream(), rounds.stream()).toList();
     }
 
     @Override
     public int logFormat() {
+      if (!rounds.isEmpty()) {
+        return Formats.LOG;
+      }
       return patches.hasOverlays() ? Formats.SECOND_LOG : Formats.FIRST_LOG;
     }
 

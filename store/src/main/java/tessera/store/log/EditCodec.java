@@ -32,6 +32,7 @@ import tessera.store.part.PartId;
  *             wire log segment analysis                                versions
  * EPOCH   = 5 jump:i8
  * GROUP   = 6 bytes
+ * MERGE   = 7 partId... part? rounds:part... positions patches         if it has rounds
  *
  * part      = partId length crc32c:i32 inline:i8
  * partId    = kind:i8 epoch number
@@ -46,6 +47,7 @@ public final class EditCodec {
   private static final byte CONFIG = 4;
   private static final byte EPOCH = 5;
   private static final byte GROUP = 6;
+  private static final byte MERGE_WITH_ROUNDS = 7;
 
   private EditCodec() {}
 
@@ -75,7 +77,7 @@ public final class EditCodec {
     byte type = in.readByte();
     return switch (type) {
       case COMMIT -> readCommit(in);
-      case MERGE -> readMerge(in);
+      case MERGE, MERGE_WITH_ROUNDS -> readMerge(in, type == MERGE_WITH_ROUNDS);
       case RECLAIM -> new Edit.Reclaim(new Position(in.readVLong()), in.readVLong());
       case CONFIG -> new Edit.Configure(readConfig(in));
       case EPOCH -> new Edit.Lead(Jump.read(in));
@@ -89,10 +91,7 @@ public final class EditCodec {
     out.writeVLong(commit.firstSeq());
     out.writeVLong(commit.lastSeq());
     out.writeVLong(commit.servedMillis());
-    out.writeVInt(commit.segments().size());
-    for (Part segment : commit.segments()) {
-      segment.write(out);
-    }
+    writeParts(out, commit.segments());
     writePart(out, commit.keys());
     out.writeVInt(commit.removals().size());
     for (Edit.Removal removal : commit.removals()) {
@@ -110,10 +109,7 @@ public final class EditCodec {
     long firstSeq = in.readVLong();
     long lastSeq = in.readVLong();
     long servedMillis = in.readVLong();
-    List<Part> segments = new ArrayList<>();
-    for (int left = in.readVInt(); left > 0; left--) {
-      segments.add(Part.read(in));
-    }
+    List<Part> segments = readParts(in);
     Optional<Part> keys = readPart(in);
     List<Edit.Removal> removals = new ArrayList<>();
     for (int left = in.readVInt(); left > 0; left--) {
@@ -127,22 +123,27 @@ public final class EditCodec {
   }
 
   private static void writeMerge(DataOutput out, Edit.Merge merge) throws IOException {
-    out.writeByte(MERGE);
+    out.writeByte(merge.rounds().isEmpty() ? MERGE : MERGE_WITH_ROUNDS);
     out.writeVInt(merge.inputs().size());
     for (PartId input : merge.inputs()) {
       input.write(out);
     }
     writePart(out, merge.output());
+    if (!merge.rounds().isEmpty()) {
+      writeParts(out, merge.rounds());
+    }
     writePositions(out, merge.deleted());
     merge.patches().write(out);
   }
 
-  private static Edit readMerge(DataInput in) throws IOException {
+  private static Edit readMerge(DataInput in, boolean hasRounds) throws IOException {
     List<PartId> inputs = new ArrayList<>();
     for (int left = in.readVInt(); left > 0; left--) {
       inputs.add(PartId.read(in));
     }
-    return new Edit.Merge(inputs, readPart(in), readPositions(in), PatchSet.read(in));
+    Optional<Part> output = readPart(in);
+    List<Part> rounds = hasRounds ? readParts(in) : List.of();
+    return new Edit.Merge(inputs, output, rounds, readPositions(in), PatchSet.read(in));
   }
 
   private static void writeConfig(DataOutput out, Config config) throws IOException {
@@ -194,6 +195,21 @@ public final class EditCodec {
 
   private static Optional<Part> readPart(DataInput in) throws IOException {
     return in.readByte() == 0 ? Optional.empty() : Optional.of(Part.read(in));
+  }
+
+  private static void writeParts(DataOutput out, List<Part> parts) throws IOException {
+    out.writeVInt(parts.size());
+    for (Part part : parts) {
+      part.write(out);
+    }
+  }
+
+  private static List<Part> readParts(DataInput in) throws IOException {
+    List<Part> parts = new ArrayList<>();
+    for (int left = in.readVInt(); left > 0; left--) {
+      parts.add(Part.read(in));
+    }
+    return parts;
   }
 
   /** They must ascend. */

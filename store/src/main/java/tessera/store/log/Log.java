@@ -26,7 +26,7 @@ public final class Log {
   private final long diskId;
   private final List<LogFile> files = new ArrayList<>();
   private final NavigableMap<Position, Epoch> epochStarts = new TreeMap<>();
-  private final NavigableMap<Position, Blob> needs = new TreeMap<>();
+  private final NavigableMap<Position, List<Blob>> needs = new TreeMap<>();
   private final NavigableMap<Position, LogRecord> cache = new TreeMap<>();
   private long cachedBytes;
   private long nextFileNumber;
@@ -82,10 +82,13 @@ public final class Log {
     return cached != null ? cached : file.read(position.value());
   }
 
+  public RecordReader reader(Position position) {
+    return new RecordReader(this, position);
+  }
+
   /** Where an inline part of one of its records lies. */
   public Extent locate(LogRecord record, Part part) {
-    Position position = record.id().position();
-    Extent whole = fileOf(position).extentOf(position.value());
+    Extent whole = extentOf(record.id().position());
     return part.at(whole.file(), whole.offset() + record.offsetOf(part));
   }
 
@@ -164,11 +167,11 @@ public final class Log {
 
   /** The blobs that its records name. */
   public Collection<Blob> needs() {
-    return needs.values();
+    return needsAfter(Position.START);
   }
 
   public Collection<Blob> needsAfter(Position position) {
-    return needs.tailMap(position, false).values();
+    return needs.tailMap(position, false).values().stream().flatMap(List::stream).toList();
   }
 
   /** Those after a position that its files still hold, which may be some that it has released. */
@@ -222,8 +225,23 @@ public final class Log {
     if (record.id().epoch().isAfter(last.epoch())) {
       epochStarts.put(position, record.id().epoch());
     }
-    record.needs().ifPresent(blob -> needs.put(position, blob));
+    if (!record.needs().isEmpty()) {
+      needs.put(position, record.needs());
+    }
     last = record.id();
+  }
+
+  /** Where a record lies, less its trailer. */
+  Extent extentOf(Position position) {
+    return fileOf(position).extentOf(position.value());
+  }
+
+  Optional<LogRecord> cached(Position position) {
+    return Optional.ofNullable(cache.get(position));
+  }
+
+  boolean needsFiles(Position position) {
+    return needs.containsKey(position);
   }
 
   private void startSync() {

@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.List;
-import java.util.Optional;
 import org.apache.lucene.store.ByteArrayDataInput;
 import org.apache.lucene.store.ByteBuffersDataOutput;
 import tessera.index.io.CorruptDataException;
@@ -111,9 +110,9 @@ public final class LogRecord {
     return new LogId(previousEpoch, new Position(id.position().value() - 1));
   }
 
-  /** The file that a node must hold before it appends this record. */
-  public Optional<Blob> needs() {
-    return edit.parts().stream().filter(part -> !part.inline()).findFirst().map(Part::blob);
+  /** The files that a node must hold before it appends this record. */
+  public List<Blob> needs() {
+    return edit.parts().stream().filter(part -> !part.inline()).map(Part::blob).toList();
   }
 
   /** What its primary knew to be committed when it wrote it. */

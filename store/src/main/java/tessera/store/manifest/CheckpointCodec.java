@@ -156,7 +156,7 @@ public final class CheckpointCodec {
     long servedMillis = in.readVLong();
     Edit.Reclaim reclaimed = (Edit.Reclaim) EditCodec.read(in);
     Manifest.Settings settings =
-        Manifest.Settings.of(((Edit.Configure) EditCodec.read(in)).config(), null);
+        Manifest.Settings.of(((Edit.Configure) EditCodec.read(in)).config(), null, id.position());
     Optional<Edit.Group> group =
         in.readVInt() == 0 ? Optional.empty() : Optional.of((Edit.Group) EditCodec.read(in));
     History history = readHistory(in);

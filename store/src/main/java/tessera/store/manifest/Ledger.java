@@ -80,7 +80,7 @@ public final class Ledger {
   }
 
   public void append(LogRecord record) {
-    if (!record.needs().map(blobs::holds).orElse(true)) {
+    if (!record.needs().stream().allMatch(blobs::holds)) {
       throw new IllegalStateException("record " + record.id() + " needs " + record.needs());
     }
     try {
@@ -95,7 +95,7 @@ public final class Ledger {
       throw full;
     }
     host.room().took(record.bytes().length);
-    record.needs().ifPresent(blobs::claim);
+    record.needs().forEach(blobs::claim);
   }
 
   public void truncateAfter(Position position) {

@@ -59,21 +59,37 @@ public record Manifest(
           List.of(),
           List.of());
 
-  /** A configuration, with its JSON parsed. */
+  /**
+   * A configuration, with its JSON parsed.
+   *
+   * @param nextSchemaGivenUpAt the last record that dropped or replaced a next schema. A checkpoint
+   *     leaves it out, since no rewrite begins before the checkpoint that its node started from.
+   */
   public record Settings(
-      Config config, Schema schema, @Nullable Schema nextSchema, Synonyms synonyms) {
+      Config config,
+      Schema schema,
+      @Nullable Schema nextSchema,
+      Synonyms synonyms,
+      Position nextSchemaGivenUpAt) {
     /** Synonyms may be many, so those that have not changed are not parsed again. */
-    static Settings of(Config config, @Nullable Settings before) {
+    static Settings of(Config config, @Nullable Settings before, Position at) {
       Schema schema = Schema.parse(config.schema());
+      Schema next = config.nextSchema() == null ? null : Schema.parse(config.nextSchema());
       return new Settings(
           config,
           schema,
-          config.nextSchema() == null ? null : Schema.parse(config.nextSchema()),
+          next,
           before != null
                   && before.config.synonyms().equals(config.synonyms())
                   && before.schema.analysis().equals(schema.analysis())
               ? before.synonyms
-              : Synonyms.of(config.synonyms().json(), schema.analysis()));
+              : Synonyms.of(config.synonyms().json(), schema.analysis()),
+          before == null ? Position.START : before.givenUpAt(schema, next, at));
+    }
+
+    private Position givenUpAt(Schema inForce, @Nullable Schema next, Position change) {
+      boolean kept = nextSchema == null || nextSchema.equals(next) || nextSchema.equals(inForce);
+      return kept ? nextSchemaGivenUpAt : change;
     }
   }
 
@@ -110,6 +126,14 @@ public record Manifest(
   /** Of a readable manifest: the schema for which its listings are being indexed, if any. */
   public @Nullable Schema nextSchema() {
     return Objects.requireNonNull(settings).nextSchema;
+  }
+
+  /**
+   * Of a readable manifest. Once a next schema is given up, overlays may change its fields. So an
+   * edition that was begun before this is useless, even if that schema is asked for again.
+   */
+  public Position nextSchemaGivenUpAt() {
+    return Objects.requireNonNull(settings).nextSchemaGivenUpAt;
   }
 
   /** Of a readable manifest: the segments that keep the next schema from coming into force. */

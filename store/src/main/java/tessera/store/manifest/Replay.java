@@ -125,13 +125,14 @@ final class Replay {
       long liveCount = Manifest.liveCount(family);
       List<StoredSegment> inputs = family.stream().filter(isInput).toList();
       require(retire(family, isInput) == merge.inputs().size(), "merges an unknown segment");
-      merge.output().ifPresent(part -> family.add(openMerged(part, merge.changes(), inputs)));
+      merge.output().ifPresent(part -> family.add(openMerged(part, merge, inputs)));
       require(Manifest.liveCount(family) == liveCount, "changes the number of listings");
     } else {
       require(retire(keyRuns, isInput) == merge.inputs().size(), "merges unknown keys");
       keyRuns.add(openKeys(merge.output().orElseThrow()));
     }
     turnoverBytes += record.bytes().length;
+    turnoverBytes += merge.rounds().stream().mapToLong(Part::lengthBytes).sum();
   }
 
   private void configure(Edit.Configure configure) {
@@ -141,7 +142,8 @@ final class Replay {
       seq += configure.config().answersAs(settings.config()) ? 0 : 1;
       turnoverBytes += record.bytes().length;
     }
-    Manifest.Settings next = Manifest.Settings.of(configure.config(), settings);
+    Manifest.Settings next =
+        Manifest.Settings.of(configure.config(), settings, record.id().position());
     if (settings != null && !next.schema().equals(settings.schema())) {
       segments.replaceAll(segment -> segment.under(next.schema()));
     }
@@ -164,11 +166,17 @@ final class Replay {
   }
 
   /** Journals that were made ready for some other record are left for those in the file. */
-  private StoredSegment openMerged(Part part, Changes changes, List<StoredSegment> inputs) {
+  private StoredSegment openMerged(Part part, Edit.Merge merge, List<StoredSegment> inputs) {
+    List<Part> rounds = merge.rounds();
     Journals loaded = parts.loadedJournals(part);
-    Optional<Changes> rest = loaded == null ? Optional.empty() : changes.after(loaded.ahead());
-    Changes due = rest.orElse(changes);
-    StoredSegment output = openSegment(part, rest.isPresent() ? loaded : null);
+    Optional<Changes> rest =
+        loaded == null ? Optional.empty() : loaded.lackOf(rounds.size(), merge.changes());
+    Journals usable = rest.isPresent() ? loaded : null;
+    Changes due = rest.orElse(merge.changes());
+    StoredSegment output = openSegment(part, usable);
+    for (Part round : rounds.subList(usable == null ? 0 : usable.rounds(), rounds.size())) {
+      output = output.withRound(parts.locate(record, round));
+    }
     // A second edition was analysed afresh, and may have other terms than the inputs.
     if (output.editions() == null) {
       derivedOf(output).inherit(inputs.stream().map(Replay::derivedOf).toList());

@@ -25,8 +25,10 @@ import tessera.store.file.Room.Reservation;
 import tessera.store.log.Edit;
 import tessera.store.log.Position;
 import tessera.store.manifest.Manifest;
+import tessera.store.part.Changes;
 import tessera.store.part.Part;
 import tessera.store.part.PartId;
+import tessera.store.part.Round;
 import tessera.store.part.Stored;
 
 /** One merge, from its start until it is logged or given up. */
@@ -34,9 +36,9 @@ final class Merge {
   /** Where it stands. */
   enum Stage {
     RUNNING,
-    /** Its file waits to be copied ahead. */
+    /** Its newest file waits to be copied ahead. */
     OFFERED,
-    /** A job gathers what has changed in its inputs while it was copied. */
+    /** A job gathers what has changed in its inputs while that was copied. */
     CATCHING_UP,
     /** It waits for a gap between flushes. */
     READY
@@ -53,6 +55,8 @@ final class Merge {
   private final @Nullable Position reindexesFrom;
 
   private final List<Runnable> cleanups = new ArrayList<>();
+  private final List<Part> rounds = new ArrayList<>();
+  private final Pursuit pursuit = new Pursuit();
   private Stage stage = Stage.RUNNING;
   private Optional<Part> output = Optional.empty();
   private List<byte[]> payload = List.of();
@@ -81,8 +85,28 @@ final class Merge {
     return rewrite.inputs().stream().map(Stored::id).toList();
   }
 
-  Optional<Blob> offer() {
-    return output.filter(_ -> stage == Stage.OFFERED).map(Part::blob);
+  /** Its output and its rounds, all of which a node needs for its record. */
+  List<Blob> files() {
+    return Stream.concat(output.stream(), rounds.stream())
+        .filter(part -> !part.inline())
+        .map(Part::blob)
+        .toList();
+  }
+
+  boolean waitsFor(Blob offer) {
+    return stage == Stage.OFFERED && files().getLast().equals(offer);
+  }
+
+  /** See {@link Rewrite#lateBytes}. */
+  long lateBytes(Manifest state) {
+    return rewrite.lateBytes(state);
+  }
+
+  /** Whether its inputs change faster than its rounds can be copied. */
+  boolean holdsUpWrites(Manifest staged) {
+    return pursuit.isPacing()
+        && stage == Stage.OFFERED
+        && pursuit.holdsUpWrites(lateBytes(staged), host.jobs().nanos());
   }
 
   boolean hasJob() {
@@ -93,7 +117,7 @@ final class Merge {
    * A large file takes many seconds to copy, and so many seconds of changes would stall the loop.
    * The record waits for this as a commit does for its flush, so it does not queue behind merges.
    */
-  void approve(BlobStore blobs, Runnable done, Consumer<Exception> failed) {
+  void catchUp(BlobStore blobs, Manifest committed, Runnable done, Consumer<Exception> failed) {
     Blob blob = output.orElseThrow().blob();
     stage = Stage.CATCHING_UP;
     Runnable ready =
@@ -104,7 +128,7 @@ final class Merge {
     run(
         Lane.FLUSH,
         List.of(),
-        rewrite::catchUp,
+        () -> rewrite.catchUp(committed),
         changes -> {
           if (!blobs.applyAhead(blob, changes, ready)) {
             ready.run();
@@ -113,12 +137,44 @@ final class Merge {
         failed);
   }
 
-  /** Makes an output that will ride in the record. */
-  void runInline(Runnable done, Consumer<Exception> failed) {
+  /** Makes a further file to be copied ahead, of all that this state has changed since the last. */
+  void runRound(
+      BlobStore blobs,
+      PartId id,
+      Manifest committed,
+      Reservation room,
+      BooleanSupplier cancelled,
+      Runnable done,
+      Consumer<Exception> failed) {
+    DataFile file = createFile(id, room);
+    Round round = new Round(outputId.number(), rounds.size());
+    stage = Stage.CATCHING_UP;
+    pursuit.beginRound(lateBytes(committed), host.jobs().nanos());
+    run(
+        Lane.FLUSH,
+        List.of(file),
+        () -> {
+          FileOutput out = new FileOutput(file, cancelled);
+          rewrite.writeRound(out, round, committed);
+          return seal(id, file, out);
+        },
+        finished -> {
+          if (!cancelled.getAsBoolean()) {
+            blobs.adopt(finished);
+          }
+          rounds.add(finished.part());
+          stage = Stage.OFFERED;
+          done.run();
+        },
+        failed);
+  }
+
+  /** Makes an output that will ride in the record, with no more than so much of a trailer. */
+  void runInline(long mostLateBytes, Runnable done, Consumer<Exception> failed) {
     run(
         Lane.MERGE,
         rewrite.spills(),
-        this::writeInline,
+        () -> writeInline(mostLateBytes),
         bytes -> {
           if (bytes.length > 0) {
             output = Optional.of(Part.inline(outputId, bytes));
@@ -137,19 +193,16 @@ final class Merge {
       BooleanSupplier cancelled,
       Runnable done,
       Consumer<Exception> failed) {
-    DataFile file = host.directory().create(outputId.name());
-    room.isFor(file);
+    DataFile file = createFile(outputId, room);
     Arena scratch = host.directory().newScratch();
-    cleanups.add(new Lease(List.of(file))::release);
     cleanups.add(() -> host.directory().free(scratch));
     run(
         Lane.MERGE,
         Stream.concat(Stream.of(file), rewrite.spills().stream()).toList(),
         () -> {
           FileOutput out = new FileOutput(file, cancelled);
-          rewrite.write(out, scratch);
-          Blob written = Part.filling(outputId, out.written()).blob();
-          SealedFile sealed = SealedFile.seal(file, host.directory()).expect(written);
+          rewrite.write(out, scratch, Long.MAX_VALUE);
+          SealedFile sealed = seal(outputId, file, out);
           return new Written(sealed, rewrite.recipesOf(sealed));
         },
         finished -> {
@@ -174,8 +227,8 @@ final class Merge {
   }
 
   Edit.Merge edit(Manifest staged) {
-    return new Edit.Merge(
-        inputs(), output, rewrite.deletedSince(staged), rewrite.patchedSince(staged));
+    Changes rest = rewrite.changesUpTo(staged);
+    return new Edit.Merge(inputs(), output, List.copyOf(rounds), rest.deleted(), rest.patches());
   }
 
   /** The bytes of its output, if that is inline. */
@@ -189,11 +242,23 @@ final class Merge {
     cleanups.clear();
   }
 
+  private DataFile createFile(PartId id, Reservation room) {
+    DataFile file = host.directory().create(id.name());
+    room.isFor(file);
+    cleanups.add(new Lease(List.of(file))::release);
+    return file;
+  }
+
+  private SealedFile seal(PartId id, DataFile file, FileOutput out) {
+    Blob written = Part.filling(id, out.written()).blob();
+    return SealedFile.seal(file, host.directory()).expect(written);
+  }
+
   /** A confined arena closes without stopping other threads, which matters many times a second. */
-  private byte[] writeInline() throws IOException {
+  private byte[] writeInline(long mostLateBytes) throws IOException {
     ByteArrayOutputStream out = new ByteArrayOutputStream();
     try (Arena scratch = Arena.ofConfined()) {
-      rewrite.write(out, scratch);
+      rewrite.write(out, scratch, mostLateBytes);
       rewrite.leaveScratch();
     }
     return out.toByteArray();

@@ -22,7 +22,6 @@ import tessera.store.env.DiskFullException;
 import tessera.store.file.Host;
 import tessera.store.file.Room.Reservation;
 import tessera.store.keys.KeyRun;
-import tessera.store.log.Position;
 import tessera.store.log.RecordTooLargeException;
 import tessera.store.manifest.Manifest;
 import tessera.store.manifest.Tail;
@@ -54,6 +53,13 @@ public final class Merges {
   private static final int MAX_RUNNING_ALONE = 2;
 
   private static final Logger LOG = LoggerFactory.getLogger(Merges.class);
+
+  /**
+   * Until the formats allow rounds, a record carries this many times the usual late changes. A
+   * merge with more is given up: the next of those inputs has them in its output.
+   */
+  private static final int LATE_FACTOR_WITHOUT_ROUNDS = 8;
+
   private static final Duration PAUSE_AFTER_FAILURE = Duration.ofSeconds(1);
 
   private final Host host;
@@ -65,8 +71,6 @@ public final class Merges {
   private final Strain strain = new Strain();
   private final Arrears arrears;
   private long resumeNanos;
-  private @Nullable Schema nextSchema;
-  private Position nextSchemaGivenUpAt = Position.START;
   private volatile boolean closed;
 
   /** {@code onReady} runs when a merge has come to wait for {@link #logReady}. */
@@ -110,9 +114,10 @@ public final class Merges {
     }
   }
 
-  /** Whether so many parts await merging that writes must wait. */
+  /** Whether writes must wait, since so many parts await merging or a merge cannot catch up. */
   public boolean isBehind() {
-    return arrears.areTooHigh();
+    return arrears.areTooHigh()
+        || merges.stream().anyMatch(merge -> merge.holdsUpWrites(tail.staged()));
   }
 
   /** The parts that are being merged. */
@@ -121,18 +126,23 @@ public final class Merges {
   }
 
   public List<Blob> offers() {
-    return merges.stream().flatMap(merge -> merge.offer().stream()).toList();
+    return merges.stream().flatMap(merge -> merge.files().stream()).toList();
   }
 
   public void approve(Blob offer) {
     for (Merge merge : List.copyOf(merges)) {
-      if (!merge.offer().equals(Optional.of(offer))) {
+      if (!merge.waitsFor(offer)) {
         continue;
       }
       if (isOutdated(merge)) {
         end(merge);
+      } else if (isRoundDue(merge)) {
+        startRound(merge);
+      } else if (!fitsARecord(merge, tail.committed())) {
+        end(merge);
       } else {
-        merge.approve(blobs, () -> finished(merge), failure -> failed(merge, failure));
+        merge.catchUp(
+            blobs, tail.committed(), () -> finished(merge), failure -> failed(merge, failure));
       }
     }
   }
@@ -143,40 +153,88 @@ public final class Merges {
       if (merge.stage() != Stage.READY || !tail.isSound()) {
         continue;
       }
-      try {
-        if (!isOutdated(merge)) {
-          tail.append(merge.edit(tail.staged()), merge.payload());
-        }
+      if (isOutdated(merge)) {
         end(merge);
-      } catch (DiskFullException full) {
-        // It stays ready, for the next call.
-      } catch (RecordTooLargeException tooManyChanges) {
-        // The next merge of these inputs has those changes in its output, not in its record.
+      } else if (fitsARecord(merge, tail.staged())) {
+        log(merge);
+      } else if (isRoundDue(merge)) {
+        startRound(merge);
+      } else if (!mayHaveRounds(merge)) {
         end(merge);
-      } catch (CorruptDataException damage) {
-        failed(merge, damage);
       }
+      // Otherwise its next round waits for the changes to be committed.
     }
-  }
-
-  /**
-   * Call it before each flush. Once a next schema is given up, overlays may change its fields. An
-   * edition that was begun before then is useless, even if that schema is asked for again.
-   */
-  public void noteConfiguration() {
-    Manifest staged = tail.staged();
-    if (nextSchema != null
-        && !nextSchema.equals(staged.nextSchema())
-        && !nextSchema.equals(staged.schema())) {
-      nextSchemaGivenUpAt = staged.position();
-    }
-    nextSchema = staged.nextSchema();
   }
 
   public void close() {
     closed = true;
     merges.stream().filter(merge -> !merge.hasJob()).forEach(Merge::release);
     merges.clear();
+  }
+
+  private void log(Merge merge) {
+    try {
+      tail.append(merge.edit(tail.staged()), merge.payload());
+      end(merge);
+    } catch (DiskFullException full) {
+      // It stays ready, for the next call.
+    } catch (RecordTooLargeException tooLarge) {
+      end(merge);
+    } catch (CorruptDataException damage) {
+      failed(merge, damage);
+    }
+  }
+
+  private boolean mayHaveRounds(Merge merge) {
+    return !merge.files().isEmpty() && tail.committed().config().formats().hasRounds();
+  }
+
+  /** Half of a record's room is left for what comes while it is got ready. */
+  private boolean isRoundDue(Merge merge) {
+    return mayHaveRounds(merge)
+        && merge.lateBytes(tail.committed()) > host.tuning().lateChangesBytes() / 2;
+  }
+
+  private boolean fitsARecord(Merge merge, Manifest state) {
+    int factor = tail.committed().config().formats().hasRounds() ? 1 : LATE_FACTOR_WITHOUT_ROUNDS;
+    return merge.lateBytes(state) <= factor * host.tuning().lateChangesBytes();
+  }
+
+  private void startRound(Merge merge) {
+    Manifest committed = tail.committed();
+    Optional<Reservation> room = host.room().reserve(merge.lateBytes(committed));
+    if (room.isEmpty()) {
+      end(merge);
+      return;
+    }
+    Consumer<Exception> failed = failing(merge, room.get());
+    try {
+      PartId id = tail.newPartId(PartId.Kind.CHANGES);
+      merge.runRound(
+          blobs,
+          id,
+          committed,
+          room.get(),
+          this::isCancelled,
+          finishing(merge, room.get()),
+          failed);
+    } catch (DiskFullException full) {
+      failed.accept(full);
+    }
+  }
+
+  private Runnable finishing(Merge merge, Reservation room) {
+    return () -> {
+      room.release();
+      finished(merge);
+    };
+  }
+
+  private Consumer<Exception> failing(Merge merge, Reservation room) {
+    return failure -> {
+      room.release();
+      failed(merge, failure);
+    };
   }
 
   private MergePolicy policy(
@@ -261,19 +319,11 @@ public final class Merges {
     }
     Merge merge = new Merge(host, rewrite, tail.newPartId(kind), tier, tail.committed());
     merges.add(merge);
-    Runnable done =
-        () -> {
-          room.release();
-          finished(merge);
-        };
-    Consumer<Exception> failed =
-        failure -> {
-          room.release();
-          failed(merge, failure);
-        };
+    Runnable done = finishing(merge, room);
+    Consumer<Exception> failed = failing(merge, room);
     if (inputs.stream().allMatch(input -> input.liveBytes() == 0)
         || !needsFile(kind, rewrite.inputs())) {
-      merge.runInline(done, failed);
+      merge.runInline(host.tuning().lateChangesBytes(), done, failed);
       return;
     }
     try {
@@ -290,7 +340,13 @@ public final class Merges {
   private boolean needsFile(PartId.Kind kind, List<? extends Stored> inputs) {
     long sizeBytes = inputs.stream().mapToLong(input -> input.part().lengthBytes()).sum();
     long files = inputs.stream().map(input -> input.extent().file().name()).distinct().count();
+    long patchBytes =
+        inputs.stream()
+            .mapToLong(
+                input -> input instanceof StoredSegment segment ? segment.live().journalBytes() : 0)
+            .sum();
     return sizeBytes > host.tuning().inlineMergeBytes()
+        || patchBytes > host.tuning().lateChangesBytes()
         || host.room().isShort()
         || (kind == PartId.Kind.KEYS && files > 2);
   }
@@ -330,7 +386,7 @@ public final class Merges {
   private boolean isOutdated(Merge merge) {
     return !stagedIds().containsAll(merge.inputs())
         || !merge.suits(tail.staged())
-        || merge.beganReindexingBefore(nextSchemaGivenUpAt);
+        || merge.beganReindexingBefore(tail.staged().nextSchemaGivenUpAt());
   }
 
   private boolean isCancelled() {

@@ -5,7 +5,6 @@ import java.io.OutputStream;
 import java.lang.foreign.Arena;
 import java.util.List;
 import java.util.Map;
-import tessera.index.updates.PatchSet;
 import tessera.store.Recipe;
 import tessera.store.blob.SealedFile;
 import tessera.store.file.DataFile;
@@ -13,14 +12,19 @@ import tessera.store.keys.KeyRun;
 import tessera.store.keys.KeyRuns;
 import tessera.store.manifest.Manifest;
 import tessera.store.part.Changes;
+import tessera.store.part.Round;
 import tessera.store.part.Stored;
 
 /** The work of one merge, of segments or of keys. */
 sealed interface Rewrite permits SegmentRewrite, Rewrite.OfKeys {
   List<? extends Stored> inputs();
 
-  /** Writes the output's part, or nothing if it would be empty. For a job. */
-  void write(OutputStream out, Arena scratch) throws IOException;
+  /**
+   * Writes the output's part, or nothing if it would be empty. For a job.
+   *
+   * @param mostLateBytes what changes meanwhile is left out of the part if it is more than this
+   */
+  void write(OutputStream out, Arena scratch, long mostLateBytes) throws IOException;
 
   /** How the file that {@link #write} filled can be made from the inputs. For the same job. */
   default Map<Long, Recipe> recipesOf(SealedFile output) {
@@ -40,24 +44,29 @@ sealed interface Rewrite permits SegmentRewrite, Rewrite.OfKeys {
   /** Copies to the heap what it still needs of the scratch arena, which may then close. */
   default void leaveScratch() {}
 
-  /** Does ahead, for the committed state, the work of the next two methods. For a job. */
-  default Changes catchUp() {
+  /** About the size of the changes that this state has, and the output and its rounds have not. */
+  default long lateBytes(Manifest state) {
+    return 0;
+  }
+
+  /** Writes those changes of a committed state. For a job. */
+  default void writeRound(OutputStream out, Round round, Manifest committed) throws IOException {
+    throw new IllegalStateException("its inputs do not change");
+  }
+
+  /** Those changes, all on the heap. */
+  default Changes changesUpTo(Manifest state) {
     return Changes.NONE;
   }
 
-  /** The output's positions that this state has deleted and the output has not, ascending. */
-  default int[] deletedSince(Manifest staged) {
-    return new int[0];
-  }
-
-  /** The output's patches that this state has and the output has not. */
-  default PatchSet patchedSince(Manifest staged) {
-    return PatchSet.EMPTY;
+  /** Does that work ahead, for a committed state. For a job. */
+  default Changes catchUp(Manifest committed) {
+    return Changes.NONE;
   }
 
   record OfKeys(List<KeyRun> inputs) implements Rewrite {
     @Override
-    public void write(OutputStream out, Arena scratch) throws IOException {
+    public void write(OutputStream out, Arena scratch, long mostLateBytes) throws IOException {
       KeyRuns.merge(inputs, out, scratch);
     }
   }

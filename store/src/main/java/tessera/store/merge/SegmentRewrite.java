@@ -9,13 +9,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.IntBinaryOperator;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tessera.index.schema.Schema;
 import tessera.index.segment.LiveSegment;
 import tessera.index.segment.Segment;
 import tessera.index.segment.SharedRanges;
-import tessera.index.updates.Deletes;
 import tessera.index.updates.PatchSet;
 import tessera.index.write.SegmentMerger;
 import tessera.store.Formats;
@@ -29,12 +27,15 @@ import tessera.store.part.Changes;
 import tessera.store.part.Editions;
 import tessera.store.part.Journals;
 import tessera.store.part.PartId;
+import tessera.store.part.Round;
 import tessera.store.part.StoredSegment;
+import tessera.store.part.Trailer;
 
 /**
- * A merge of segments. Each input's deletes and patches are consumed in three stretches: those
- * before the merge are folded in, those committed while it ran go in the output's trailer, and the
- * rest go in its record. Most of those are {@linkplain #catchUp gathered} off the loop.
+ * A merge of segments. Each input's deletes and patches are consumed in stretches: those before the
+ * merge are folded in, those committed while it ran go in the output's trailer, those committed
+ * while it is copied go in {@link Round}s if they are many, and the rest go in its record. Most of
+ * those are {@linkplain #catchUp gathered} off the loop.
  */
 final class SegmentRewrite implements Rewrite {
   private final List<StoredSegment> inputs;
@@ -46,10 +47,11 @@ final class SegmentRewrite implements Rewrite {
   /** The state of each input that the output accounts for. */
   private List<LiveSegment> accounted;
 
-  /** What it accounts for beyond its trailer. */
-  private int[] laterDeletes = {};
+  /** That which its trailer and rounds account for. */
+  private volatile List<LiveSegment> filed;
 
-  private PatchSet laterPatches = PatchSet.EMPTY;
+  /** What lies between the two. */
+  private Changes gathered = Changes.NONE;
 
   private IntBinaryOperator moved = (_, _) -> -1;
   private SharedRanges.@Nullable Origins origins;
@@ -65,6 +67,7 @@ final class SegmentRewrite implements Rewrite {
     this.formats = committed.get().config().formats();
     this.committed = committed;
     this.accounted = inputs.stream().map(StoredSegment::live).toList();
+    this.filed = accounted;
   }
 
   @Override
@@ -73,7 +76,7 @@ final class SegmentRewrite implements Rewrite {
   }
 
   @Override
-  public void write(OutputStream out, Arena scratch) throws IOException {
+  public void write(OutputStream out, Arena scratch, long mostLateBytes) throws IOException {
     List<LiveSegment> live = inputs.stream().map(StoredSegment::live).toList();
     if (isEmpty()) {
       return;
@@ -88,9 +91,12 @@ final class SegmentRewrite implements Rewrite {
     }
     moved = moves::moved;
     origins = moves;
-    List<LiveSegment> now = inputsIn(committed.get());
-    StoredSegment.writeTrailer(out, moves.size(), movedDeletes(now), movedPatches(now));
+    Manifest state = committed.get();
+    List<LiveSegment> now = lateBytes(state) <= mostLateBytes ? inputsIn(state) : accounted;
+    LateChanges late = new LateChanges(accounted, now, moved);
+    Trailer.write(out, moves.size(), late.deletes(), () -> late.nextPatches(PatchSet.PIECE_BYTES));
     accounted = now;
+    filed = now;
   }
 
   @Override
@@ -140,24 +146,35 @@ final class SegmentRewrite implements Rewrite {
   }
 
   @Override
-  public Changes catchUp() {
-    Manifest now = committed.get();
-    laterDeletes = deletedSince(now);
-    laterPatches = patchedSince(now);
-    accounted = inputsIn(now);
-    return new Changes(laterDeletes, laterPatches);
+  public long lateBytes(Manifest state) {
+    return LateChanges.sizeBytes(filed, inputsIn(state));
   }
 
   @Override
-  public int[] deletedSince(Manifest staged) {
-    return IntStream.concat(IntStream.of(laterDeletes), movedDeletes(inputsIn(staged)))
-        .sorted()
-        .toArray();
+  public void writeRound(OutputStream out, Round round, Manifest state) throws IOException {
+    List<LiveSegment> now = inputsIn(state);
+    LateChanges late = new LateChanges(accounted, now, moved);
+    round.write(
+        out,
+        () -> {
+          Changes piece = gathered.sizeBytes() > 0 ? gathered : late.nextPiece();
+          gathered = Changes.NONE;
+          return piece;
+        });
+    accounted = now;
+    filed = now;
   }
 
   @Override
-  public PatchSet patchedSince(Manifest staged) {
-    return laterPatches.then(movedPatches(inputsIn(staged)));
+  public Changes catchUp(Manifest state) {
+    gathered = changesUpTo(state);
+    accounted = inputsIn(state);
+    return gathered;
+  }
+
+  @Override
+  public Changes changesUpTo(Manifest state) {
+    return gathered.then(new LateChanges(accounted, inputsIn(state), moved).rest());
   }
 
   /** Their schema is fixed. */
@@ -171,39 +188,6 @@ final class SegmentRewrite implements Rewrite {
 
   private List<LiveSegment> inputsIn(Manifest manifest) {
     return inputs.stream().map(input -> manifest.segment(input.id()).orElseThrow().live()).toList();
-  }
-
-  private IntStream movedDeletes(List<LiveSegment> now) {
-    return IntStream.range(0, inputs.size())
-        .flatMap(
-            input -> {
-              Deletes deletes = now.get(input).deletes();
-              return IntStream.range(accounted.get(input).deleted(), now.get(input).deleted())
-                  .map(n -> moved.applyAsInt(input, deletes.get(n)));
-            });
-  }
-
-  /**
-   * Only what is new is carried. A member that was folded in may be a field of a second edition.
-   */
-  private PatchSet movedPatches(List<LiveSegment> now) {
-    PatchSet.Builder patches = new PatchSet.Builder();
-    for (int i = 0; i < inputs.size(); i++) {
-      int input = i;
-      LiveSegment before = accounted.get(input);
-      LiveSegment live = now.get(input);
-      IntStream.Builder docs = IntStream.builder();
-      live.patches().forEachDoc(before.patched(), live.patched(), docs);
-      // In order, so that every node applies them with fewer cache misses.
-      docs.build()
-          .sorted()
-          .filter(live::isLive)
-          .forEach(
-              doc ->
-                  patches.add(
-                      moved.applyAsInt(input, doc), live.overlay(doc).since(before.overlay(doc))));
-    }
-    return patches.build();
   }
 
   private static final class Counting extends FilterOutputStream {

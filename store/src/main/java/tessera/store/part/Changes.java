@@ -2,10 +2,11 @@ package tessera.store.part;
 
 import java.util.Arrays;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import tessera.index.updates.PatchSet;
 
 /**
- * What reached a merge's inputs after its file was finished, as changes to its output.
+ * Some of what reached a merge's inputs after its file was finished, as changes to its output.
  *
  * @param deleted ascending
  */
@@ -14,6 +15,13 @@ public record Changes(int[] deleted, PatchSet patches) {
 
   public long sizeBytes() {
     return (long) deleted.length * Integer.BYTES + patches.bytes().length;
+  }
+
+  /** These and then those. */
+  public Changes then(Changes later) {
+    int[] both =
+        IntStream.concat(IntStream.of(deleted), IntStream.of(later.deleted)).sorted().toArray();
+    return new Changes(both, patches.then(later.patches));
   }
 
   /** What is left to do after some of these, or nothing if those are not where these start. */

@@ -12,7 +12,7 @@ import tessera.store.log.Epoch;
 /** Names a part for good: only one primary makes parts in an epoch, and it counts them. */
 public record PartId(Kind kind, Epoch epoch, long number) {
   private static final Pattern NAME =
-      Pattern.compile("(segment|versions|keys|image)-([0-9]{1,18})-([0-9]{1,18})");
+      Pattern.compile("(segment|versions|keys|changes|image)-([0-9]{1,18})-([0-9]{1,18})");
 
   /** What a part holds. */
   public enum Kind {
@@ -20,6 +20,8 @@ public record PartId(Kind kind, Epoch epoch, long number) {
     KEYS,
     /** A segment of rows, which hold the versions of ids. */
     VERSIONS,
+    /** One {@link Round} of what changed in a merge's inputs while its output was copied. */
+    CHANGES,
     /** A checkpoint for another node. Its epoch and number are those of its last record. */
     IMAGE;
 
@@ -47,6 +49,7 @@ public record PartId(Kind kind, Epoch epoch, long number) {
           case 0 -> Kind.SEGMENT;
           case 1 -> Kind.KEYS;
           case 2 -> Kind.VERSIONS;
+          case 3 -> Kind.CHANGES;
           default -> throw new IOException("unknown kind of part");
         };
     return new PartId(kind, new Epoch(in.readVLong()), in.readVLong());
@@ -58,6 +61,7 @@ public record PartId(Kind kind, Epoch epoch, long number) {
           case SEGMENT -> (byte) 0;
           case KEYS -> (byte) 1;
           case VERSIONS -> (byte) 2;
+          case CHANGES -> (byte) 3;
           case IMAGE -> throw new IllegalStateException("no record names an image");
         });
     out.writeVLong(epoch.value());

@@ -1,21 +1,13 @@
 package tessera.store.part;
 
-import static tessera.store.file.Layouts.INT;
-
 import java.io.IOException;
 import java.io.OutputStream;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
-import java.util.PrimitiveIterator;
+import java.util.List;
 import java.util.stream.IntStream;
-import java.util.zip.CRC32C;
-import java.util.zip.CheckedOutputStream;
-import org.apache.lucene.store.DataOutput;
-import org.apache.lucene.store.OutputStreamDataOutput;
 import org.jspecify.annotations.Nullable;
 import tessera.index.io.CheckedBytes;
-import tessera.index.io.CorruptDataException;
 import tessera.index.schema.Schema;
 import tessera.index.segment.LegacyPatches;
 import tessera.index.segment.LiveSegment;
@@ -24,33 +16,19 @@ import tessera.index.updates.Deletes;
 import tessera.index.updates.PatchSet;
 import tessera.index.updates.Patches;
 import tessera.index.write.Rows;
-import tessera.store.file.Checksums;
 import tessera.store.file.Extent;
-import tessera.store.file.Stamp;
 
 /**
  * A segment as one manifest sees it.
  *
- * <p>Its part is the index's segment, or two {@link Editions} of it; then a trailer of what changed
- * while a merge wrote it, which is the deleted positions ({@code i32}) and a {@link PatchSet}; then
- * a {@link Stamp} of: listings, deletes, the length of the patches, the CRC32C of the trailer. With
- * the trailer in the part, a node loads it off the loop, and the merge's record stays small.
+ * <p>Its part is the index's segment, or two {@link Editions} of it, and then a {@link Trailer}.
  */
 public record StoredSegment(Part part, Extent extent, LiveSegment live, @Nullable Editions editions)
     implements Stored {
-  private static final Stamp FOOTER = new Stamp(0x47535354, 1, 4); // "TSSG"
-
   /** Completes a part whose segment has been written. */
   public static void writeTrailer(
       OutputStream out, int listings, IntStream deleted, PatchSet patches) throws IOException {
-    CRC32C crc = new CRC32C();
-    DataOutput trailer = new OutputStreamDataOutput(new CheckedOutputStream(out, crc));
-    long count = 0;
-    for (PrimitiveIterator.OfInt each = deleted.iterator(); each.hasNext(); count++) {
-      trailer.writeInt(each.nextInt());
-    }
-    trailer.writeBytes(patches.bytes(), patches.bytes().length);
-    out.write(FOOTER.encode(listings, count, patches.bytes().length, crc.getValue()));
+    Trailer.write(out, listings, deleted, List.of(patches, PatchSet.EMPTY).iterator()::next);
   }
 
   /** Does the slow part of opening, and loads it if there is memory for that. Any thread. */
@@ -63,29 +41,19 @@ public record StoredSegment(Part part, Extent extent, LiveSegment live, @Nullabl
   /** Starts a segment's journals from its trailer, in its file's arena. */
   private static Journals readJournals(String name, Extent extent) {
     Trailer trailer = Trailer.of(extent);
-    MemorySegment bytes = extent.read(trailer.offset, Math.toIntExact(trailer.lengthBytes));
-    if (Checksums.of(bytes) != trailer.checksum) {
-      throw new CorruptDataException(extent.file().name(), "a segment's trailer has changed");
-    }
     Arena arena = extent.file().memory().journals();
-    Deletes deletes = Deletes.allocate(trailer.listings, arena);
-    for (int i = 0; i < trailer.deletes; i++) {
-      deletes.add(bytes.getAtIndex(INT, i));
-    }
-    Patches patches = Patches.allocate(trailer.listings, arena);
-    MemorySegment patchBytes = bytes.asSlice((long) trailer.deletes * Integer.BYTES);
-    PatchSet set = new PatchSet(patchBytes.toArray(ValueLayout.JAVA_BYTE));
-    if (!set.isLegacy()) {
-      patches.apply(set);
-    }
-    MemorySegment segment = extent.bytes().asSlice(0, trailer.offset);
+    Deletes deletes = Deletes.allocate(trailer.listings(), arena);
+    Patches patches = Patches.allocate(trailer.listings(), arena);
+    PatchSet untranslated = trailer.readInto(deletes, patches);
+    MemorySegment segment = extent.bytes().asSlice(0, trailer.offset());
     Editions editions = Editions.of(segment, edition -> checked(name, edition, extent));
     return new Journals(
         editions == null ? checked(name, segment, extent) : editions.first(),
         editions,
         deletes,
         patches,
-        set.isLegacy() ? set : PatchSet.EMPTY,
+        untranslated,
+        0,
         Changes.NONE);
   }
 
@@ -163,6 +131,13 @@ public record StoredSegment(Part part, Extent extent, LiveSegment live, @Nullabl
     return newest();
   }
 
+  /** As {@link #delete} and {@link #patch}, for all that a {@link Round} holds. */
+  public StoredSegment withRound(Extent file) {
+    requireNewest();
+    Round.read(file, piece -> newest().delete(piece.deleted()).patch(piece.patches()));
+    return newest();
+  }
+
   /** This segment, seeing all of its journals. */
   public StoredSegment newest() {
     return new StoredSegment(part, extent, live.newest(), editions);
@@ -185,19 +160,6 @@ public record StoredSegment(Part part, Extent extent, LiveSegment live, @Nullabl
   private void requireNewest() {
     if (live.deletes().count() != live.deleted() || live.patches().stamp() != live.patched()) {
       throw new IllegalStateException(id().name() + " has changes that its manifest lacks");
-    }
-  }
-
-  private record Trailer(long offset, long lengthBytes, int listings, int deletes, int checksum) {
-    static Trailer of(Extent extent) {
-      long[] footer =
-          FOOTER
-              .decodeFooter(extent)
-              .orElseThrow(
-                  () -> new CorruptDataException(extent.file().name(), "bad segment footer"));
-      long lengthBytes = footer[1] * Integer.BYTES + footer[2];
-      long offset = extent.lengthBytes() - FOOTER.sizeBytes() - lengthBytes;
-      return new Trailer(offset, lengthBytes, (int) footer[0], (int) footer[1], (int) footer[3]);
     }
   }
 }

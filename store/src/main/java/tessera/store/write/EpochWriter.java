@@ -243,7 +243,6 @@ public final class EpochWriter implements Writer {
     if (reconfigurer.logNextSchema()) {
       flusher.takeAll().forEach(rereading::add);
     }
-    merges.noteConfiguration();
     if (tail.isSound()) {
       flushIfDue();
     } else {

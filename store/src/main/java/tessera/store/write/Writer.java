@@ -43,11 +43,14 @@ public interface Writer {
 
   /**
    * Outputs of merges and of bulk batches that are held here and wait to be copied ahead, oldest
-   * first.
+   * first. Each is followed by its rounds, if it has any.
    */
   List<Blob> offers();
 
-  /** Logs the merge or the batch that made this offer, soon. It stops being offered. */
+  /**
+   * Logs the merge or the batch that made this offer, soon. If much has changed in a merge's inputs
+   * meanwhile, it first makes a further offer of that, and the earlier ones stand. Safe to repeat.
+   */
   void logMerge(Blob offer);
 
   /** Logs a new group of standbys, in the cluster's own encoding. */

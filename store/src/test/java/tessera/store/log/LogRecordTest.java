@@ -46,7 +46,7 @@ class LogRecordTest {
       assertThat(record.id()).isEqualTo(new LogId(new Epoch(3), new Position(301)));
       assertThat(record.knownCommitted()).isEqualTo(new Position(299));
       assertThat(record.needs())
-          .isEqualTo(Optional.of(LARGE.blob()).filter(_ -> edit instanceof Edit.Merge));
+          .isEqualTo(edit instanceof Edit.Merge ? List.of(LARGE.blob()) : List.of());
     }
   }
 

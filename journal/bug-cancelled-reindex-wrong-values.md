@@ -1,0 +1,26 @@
+# A re-index that was cancelled in a handover indexed wrong values
+
+Found by the model tester that reviewed the design, and shown with real processes.
+
+## How it showed
+
+A re-index of `price` from 2 to 3 places was cancelled just as a new primary began, prices were patched, and it was asked for again. A price of 100 was then found as 10, on every node.
+With an added field, the patched listings were found by their old value and had the member twice.
+
+## Cause
+
+A rewrite that began before a next schema was given up must be dropped, since patches may then change that schema's fields in place. `Merges` learnt of a cancel by comparing with the schema that it saw last.
+A new primary began its rewrites before it first looked, so a cancel that was its first request went unseen.
+
+## Fix
+
+Replaying a configuration notes in the manifest which record last gave up a next schema, and a rewrite is compared with that. Nothing has to watch.
+A checkpoint does not need the position: no rewrite begins before its node's checkpoint.
+
+## Test
+
+`CancelledSchemaTest` fails without the fix.
+
+## Cost
+
+None in format or availability, and one comparison in speed.

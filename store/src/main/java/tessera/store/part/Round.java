@@ -1,0 +1,66 @@
+package tessera.store.part;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.apache.lucene.store.DataOutput;
+import org.apache.lucene.store.OutputStreamDataOutput;
+import tessera.index.io.CorruptDataException;
+import tessera.index.updates.PatchSet;
+import tessera.store.Blob;
+import tessera.store.file.Extent;
+import tessera.store.file.ExtentInput;
+import tessera.store.file.Stamp;
+import tessera.store.log.EditCodec;
+
+/**
+ * A file of {@link Changes} to a merge's output, which is copied ahead as the output was. It says
+ * where it belongs, so that a node can apply it before the merge's record comes.
+ *
+ * <pre>
+ * round = (positions patches)... stamp(output, ordinal)         with no count in front
+ * </pre>
+ *
+ * @param output the number of the output's part, which is of the same epoch
+ * @param ordinal how many rounds come before it
+ */
+public record Round(long output, long ordinal) {
+  private static final Stamp FOOTER = new Stamp(0x48435354, 1, 2); // "TSCH"
+
+  public static boolean is(Blob blob) {
+    return PartId.parse(blob.name()).filter(id -> id.kind() == PartId.Kind.CHANGES).isPresent();
+  }
+
+  public static Round of(Extent file) {
+    long[] footer =
+        FOOTER
+            .decodeFooter(file)
+            .orElseThrow(() -> new CorruptDataException(file.file().name(), "bad footer"));
+    return new Round(footer[0], footer[1]);
+  }
+
+  /** Writes the pieces up to the first that is empty. */
+  public void write(OutputStream file, Supplier<Changes> pieces) throws IOException {
+    DataOutput out = new OutputStreamDataOutput(file);
+    for (Changes piece = pieces.get(); piece.sizeBytes() > 0; piece = pieces.get()) {
+      EditCodec.writePositions(out, piece.deleted());
+      piece.patches().write(out);
+    }
+    file.write(FOOTER.encode(output, ordinal));
+  }
+
+  /** Visits a file's pieces in order, or throws {@link CorruptDataException}. */
+  static void read(Extent file, Consumer<Changes> pieces) {
+    try {
+      ExtentInput in = new ExtentInput(file);
+      while (in.remainingBytes() > FOOTER.sizeBytes()) {
+        pieces.accept(new Changes(EditCodec.readPositions(in), PatchSet.read(in)));
+      }
+      in.skipBytes(in.remainingBytes());
+    } catch (IOException malformed) {
+      throw new UncheckedIOException(malformed);
+    }
+  }
+}
