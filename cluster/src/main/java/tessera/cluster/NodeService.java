@@ -31,6 +31,11 @@ record NodeService(
   }
 
   @Override
+  public void withdraw(CompletableFuture<Snapshot> read) {
+    read.cancel(false);
+  }
+
+  @Override
   public CompletableFuture<WriteOutcome> write(
       byte[] ndjson, @Nullable String idempotencyKey, Caller caller) {
     return writes.write(ndjson, idempotencyKey, caller);

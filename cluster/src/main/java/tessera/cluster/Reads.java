@@ -5,6 +5,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import tessera.cluster.env.Self;
 import tessera.cluster.fresh.Freshness;
@@ -51,7 +52,7 @@ final class Reads {
     this.startNanos = self.loop().nanos();
   }
 
-  /** Any thread. */
+  /** Any thread. Cancelling the result ends the wait. */
   CompletableFuture<Snapshot> read(ReadTerms terms) {
     try {
       requireServing(terms);
@@ -67,6 +68,13 @@ final class Reads {
     }
     Waiter waiter = new Waiter(terms);
     self.loop().execute(waiter::enter);
+    var _ =
+        waiter.result.whenComplete(
+            (_, failure) -> {
+              if (failure instanceof CancellationException) {
+                self.loop().execute(() -> waiters.remove(waiter));
+              }
+            });
     return waiter.result;
   }
 

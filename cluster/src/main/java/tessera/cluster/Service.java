@@ -20,6 +20,12 @@ public interface Service {
    */
   CompletableFuture<Snapshot> read(ReadTerms terms);
 
+  /**
+   * Hears that nobody waits for a {@link #read} any longer. It may then be cancelled; if it gets a
+   * snapshot all the same, the caller must close that.
+   */
+  default void withdraw(CompletableFuture<Snapshot> read) {}
+
   /** Commits a batch, here or through the primary. Always completes, within some seconds. */
   CompletableFuture<WriteOutcome> write(
       byte[] ndjson, @Nullable String idempotencyKey, Caller caller);

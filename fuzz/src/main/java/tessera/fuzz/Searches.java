@@ -66,7 +66,8 @@ final class Searches implements Target {
 
   private void export(JsonNode body, byte[] place) {
     ExportRequest request = ExportRequest.parse(body, Shop.SCHEMA);
-    var export = new Export(view, request, place.length == 0 ? null : request.place(place));
+    var export =
+        new Export(view, request, place.length == 0 ? null : request.place(place), () -> {});
     for (int steps = 0; steps < 20; steps++) {
       if (export.advance() == Export.Step.LISTING) {
         var json = new BytesRefBuilder();

@@ -3,6 +3,8 @@ package tessera.server;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -11,11 +13,13 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.cluster.IoTotals;
 import tessera.cluster.Service;
+import tessera.index.memory.HeapBudget;
 import tessera.server.http.HttpLimits;
 import tessera.server.http.Listener;
 import tessera.server.read.Exports;
 import tessera.server.read.HeavyShare;
 import tessera.server.read.ReadLimits;
+import tessera.server.read.SearchMemory;
 import tessera.server.read.Searches;
 import tessera.server.read.Warming;
 
@@ -31,15 +35,24 @@ public final class HttpServer implements AutoCloseable {
   final Routes routes;
   private final Searches searches;
   private final Exports exports;
+  private final HeavyShare share;
+  private final SearchMemory memory;
   private final Warming warming;
   private final Listener listener;
 
   HttpServer(
-      Entrance entrance, Service service, Supplier<IoTotals> io, HttpLimits http, ReadLimits reads)
+      Entrance entrance,
+      Service service,
+      Supplier<IoTotals> io,
+      HttpLimits http,
+      ReadLimits reads,
+      HeavyShare share,
+      SearchMemory memory)
       throws IOException {
-    var share = new HeavyShare(Runtime.getRuntime().availableProcessors(), System.nanoTime());
-    this.searches = new Searches(service, reads, share);
-    this.exports = new Exports(service, reads, share);
+    this.memory = memory;
+    this.share = share;
+    this.searches = new Searches(service, reads, share, memory);
+    this.exports = new Exports(service, reads, share, memory);
     this.service = service;
     this.warming = new Warming(service);
     this.routes =
@@ -56,13 +69,28 @@ public final class HttpServer implements AutoCloseable {
   /** Listens at once. Port 0 takes any free port. */
   public static HttpServer start(Entrance entrance, Service service, Supplier<IoTotals> io)
       throws IOException {
-    var server = new HttpServer(entrance, service, io, HttpLimits.DEFAULT, ReadLimits.DEFAULT);
+    var share = new HeavyShare(Runtime.getRuntime().availableProcessors(), System.nanoTime());
+    var memory = new SearchMemory(HeapBudget.OF_THIS_JVM);
+    var server =
+        new HttpServer(
+            entrance, service, io, HttpLimits.DEFAULT, ReadLimits.DEFAULT, share, memory);
     server.warm(Warming.Limits.DEFAULT);
     return server;
   }
 
   void warm(Warming.Limits limits) {
     warming.start(limits, () -> new LoopbackClient(routes));
+  }
+
+  /** How much requests hold now, of each thing that is bounded. An idle server holds none. */
+  Map<String, Long> held() {
+    Map<String, Long> held = new TreeMap<>(listener.heldBytes());
+    held.put("search bytes", memory.takenBytes());
+    held.put("heavy permits", (long) share.taken());
+    held.put("long searches", (long) searches.longCount());
+    held.put("stuck nanoseconds", searches.longestStuck().toNanos());
+    held.put("exports", (long) exports.count());
+    return held;
   }
 
   /** Where it listens. */

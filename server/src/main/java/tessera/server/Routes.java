@@ -47,7 +47,7 @@ final class Routes implements Application {
       Gate gate) {
     this.metrics = metrics;
     this.gate = new ClusterGate(service::clusterId, gate);
-    this.front = new ServerFront(warming);
+    this.front = new ServerFront(warming, searches);
     service.watch(front);
     var gets = searches.newGets();
     var writes = new Writes(service);

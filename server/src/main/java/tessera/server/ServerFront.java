@@ -1,20 +1,27 @@
 package tessera.server;
 
+import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.atomic.LongAdder;
 import tessera.cluster.env.Front;
 import tessera.index.Refusal;
+import tessera.server.read.Searches;
 import tessera.server.read.Warming;
 
-/** Tells the node whether the server is warm, and how many reads it sheds. Thread-safe. */
+/**
+ * Tells the node whether the server is warm, how many reads it sheds, and whether any hang.
+ * Thread-safe.
+ */
 final class ServerFront implements Front {
   private static final Set<String> READ_ROUTES = Set.of("search", "searches", "get", "gets");
 
   private final Warming warming;
+  private final Searches searches;
   private final LongAdder reads = new LongAdder();
   private final LongAdder shed = new LongAdder();
 
-  ServerFront(Warming warming) {
+  ServerFront(Warming warming, Searches searches) {
+    this.searches = searches;
     this.warming = warming;
   }
 
@@ -39,5 +46,10 @@ final class ServerFront implements Front {
   @Override
   public Reads reads() {
     return new Reads(reads.sum(), shed.sum());
+  }
+
+  @Override
+  public Duration longestStuck() {
+    return searches.longestStuck();
   }
 }

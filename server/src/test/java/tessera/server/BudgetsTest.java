@@ -8,12 +8,14 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tessera.client.Reply;
 import tessera.server.http.HttpLimits;
 import tessera.server.read.ReadLimits;
+import tessera.store.read.Snapshot;
 
 /** What requests that are within every limit on size may hold of a node together. */
 class BudgetsTest extends ServerFixture {
@@ -55,6 +57,17 @@ class BudgetsTest extends ServerFixture {
       assertThat(wire.reply().isOk()).isFalse();
     }
     ok(client.search(longList));
+  }
+
+  @Test
+  void aWaitForASnapshotIsWithdrawnWhenItsClientLeaves() throws IOException {
+    var never = new CompletableFuture<Snapshot>();
+    service.onRead = _ -> never;
+    try (Wire _ = connect().send(Wire.request("POST /v1/search", " ".repeat(30_000) + "{}"))) {
+      await("the read to wait", () -> !service.reads.isEmpty());
+    }
+    await("the wait to be withdrawn", () -> !service.withdrawn.isEmpty());
+    never.cancel(false);
   }
 
   @Test

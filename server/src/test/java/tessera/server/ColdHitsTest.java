@@ -10,6 +10,7 @@ import java.lang.foreign.ValueLayout;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -21,6 +22,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tessera.index.io.CheckedBytes;
 import tessera.index.io.Home;
 import tessera.index.io.ListingCache;
@@ -28,6 +31,8 @@ import tessera.index.io.Paging;
 import tessera.index.io.Visits;
 import tessera.index.schema.Schema;
 import tessera.index.segment.Segment;
+import tessera.server.http.HttpLimits;
+import tessera.server.read.ReadLimits;
 import tools.jackson.databind.JsonNode;
 
 /** A segment whose stored listings are on a disk that the test can stop. */
@@ -106,6 +111,29 @@ class ColdHitsTest extends ServerFixture {
     diskIsRotten = true;
     assertProblem(client.search(FIRST_PAGE), 503, "lagging", "damaged");
     assertThat(service.damage).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        FIRST_PAGE,
+        "{\"q\":\"kettle\",\"limit\":100}",
+        "{\"q\":\"kettle\",\"limit\":1000}",
+        "{\"q\":\"kettle\",\"highlight\":[\"title\"]}",
+        "{\"limit\":0,\"filter\":{\"title\":{\"exists\":true}}}"
+      })
+  void onAHungDiskASearchIsShedAtItsDeadlineAndTheNodeKnows(String search) throws IOException {
+    Duration ample = Duration.ofMinutes(1);
+    restart(HttpLimits.DEFAULT, new ReadLimits(ample, Duration.ofSeconds(1), 2, 2, 2));
+    paging.leaveOnDisk(Paging.OnDisk.LISTINGS);
+    diskAnswers = new CompletableFuture<>();
+    // A stalled machine may spend the deadline before the disk is reached.
+    while (waiters.isEmpty()) {
+      assertProblem(call("POST /v1/search", search), 429, "overloaded", "took over");
+    }
+    assertThat(waiters).doesNotContain("http");
+    await("the node to know", () -> service.front.longestStuck().isPositive());
+    assertThat(service.pins).as("the stuck thread's pin").isNotEmpty();
   }
 
   private Segment open(MemorySegment written, Path path) {

@@ -71,6 +71,7 @@ final class FakeService implements Service {
 
   final Set<Snapshot> pins = ConcurrentHashMap.newKeySet();
   final List<ReadTerms> reads = new CopyOnWriteArrayList<>();
+  final List<CompletableFuture<Snapshot>> withdrawn = new CopyOnWriteArrayList<>();
   final List<CorruptDataException> damage = new CopyOnWriteArrayList<>();
 
   volatile Front front = Front.NONE;
@@ -202,6 +203,11 @@ final class FakeService implements Service {
   public CompletableFuture<Snapshot> read(ReadTerms terms) {
     reads.add(terms);
     return onRead.apply(terms);
+  }
+
+  @Override
+  public void withdraw(CompletableFuture<Snapshot> read) {
+    withdrawn.add(read);
   }
 
   @Override

@@ -47,7 +47,7 @@ class SearchSchedulingTest extends ServerFixture {
     ok(client.get("k1"));
     assertThat(readers).containsExactly("http");
     ok(client.search(HEAVY));
-    assertThat(readers).containsExactlyInAnyOrder("http", "long");
+    assertThat(readers).containsExactlyInAnyOrder("http", "heavy");
   }
 
   @Test
@@ -68,17 +68,17 @@ class SearchSchedulingTest extends ServerFixture {
 
   @Test
   void aFullPoolShedsHeavySearchesAndNoShoppers() throws IOException {
-    limit(AMPLE, AMPLE);
+    limit(Duration.ZERO, AMPLE);
     holdHeavySearches();
     try (Wire running = connect();
         Wire queued = connect()) {
       running.send(Wire.request("POST /v1/search", HEAVY));
-      await("the first to run", () -> readers.contains("long"));
+      await("the first to run", () -> readers.contains("heavy"));
       queued.send(Wire.request("POST /v1/search", HEAVY));
       await("the second to be pinned", () -> service.pins.size() == 2);
       pause(Duration.ofMillis(200));
 
-      assertProblem(client.search(HEAVY), 429, "overloaded", "long searches");
+      assertProblem(client.search(HEAVY), 429, "overloaded", "heavy searches");
       ok(client.search(SHOPPER));
 
       heavyMayGoOn.complete(null);
@@ -111,7 +111,7 @@ class SearchSchedulingTest extends ServerFixture {
 
   @Test
   void slowSearchesAreLoggedWithinBounds() throws IOException {
-    service.onIndexUse = () -> pause(Duration.ofMillis(kindOfThread().equals("long") ? 60 : 0));
+    service.onIndexUse = () -> pause(Duration.ofMillis(kindOfThread().equals("heavy") ? 60 : 0));
     var log = new ByteArrayOutputStream();
     PrintStream usual = System.err;
     System.setErr(new PrintStream(log, true, UTF_8));
@@ -176,7 +176,7 @@ class SearchSchedulingTest extends ServerFixture {
     holdHeavySearches();
     try (Wire wire = connect()) {
       wire.send(Wire.request("POST /v1/search", HEAVY));
-      await("it to run", () -> readers.contains("long"));
+      await("it to run", () -> readers.contains("heavy"));
     }
     pause(Duration.ofMillis(500));
     heavyMayGoOn.complete(null);
@@ -210,11 +210,64 @@ class SearchSchedulingTest extends ServerFixture {
     ok(client.search(SHOPPER));
   }
 
+  @Test
+  void aQueuedSearchIsAnsweredAtItsDeadlineAndGivesUpItsPlace() throws IOException {
+    limit(AMPLE, Duration.ofSeconds(2));
+    holdHeavySearches();
+    try (Wire running = connect().send(Wire.request("POST /v1/search", HEAVY))) {
+      await("the first to run", () -> readers.contains("heavy"));
+      for (int i = 0; i < 2; i++) {
+        assertProblem(call("POST /v1/search", HEAVY), 429, "overloaded", "took over");
+      }
+      assertProblem(running.reply(), 429, "overloaded", "took over");
+      assertThat(service.pins).as("the pin of the one that has a thread").hasSize(1);
+    } finally {
+      heavyMayGoOn.complete(null);
+    }
+  }
+
+  @Test
+  void aQueuedSearchGivesUpItsPlaceWhenItsClientHasGone() throws IOException {
+    limit(AMPLE, AMPLE);
+    holdHeavySearches();
+    try (Wire running = connect().send(Wire.request("POST /v1/search", HEAVY))) {
+      await("the first to run", () -> readers.contains("heavy"));
+      try (Wire _ = connect().send(Wire.request("POST /v1/search", HEAVY))) {
+        await("the second to be pinned", () -> service.pins.size() == 2);
+      }
+      await("the second to be dropped", () -> service.pins.size() == 1);
+      heavyMayGoOn.complete(null);
+      ok(running.reply());
+    } finally {
+      heavyMayGoOn.complete(null);
+    }
+  }
+
+  @Test
+  void searchesThatSwellAreNeitherParsedOnTheLoopNorKeptParsed() throws IOException {
+    limit(AMPLE, AMPLE);
+    holdHeavySearches();
+    // This character folds into six, each of which is a word.
+    String swelling = "{\"q\":\"" + "\u3316".repeat(10_000) + "\"}";
+    String request = "{\"searches\":[" + (swelling + ",").repeat(5) + "{\"limit\":-1}]}";
+    try (Wire running = connect().send(Wire.request("POST /v1/search", HEAVY))) {
+      await("the first to run", () -> readers.contains("heavy"));
+      try (Wire queued = connect().send(Wire.request("POST /v1/searches", request))) {
+        await("the second to be queued", () -> server.held().get("long searches") == 2);
+        heavyMayGoOn.complete(null);
+        ok(running.reply());
+        assertInvalid(queued.reply(), "searches[5]: limit");
+      }
+    } finally {
+      heavyMayGoOn.complete(null);
+    }
+  }
+
   private void holdHeavySearches() {
     service.onIndexUse =
         () -> {
           readers.add(kindOfThread());
-          if (kindOfThread().equals("long")) {
+          if (kindOfThread().equals("heavy")) {
             heavyMayGoOn.join();
           }
         };

@@ -17,15 +17,23 @@ import tessera.client.NodeClient;
 import tessera.client.Reply;
 import tessera.cluster.IoTotals;
 import tessera.index.Json;
+import tessera.index.memory.HeapBudget;
 import tessera.server.http.HttpLimits;
+import tessera.server.read.HeavyShare;
 import tessera.server.read.ReadLimits;
+import tessera.server.read.SearchMemory;
 import tessera.store.write.WriteOutcome;
 import tools.jackson.databind.JsonNode;
 
-/** A real server on a fake service. Every test ends by showing that it left no snapshot pinned. */
+/**
+ * A real server on a fake service. Every test ends by showing that it left no snapshot pinned, and
+ * nothing else taken.
+ */
 @Timeout(120)
 abstract class ServerFixture {
   final FakeService service = new FakeService();
+  SearchMemory searchMemory = new SearchMemory(HeapBudget.OF_THIS_JVM);
+  int heavyCores = Runtime.getRuntime().availableProcessors();
   HttpServer server;
   NodeClient client;
 
@@ -40,7 +48,15 @@ abstract class ServerFixture {
   }
 
   private void start(Entrance entrance, HttpLimits http, ReadLimits reads) throws IOException {
-    server = new HttpServer(entrance, service, () -> new IoTotals(300, 40), http, reads);
+    server =
+        new HttpServer(
+            entrance,
+            service,
+            () -> new IoTotals(300, 40),
+            http,
+            reads,
+            new HeavyShare(heavyCores, System.nanoTime()),
+            searchMemory);
     client = new NodeClient("127.0.0.1:" + server.address().getPort());
   }
 
@@ -58,6 +74,8 @@ abstract class ServerFixture {
   void stop() {
     try {
       awaitNoPins();
+      client.close();
+      awaitNothingHeld();
     } finally {
       client.close();
       server.close();
@@ -97,6 +115,12 @@ abstract class ServerFixture {
 
   void awaitNoPins() {
     await("every pin to be released", service.pins::isEmpty);
+  }
+
+  private void awaitNothingHeld() {
+    for (String what : server.held().keySet()) {
+      await("all " + what + " to be given back", () -> server.held().get(what) == 0);
+    }
   }
 
   static void await(String what, BooleanSupplier condition) {

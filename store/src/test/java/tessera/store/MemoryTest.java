@@ -238,7 +238,7 @@ class MemoryTest {
 
   private static Export exportOf(IndexView view) {
     byte[] body = "{\"q\":\"kettle\",\"fields\":[\"stock\"]}".getBytes(UTF_8);
-    return new Export(view, ExportRequest.parse(Json.read(body), view.schema()), null);
+    return new Export(view, ExportRequest.parse(Json.read(body), view.schema()), null, () -> {});
   }
 
   private static List<String> take(Export export, int most) {

@@ -155,7 +155,7 @@ final class Features {
   private Search export(String members) {
     ExportRequest request = ExportRequest.parse(object(members), SCHEMA);
     return json -> {
-      Export export = new Export(index.view, request, null);
+      Export export = new Export(index.view, request, null, () -> {});
       int count = 0;
       for (Export.Step step; count < EXPORTED && (step = export.advance()) != Export.Step.DONE; ) {
         if (step == Export.Step.LISTING) {

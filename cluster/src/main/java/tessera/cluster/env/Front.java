@@ -1,5 +1,7 @@
 package tessera.cluster.env;
 
+import java.time.Duration;
+
 /**
  * What a node's HTTP server knows of how fit the node is. The loop asks it, many times a second.
  */
@@ -25,4 +27,9 @@ public interface Front {
   boolean isWarm();
 
   Reads reads();
+
+  /** The longest that a thread has now been stuck in a read that is over, as on a hung disk. */
+  default Duration longestStuck() {
+    return Duration.ZERO;
+  }
 }

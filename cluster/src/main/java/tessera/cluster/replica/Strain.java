@@ -10,7 +10,7 @@ import tessera.cluster.env.Self;
 import tessera.cluster.fresh.Freshness;
 
 /**
- * How hard pressed a node is, by the worst of four signs. Each is scaled so that 1 is too much for
+ * How hard pressed a node is, by the worst of five signs. Each is scaled so that 1 is too much for
  * a node that shoppers are sent to. On the loop, but for {@link #ofLag}.
  */
 final class Strain {
@@ -25,6 +25,9 @@ final class Strain {
   private static final double TOO_OFTEN_LATE = 0.5;
 
   private static final double TOO_MUCH_SHED = 0.1;
+
+  /** A sound thread looks at its read every millisecond or so. */
+  private static final double TOO_LONG_STUCK_NANOS = 3e9;
 
   /** A few refusals among a few reads say nothing. */
   private static final double FEWEST_READS_PER_SAMPLE = 10;
@@ -42,6 +45,7 @@ final class Strain {
   private Front.Reads counted = new Front.Reads(0, 0);
   private double late;
   private double shed;
+  private long stuckNanos;
 
   Strain(Self self, Freshness freshness, Congestion congestion, Duration tick) {
     this.congestion = congestion;
@@ -66,6 +70,7 @@ final class Strain {
     late += (lateShare - late) * NEWEST_SAMPLE_WEIGHT;
     // Capped, so that one bad moment is soon forgotten.
     shed += (Math.min(shedShare, 3 * TOO_MUCH_SHED) - shed) * NEWEST_SAMPLE_WEIGHT;
+    stuckNanos = front.longestStuck().toNanos();
     counted = reads;
     sampledAt += elapsedNanos;
     ticks = 0;
@@ -81,6 +86,9 @@ final class Strain {
             new Sign(ofLag(), "is falling behind"),
             new Sign(congestion.level(), "has a full link"),
             new Sign(late / TOO_OFTEN_LATE, "is short of CPU"),
+            new Sign(
+                (double) stuckNanos / TOO_LONG_STUCK_NANOS,
+                "has reads that hang, as on a failed disk"),
             new Sign(shed / TOO_MUCH_SHED, "is shedding reads")),
         Comparator.comparingDouble(Sign::level));
   }

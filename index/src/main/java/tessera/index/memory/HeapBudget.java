@@ -58,6 +58,11 @@ public record HeapBudget(long heapBytes) {
     return Math.clamp(heapBytes >> 30, 2, Integer.MAX_VALUE);
   }
 
+  /** What running searches and exports are sure of. They may borrow more while it is free. */
+  public long searchBytes() {
+    return heapBytes / 16;
+  }
+
   /** The table of where recent terms are. It lies off the heap, but is sized with it. */
   public long termCacheBytes() {
     return Math.min(32 << 20, heapBytes / 32);

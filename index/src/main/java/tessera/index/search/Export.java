@@ -7,6 +7,7 @@ import java.util.Optional;
 import org.apache.lucene.util.BytesRefBuilder;
 import org.jspecify.annotations.Nullable;
 import tessera.index.listing.MisfitFinder;
+import tessera.index.memory.AllocationMeter;
 import tessera.index.search.collect.Hit;
 import tessera.index.search.collect.RankMerge;
 import tessera.index.search.fuzzy.MatchTiers;
@@ -38,12 +39,22 @@ public final class Export {
   private final ExportRequest request;
   private final DocBatch batch = new DocBatch();
   private final BytesRefBuilder stored = new BytesRefBuilder();
+  private final Runnable checkpoint;
+
+  /** Runs while the plans are made or read, which is when they grow. */
+  private AllocationMeter plans = new AllocationMeter();
+
   private @Nullable SearchAfter after;
   private Reading reading;
   private @Nullable RankMerge merge;
   private @Nullable Hit last;
 
-  public Export(IndexView view, ExportRequest request, @Nullable SearchAfter after) {
+  /**
+   * @param checkpoint as for {@link Searcher#search}. Once it has thrown, the export cannot go on.
+   */
+  public Export(
+      IndexView view, ExportRequest request, @Nullable SearchAfter after, Runnable checkpoint) {
+    this.checkpoint = checkpoint;
     this.view = view;
     this.request = request;
     this.after = after;
@@ -56,7 +67,9 @@ public final class Export {
       confirm();
     }
     if (merge == null) {
+      plans = AllocationMeter.started();
       merge = plan();
+      plans.stop();
     }
     if (merge.isDone()) {
       return Step.DONE;
@@ -112,13 +125,27 @@ public final class Export {
     return Optional.ofNullable(last == null ? after : last.searchAfter(request.fingerprint));
   }
 
+  /** No less than what its plans and its last listing take of the heap. */
+  public long heldBytes() {
+    return plans.bytes() + stored.bytes().length;
+  }
+
   private RankMerge plan() {
     List<RankMerge.Lane> lanes = new ArrayList<>();
     for (Matches matches :
-        MatchTiers.of(view.with(reading.segments()), request.query, batch, () -> {}).all()) {
-      lanes.add(new RankMerge.Lane(matches.plan, sliced(matches.plan), after));
+        MatchTiers.of(view.with(reading.segments()), request.query, batch, checkpoint).all()) {
+      lanes.add(new RankMerge.Lane(matches.plan, metered(sliced(matches.plan)), after));
     }
     return new RankMerge(lanes, batch);
+  }
+
+  private RankMerge.Source metered(RankMerge.Source source) {
+    return (from, to, want, into) -> {
+      plans.start();
+      int next = source.read(from, to, want, into);
+      plans.stop();
+      return next;
+    };
   }
 
   /** The slice is taken last, so that every part agrees on which listings match. */

@@ -11,6 +11,17 @@ import tessera.index.io.Paging;
  * thread may read it for as long as a snapshot keeps that open.
  */
 public final class ColdListing {
+  /** Thrown in place of a wait for the disk, within {@link #withoutWaiting}. */
+  public static final class WouldWait extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    WouldWait() {
+      super(null, null, false, false);
+    }
+  }
+
+  private static final ScopedValue<Boolean> MAY_WAIT = ScopedValue.newInstance();
+
   private final String segmentName;
   private final Paging paging;
   private final int doc;
@@ -31,8 +42,16 @@ public final class ColdListing {
     this.sizeBytes = sizeBytes;
   }
 
+  /** Does some work, for a thread that others depend on. It may throw {@link WouldWait}. */
+  public static void withoutWaiting(Runnable work) {
+    ScopedValue.where(MAY_WAIT, false).run(work);
+  }
+
   /** Waits while the disk reads them together, verifies them, and caches them for later readers. */
   public static void readAll(List<ColdListing> listings) {
+    if (!MAY_WAIT.orElse(true)) {
+      throw new WouldWait();
+    }
     listings.forEach(each -> each.bytes = new byte[each.sizeBytes]);
     DiskRead.all(
         listings.stream()

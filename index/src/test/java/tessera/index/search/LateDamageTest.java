@@ -70,7 +70,7 @@ class LateDamageTest {
     IndexView view = view(loaded);
     flipEachByteDuring(
         damage -> {
-          Export export = new Export(view, RequestsTest.export("{\"q\":\"mug\"}"), null);
+          Export export = new Export(view, RequestsTest.export("{\"q\":\"mug\"}"), null, () -> {});
           BytesRefBuilder json = new BytesRefBuilder();
           try {
             for (Export.Step step; (step = export.advance()) != Export.Step.DONE; damage.run()) {

@@ -177,7 +177,7 @@ class SearcherTest {
 
   @Test
   void anExportYieldsWhileNothingMatches() {
-    Export export = new Export(WAREHOUSE, export("{\"filter\":{\"stock\":1}}"), null);
+    Export export = new Export(WAREHOUSE, export("{\"filter\":{\"stock\":1}}"), null, () -> {});
     List<Export.Step> steps = new ArrayList<>();
     for (Export.Step step; (step = export.advance()) != Export.Step.DONE; ) {
       steps.add(step);

@@ -2,7 +2,7 @@ package tessera.server.http;
 
 import java.util.concurrent.Semaphore;
 
-/** One request's share of a budget that all connections share. One thread at a time uses it. */
+/** One request's share of a budget that all connections share. Thread-safe. */
 final class Allowance {
   private final Semaphore budgetBytes;
   private int heldBytes;
@@ -12,7 +12,7 @@ final class Allowance {
   }
 
   /** Changes the share to this many bytes, or returns false and leaves it as it was. */
-  boolean resize(int bytes) {
+  synchronized boolean resize(int bytes) {
     if (bytes > heldBytes && !budgetBytes.tryAcquire(bytes - heldBytes)) {
       return false;
     }

@@ -1,5 +1,6 @@
 package tessera.server.http;
 
+import java.util.Map;
 import java.util.concurrent.Semaphore;
 
 /**
@@ -14,5 +15,13 @@ record Budgets(
         new Semaphore(limits.slowBodyBytes()),
         new Semaphore(limits.argumentBytes()),
         new Semaphore(limits.answerBytes()));
+  }
+
+  Map<String, Long> heldBytes(HttpLimits limits) {
+    return Map.of(
+        "body bytes", (long) limits.bodyBytes() - bodyBytes.availablePermits(),
+        "slow body bytes", (long) limits.slowBodyBytes() - slowBodyBytes.availablePermits(),
+        "argument bytes", (long) limits.argumentBytes() - argumentBytes.availablePermits(),
+        "answer bytes", (long) limits.answerBytes() - answerBytes.availablePermits());
   }
 }

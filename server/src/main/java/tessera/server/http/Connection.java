@@ -11,6 +11,7 @@ import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
@@ -91,7 +92,6 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   private State state = new Waiting();
   private @Nullable Future<?> watch;
-  private volatile boolean closed;
   private volatile boolean lastRequest;
   private boolean hurried;
 
@@ -142,7 +142,16 @@ final class Connection extends ChannelInboundHandlerAdapter {
   }
 
   boolean isClosed() {
-    return closed;
+    return !channel.isOpen();
+  }
+
+  /** See {@link Exchange#whenAbandoned}. */
+  Runnable whenClosed(Runnable task) {
+    ChannelFutureListener listener = _ -> task.run();
+    ChannelFuture closed = channel.closeFuture().addListener(listener);
+    return () -> {
+      var _ = closed.removeListener(listener);
+    };
   }
 
   /** As far as has been read. A client that has shut only its sending side looks the same. */
@@ -203,7 +212,6 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   @Override
   public void channelInactive(ChannelHandlerContext context) {
-    closed = true;
     if (watch != null) {
       watch.cancel(false);
     }

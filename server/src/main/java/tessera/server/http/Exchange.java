@@ -73,6 +73,20 @@ public final class Exchange {
   }
 
   /**
+   * Runs a task on the event loop when the client has gone. Safe on any thread.
+   *
+   * @return what calls that off, which must be run, since a connection outlasts its requests
+   */
+  public Runnable whenAbandoned(Runnable task) {
+    return connection.whenClosed(task);
+  }
+
+  /** Whether the request would still be let in, as it is not once its key has been revoked. */
+  public boolean isStillAdmitted() {
+    return endpoint.guard().refusalOf(this) == null;
+  }
+
+  /**
    * Has a request for a change handled, unless it is past its deadline. The change must be started
    * only once the caller is confirmed.
    *
@@ -149,6 +163,11 @@ public final class Exchange {
     } catch (RejectedExecutionException e) {
       return false;
     }
+  }
+
+  /** Runs a task on the event loop after a time, unless it is cancelled. Safe on any thread. */
+  public Future<?> after(Duration delay, Runnable task) {
+    return connection.loop().schedule(task, delay.toNanos(), TimeUnit.NANOSECONDS);
   }
 
   /** Runs a task on the event loop at intervals, until it is cancelled. */

@@ -24,6 +24,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -102,6 +103,11 @@ public final class Listener implements AutoCloseable {
 
   public InetSocketAddress address() {
     return address;
+  }
+
+  /** What requests have taken of each budget. */
+  public Map<String, Long> heldBytes() {
+    return budgets.heldBytes(limits);
   }
 
   /** Tells each client, with its next answer, to make no further request on that connection. */

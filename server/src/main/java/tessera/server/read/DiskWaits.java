@@ -4,6 +4,7 @@ import java.util.function.Consumer;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
 import tessera.index.search.answer.Gaps;
+import tessera.index.segment.ColdListing;
 import tessera.server.http.Response;
 
 /**
@@ -17,10 +18,28 @@ final class DiskWaits implements AutoCloseable {
   private static final int QUEUED = 512;
 
   private final Pool pool = new Pool("disk reads", THREADS, QUEUED);
+  private final Deadlines deadlines;
+
+  DiskWaits(Deadlines deadlines) {
+    this.deadlines = deadlines;
+  }
 
   /** Passes a read on to one of the threads, or throws {@code overloaded}. */
   void run(Read read, Consumer<Read> stage) {
-    pool.execute(() -> read.run(stage));
+    Runnable task = () -> read.run(stage);
+    deadlines.watch(read);
+    read.willQueue(() -> pool.withdraw(task));
+    pool.execute(task);
+  }
+
+  /** Tries a stage on this thread, an event loop. Returns false if it came to need the disk. */
+  static boolean tryWithoutWaiting(Runnable stage) {
+    try {
+      ColdListing.withoutWaiting(stage);
+      return true;
+    } catch (ColdListing.WouldWait e) {
+      return false;
+    }
   }
 
   /** Ends a read with an answer, once its gaps have been filled. The answer may then be cleared. */

@@ -51,6 +51,9 @@ final class ExportLines {
   private long passedOver;
   private boolean done;
 
+  /** That of the slice in the making. */
+  private Runnable checkpoint = () -> {};
+
   ExportLines(
       ExportRequest request,
       Extras extras,
@@ -74,19 +77,37 @@ final class ExportLines {
     return slice.open(snapshot).append("}\n");
   }
 
-  /** The next whole lines, if any were found in time. Valid until the next call. */
-  Answer nextSlice(IndexView view, List<LiveSegment> versionRows) {
+  /** No less than what it takes of the heap, beside its request. */
+  long heldBytes() {
+    return slice.json().bytes().length + (export == null ? 0 : export.heldBytes());
+  }
+
+  /**
+   * The next whole lines, if any were found in time. Valid until the next call. If it throws, only
+   * {@link #rewind} lets it go on.
+   *
+   * @param check throws once the lines are not wanted
+   * @param coverMemory run during long steps; throws if there is no room for {@link #heldBytes}
+   */
+  Answer nextSlice(
+      IndexView view, List<LiveSegment> versionRows, Runnable check, Runnable coverMemory) {
     Visits.Visit visit = Reading.visit(view.segments().isEmpty() ? versionRows : view.segments());
-    try {
-      return produce(view, versionRows);
+    try (var turns = new Turns(share, check, System.nanoTime())) {
+      checkpoint =
+          () -> {
+            check.run();
+            coverMemory.run();
+            turns.giveWay(System.nanoTime());
+          };
+      return produce(view, versionRows, turns);
     } finally {
       visit.end();
     }
   }
 
-  private Answer produce(IndexView view, List<LiveSegment> versionRows) {
+  private Answer produce(IndexView view, List<LiveSegment> versionRows, Turns turns) {
     if (export == null) {
-      export = new Export(view, request, sent.place());
+      export = new Export(view, request, sent.place(), () -> checkpoint.run());
     }
     slice.clear();
     count = sent.count();
@@ -96,7 +117,8 @@ final class ExportLines {
             extras.versions || extras.deleted ? versionRows : List.of(),
             extras.deleted ? view.segments() : List.of(),
             view.schema());
-    try (var turns = new Turns(share, System.nanoTime())) {
+    long passedOverBefore = passedOver;
+    try {
       fill(export, versions, turns);
     } catch (RuntimeException failure) {
       export.confirm();
@@ -104,7 +126,8 @@ final class ExportLines {
     } finally {
       versions.confirm();
     }
-    if (slice.length() > 0) {
+    // That also notes the place, which could not be read once a segment had been unloaded.
+    if (slice.length() > 0 || passedOver > passedOverBefore) {
       export.confirm();
     }
     produced = new Progress(export.place().orElse(null), tombstone, count);

@@ -1,7 +1,9 @@
 package tessera.server.read;
 
 import java.time.Duration;
+import java.util.Objects;
 import java.util.concurrent.Future;
+import org.jspecify.annotations.Nullable;
 import tessera.index.Json;
 import tessera.server.http.Problem;
 import tessera.server.http.ResponseStream;
@@ -22,45 +24,83 @@ final class ExportStream {
     ENDED
   }
 
+  private static final Problem KEY_REVOKED =
+      new Problem(401, "unauthorized", "Authorization: this export's key was revoked", false);
+
+  /** What an export that has begun holds of its connection and of the server. */
+  private record Running(ResponseStream stream, Future<?> watch, Runnable onEnd) {}
+
   private final ExportLines lines;
   private final Pool pool;
-  private final Runnable onEnd;
-  private final ResponseStream stream;
-  private final Future<?> watch;
+  private final SearchMemory.Account memory;
+  private final long requestBytes;
+  private @Nullable Running running;
   private Read read;
   private State state = State.BETWEEN_SLICES;
 
-  /** Takes over the read, on the event loop. */
-  ExportStream(Read read, ExportLines lines, Pool pool, Runnable onEnd) {
+  /**
+   * @param requestBytes what the parsed request takes of the heap
+   */
+  ExportStream(
+      Read read, ExportLines lines, Pool pool, SearchMemory.Account memory, long requestBytes) {
     this.read = read;
     this.lines = lines;
     this.pool = pool;
-    this.onEnd = onEnd;
-    this.stream = read.exchange().stream("application/x-ndjson", this::proceed);
-    this.watch = read.exchange().repeat(WATCH_INTERVAL, this::proceed);
+    this.memory = memory;
+    this.requestBytes = requestBytes;
   }
 
-  void start() {
-    Answer opening = lines.opening();
-    stream.send(opening.json().bytes(), opening.length());
+  /**
+   * Takes over the read, on the event loop, or throws and leaves it to the caller.
+   *
+   * @param onEnd run once, in either case
+   */
+  void start(Runnable onEnd) {
+    try {
+      coverMemory();
+      ResponseStream stream = read.exchange().stream("application/x-ndjson", this::proceed);
+      Answer opening = lines.opening();
+      stream.send(opening.json().bytes(), opening.length());
+      running = new Running(stream, read.exchange().repeat(WATCH_INTERVAL, this::proceed), onEnd);
+    } catch (Throwable failure) {
+      state = State.ENDED;
+      memory.close();
+      onEnd.run();
+      throw failure;
+    }
     proceed();
   }
 
+  private ResponseStream stream() {
+    return Objects.requireNonNull(running).stream();
+  }
+
+  /** Whichever thread has the export calls it. */
+  private void coverMemory() {
+    memory.cover(requestBytes + lines.heldBytes());
+  }
+
   private void proceed() {
-    proceed(stream.hasRoom());
+    if (running != null) {
+      proceed(stream().hasRoom());
+    }
   }
 
   private void proceed(boolean hasRoom) {
     if (state != State.BETWEEN_SLICES) {
       return;
     }
+    if (cutIfKeyIsRevoked()) {
+      return;
+    }
     try {
       read.check();
+      coverMemory();
       if (hasRoom) {
         pool.execute(this::produce);
         state = State.ON_THE_POOL;
       }
-    } catch (RuntimeException failure) {
+    } catch (Throwable failure) {
       interrupt(failure);
     }
   }
@@ -69,7 +109,7 @@ final class ExportStream {
   private void produce() {
     Runnable next;
     try {
-      Answer slice = lines.nextSlice(read.index(), read.versions());
+      Answer slice = lines.nextSlice(read.index(), read.versions(), read::check, this::coverMemory);
       next = () -> deliver(slice);
     } catch (Throwable failure) {
       next = () -> interrupt(failure);
@@ -81,10 +121,13 @@ final class ExportStream {
 
   private void deliver(Answer slice) {
     state = State.BETWEEN_SLICES;
-    boolean hadRoom = stream.hasRoom();
+    if (cutIfKeyIsRevoked()) {
+      return;
+    }
+    boolean hadRoom = stream().hasRoom();
     try {
       read.check();
-      stream.queue(slice.json().bytes(), slice.length());
+      stream().queue(slice.json().bytes(), slice.length());
     } catch (Throwable failure) {
       interrupt(failure);
       return;
@@ -93,12 +136,21 @@ final class ExportStream {
     if (lines.isDone()) {
       end();
       read.release();
-      stream.finish();
+      stream().finish();
     } else {
       // In this order, so that the next slice is made while the kernel takes this one.
       proceed(hadRoom);
-      stream.flush();
+      stream().flush();
     }
+  }
+
+  private boolean cutIfKeyIsRevoked() {
+    boolean isRevoked = !read.exchange().isStillAdmitted();
+    if (isRevoked) {
+      read.release();
+      cut(KEY_REVOKED);
+    }
+    return isRevoked;
   }
 
   private void interrupt(Throwable failure) {
@@ -122,13 +174,14 @@ final class ExportStream {
     var line = new Answer();
     byte[] error = Json.MAPPER.writeValueAsBytes(problem.toJson());
     line.append("{\"error\":").json().append(error, 0, error.length);
-    stream.send(line.append("}\n").json().bytes(), line.length());
-    stream.cut(problem);
+    stream().send(line.append("}\n").json().bytes(), line.length());
+    stream().cut(problem);
   }
 
   private void end() {
     state = State.ENDED;
-    watch.cancel(false);
-    onEnd.run();
+    memory.close();
+    Objects.requireNonNull(running).watch().cancel(false);
+    running.onEnd().run();
   }
 }

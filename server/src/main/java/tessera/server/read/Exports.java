@@ -9,6 +9,7 @@ import tessera.cluster.ReadTerms;
 import tessera.cluster.Service;
 import tessera.index.Json;
 import tessera.index.listing.MisfitFinder;
+import tessera.index.memory.AllocationMeter;
 import tessera.index.schema.Schema;
 import tessera.index.search.request.ExportRequest;
 import tessera.server.http.Arguments;
@@ -22,25 +23,36 @@ public final class Exports implements AutoCloseable {
   private final Semaphore slots;
   private final Pool pool;
   private final HeavyShare share;
+  private final SearchMemory memory;
 
-  public Exports(Service service, ReadLimits limits, HeavyShare share) {
+  public Exports(Service service, ReadLimits limits, HeavyShare share, SearchMemory memory) {
+    this.memory = memory;
     this.share = share;
     this.service = service;
     this.maxExports = limits.exports();
     this.slots = new Semaphore(maxExports);
-    // An export queues one slice at a time, so one that was admitted is never shed.
-    this.pool = new Pool("exports", limits.threads(), maxExports);
+    // An export runs one slice at a time. None waits for a thread behind another's slow one.
+    this.pool = new Pool("exports");
+  }
+
+  public int count() {
+    return maxExports - slots.availablePermits();
   }
 
   public void export(Exchange exchange) {
+    var parsing = AllocationMeter.started();
     Arguments arguments = Arguments.of(exchange);
+    parsing.stop();
     Cursor cursor = Terms.takeCursor(arguments);
     ReadTerms terms = Terms.take(arguments, cursor, /* newest= */ false);
     var extras =
         new ExportLines.Extras(arguments.takeFlag("versions"), arguments.takeFlag("deleted"));
     String misfits = arguments.takeText("misfits");
     Read.start(
-        service, exchange, terms, read -> admit(read, arguments.rest(), extras, misfits, cursor));
+        service,
+        exchange,
+        terms,
+        read -> admit(read, arguments.rest(), extras, misfits, cursor, parsing.bytes()));
   }
 
   private void admit(
@@ -48,15 +60,18 @@ public final class Exports implements AutoCloseable {
       JsonNode members,
       ExportLines.Extras extras,
       @Nullable String misfits,
-      @Nullable Cursor cursor) {
+      @Nullable Cursor cursor,
+      long membersBytes) {
+    var parsing = AllocationMeter.started();
     Schema schema = read.index().schema();
     ExportRequest request = ExportRequest.parse(members, schema);
     MisfitFinder finder = misfits == null ? null : finderOf(misfits, schema);
     var lines = new ExportLines(request, extras, finder, cursor, read.token(), share);
+    var stream = new ExportStream(read, lines, pool, memory.open(), membersBytes + parsing.bytes());
     if (!slots.tryAcquire()) {
       throw OVERLOADED.because("this node is running its limit of " + maxExports + " exports");
     }
-    new ExportStream(read, lines, pool, slots::release).start();
+    stream.start(slots::release);
   }
 
   private static MisfitFinder finderOf(String name, Schema schema) {

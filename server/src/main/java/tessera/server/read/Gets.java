@@ -38,9 +38,8 @@ public final class Gets {
   }
 
   private void schedule(Read read, String id, @Nullable List<String> fields) {
-    if (read.index().isSearchedInMemory()) {
-      answer(read, id, fields);
-    } else {
+    if (!read.index().isSearchedInMemory()
+        || !DiskWaits.tryWithoutWaiting(() -> answer(read, id, fields))) {
       disk.run(read, _ -> answer(read, id, fields));
     }
   }

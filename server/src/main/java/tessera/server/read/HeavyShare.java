@@ -24,6 +24,8 @@ public final class HeavyShare {
 
   private static final long WINDOW_NANOS = MILLISECONDS.toNanos(100);
 
+  private static final long CHECK_NANOS = MILLISECONDS.toNanos(50);
+
   private record Waiter(long dueNanos, int permits, Condition called) {}
 
   private final int cores;
@@ -49,24 +51,81 @@ public final class HeavyShare {
     shoppersNanos.add(nanos);
   }
 
+  /** How many permits are held. */
+  public int taken() {
+    lock.lock();
+    try {
+      return mostThreads(cores) - freePermits;
+    } finally {
+      lock.unlock();
+    }
+  }
+
   /**
    * Gives up the permits that it holds, and waits for a core behind those that asked before, as if
    * it had asked later by its handicap. Returns what to {@link #release}.
+   *
+   * @param check run now and then during the wait, which it ends by throwing
    */
-  int takeTurn(int held, long nowNanos, long handicapNanos) {
+  int takeTurn(int held, long nowNanos, long handicapNanos, Runnable check) {
+    Waiter waiter = join(held, nowNanos, handicapNanos);
+    try {
+      while (!awaitTurn(waiter)) {
+        check.run();
+      }
+      return waiter.permits();
+    } catch (Throwable failure) {
+      leave(waiter);
+      throw failure;
+    }
+  }
+
+  private Waiter join(int held, long nowNanos, long handicapNanos) {
     lock.lock();
     try {
       var waiter = new Waiter(nowNanos + handicapNanos, permitsEach(nowNanos), lock.newCondition());
       waiters.add(waiter);
       freePermits += held;
-      while (!waiter.equals(waiters.peek()) || freePermits < waiter.permits()) {
-        wakeFirstIfItFits();
-        waiter.called().awaitUninterruptibly();
+      return waiter;
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  /** False if its turn has not come by the time of the next check. */
+  private boolean awaitTurn(Waiter waiter) {
+    lock.lock();
+    try {
+      for (long leftNanos = CHECK_NANOS; !tryTurn(waiter); ) {
+        if (leftNanos <= 0) {
+          return false;
+        }
+        leftNanos = waiter.called().awaitNanos(leftNanos);
       }
+      return true;
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new Stop();
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  private boolean tryTurn(Waiter waiter) {
+    boolean isDue = waiter.equals(waiters.peek()) && freePermits >= waiter.permits();
+    if (isDue) {
       waiters.remove();
       freePermits -= waiter.permits();
+    }
+    wakeFirstIfItFits();
+    return isDue;
+  }
+
+  private void leave(Waiter waiter) {
+    lock.lock();
+    try {
+      waiters.remove(waiter);
       wakeFirstIfItFits();
-      return waiter.permits();
     } finally {
       lock.unlock();
     }

@@ -35,15 +35,17 @@ final class LongSearches implements AutoCloseable {
           new Level(MILLISECONDS.toNanos(100)),
           new Level(Long.MAX_VALUE));
 
+  private final String name;
   private final int threadsEach;
   private final int queuedEach;
   private final Pool pool;
 
-  LongSearches(int threadsEach, int queuedEach) {
+  LongSearches(String name, int threadsEach, int queuedEach) {
+    this.name = name;
     this.threadsEach = threadsEach;
     this.queuedEach = queuedEach;
     int slots = threadsEach * levels.size();
-    this.pool = new Pool("long searches", slots, slots);
+    this.pool = new Pool(name, slots, slots);
   }
 
   /** Runs or queues the job at a level, from 0, or throws {@code overloaded}. */
@@ -54,8 +56,18 @@ final class LongSearches implements AutoCloseable {
     } else if (at.waiting.size() < queuedEach) {
       at.waiting.add(job);
     } else {
-      throw OVERLOADED.because("this node has no room for more long searches");
+      throw OVERLOADED.because("this node has no room for more " + name);
     }
+  }
+
+  /** Returns whether the job was still queued, and so will never run. */
+  synchronized boolean withdraw(int level, Job job) {
+    return levels.get(level).waiting.remove(job);
+  }
+
+  /** Running and queued. */
+  synchronized int count() {
+    return levels.stream().mapToInt(level -> level.running + level.waiting.size()).sum();
   }
 
   private synchronized void start(int level, Job job) {

@@ -5,9 +5,11 @@ import static tessera.index.Refusal.Code.TOO_LARGE;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tessera.index.Refusal;
 import tessera.index.memory.HeapBudget;
+import tessera.index.schema.Schema;
 import tessera.index.search.request.GetsRequest;
 import tessera.index.search.request.SearchAfter;
 import tessera.index.search.request.SearchRequest;
@@ -15,24 +17,25 @@ import tessera.index.segment.IndexView;
 import tessera.index.segment.ListingReader;
 import tools.jackson.databind.JsonNode;
 
-/** The valid searches of one request, or its many gets, and the shape of their answer. */
+/**
+ * The searches of one request, or its many gets, and the shape of their answer.
+ *
+ * <p>A parsed search can take a thousand times the bytes of its text. So only light ones are parsed
+ * on an event loop, and none stays parsed in a queue.
+ */
 final class Pages {
   private sealed interface Page {
-    JsonNode members();
-
     boolean isHeavy();
 
     /** Appends its members to the workspace's answer. */
     void write(Read read, Workspace workspace, Runnable checkpoint);
   }
 
-  private record Hits(JsonNode members, SearchRequest request, @Nullable SearchAfter after)
-      implements Page {
-    static Hits of(Search search, Read read) {
-      SearchRequest request = SearchRequest.parse(search.members(), read.index().schema());
+  private record Hits(SearchRequest request, @Nullable SearchAfter after) implements Page {
+    static Hits of(Search search, Schema schema) {
+      SearchRequest request = SearchRequest.parse(search.members(), schema);
       Cursor cursor = search.cursor();
-      return new Hits(
-          search.members(), request, cursor == null ? null : request.place(cursor.place()));
+      return new Hits(request, cursor == null ? null : request.place(cursor.place()));
     }
 
     @Override
@@ -52,7 +55,7 @@ final class Pages {
     }
   }
 
-  private record Listings(JsonNode members, GetsRequest request) implements Page {
+  private record Listings(GetsRequest request) implements Page {
     @Override
     public boolean isHeavy() {
       return request.isHeavy();
@@ -64,33 +67,46 @@ final class Pages {
     }
   }
 
-  private final List<Page> pages;
+  /** A search as it was sent. */
+  private record Source(JsonNode members, Supplier<Page> parser) {}
+
+  // A search past either is heavy, and may be slow to parse.
+  private static final int LIGHT_TEXT_CHARS = 1_000;
+  private static final int LIGHT_JSON_VALUES = 2_000;
+
+  private final List<Source> sources;
   private final boolean asList;
 
-  private Pages(List<Page> pages, boolean asList) {
-    this.pages = pages;
+  /** The first ones, until they {@link #shrink}. */
+  private final List<Page> parsed = new ArrayList<>();
+
+  private final boolean isHeavy;
+  private int validCount;
+
+  private Pages(List<Source> sources, boolean asList) {
+    this.sources = sources;
     this.asList = asList;
+    isHeavy = !parseWhileLight();
   }
 
   static Pages one(Search search, Read read) {
-    return new Pages(List.of(Hits.of(search, read)), /* asList= */ false);
+    return new Pages(List.of(sourceOf(search, read.index().schema())), /* asList= */ false);
   }
 
   static Pages all(List<Search> searches, Read read) {
-    List<Page> pages = new ArrayList<>(searches.size());
-    for (Search search : searches) {
-      try {
-        pages.add(Hits.of(search, read));
-      } catch (Refusal refusal) {
-        throw refusal.at(placeOf(pages.size()));
-      }
-    }
-    return new Pages(pages, /* asList= */ true);
+    Schema schema = read.index().schema();
+    return new Pages(
+        searches.stream().map(search -> sourceOf(search, schema)).toList(), /* asList= */ true);
   }
 
   static Pages gets(JsonNode members, Read read) {
-    GetsRequest request = GetsRequest.parse(members, read.index().schema());
-    return new Pages(List.of(new Listings(members, request)), /* asList= */ false);
+    Schema schema = read.index().schema();
+    var source = new Source(members, () -> new Listings(GetsRequest.parse(members, schema)));
+    return new Pages(List.of(source), /* asList= */ false);
+  }
+
+  private static Source sourceOf(Search search, Schema schema) {
+    return new Source(search.members(), () -> Hits.of(search, schema));
   }
 
   static String placeOf(int index) {
@@ -98,12 +114,15 @@ final class Pages {
   }
 
   int count() {
-    return pages.size();
+    return sources.size();
   }
 
-  /** Whether a thread that answers them may have to wait for the disk, other than for the hits. */
+  /**
+   * Whether a thread that answers these light ones may have to wait for the disk, other than for
+   * the hits.
+   */
   boolean needDisk(IndexView view) {
-    for (Page page : pages) {
+    for (Page page : parsed) {
       if (page instanceof Hits hits
           && hits.request.readsStoredText()
           && !ListingReader.areInMemory(view.segments())) {
@@ -114,16 +133,20 @@ final class Pages {
   }
 
   boolean isHeavy() {
-    for (Page page : pages) {
-      if (page.isHeavy()) {
-        return true;
-      }
-    }
-    return false;
+    return isHeavy;
+  }
+
+  /** Lets go of all but what was sent. Call it before they join a queue. */
+  void shrink() {
+    parsed.clear();
   }
 
   /** Writes the whole answer into the workspace. The checkpoint cancels by throwing. */
   Answer answer(Read read, Workspace workspace, Runnable checkpoint) {
+    while (asList && validCount < count()) {
+      checkpoint.run();
+      var _ = parse(validCount++);
+    }
     Answer answer = workspace.answer().open(read.token());
     answer.watch(
         bytes -> {
@@ -135,15 +158,15 @@ final class Pages {
         });
     if (asList) {
       answer.append(",\"results\":[");
-      for (int i = 0; i < pages.size(); i++) {
+      for (int i = 0; i < count(); i++) {
         answer.append(i == 0 ? "{" : ",{");
-        pages.get(i).write(read, workspace, checkpoint);
+        page(i, checkpoint).write(read, workspace, checkpoint);
         answer.append("}");
       }
       return answer.append("]}");
     }
     answer.append(",");
-    pages.getFirst().write(read, workspace, checkpoint);
+    page(0, checkpoint).write(read, workspace, checkpoint);
     return answer.append("}");
   }
 
@@ -151,7 +174,48 @@ final class Pages {
   @Override
   public String toString() {
     return asList
-        ? pages.stream().map(Page::members).toList().toString()
-        : pages.getFirst().members().toString();
+        ? sources.stream().map(Source::members).toList().toString()
+        : sources.getFirst().members().toString();
+  }
+
+  /** Returns whether all are light. */
+  private boolean parseWhileLight() {
+    while (validCount < count() && !isLong(sources.get(validCount).members())) {
+      parsed.add(parse(validCount++));
+      if (parsed.getLast().isHeavy()) {
+        return false;
+      }
+    }
+    return validCount == count();
+  }
+
+  private Page page(int index, Runnable checkpoint) {
+    if (index < parsed.size()) {
+      return parsed.get(index);
+    }
+    checkpoint.run();
+    return parse(index);
+  }
+
+  private Page parse(int index) {
+    try {
+      return sources.get(index).parser().get();
+    } catch (Refusal refusal) {
+      throw asList ? refusal.at(placeOf(index)) : refusal;
+    }
+  }
+
+  private static boolean isLong(JsonNode members) {
+    JsonNode text = members.path("q");
+    return (text.isString() && text.stringValue().length() > LIGHT_TEXT_CHARS)
+        || valueCount(members) > LIGHT_JSON_VALUES;
+  }
+
+  private static int valueCount(JsonNode json) {
+    int count = 1;
+    for (JsonNode part : json) {
+      count += valueCount(part);
+    }
+    return count;
   }
 }

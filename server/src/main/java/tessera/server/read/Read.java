@@ -5,7 +5,10 @@ import static tessera.index.Refusal.Code.LAGGING;
 import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tessera.cluster.ReadTerms;
@@ -26,10 +29,12 @@ import tessera.store.read.Snapshot;
  *
  * <p>A revoked pin need not mean an expired snapshot: the snapshot may live on in merged segments,
  * or on other nodes. So a revoked read asks the service again, and passes on what it is told.
+ *
+ * <p>It belongs to one thread at a time, but any may {@link #giveUp} on it.
  */
 final class Read {
   /** Not an error of the node's, and nobody hears it; metrics count it under this code. */
-  private static final Problem ABANDONED =
+  static final Problem ABANDONED =
       new Problem(499, "client_gone", "the client closed its connection", false);
 
   private static final int MAX_RESTARTS = 2;
@@ -47,10 +52,21 @@ final class Read {
       Consumer<Read> work,
       Consumer<Problem> refuse) {}
 
+  /** Who answers the client. */
+  private enum Speaker {
+    UNDECIDED,
+    WORK,
+    WATCHER
+  }
+
   private final Plan plan;
   private final Snapshot snapshot;
   private final Token token;
   private final int restarts;
+  private final AtomicReference<Speaker> speaker = new AtomicReference<>(Speaker.UNDECIDED);
+  private volatile BooleanSupplier leaveQueue = () -> false;
+  private volatile @Nullable Runnable endWatch;
+  private volatile boolean isReleased;
 
   private Read(Plan plan, Snapshot snapshot, int restarts) {
     this.plan = plan;
@@ -85,10 +101,12 @@ final class Read {
       var _ = pinned.whenComplete((snapshot, failure) -> begin(plan, snapshot, failure, restarts));
       return;
     }
-    // The wait is never cancelled, not even if the client leaves: its pin would have no owner.
+    CompletableFuture<Snapshot> waiting = pinned;
+    Runnable forgetClient = plan.exchange().whenAbandoned(() -> plan.service().withdraw(waiting));
     var _ =
-        pinned.whenComplete(
+        waiting.whenComplete(
             (snapshot, failure) -> {
+              forgetClient.run();
               if (!plan.exchange().onLoop(() -> begin(plan, snapshot, failure, restarts))
                   && failure == null) {
                 snapshot.close();
@@ -101,7 +119,8 @@ final class Read {
     if (failure == null) {
       new Read(plan, snapshot, restarts).run(plan.work());
     } else {
-      plan.refuse().accept(Problem.of(failure));
+      plan.refuse()
+          .accept(failure instanceof CancellationException ? ABANDONED : Problem.of(failure));
     }
   }
 
@@ -135,7 +154,10 @@ final class Read {
       check();
       stage.accept(this);
     } catch (Throwable failure) {
-      if (isRenewable() && restarts < MAX_RESTARTS) {
+      if (!takeWord()) {
+        var _ = fail(failure);
+        exchange().reserveAnswer(0);
+      } else if (isRenewable() && restarts < MAX_RESTARTS) {
         release();
         var _ = exchange().onLoop(() -> pin(plan, restarts + 1));
       } else {
@@ -151,7 +173,7 @@ final class Read {
 
   /** Throws unless what has been computed so far may be sent, and someone is there to hear it. */
   void check() {
-    if (snapshot.isRevoked() || exchange().isAbandoned()) {
+    if (snapshot.isRevoked() || exchange().isAbandoned() || speaker.get() == Speaker.WATCHER) {
       throw new Stop();
     }
   }
@@ -159,6 +181,9 @@ final class Read {
   /** Ends the read with its answer. Call it within {@link #run}. */
   void answer(Response response) {
     check();
+    if (!takeWord()) {
+      throw new Stop();
+    }
     release();
     exchange().respond(response);
   }
@@ -181,7 +206,47 @@ final class Read {
     return failure instanceof Stop ? ABANDONED : Problem.of(failure);
   }
 
+  /** Takes what removes the read from the queue that it is about to join, if it is still there. */
+  void willQueue(BooleanSupplier leave) {
+    leaveQueue = leave;
+  }
+
+  /**
+   * Answers at once, unless the work has. A thread that has the read may be using the snapshot, so
+   * that keeps the pin until its next check.
+   */
+  void giveUp(Problem why) {
+    if (speaker.compareAndSet(Speaker.UNDECIDED, Speaker.WATCHER)) {
+      if (leaveQueue.getAsBoolean()) {
+        release();
+      }
+      plan.refuse().accept(why);
+    }
+  }
+
+  boolean isWatched() {
+    return endWatch != null;
+  }
+
+  void watchUntilReleased(Runnable end) {
+    endWatch = end;
+  }
+
+  boolean isReleased() {
+    return isReleased;
+  }
+
   void release() {
+    isReleased = true;
     snapshot.close();
+    Runnable end = endWatch;
+    if (end != null) {
+      end.run();
+    }
+  }
+
+  /** False if the client has had its answer from {@link #giveUp}. */
+  private boolean takeWord() {
+    return speaker.compareAndExchange(Speaker.UNDECIDED, Speaker.WORK) != Speaker.WATCHER;
   }
 }

@@ -8,8 +8,8 @@ import tessera.index.memory.HeapBudget;
  *
  * @param loopSlice the least time that a search may hold its event loop before it starts again off
  *     the loop
- * @param deadline how long a search may take in all, queueing included
- * @param threads for exports, and for each level of {@link LongSearches}
+ * @param deadline how long a search or a get may take in all, queueing included
+ * @param threads for each level of {@link LongSearches}
  * @param queuedSearches that may wait at each level
  * @param exports that may run at once
  */

@@ -1,16 +1,17 @@
 package tessera.server.read;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static tessera.index.Refusal.Code.OVERLOADED;
 
 import java.util.function.LongPredicate;
+import tessera.index.memory.AllocationMeter;
 import tessera.index.search.answer.Gaps;
+import tessera.index.segment.ColdListing;
 
 /**
  * Chooses the thread for a search. One that looks cheap is tried on the event loop. If it outlasts
- * its slice it starts again among the {@link LongSearches}, where heavy ones go at once. What needs
- * the disk goes to {@link DiskWaits}: the hits that are cold, or the whole search if segments are
- * not loaded.
+ * its slice it starts again among {@link LongSearches}. Heavy ones go at once to others, so that
+ * they fill no queue that a shopper needs. What needs the disk goes to {@link DiskWaits}: the hits
+ * that are cold, or the whole search if segments are not loaded.
  */
 final class SearchScheduler implements AutoCloseable {
   /** Unwinds a search that may not go on where it is. */
@@ -31,89 +32,143 @@ final class SearchScheduler implements AutoCloseable {
   /** So many searches of one request share one slice. */
   private static final int SEARCHES_PER_SLICE = 8;
 
+  /** Too short a time in which to allocate much. */
+  private static final long METER_NANOS = 100_000;
+
   private final long leastSliceNanos;
-  private final ReadLimits limits;
   private final HeavyShare share;
-  private final LongSearches longSearches;
+  private final SearchMemory memory;
+  private final Deadlines deadlines;
+  private final LongSearches overrun;
+  private final LongSearches heavy;
   private final DiskWaits disk;
   private final SlowLog slowLog = new SlowLog();
 
-  SearchScheduler(ReadLimits limits, HeavyShare share, DiskWaits disk) {
-    this.disk = disk;
-    this.limits = limits;
+  SearchScheduler(
+      ReadLimits limits,
+      HeavyShare share,
+      SearchMemory memory,
+      Deadlines deadlines,
+      DiskWaits disk) {
     this.leastSliceNanos = limits.loopSlice().toNanos();
     this.share = share;
-    this.longSearches = new LongSearches(limits.threads(), limits.queuedSearches());
+    this.memory = memory;
+    this.deadlines = deadlines;
+    this.disk = disk;
+    this.overrun = new LongSearches("long searches", limits.threads(), limits.queuedSearches());
+    this.heavy = new LongSearches("heavy searches", limits.threads(), limits.queuedSearches());
   }
 
   /** Call it on an event loop, within {@link Read#run}. */
   void answer(Read read, Pages pages) {
     long startNanos = System.nanoTime();
     if (pages.isHeavy()) {
-      longSearches.submit(0, new LongSearch(read, pages, startNanos, 0));
-    } else if (pages.needDisk(read.index())) {
-      disk.run(read, _ -> answerFromDisk(read, pages, startNanos));
-    } else if (!answerOnLoop(read, pages, startNanos)) {
-      longSearches.submit(0, new LongSearch(read, pages, startNanos, LIGHT_NANOS));
+      new LongSearch(heavy, read, pages, startNanos, 0).submit(0);
+    } else if (pages.needDisk(read.index())
+        || !DiskWaits.tryWithoutWaiting(() -> tryOnLoop(read, pages, startNanos))) {
+      pages.shrink();
+      disk.run(read, _ -> tryFromDisk(read, pages, startNanos));
     }
+  }
+
+  /** Those that are running or queued off the loop, other than for the disk. */
+  int longCount() {
+    return overrun.count() + heavy.count();
   }
 
   /** This thread may wait for the hits too, so it leaves no gaps. */
-  private void answerFromDisk(Read read, Pages pages, long startNanos) {
+  private void tryFromDisk(Read read, Pages pages, long startNanos) {
     long endNanos = System.nanoTime() + DISK_SLICE_NANOS;
-    if (!answerWhile(read, pages, new Gaps(), now -> now - endNanos < 0)) {
-      longSearches.submit(0, new LongSearch(read, pages, startNanos, 0));
+    if (!answerWhile(read, pages, /* leavesGaps= */ false, now -> now - endNanos < 0)) {
+      new LongSearch(overrun, read, pages, startNanos, 0).submit(0);
     }
   }
 
-  private boolean answerOnLoop(Read read, Pages pages, long startNanos) {
-    Workspace workspace = Workspace.ofThisThread();
-    Slice slice = workspace.slice();
+  private void tryOnLoop(Read read, Pages pages, long startNanos) {
+    Slice slice = Workspace.ofThisThread().slice();
     long sliceNanos =
         slice.nanos(leastSliceNanos) * Math.ceilDiv(pages.count(), SEARCHES_PER_SLICE);
     boolean answered =
-        answerWhile(read, pages, workspace.leaveGaps(), now -> now - startNanos <= sliceNanos);
+        answerWhile(read, pages, /* leavesGaps= */ true, now -> now - startNanos <= sliceNanos);
     long heldNanos = Math.min(sliceNanos, System.nanoTime() - startNanos);
     slice.record(heldNanos / Math.max(1, pages.count()));
     share.recordShopper(heldNanos);
-    return answered;
+    if (!answered) {
+      new LongSearch(overrun, read, pages, startNanos, LIGHT_NANOS).submit(0);
+    }
   }
 
   /** Answers the read, or returns false once it may not go on at the time given to the test. */
-  private boolean answerWhile(Read read, Pages pages, Gaps gaps, LongPredicate mayGoOn) {
-    Runnable checkpoint =
-        () -> {
-          read.check();
-          if (!mayGoOn.test(System.nanoTime())) {
-            throw new OutOfTime();
-          }
-        };
-    try (Workspace workspace = Workspace.ofThisThread()) {
-      disk.send(read, pages.answer(read, workspace, checkpoint), gaps);
+  private boolean answerWhile(Read read, Pages pages, boolean leavesGaps, LongPredicate mayGoOn) {
+    try (Workspace workspace = Workspace.ofThisThread();
+        SearchMemory.Account account = memory.open()) {
+      Gaps gaps = leavesGaps ? workspace.leaveGaps() : new Gaps();
+      disk.send(read, pages.answer(read, workspace, new Checkpoint(read, account, mayGoOn)), gaps);
       return true;
     } catch (OutOfTime e) {
       read.exchange().reserveAnswer(0);
       return false;
+    } catch (ColdListing.WouldWait e) {
+      read.exchange().reserveAnswer(0);
+      throw e;
     }
   }
 
   @Override
   public void close() {
-    longSearches.close();
+    heavy.close();
+    overrun.close();
+  }
+
+  /** Ends one try of a search once nobody wants it, or it has no more time or memory. */
+  private static final class Checkpoint implements Runnable {
+    private final Read read;
+    private final SearchMemory.Account account;
+    private final LongPredicate mayGoOn;
+    private final AllocationMeter meter = AllocationMeter.started();
+    private long meteredNanos = System.nanoTime();
+
+    Checkpoint(Read read, SearchMemory.Account account, LongPredicate mayGoOn) {
+      this.read = read;
+      this.account = account;
+      this.mayGoOn = mayGoOn;
+    }
+
+    @Override
+    public void run() {
+      read.check();
+      long nowNanos = System.nanoTime();
+      if (nowNanos - meteredNanos > METER_NANOS) {
+        meteredNanos = nowNanos;
+        account.cover(meter.bytes());
+      }
+      if (!mayGoOn.test(nowNanos)) {
+        throw new OutOfTime();
+      }
+    }
   }
 
   /** One try of a search off the loop. */
   private final class LongSearch implements LongSearches.Job {
+    private final LongSearches threads;
     private final Read read;
     private final Pages pages;
     private final long startNanos;
     private final long graceNanos;
 
-    LongSearch(Read read, Pages pages, long startNanos, long graceNanos) {
+    LongSearch(LongSearches threads, Read read, Pages pages, long startNanos, long graceNanos) {
+      this.threads = threads;
       this.read = read;
       this.pages = pages;
       this.startNanos = startNanos;
       this.graceNanos = graceNanos;
+    }
+
+    void submit(int level) {
+      pages.shrink();
+      deadlines.watch(read);
+      read.willQueue(() -> threads.withdraw(level, this));
+      threads.submit(level, this);
     }
 
     @Override
@@ -122,14 +177,15 @@ final class SearchScheduler implements AutoCloseable {
     }
 
     private void answerOrRequeue(LongSearches.Slot slot) {
-      var turns = Turns.ofSearch(share, System.nanoTime(), graceNanos, slot.level() == 0);
+      var turns =
+          Turns.ofSearch(share, read::check, System.nanoTime(), graceNanos, slot.level() == 0);
       boolean answered = false;
       boolean requeued = false;
       try (turns) {
-        Gaps gaps = Workspace.ofThisThread().leaveGaps();
-        answered = answerWhile(read, pages, gaps, now -> mayGoOn(slot, turns, now));
+        answered =
+            answerWhile(read, pages, /* leavesGaps= */ true, now -> mayGoOn(slot, turns, now));
         if (!answered) {
-          longSearches.submit(slot.level() + 1, new LongSearch(read, pages, startNanos, 0));
+          new LongSearch(threads, read, pages, startNanos, 0).submit(slot.level() + 1);
           requeued = true;
         }
       } finally {
@@ -141,9 +197,7 @@ final class SearchScheduler implements AutoCloseable {
     }
 
     private boolean mayGoOn(LongSearches.Slot slot, Turns turns, long nowNanos) {
-      if (nowNanos - startNanos > limits.deadline().toNanos()) {
-        throw OVERLOADED.because("the search took over " + limits.deadline().toMillis() + " ms");
-      }
+      deadlines.check(nowNanos - startNanos);
       turns.giveWay(nowNanos);
       return slot.keep(turns.workedNanos(nowNanos));
     }

@@ -2,6 +2,7 @@ package tessera.server.read;
 
 import static tessera.index.Refusal.Code.TOO_LARGE;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import tessera.cluster.ReadTerms;
@@ -15,12 +16,25 @@ public final class Searches implements AutoCloseable {
   private static final int MAX_SEARCHES = 32;
 
   private final Service service;
-  private final DiskWaits disk = new DiskWaits();
+  private final Deadlines deadlines;
+  private final DiskWaits disk;
   private final SearchScheduler scheduler;
 
-  public Searches(Service service, ReadLimits limits, HeavyShare share) {
+  public Searches(Service service, ReadLimits limits, HeavyShare share, SearchMemory memory) {
     this.service = service;
-    this.scheduler = new SearchScheduler(limits, share, disk);
+    this.deadlines = new Deadlines(limits.deadline());
+    this.disk = new DiskWaits(deadlines);
+    this.scheduler = new SearchScheduler(limits, share, memory, deadlines, disk);
+  }
+
+  /** See {@link Deadlines#longestStuck}. */
+  public Duration longestStuck() {
+    return deadlines.longestStuck();
+  }
+
+  /** See {@link SearchScheduler#longCount}. */
+  public int longCount() {
+    return scheduler.longCount();
   }
 
   /** Those share its threads for the disk. */

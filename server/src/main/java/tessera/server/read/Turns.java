@@ -17,6 +17,7 @@ final class Turns implements AutoCloseable {
   private static final long MOST_HANDICAP_NANOS = 20_000_000;
 
   private final HeavyShare share;
+  private final Runnable check;
   private final long startNanos;
   private final boolean isNew;
   private long waitedNanos;
@@ -24,13 +25,18 @@ final class Turns implements AutoCloseable {
   private long turnEndNanos;
   private long yieldNanos;
 
-  /** For work that is known to be long, though it comes in pieces. */
-  Turns(HeavyShare share, long nowNanos) {
-    this(share, nowNanos, 0, /* isNew= */ false);
+  /**
+   * For work that is known to be long, though it comes in pieces.
+   *
+   * @param check ends a wait for a turn, by throwing
+   */
+  Turns(HeavyShare share, Runnable check, long nowNanos) {
+    this(share, check, nowNanos, 0, /* isNew= */ false);
   }
 
-  private Turns(HeavyShare share, long nowNanos, long graceNanos, boolean isNew) {
+  private Turns(HeavyShare share, Runnable check, long nowNanos, long graceNanos, boolean isNew) {
     this.share = share;
+    this.check = check;
     this.isNew = isNew;
     startNanos = nowNanos;
     turnEndNanos = nowNanos + graceNanos;
@@ -38,8 +44,9 @@ final class Turns implements AutoCloseable {
   }
 
   /** It runs freely within its grace, in case it turns out not to be heavy. */
-  static Turns ofSearch(HeavyShare share, long nowNanos, long graceNanos, boolean isNew) {
-    return new Turns(share, nowNanos, graceNanos, isNew);
+  static Turns ofSearch(
+      HeavyShare share, Runnable check, long nowNanos, long graceNanos, boolean isNew) {
+    return new Turns(share, check, nowNanos, graceNanos, isNew);
   }
 
   /** The time since it began, less its waits for turns. */
@@ -58,7 +65,9 @@ final class Turns implements AutoCloseable {
     } else {
       long handicapNanos =
           isNew ? Math.min(workedNanos(nowNanos), MOST_HANDICAP_NANOS) : MOST_HANDICAP_NANOS;
-      held = share.takeTurn(held, nowNanos, handicapNanos);
+      int given = held;
+      held = 0; // A wait that fails ends with none.
+      held = share.takeTurn(given, nowNanos, handicapNanos, check);
       turnEndNanos = System.nanoTime() + TURN_NANOS;
     }
     long resumedNanos = System.nanoTime();

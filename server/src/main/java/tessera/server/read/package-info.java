@@ -6,7 +6,9 @@
  *
  * <p>Gets and shoppers' searches run on an event loop, since they cost about as much as a hand-off
  * would. Anything longer runs on a bounded pool, and within the {@link
- * tessera.server.read.HeavyShare}. A read belongs to one thread at a time.
+ * tessera.server.read.HeavyShare}. A read belongs to one thread at a time. Once it has left its
+ * loop, {@link tessera.server.read.Deadlines} answer for it if that thread does not. What it
+ * allocates is charged to the {@link tessera.server.read.SearchMemory}.
  */
 @NullMarked
 package tessera.server.read;

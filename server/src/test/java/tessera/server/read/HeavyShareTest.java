@@ -2,6 +2,7 @@ package tessera.server.read;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -28,7 +29,7 @@ class HeavyShareTest {
   @Test
   void workWithinItsGraceNeedsNoTurn() throws InterruptedException {
     var share = new HeavyShare(1, 0);
-    try (var turns = Turns.ofSearch(share, 0, SECOND, /* isNew= */ true)) {
+    try (var turns = Turns.ofSearch(share, () -> {}, 0, SECOND, /* isNew= */ true)) {
       turns.giveWay(SECOND - 1);
       assertRoomForJust(1, share, SECOND);
     }
@@ -37,7 +38,7 @@ class HeavyShareTest {
   @Test
   void longWorkLetsOthersIn() throws InterruptedException {
     var share = new HeavyShare(1, System.nanoTime());
-    try (var turns = new Turns(share, System.nanoTime())) {
+    try (var turns = new Turns(share, () -> {}, System.nanoTime())) {
       turns.giveWay(System.nanoTime());
       Thread other = waiterFor(share, System.nanoTime());
       while (other.isAlive()) {
@@ -50,19 +51,34 @@ class HeavyShareTest {
   @Test
   void theWorkThatHasRunLeastGoesFirstAndKeepsTheCore() throws InterruptedException {
     var share = new HeavyShare(1, 0);
-    int held = share.takeTurn(0, 0, 0);
+    int held = share.takeTurn(0, 0, 0, () -> {});
     Thread older = waiterFor(share, SECOND);
-    held = share.takeTurn(held, SECOND - 2, 1);
+    held = share.takeTurn(held, SECOND - 2, 1, () -> {});
     assertThat(older.isAlive()).isTrue();
-    share.release(share.takeTurn(held, SECOND - 2, 3));
+    share.release(share.takeTurn(held, SECOND - 2, 3, () -> {}));
     older.join();
+  }
+
+  @Test
+  void aWaitForATurnEndsWithItsRequestAndLeavesNothing() throws InterruptedException {
+    var share = new HeavyShare(1, 0);
+    int held = share.takeTurn(0, 0, 0, () -> {});
+    Runnable over =
+        () -> {
+          throw new Stop();
+        };
+    try (var turns = new Turns(share, over, 0)) {
+      assertThatThrownBy(() -> turns.giveWay(0)).isInstanceOf(Stop.class);
+    }
+    share.release(held);
+    assertRoomForJust(1, share, SECOND);
   }
 
   private static void assertRoomForJust(int threads, HeavyShare share, long nowNanos)
       throws InterruptedException {
     int held = 0;
     for (int i = 0; i < threads; i++) {
-      held += share.takeTurn(0, nowNanos, 0);
+      held += share.takeTurn(0, nowNanos, 0, () -> {});
     }
     Thread oneMore = waiterFor(share, nowNanos);
     share.release(held);
@@ -71,11 +87,12 @@ class HeavyShareTest {
 
   /** A thread that has asked for a core and is waiting for it. */
   private static Thread waiterFor(HeavyShare share, long nowNanos) {
-    Thread thread = Thread.ofPlatform().start(() -> share.release(share.takeTurn(0, nowNanos, 0)));
-    while (thread.isAlive() && thread.getState() != Thread.State.WAITING) {
+    Thread thread =
+        Thread.ofPlatform().start(() -> share.release(share.takeTurn(0, nowNanos, 0, () -> {})));
+    while (thread.isAlive() && thread.getState() != Thread.State.TIMED_WAITING) {
       Thread.onSpinWait();
     }
-    assertThat(thread.getState()).isEqualTo(Thread.State.WAITING);
+    assertThat(thread.isAlive()).isTrue();
     return thread;
   }
 }

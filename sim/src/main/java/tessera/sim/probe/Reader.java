@@ -44,7 +44,7 @@ public final class Reader {
   }
 
   public static Export export(IndexView view, JsonNode request, @Nullable SearchAfter after) {
-    return new Export(view, ExportRequest.parse(request, view.schema()), after);
+    return new Export(view, ExportRequest.parse(request, view.schema()), after, () -> {});
   }
 
   /** The export's next listings: fewer than {@code most} only at its end. */

@@ -1,11 +1,13 @@
 package tessera.sim.scenario;
 
+import java.time.Duration;
 import tessera.cluster.env.Front;
 
 /** The HTTP server that a simulated node lacks. */
 final class FakeFront implements Front {
   boolean warm = true;
   boolean sheds;
+  Duration longestStuck = Duration.ZERO;
   private long reads;
   private long shed;
 
@@ -18,6 +20,11 @@ final class FakeFront implements Front {
   @Override
   public boolean isWarm() {
     return warm;
+  }
+
+  @Override
+  public Duration longestStuck() {
+    return longestStuck;
   }
 
   @Override

@@ -58,6 +58,25 @@ class FreshnessTest extends Scenario {
   }
 
   @Test
+  void aWithdrawnReadLeavesTheHeapLongBeforeItsPatienceEnds() {
+    start(3);
+    var patient = new ReadTerms(List.of(), OptionalLong.of(1 << 20), false, ofSeconds(30));
+    WeakReference<?> waiting = withdrawn(patient);
+    cluster.runFor(ofSeconds(1));
+    System.gc();
+
+    assertThat(waiting.get()).isNull();
+  }
+
+  private WeakReference<?> withdrawn(ReadTerms terms) {
+    var waiting = s1.service().read(terms);
+    cluster.runFor(ofMillis(100));
+    s1.service().withdraw(waiting);
+    assertThat(waiting).isCancelled();
+    return new WeakReference<>(waiting);
+  }
+
+  @Test
   void eachWaitingReadIsRefusedWhenItsOwnPatienceEnds() {
     start(3);
     OptionalLong never = OptionalLong.of(1 << 20);

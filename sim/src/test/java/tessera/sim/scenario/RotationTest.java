@@ -75,6 +75,21 @@ class RotationTest extends Scenario {
   }
 
   @Test
+  void aNodeWhoseReadsHangStaysOutUntilTheyEnd() {
+    settle();
+    var front = new FakeFront();
+    front.longestStuck = ofSeconds(4);
+    r.service().watch(front);
+    cluster.runFor(ofSeconds(30));
+    assertThat(r.service().unready()).contains("has reads that hang, as on a failed disk");
+    assertThat(unready()).containsExactly(r);
+
+    front.longestStuck = Duration.ZERO;
+    cluster.runFor(ofSeconds(4));
+    assertThat(unready()).isEmpty();
+  }
+
+  @Test
   void oneLongPauseIsNoReasonToLeave() {
     settle();
     r.pause();

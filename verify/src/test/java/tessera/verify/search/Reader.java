@@ -103,14 +103,14 @@ final class Reader {
     ExportRequest request = ExportRequest.parse(body, snapshots.get().index().schema());
     BytesRefBuilder lines = new BytesRefBuilder();
     int count = 0;
-    Export export = new Export(snapshots.get().index(), request, null);
+    Export export = new Export(snapshots.get().index(), request, null, () -> {});
     for (Export.Step step; (step = export.advance()) != Export.Step.DONE; ) {
       if (step == Export.Step.LISTING) {
         export.write(lines);
         lines.append((byte) '\n');
         if (++count % stretch == 0) {
           SearchAfter cursor = request.place(export.place().orElseThrow().encode());
-          export = new Export(snapshots.get().index(), request, cursor);
+          export = new Export(snapshots.get().index(), request, cursor, () -> {});
         } else if (count % LINES_PER_CONFIRMATION == 0) {
           export.confirm();
         }

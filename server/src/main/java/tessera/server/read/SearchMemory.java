@@ -1,0 +1,91 @@
+package tessera.server.read;
+
+import static tessera.index.Refusal.Code.OVERLOADED;
+
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
+import tessera.index.memory.HeapBudget;
+
+/**
+ * The heap that running searches and exports take between them. Each is charged for all that it
+ * allocates, so no kind of plan or table can be overlooked. Thread-safe.
+ *
+ * <p>Much of that may be garbage, so one that outgrows the budget is not refused for it. It goes on
+ * with a loan, which is called in once the collector finds the heap half full, and clearly fuller
+ * than it has been during that work.
+ */
+public final class SearchMemory {
+  /** A shopper's search allocates a tenth of this. The number of threads bounds those. */
+  private static final long UNCOUNTED_BYTES = 256 << 10;
+
+  private final HeapBudget budget;
+  private final LongSupplier liveHeapBytes;
+  private final AtomicLong takenBytes = new AtomicLong();
+
+  public SearchMemory(HeapBudget budget) {
+    this(budget, new LiveHeap()::bytes);
+  }
+
+  public SearchMemory(HeapBudget budget, LongSupplier liveHeapBytes) {
+    this.budget = budget;
+    this.liveHeapBytes = liveHeapBytes;
+  }
+
+  public long takenBytes() {
+    return takenBytes.get();
+  }
+
+  Account open() {
+    return new Account();
+  }
+
+  /** What one search or export has been charged. One thread at a time uses it. */
+  final class Account implements AutoCloseable {
+    private long chargedBytes;
+    private boolean isOnLoan;
+    private long leastLiveBytes = Long.MAX_VALUE;
+
+    private Account() {}
+
+    /** Hears the most that its work holds now, and throws {@code overloaded} if it must stop. */
+    void cover(long bytes) {
+      if (bytes <= UNCOUNTED_BYTES) {
+        close();
+        return;
+      }
+      long liveBytes = liveHeapBytes.getAsLong();
+      leastLiveBytes = Math.min(leastLiveBytes, liveBytes);
+      if (!isOnLoan) {
+        long allBytes = takenBytes.addAndGet(bytes - chargedBytes);
+        isOnLoan = bytes > chargedBytes && allBytes > budget.searchBytes();
+        chargedBytes = bytes;
+      }
+      if (isOnLoan) {
+        leaveBudget();
+        if (isCalledIn(liveBytes)) {
+          throw OVERLOADED.because("this node has too little memory free for so large a read");
+        }
+      }
+    }
+
+    /** Garbage that has been promoted can keep it fuller than half, but not near its end. */
+    private boolean isCalledIn(long liveBytes) {
+      return liveBytes > budget.heapBytes() / 8 * 7
+          || (liveBytes > budget.heapBytes() / 2
+              && liveBytes - leastLiveBytes > budget.searchBytes());
+    }
+
+    private void leaveBudget() {
+      if (chargedBytes > 0) {
+        takenBytes.addAndGet(-chargedBytes);
+        chargedBytes = 0;
+      }
+    }
+
+    @Override
+    public void close() {
+      leaveBudget();
+      isOnLoan = false;
+    }
+  }
+}

@@ -1,0 +1,66 @@
+package tessera.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import tessera.index.memory.HeapBudget;
+import tessera.server.http.HttpLimits;
+import tessera.server.read.ReadLimits;
+import tessera.server.read.SearchMemory;
+
+/** Reads that outgrow their budget, on a heap whose collector the test plays. */
+class SearchMemoryTest extends ServerFixture {
+  private static final long HEAP_BYTES = 16 << 20;
+  private static final String LARGE =
+      IntStream.range(0, 10_000)
+          .mapToObj(n -> "\"brand " + n + "\"")
+          .collect(Collectors.joining(",", "{\"exclude\":{\"brand\":[", "]}}"));
+
+  private final AtomicLong liveBytes = new AtomicLong();
+  private volatile long growthBytes;
+
+  @BeforeEach
+  void playCollector() throws IOException {
+    searchMemory =
+        new SearchMemory(new HeapBudget(HEAP_BYTES), () -> liveBytes.getAndAdd(growthBytes));
+    restart(HttpLimits.DEFAULT, ReadLimits.DEFAULT);
+    stock(2_000, 0);
+  }
+
+  @Test
+  void garbageIsNoReasonToRefuse() throws IOException {
+    liveBytes.set(HEAP_BYTES / 4 * 3);
+    ok(client.search(LARGE));
+    assertThat(export()).contains("\"done\":true");
+  }
+
+  @Test
+  void aLargeReadStopsWhenTheHeapFillsUnderIt() throws IOException {
+    growthBytes = HEAP_BYTES / 8;
+    liveBytes.set(HEAP_BYTES / 2);
+    String several = "{\"searches\":[" + LARGE + "," + LARGE + "]}";
+    assertProblem(call("POST /v1/searches", several), 429, "overloaded", "memory");
+    liveBytes.set(HEAP_BYTES / 2);
+    assertThat(export()).contains("too little memory").doesNotContain("\"done\"");
+  }
+
+  @Test
+  void onAFullHeapOnlyLargeReadsAreRefused() throws IOException {
+    ok(client.search("{\"q\":\"kettle\"}"));
+    liveBytes.set(HEAP_BYTES);
+    assertProblem(client.search(LARGE), 429, "overloaded", "memory");
+    assertProblem(call("POST /v1/export", LARGE), 429, "overloaded", "memory");
+    ok(client.search("{\"q\":\"kettle\"}"));
+  }
+
+  private String export() throws IOException {
+    try (Wire wire = connect()) {
+      return wire.send(Wire.request("POST /v1/export", LARGE, "Connection: close")).rest();
+    }
+  }
+}
