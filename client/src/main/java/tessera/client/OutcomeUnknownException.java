@@ -22,8 +22,10 @@ public final class OutcomeUnknownException extends TesseraException {
   /**
    * Tries the same batch under the same key for another write timeout. It is applied at most once.
    *
-   * @throws OutcomeUnknownException if that fails in any way, or if the cluster might forget the
-   *     key before it ends: ten minutes after the first try
+   * @throws RefusedException if the cluster has refused the batch for good, so that no try is
+   *     applied
+   * @throws OutcomeUnknownException if that fails in any other way, or if the cluster might forget
+   *     the key before it ends: ten minutes after the first try
    */
   public Written repeat() {
     return repeat.get();

@@ -6,7 +6,10 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** One batch under one key. Once a try's outcome is unknown, only a success makes it known. */
+/**
+ * One batch under one key. Once a try's outcome is unknown, only an answer that the cluster keeps
+ * under the key makes it known.
+ */
 final class Write {
   /** How long the cluster promises to remember a key. */
   static final Duration KEY_LIFE = Duration.ofMinutes(10);
@@ -37,12 +40,19 @@ final class Write {
       return written;
     } catch (RuntimeException failure) {
       boolean definite = failure instanceof TesseraException && !call.mayHaveTakenEffect();
-      if (definite && unknown == null) {
+      if ((definite && unknown == null) || isOfEveryTry(failure)) {
         throw failure;
       }
       unknown = new OutcomeUnknownException(key, this::send, failure);
       throw unknown;
     }
+  }
+
+  /** If the key is another body's, no try of this one can be applied. */
+  private static boolean isOfEveryTry(RuntimeException failure) {
+    return failure instanceof RefusedException refusal
+        && (refusal.problem().path("remembered").asBoolean(false)
+            || refusal.code().equals("key_reused"));
   }
 
   private static byte[] ndjson(List<Operation> operations) {

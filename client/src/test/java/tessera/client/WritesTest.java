@@ -65,6 +65,17 @@ class WritesTest {
     assertThat(tessera.token()).contains("t4");
   }
 
+  @ParameterizedTest
+  @MethodSource("openOutcomes")
+  void aRefusalThatIsRememberedSettlesAnOpenOutcome(Answer first) {
+    var refusal = new Answer(412, "{\"code\":\"precondition_failed\",\"remembered\":true}");
+    answer(first, refusal, first, problem(401, "unauthorized"), refusal);
+
+    assertThatThrownBy(() -> tessera.delete("a")).isInstanceOf(RefusedException.class);
+    var unknown = catchThrowableOfType(OutcomeUnknownException.class, () -> tessera.delete("b"));
+    assertThatThrownBy(unknown::repeat).isInstanceOf(RefusedException.class);
+  }
+
   @Test
   void aTryThatStillHangsKeepsTheOutcomeOpen() {
     cluster.script =

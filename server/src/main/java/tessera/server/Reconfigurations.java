@@ -102,7 +102,7 @@ final class Reconfigurations {
                   .createObjectNode()
                   .put("seq", saved.token().seq())
                   .put("token", saved.token().encode()));
-      case WriteOutcome.Refused(var code, var detail) -> Problem.of(code, detail).toResponse();
+      case WriteOutcome.Refused(var code, var detail, _) -> Problem.of(code, detail).toResponse();
     };
   }
 

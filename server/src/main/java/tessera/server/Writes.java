@@ -83,7 +83,11 @@ final class Writes {
         }
         yield Response.json(json);
       }
-      case WriteOutcome.Refused(var code, var detail) -> Problem.of(code, detail).toResponse();
+      case WriteOutcome.Refused(var code, var detail, var remembered) -> {
+        ObjectNode more = Json.MAPPER.createObjectNode();
+        yield Problem.of(code, detail)
+            .toResponse(remembered == null ? more : more.put("remembered", remembered));
+      }
     };
   }
 }

@@ -123,6 +123,53 @@ class DependentWritesTest {
     assertThat(rig.write(json(SELL), "order")).isEqualTo(first).isInstanceOf(Saved.class);
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          {'patch':{'id':'a'},'add':{'stock':-1},'if':{'stock':{'gte':1}}} | PRECONDITION_FAILED
+          {'delete_where':{'id':'a'},'if':{'stock':{'gte':1}}}             | PRECONDITION_FAILED
+          {'patch':{'id':'a'},'add':{'price':90000000000000000}}           | INVALID_REQUEST
+          {'patch':{'id':'a','stock':'x'}}                                 | INVALID_REQUEST
+          """)
+  void aRefusalIsTheAnswerToEveryTryOfItsKey(String line, Refusal.Code code) {
+    long seq = save("{'put':{'id':'a','stock':0,'price':90000000000000000}}").token().seq();
+    WriteOutcome first = rig.write(json(line), "order");
+    assertRefused(first, code, "line 1");
+    assertThat(save("{'put':{'id':'a','stock':10}}").token().seq()).isEqualTo(seq + 1);
+
+    assertThat(rig.write(json(line), "order")).isEqualTo(first);
+    assertThat(((WriteOutcome.Refused) first).remembered()).isTrue();
+    for (int other = 0; other < 20; other++) {
+      rig.write(json(SELL.replace("'a'", "'b'")), "other" + other);
+    }
+    rig.rest();
+    rig.restart();
+    rig.lead(LIMITS, false);
+    assertThat(rig.write(json(line), "order")).isEqualTo(first);
+    assertRefused(rig.write(Rig.delete("a"), "order"), Refusal.Code.KEY_REUSED, "another body");
+    assertThat(rig.stock()).isEqualTo(Map.of("a", 10L));
+  }
+
+  @Test
+  void aRefusalUnderAKeyIsSentOnlyOnceItIsCommitted() {
+    save("{'put':{'id':'a','stock':0}}");
+    rig.commits = false;
+    CompletableFuture<WriteOutcome> outcome = rig.submit(json(SELL), "order");
+    rig.loop.pass(Duration.ofSeconds(1));
+    CompletableFuture<WriteOutcome> repeat = rig.submit(json(SELL), "order");
+    rig.loop.pass(Duration.ofSeconds(1));
+    assertThat(List.of(outcome, repeat)).noneMatch(CompletableFuture::isDone);
+
+    rig.commits = true;
+    rig.commit();
+    rig.loop.settle();
+    assertRefused(outcome.resultNow(), PRECONDITION_FAILED, "does not hold");
+    assertThat(repeat.resultNow()).isEqualTo(outcome.resultNow());
+  }
+
   @Test
   void aPreconditionFailsOnlyOnWhatIsCommitted() {
     save("{'put':{'id':'a','stock':0}}");

@@ -83,7 +83,8 @@ class WriterTest {
     assertThat(saved(good.resultNow()).token().seq()).isEqualTo(3);
     assertThat(code(bad.resultNow())).isEqualTo(TOO_LARGE);
     assertThat(rig.stock()).isEqualTo(Map.of("a", 2L, "big", 1L));
-    assertThat(saved(rig.write(delete("a"), "key")).token().seq()).isEqualTo(4);
+    assertThat(code(rig.write(delete("a"), "key"))).isEqualTo(Refusal.Code.KEY_REUSED);
+    assertThat(saved(rig.write(delete("a"), "another")).token().seq()).isEqualTo(4);
   }
 
   /** The look-ups take every line to apply, and their later outcomes must then be thrown away. */

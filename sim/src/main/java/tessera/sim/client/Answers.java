@@ -15,7 +15,11 @@ final class Answers {
 
   static Answer of(WriteOutcome outcome) {
     return switch (outcome) {
-      case WriteOutcome.Refused refused -> of(refused.code().because(refused.detail()));
+      case WriteOutcome.Refused refused -> {
+        ObjectNode body = problem(refused.code().because(refused.detail()));
+        body.put("remembered", Boolean.TRUE.equals(refused.remembered()));
+        yield Answer.of(refused.code().httpStatus(), Json.bytes(body));
+      }
       case WriteOutcome.Saved saved -> {
         ObjectNode body = Json.object().put("seq", saved.token().seq());
         saved.missing().forEach(body.putArray("missing")::add);

@@ -27,6 +27,7 @@ import tessera.store.keys.KeyRun.Entry;
  * entry  = key:i64,i64 digest:i64 seq:i64 list:i32 check:i32    list is an offset, or -1
  * filter = word:i64...                     see {@link KeyFilter}
  * list   = length:i32 crc32c:i32 id:string...   the missing; then, if it had versions, "" and the stale
+ *                                          or, if seq is -1, a refusal's code and detail
  * footer = stamp(entries, oldest, newest)   times in milliseconds served
  * </pre>
  */

@@ -4,19 +4,25 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import tessera.index.Refusal;
 
 /**
- * What a logged batch was answered, and the digest of its body if it had a key.
+ * What a batch was finally answered, and the digest of its body if it had a key.
  *
  * @param stale null unless an operation had a version
  * @param matched how many listings each line with a filter selected; null unless there is one
+ * @param refusal if it was refused, in which case it has no seq and no lists
  */
 public record Receipt(
     long digest,
     long seq,
     List<String> missing,
     @Nullable List<String> stale,
-    @Nullable List<Integer> matched) {
+    @Nullable List<Integer> matched,
+    @Nullable Refusal refusal) {
+  /** Is stored for the seq of a refusal, whose list is then its code and its detail. */
+  private static final long NO_SEQ = -1;
+
   /** Stands between the two lists of ids when they are stored as one. No id is empty. */
   private static final String DIVIDER = "";
 
@@ -27,7 +33,23 @@ public record Receipt(
     this(digest, seq, missing, stale, null);
   }
 
+  public Receipt(
+      long digest,
+      long seq,
+      List<String> missing,
+      @Nullable List<String> stale,
+      @Nullable List<Integer> matched) {
+    this(digest, seq, missing, stale, matched, null);
+  }
+
+  public static Receipt of(long digest, Refusal refusal) {
+    return new Receipt(digest, NO_SEQ, List.of(), null, null, refusal);
+  }
+
   static Receipt of(long digest, long seq, List<String> stored) {
+    if (seq == NO_SEQ) {
+      return of(digest, Refusal.Code.valueOf(stored.getFirst()).because(stored.getLast()));
+    }
     int end = Collections.lastIndexOfSubList(stored, BEFORE_COUNTS);
     List<String> ids = end < 0 ? stored : stored.subList(0, end);
     List<Integer> matched =
@@ -45,6 +67,9 @@ public record Receipt(
   }
 
   List<String> ids() {
+    if (refusal != null) {
+      return List.of(refusal.code().name(), refusal.detail());
+    }
     if (stale == null && matched == null) {
       return missing;
     }

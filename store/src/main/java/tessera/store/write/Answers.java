@@ -11,8 +11,10 @@ import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import tessera.index.Refusal;
 import tessera.index.io.CorruptDataException;
+import tessera.store.Formats;
 import tessera.store.env.DiskFullException;
 import tessera.store.file.Host;
 import tessera.store.keys.Receipt;
@@ -21,9 +23,16 @@ import tessera.store.log.Position;
 import tessera.store.manifest.Manifest;
 import tessera.store.manifest.Tail;
 
-/** Gives each request its one outcome, and holds back those that rest on uncommitted records. */
+/**
+ * Gives each request its one outcome, and holds back those that rest on uncommitted records.
+ *
+ * <p>A key has one final answer. So a keyed batch's final refusal goes through a flush, which puts
+ * it under the key unless another try has got there first, and is sent once that is committed.
+ */
 final class Answers {
   private static final int MAX_WAITING = 500_000;
+  private static final WriteOutcome.Refused REUSED =
+      new WriteOutcome.Refused(KEY_REUSED, "this Idempotency-Key was used with another body");
 
   private final Host host;
   private final Tail tail;
@@ -32,11 +41,15 @@ final class Answers {
       new PriorityQueue<>(Comparator.comparingLong(waiter -> waiter.receipt.seq()));
   private final Queue<Judged> judged = new ArrayDeque<>();
 
+  /** Queues a batch that is only a refusal for a flush. Null once the epoch has ended. */
+  private @Nullable Consumer<Request> remember;
+
   /** It does not hold the batch, whose documents are large. */
   private record Waiter(Receipt receipt, boolean sameBody, Consumer<WriteOutcome> done) {}
 
   /** A refusal that waits for the record at a position to be committed. */
-  private record Judged(Refusal refusal, Position position, Consumer<WriteOutcome> done) {}
+  private record Judged(
+      WriteOutcome.Refused refusal, Position position, Consumer<WriteOutcome> done) {}
 
   Answers(Host host, Tail tail, long clusterId) {
     this.host = host;
@@ -44,16 +57,40 @@ final class Answers {
     this.clusterId = clusterId;
   }
 
+  void rememberRefusalsBy(Consumer<Request> flusher) {
+    remember = flusher;
+  }
+
+  /** Whether a refusal is final, and every node can read it under a key. */
+  static boolean canRemember(Refusal refusal, Manifest state) {
+    return !refusal.code().retryable() && state.config().formats().log() > Formats.SECOND_LOG;
+  }
+
   /** Answers once the receipt's batch is committed: this request, or an earlier with its key. */
   void await(Request request, Receipt receipt) {
     Waiter waiter = new Waiter(receipt, receipt.digest() == request.batch().digest, request.done());
-    if (receipt.seq() <= tail.committed().seq()) {
+    Refusal refusal = receipt.refusal();
+    if (refusal == null && receipt.seq() <= tail.committed().seq()) {
       answer(waiter);
-    } else if (waiting.size() < MAX_WAITING) {
+    } else if (waiting.size() + judged.size() >= MAX_WAITING) {
+      send(waiter.done, OUTCOME_UNKNOWN, "too many writes are waiting for a standby");
+    } else if (refusal == null) {
       waiting.add(waiter);
     } else {
-      send(waiter.done, OUTCOME_UNKNOWN, "too many writes are waiting for a standby");
+      awaitRefusal(waiter, refusal);
     }
+  }
+
+  /** It has no seq, so it waits for all that is staged. */
+  private void awaitRefusal(Waiter waiter, Refusal refusal) {
+    if (remember == null) {
+      send(waiter.done, Refusal.Code.UNAVAILABLE, "the primary has changed");
+      return;
+    }
+    var outcome =
+        waiter.sameBody ? new WriteOutcome.Refused(refusal.code(), refusal.detail(), true) : REUSED;
+    judged.add(new Judged(outcome, tail.staged().position(), waiter.done));
+    release();
   }
 
   /** Refuses a request that was not logged, unless an earlier try with its key was. */
@@ -66,6 +103,10 @@ final class Answers {
    * later record is committed: the values may be uncommitted, or this node may have been deposed.
    */
   void refuseJudged(Request request, Refusal refusal) {
+    // One that is only a refusal comes here if its flush failed.
+    if (request.batch().refusal == null && tryToRemember(request, refusal)) {
+      return;
+    }
     if (refusal.code() == Refusal.Code.TOO_LARGE || refusal.code().retryable()) {
       refuse(request, refusal.code(), refusal.detail());
       return;
@@ -75,7 +116,11 @@ final class Answers {
         _ -> true,
         () -> {
           Position next = tail.staged().position().next();
-          judged.add(new Judged(refusal, next, request.done()));
+          judged.add(
+              new Judged(
+                  new WriteOutcome.Refused(refusal.code(), refusal.detail()),
+                  next,
+                  request.done()));
           host.jobs().later(() -> reach(next));
         });
   }
@@ -101,7 +146,19 @@ final class Answers {
     refuse(
         request,
         first -> first.digest() == request.batch().digest,
-        () -> send(request.done(), refusal.code(), refusal.detail()));
+        () -> {
+          if (!tryToRemember(request, refusal)) {
+            send(request.done(), refusal.code(), refusal.detail());
+          }
+        });
+  }
+
+  private boolean tryToRemember(Request request, Refusal refusal) {
+    if (remember == null || request.batch().key == null || !canRemember(refusal, tail.staged())) {
+      return false;
+    }
+    remember.accept(new Request(request.batch().refusedFor(refusal), request.done()));
+    return true;
   }
 
   private void refuse(Request request, Predicate<Receipt> counts, Runnable otherwise) {
@@ -122,7 +179,7 @@ final class Answers {
     }
     while (!judged.isEmpty() && !judged.element().position.isAfter(tail.committed().position())) {
       Judged each = judged.remove();
-      send(each.done, each.refusal.code(), each.refusal.detail());
+      host.jobs().later(() -> each.done.accept(each.refusal));
     }
   }
 
@@ -135,6 +192,7 @@ final class Answers {
   }
 
   void close() {
+    remember = null;
     dropJudged("the primary has changed");
     while (!waiting.isEmpty()) {
       send(
@@ -144,7 +202,7 @@ final class Answers {
 
   private void answer(Waiter waiter) {
     if (!waiter.sameBody) {
-      send(waiter.done, KEY_REUSED, "this Idempotency-Key was used with another body");
+      host.jobs().later(() -> waiter.done.accept(REUSED));
       return;
     }
     Manifest committed = tail.committed();

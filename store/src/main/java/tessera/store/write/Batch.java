@@ -72,23 +72,22 @@ public final class Batch {
     }
   }
 
-  private Batch(byte[] ndjson, @Nullable RequestKey key, Schema schema) {
-    List<Line> read = List.of();
-    Refusal invalid = null;
-    try {
-      read = prepare(Operations.parse(ndjson, schema), schema);
-    } catch (Refusal why) {
-      invalid = why;
-    }
+  private Batch(
+      byte[] ndjson,
+      @Nullable RequestKey key,
+      long digest,
+      Schema schema,
+      List<Line> read,
+      @Nullable Refusal refusal) {
     this.lines = read;
     this.idHashes = new int[read.size()];
     Arrays.setAll(idHashes, line -> lines.get(line).id.hashCode());
     this.hasRules = read.stream().anyMatch(line -> line.rule != null);
     this.isBulk = hasRules && read.stream().anyMatch(line -> line.where() != null);
-    this.refusal = invalid;
+    this.refusal = refusal;
     this.ndjson = ndjson;
     this.key = key;
-    this.digest = key == null ? 0 : RequestKey.digest(ndjson);
+    this.digest = digest;
     this.sizeBytes = ndjson.length;
     this.schema = schema;
   }
@@ -98,7 +97,19 @@ public final class Batch {
    * submitted, unless it repeats one that an older schema took.
    */
   public static Batch parse(byte[] ndjson, @Nullable String idempotencyKey, Schema schema) {
-    return new Batch(ndjson, idempotencyKey == null ? null : RequestKey.of(idempotencyKey), schema);
+    return idempotencyKey == null
+        ? read(ndjson, null, 0, schema)
+        : read(ndjson, RequestKey.of(idempotencyKey), RequestKey.digest(ndjson), schema);
+  }
+
+  private static Batch read(byte[] ndjson, @Nullable RequestKey key, long digest, Schema schema) {
+    try {
+      return new Batch(
+          ndjson, key, digest, schema, prepare(Operations.parse(ndjson, schema), schema), null);
+    } catch (RuntimeException failure) {
+      Refusal why = failure instanceof Refusal refusal ? refusal : Faults.refusalFor(failure);
+      return new Batch(ndjson, key, digest, schema, List.of(), why);
+    }
   }
 
   /** Whether it selects listings by a filter, and so may take long however short it is. */
@@ -112,7 +123,12 @@ public final class Batch {
 
   /** The same request, parsed for another schema. */
   Batch under(Schema other) {
-    return new Batch(ndjson, key, other);
+    return read(ndjson, key, digest, other);
+  }
+
+  /** The same request without its lines. Flushing it only puts the refusal under its key. */
+  Batch refusedFor(Refusal why) {
+    return new Batch(ndjson, key, digest, schema, List.of(), why);
   }
 
   private static List<Line> prepare(List<Operation> operations, Schema schema) {

@@ -52,7 +52,7 @@ final class Flush {
 
   /** What became of a batch. */
   sealed interface Verdict {
-    /** It is in this commit, or its key is in this or an earlier one. */
+    /** It is in this commit, or its key, perhaps with a refusal, is in this or an earlier one. */
     record Logged(Receipt receipt) implements Verdict {}
 
     record Refused(Refusal refusal) implements Verdict {}
@@ -161,8 +161,13 @@ final class Flush {
     return versioning.sweptMillis();
   }
 
-  /** Whether any batch took a seq. */
+  /** Whether any batch took a seq, or has a refusal to be remembered. */
   boolean hasCommit() {
+    return takesSeq() || !receipts.isEmpty();
+  }
+
+  /** If not, its commit leaves the snapshot as it is, and so sweeps no row away. */
+  boolean takesSeq() {
     return seq > base.seq();
   }
 
@@ -205,6 +210,9 @@ final class Flush {
   }
 
   private Amendments amendments() {
+    if (!takesSeq()) {
+      return new Amendments(List.of(), List.of());
+    }
     return new Amendments(
         Stream.concat(listings.removals().edits(), versioning.removals(base.versions()).edits())
             .toList(),
@@ -242,6 +250,9 @@ final class Flush {
         return new Verdict.Logged(first);
       }
     }
+    if (batch.refusal != null) {
+      return refuse(batch, batch.refusal);
+    }
     Draft draft = new Draft();
     try {
       for (int i = 0; i < batch.lines.size(); i++) {
@@ -249,7 +260,7 @@ final class Flush {
       }
       draft.changes.accept();
     } catch (Refusal refusal) {
-      return new Verdict.Refused(refusal);
+      return refuse(batch, refusal);
     }
     draft.versions.accept();
     Receipt receipt =
@@ -261,6 +272,15 @@ final class Flush {
     if (key != null) {
       receipts.put(key, receipt);
     }
+    return new Verdict.Logged(receipt);
+  }
+
+  private Verdict refuse(Batch batch, Refusal refusal) {
+    if (batch.key == null || !Answers.canRemember(refusal, base)) {
+      return new Verdict.Refused(refusal);
+    }
+    Receipt receipt = Receipt.of(batch.digest, refusal);
+    receipts.put(batch.key, receipt);
     return new Verdict.Logged(receipt);
   }
 

@@ -1,5 +1,6 @@
 package tessera.store.write;
 
+import static tessera.index.Refusal.Code.OVERLOADED;
 import static tessera.index.Refusal.Code.TOO_LARGE;
 import static tessera.index.Refusal.Code.UNAVAILABLE;
 
@@ -59,6 +60,7 @@ final class Flusher {
     this.servedMillis = servedMillis;
     this.onGap = onGap;
     this.dueNanos = host.jobs().nanos();
+    answers.rememberRefusalsBy(this::addRefused);
   }
 
   boolean isFull() {
@@ -76,6 +78,15 @@ final class Flusher {
   void add(Request request) {
     queue.addLast(request);
     count(request, 1);
+  }
+
+  private void addRefused(Request request) {
+    if (isFull()) {
+      answers.refuse(request, OVERLOADED, "too many writes are queued");
+    } else {
+      add(request);
+      host.jobs().later(onGap);
+    }
   }
 
   /**
@@ -193,7 +204,9 @@ final class Flusher {
                     "this batch's index comes to " + tooLarge.getMessage() + "; split it"));
         return;
       }
-      sweptMillis = flush.sweptMillis();
+      if (flush.takesSeq()) {
+        sweptMillis = flush.sweptMillis();
+      }
       answer();
     }
 

@@ -24,5 +24,16 @@ public sealed interface WriteOutcome {
     }
   }
 
-  record Refused(Refusal.Code code, String detail) implements WriteOutcome {}
+  /**
+   * This try was not applied.
+   *
+   * @param remembered true if this is committed as the answer under its key, so that no other try
+   *     was or will be either; else null
+   */
+  record Refused(Refusal.Code code, String detail, @Nullable Boolean remembered)
+      implements WriteOutcome {
+    public Refused(Refusal.Code code, String detail) {
+      this(code, detail, null);
+    }
+  }
 }

@@ -138,14 +138,27 @@ final class Commits {
     }
   }
 
+  private void checkIsTheOnlyOutcome(Write refusal, List<Write> tries) {
+    for (Write other : tries) {
+      if ((other.answer().isOk() || other.answer().isRemembered())
+          && !Json.same(refusal.answer().json(), other.answer().json())) {
+        findings.add(
+            Promise.IDEMPOTENCY, other, "got " + other.answer() + " beside " + refusal.answer());
+      }
+    }
+  }
+
   private void resolve(SentBatch batch, List<Write> tries) {
     List<Write> acks = tries.stream().filter(write -> write.answer().isOk()).toList();
     List<Write> unrefused =
         tries.stream()
             .filter(write -> write.answer().isOk() || write.answer().leavesOutcomeUnknown())
             .toList();
+    Optional<Write> refusal =
+        tries.stream().filter(write -> write.answer().isRemembered()).findFirst();
+    refusal.ifPresent(first -> checkIsTheOnlyOutcome(first, tries));
     if (acks.isEmpty() || !batch.isValid()) {
-      if (batch.isValid() && !unrefused.isEmpty()) {
+      if (batch.isValid() && !unrefused.isEmpty() && refusal.isEmpty()) {
         unresolved.add(batch);
       }
       return;

@@ -1,14 +1,18 @@
 package tessera.verify.check;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
+import tessera.verify.history.SentBatch;
 import tessera.verify.history.Write;
 import tessera.verify.oracle.Oracle;
 
 /**
  * Checks the batches that were refused for what the listings held. Some state between a try's
- * sending and its answer must refuse it, so each is put to the oracle as the replay passes those.
+ * sending and its answer must refuse it, so each is put to the oracle as the replay passes those. A
+ * remembered refusal may be of any try, and so of a state since the first was sent.
  */
 final class Refusals {
   /**
@@ -25,6 +29,9 @@ final class Refusals {
   Refusals(List<Write> writes, Commits commits, Oracle oracle, Findings findings) {
     this.oracle = oracle;
     this.findings = findings;
+    Map<SentBatch, Long> firstSentNanos = new HashMap<>();
+    writes.forEach(
+        write -> firstSentNanos.merge(write.batch(), write.call().sentNanos(), Math::min));
     for (Write write : writes) {
       if (write.batch().isValid() && isForContents(write.answer().code())) {
         Oracle.Prepared batch = oracle.prepare(write.batch().body());
@@ -32,7 +39,11 @@ final class Refusals {
         if (commits.wasAckedBefore(write.batch(), sentNanos)) {
           findings.add(Promise.IDEMPOTENCY, write, "got " + write.answer() + " after it was saved");
         } else if (batch.isDependent() && oracle.alwaysFits(batch)) {
-          open.add(new Open(write, batch, commits.newestAckedBefore(sentNanos)));
+          long since =
+              write.answer().isRemembered()
+                  ? firstSentNanos.getOrDefault(write.batch(), sentNanos)
+                  : sentNanos;
+          open.add(new Open(write, batch, commits.newestAckedBefore(since)));
         }
       }
     }

@@ -67,6 +67,13 @@ public record Answer(
     return status == 0 || code.equals("outcome_unknown");
   }
 
+  /** Whether it is a refusal that claims to be the answer to every try under its key. */
+  public boolean isRemembered() {
+    return status / 100 == 4
+        && !code.equals("not_json")
+        && json().path("remembered").asBoolean(false);
+  }
+
   /** The body, parsed afresh; an empty object if it was not kept. */
   public JsonNode json() {
     return body == null ? Json.object() : Json.parse(body);
