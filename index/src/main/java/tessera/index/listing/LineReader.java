@@ -37,6 +37,9 @@ final class LineReader implements AutoCloseable {
   /** A listing with room for its wrapping. A longer line is refused unread. */
   private static final int MAX_LINE_BYTES = Operations.MAX_LISTING_BYTES + 1024;
 
+  /** In an exported file, members with such names say what to do with the listing. */
+  private static final String RESERVED = "tessera:";
+
   private static final int USUAL_MEMBERS = 16;
 
   private final BytesRef text;
@@ -255,6 +258,11 @@ final class LineReader implements AutoCloseable {
     int start = tokenStart();
     if (known.isEmpty()) {
       requireWholeCharacters(name, name);
+      if (name.startsWith(RESERVED) && first != JsonToken.VALUE_NULL) {
+        throw INVALID_REQUEST
+            .because("names that start with \"" + RESERVED + "\" are reserved")
+            .at(field(name));
+      }
       checkUnindexed(name);
     } else if (first != JsonToken.VALUE_NULL) {
       check(known.get());
@@ -348,11 +356,22 @@ final class LineReader implements AutoCloseable {
         passString(name);
       } else if (token == JsonToken.PROPERTY_NAME) {
         requireWholeCharacters(parser.getString(), name);
+      } else if (token == JsonToken.VALUE_NUMBER_FLOAT) {
+        requireExponentInRange(name);
       }
       depth += token.isStructStart() ? 1 : token.isStructEnd() ? -1 : 0;
       if (depth == 0) {
         return;
       }
+    }
+  }
+
+  /** A client that reads numbers exactly could read no page that held this one. */
+  private void requireExponentInRange(String name) {
+    try {
+      var _ = parser.getDecimalValue();
+    } catch (NumberFormatException | JacksonException e) {
+      throw INVALID_REQUEST.because("a number's exponent is out of range").at(field(name));
     }
   }
 

@@ -15,6 +15,8 @@ import tessera.index.ByteSearch;
 import tessera.index.Json;
 import tessera.index.Refusal;
 import tessera.index.schema.Schema;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.ObjectReadContext;
 import tools.jackson.databind.JsonNode;
 
 /** Reads and validates the NDJSON body of a write. */
@@ -66,12 +68,13 @@ public final class Operations {
    * Rewrites a request to {@code /v1/listings/{id}} as a batch of one line.
    *
    * @param verb {@code put}, {@code patch} or {@code delete}
-   * @param body a JSON object, whose {@code id}, if it has one, must agree; ignored for a delete
+   * @param body a JSON object, whose {@code id}, if it has one, must agree. A delete needs none.
    */
   public static byte[] batchOfOne(String verb, String id, OptionalLong version, byte[] body) {
     ByteArrayOutputStream line = new ByteArrayOutputStream();
     line.writeBytes(("{\"" + verb + "\":").getBytes(UTF_8));
-    line.writeBytes(withId(id, verb.equals("delete") ? "{}".getBytes(UTF_8) : body));
+    line.writeBytes(
+        withId(id, verb.equals("delete") && isBlank(body) ? "{}".getBytes(UTF_8) : body));
     version.ifPresent(given -> line.writeBytes((",\"version\":" + given).getBytes(UTF_8)));
     line.writeBytes("}\n".getBytes(UTF_8));
     return line.toByteArray();
@@ -90,7 +93,7 @@ public final class Operations {
     LineReader.joinLines(json);
     JsonNode given = listing.get("id");
     if (given != null) {
-      if (!(given.isString() || given.isIntegralNumber()) || !given.asString().equals(id)) {
+      if (!(given.isString() || given.isIntegralNumber()) || !idAsWritten(json).equals(id)) {
         throw INVALID_REQUEST.because("field \"id\": must agree with the id in the path");
       }
       return json;
@@ -101,6 +104,23 @@ public final class Operations {
     result.writeBytes(opening.getBytes(UTF_8));
     result.write(json, members, json.length - members);
     return result.toByteArray();
+  }
+
+  /** As a batch reads it, which keeps the sign of -0. The object must have one. */
+  private static String idAsWritten(byte[] object) {
+    try (JsonParser parser = Json.FACTORY.createParser(ObjectReadContext.empty(), object)) {
+      parser.nextToken();
+      while (!"id".equals(parser.nextName())) {
+        parser.nextToken();
+        parser.skipChildren();
+      }
+      parser.nextToken();
+      return parser.getString();
+    }
+  }
+
+  private static boolean isBlank(byte[] body) {
+    return new String(body, UTF_8).isBlank();
   }
 
   private static int textStart(byte[] bytes) {

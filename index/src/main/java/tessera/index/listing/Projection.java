@@ -69,7 +69,7 @@ public final class Projection {
         // Every listing starts with its id.
         json.append((byte) (member.tag == Member.ID ? '{' : ','));
         appendName(member, json);
-        Packing.appendJson(member.bytes, member.valueOffset, member.valueLength, json);
+        appendValue(member, json);
       }
     }
     json.append((byte) '}');
@@ -79,6 +79,16 @@ public final class Projection {
     return member.tag == Member.NAMED
         ? others == null || others.contains(member.name())
         : chosen == null || chosen[member.tag];
+  }
+
+  /** Without the mark of a misfit, which is no part of what was written. */
+  private static void appendValue(Members member, BytesRefBuilder json) {
+    int start = json.length();
+    Packing.appendJson(member.bytes, member.valueOffset, member.valueLength, json);
+    if (Member.isMisfit(json.bytes(), start)) {
+      json.setLength(json.length() - 1);
+      System.arraycopy(json.bytes(), start + 1, json.bytes(), start, json.length() - start);
+    }
   }
 
   private void appendName(Members member, BytesRefBuilder json) {

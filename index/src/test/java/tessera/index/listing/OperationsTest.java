@@ -73,6 +73,8 @@ class OperationsTest {
           {"put": {"id": "a", "price": 1e9999999999}} | field "price": "1e9999999999" is out of range
           {"patch": {"id": "a", "price": 0.001}}    | field "price": "0.001" has more than 2
           {"delete": {"id": "a", "price": 1}}       | field "price": a delete takes only
+          {"put": {"id": "a", "x": [1234e56789012345]}} | field "x": a number's exponent
+          {"put": {"id": "a", "tessera:deleted": "b"}} | are reserved
           {"put": {"id": "\\ud83d"}}                | surrogate
           {"put": {"id": "a", "title": "\\ude00"}}  | field "title"
           {"put": {"id": "a", "x": [{"k": "\\ud83d"}]}} | field "x"
@@ -216,15 +218,55 @@ class OperationsTest {
   }
 
   @Test
-  void singleDeleteIgnoresItsBody() {
+  void singleDeleteNeedsNoBody() {
     assertThat(
             Operations.parse(
                     Operations.batchOfOne("delete", "a", OptionalLong.of(7), new byte[0]), SCHEMA)
                 .getFirst()
                 .version())
         .isEqualTo(7);
-    assertThat(Operations.batchOfOne("delete", "a", OptionalLong.empty(), "junk".getBytes(UTF_8)))
+    assertThat(Operations.batchOfOne("delete", "a", OptionalLong.empty(), " \n".getBytes(UTF_8)))
         .isEqualTo(DELETE.getBytes(UTF_8));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"junk", "{\"version\":2}", "{\"if\":{\"seller\":\"s8\"}}", "{\"id\":\"b\"}"})
+  void singleDeleteRefusesABodyThatItWouldNotHonour(String body) {
+    assertThatThrownBy(
+            () ->
+                Operations.parse(
+                    Operations.batchOfOne(
+                        "delete", "a", OptionalLong.empty(), body.getBytes(UTF_8)),
+                    SCHEMA))
+        .isInstanceOf(Refusal.class);
+  }
+
+  @Test
+  void minusZeroIsNotTheIdZero() {
+    byte[] body = "{\"x\":{\"id\":0},\"id\":-0}".getBytes(UTF_8);
+
+    assertThatThrownBy(() -> Operations.batchOfOne("put", "0", OptionalLong.empty(), body))
+        .hasMessageContaining("must agree");
+    assertThat(
+            Operations.parse(Operations.batchOfOne("put", "-0", OptionalLong.empty(), body), SCHEMA)
+                .getFirst()
+                .id())
+        .isEqualTo("-0".getBytes(UTF_8));
+  }
+
+  @Test
+  void aReservedNameCanBeRemoved() {
+    assertThat(parse("{\"patch\":{\"id\":\"a\",\"tessera:deleted\":null}}")).hasSize(1);
+  }
+
+  @Test
+  void aMisfitComesBackAsItWasWritten() {
+    String json = "{\"id\":\"a\",\"sold\":\"300\"}";
+    var put = (Operation.Put) parse("{\"put\":" + json + "}").getFirst();
+
+    assertThat(put.listing().under(SCHEMA.with("{\"sold\":{\"type\":\"integer\"}}")))
+        .hasToString(json);
   }
 
   @ParameterizedTest
