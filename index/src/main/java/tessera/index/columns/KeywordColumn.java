@@ -150,18 +150,26 @@ public final class KeywordColumn {
 
   /** The ordinal of one of this field's terms, or -1 if the segment lacks it. */
   public int ordinalOf(Term term, BytesRefBuilder scratch) {
-    BytesRef key = new BytesRef(term.key());
     HashIndex index = dictionary.index();
-    TermDictionary.Cursor cursor = dictionary.cursor();
+    if (HashIndex.isCrowded(index.bucket(term.hash()))) {
+      return ordinalIn(dictionary.blockByOrder(term.key()), term, scratch);
+    }
+    int ordinal = -1;
     for (int slot = HashIndex.NONE;
-        (slot = index.nextSlot(term.hash(), slot)) != HashIndex.NONE; ) {
-      int block = index.place(slot);
-      cursor.moveBefore(block);
-      for (int i = 0; i < TermDictionary.BLOCK_TERMS && cursor.next(); i++) {
-        cursor.updateKey(scratch);
-        if (scratch.get().bytesEquals(key)) {
-          return (block << TermDictionary.BLOCK_SHIFT) + i - firstTerm;
-        }
+        ordinal < 0 && (slot = index.nextSlot(term.hash(), slot)) != HashIndex.NONE; ) {
+      ordinal = ordinalIn(index.place(slot), term, scratch);
+    }
+    return ordinal;
+  }
+
+  private int ordinalIn(int block, Term term, BytesRefBuilder scratch) {
+    BytesRef key = new BytesRef(term.key());
+    TermDictionary.Cursor cursor = dictionary.cursor();
+    cursor.moveBefore(block);
+    for (int i = 0; i < TermDictionary.BLOCK_TERMS && cursor.next(); i++) {
+      cursor.updateKey(scratch);
+      if (scratch.get().bytesEquals(key)) {
+        return (block << TermDictionary.BLOCK_SHIFT) + i - firstTerm;
       }
     }
     return -1;

@@ -2,6 +2,8 @@ package tessera.index.io;
 
 import java.io.IOException;
 import java.lang.foreign.Arena;
+import java.util.function.IntBinaryOperator;
+import org.apache.lucene.util.IntroSorter;
 import org.apache.lucene.util.StringHelper;
 
 /**
@@ -10,6 +12,9 @@ import org.apache.lucene.util.StringHelper;
  * <p>The top of a hash picks a bucket and its low byte is a fingerprint. Buckets have no spare
  * slots, and the fingerprints stand apart from the places, so a miss reads a little over one byte
  * for each key, which caches well. About one miss in 40 meets a false candidate.
+ *
+ * <p>The hash is no secret, so a seller can fill one bucket with keys. Such a <i>crowded</i> bucket
+ * is never scanned: its keys are found by their order.
  *
  * <pre>
  * section   {@link Packed} first slot of each bucket, and the end of the last;
@@ -21,6 +26,10 @@ public final class HashIndex {
   public static final int NONE = -1;
 
   private static final int KEYS_PER_BUCKET = 6;
+
+  /** Chance never puts more than this in a bucket. */
+  private static final int CROWDED_ABOVE = 64;
+
   private static final int SEED = 0x7E55E7A;
   private static final long LOW_BITS = 0x0101_0101_0101_0101L;
   private static final long HIGH_BITS = 0x8080_8080_8080_8080L;
@@ -42,6 +51,17 @@ public final class HashIndex {
   /** MurmurHash3, 32 bits. Part of the format. */
   public static int hash(byte[] key, int from, int length) {
     return StringHelper.murmurhash3_x86_32(key, from, length, SEED);
+  }
+
+  /** Takes what {@link #bucket} gave. */
+  public static boolean isCrowded(long bucket) {
+    return (int) (bucket >>> Integer.SIZE) - (int) bucket > CROWDED_ABOVE;
+  }
+
+  /** As the first {@link #nextSlot}, but in a crowded bucket it is simply the first of all. */
+  public int firstSlot(int hash) {
+    long bucket = bucket(hash);
+    return isCrowded(bucket) ? (int) bucket : nextSlot(hash, NONE);
   }
 
   /** The next slot that may hold the key, or {@link #NONE}. Start after {@link #NONE}. */
@@ -134,11 +154,6 @@ public final class HashIndex {
 
   /** Sorts keys, numbered from 0, into their buckets. */
   public static final class Writer {
-    /** Hears of two keys, by number. */
-    public interface Collisions {
-      void accept(int first, int second);
-    }
-
     private final int keyCount;
     private final int bucketCount;
     private final Ints starts;
@@ -157,18 +172,55 @@ public final class HashIndex {
       place(hashes);
     }
 
-    /** Reports every pair of keys with equal hashes. */
-    public void forEachCollision(Collisions collisions) {
+    /**
+     * Sorts each crowded bucket, and has every two keys that may be equal compared.
+     *
+     * @param order compares two keys by number, and throws if they are equal
+     */
+    public void sortCrowds(IntBinaryOperator order) {
       for (int bucket = 0; bucket < bucketCount; bucket++) {
+        int start = starts.get(bucket);
         int end = starts.get(bucket + 1L);
-        for (int first = starts.get(bucket); first < end; first++) {
-          for (int second = first + 1; second < end; second++) {
-            if (hashAt(first) == hashAt(second)) {
-              collisions.accept(keyAt(first), keyAt(second));
-            }
+        if (end - start > CROWDED_ABOVE) {
+          sort(start, end, order);
+        } else {
+          compareEqualHashes(start, end, order);
+        }
+      }
+    }
+
+    private void compareEqualHashes(int start, int end, IntBinaryOperator order) {
+      for (int first = start; first < end; first++) {
+        for (int second = first + 1; second < end; second++) {
+          if (hashAt(first) == hashAt(second)) {
+            var _ = order.applyAsInt(keyAt(first), keyAt(second));
           }
         }
       }
+    }
+
+    /** No sort can leave two keys side by side that it has not compared. */
+    private void sort(int start, int end, IntBinaryOperator order) {
+      new IntroSorter() {
+        private int pivot;
+
+        @Override
+        protected void setPivot(int slot) {
+          pivot = keyAt(slot);
+        }
+
+        @Override
+        protected int comparePivot(int slot) {
+          return pivot == keyAt(slot) ? 0 : order.applyAsInt(pivot, keyAt(slot));
+        }
+
+        @Override
+        protected void swap(int slot, int other) {
+          long moved = slots.get(slot);
+          slots.set(slot, slots.get(other));
+          slots.set(other, moved);
+        }
+      }.sort(start, end);
     }
 
     /** Writes the index, in which each run of {@code 1 << placeShift} keys is one place. */

@@ -74,7 +74,7 @@ public final class IdFinder {
     HashIndex index = live.segment().idIndex();
     int candidateCount = index.sift(hashes, count, bounds, candidates);
     for (int c = 0; c < candidateCount; c++) {
-      slots[c] = index.nextSlot(hashes[candidates[c]], HashIndex.NONE);
+      slots[c] = index.firstSlot(hashes[candidates[c]]);
     }
     Prefetcher.ids(live.segment(), slots, candidateCount);
     int left = count;

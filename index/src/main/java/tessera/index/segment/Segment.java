@@ -49,6 +49,7 @@ public final class Segment {
   private final StoredListings stored;
   private final BytesColumn ids;
   private final HashIndex idIndex;
+  private final CrowdedIds crowdedIds;
   private final Packed large;
   private final WrittenNumbers[] numbers;
   private final WrittenNumbers ranks;
@@ -59,7 +60,9 @@ public final class Segment {
   private final Derived heritage;
 
   /** Opens the sections in the order in which {@code SegmentWriter} describes them. */
-  private Segment(CheckedBytes bytes, Schema schema, @Nullable Derived heritage) {
+  private Segment(
+      CheckedBytes bytes, Schema schema, @Nullable Derived heritage, CrowdedIds crowdedIds) {
+    this.crowdedIds = crowdedIds;
     this.heritage = heritage == null ? derived : heritage;
     this.bytes = bytes;
     this.schema = schema;
@@ -101,7 +104,7 @@ public final class Segment {
 
   /** Opens bytes that may have been loaded ahead. */
   public static Segment open(CheckedBytes bytes, Schema schema) {
-    return new Segment(bytes, schema, null);
+    return new Segment(bytes, schema, null, new CrowdedIds());
   }
 
   /** The number of listings, deleted or not. */
@@ -123,11 +126,14 @@ public final class Segment {
   /** The doc of the listing with this id, deleted or not, or -1. A miss is cheap. */
   public int find(byte[] id) {
     int hash = HashIndex.hash(id, 0, id.length);
-    return findFrom(idIndex.nextSlot(hash, HashIndex.NONE), hash, id);
+    return findFrom(idIndex.firstSlot(hash), hash, id);
   }
 
   /** As {@link #find}, given the id's hash and its first slot in the index. */
   int findFrom(int firstSlot, int hash, byte[] id) {
+    if (firstSlot != HashIndex.NONE && HashIndex.isCrowded(idIndex.bucket(hash))) {
+      return crowdedIds.find(id, idIndex.bucket(hash), idIndex, ids);
+    }
     for (int slot = firstSlot; slot != HashIndex.NONE; slot = idIndex.nextSlot(hash, slot)) {
       int doc = idIndex.place(slot);
       if (ids.compare(doc, id, 0, id.length) == 0) {
@@ -247,7 +253,7 @@ public final class Segment {
 
   /** The same, through some other reader of its bytes. */
   Segment through(CheckedBytes reader) {
-    return new Segment(reader, schema, heritage);
+    return new Segment(reader, schema, heritage, crowdedIds);
   }
 
   /** See {@link Listing#isLarge}. */

@@ -56,8 +56,8 @@ public final class TermDictionary {
     }
   }
 
-  /** How many terms sort before a key. */
-  public int countBefore(byte[] key) {
+  /** The one block that may hold a key, found without its hash. */
+  public int blockByOrder(byte[] key) {
     int low = 0;
     for (int high = blockCount(); high - low > 1; ) {
       int middle = (low + high) >>> 1;
@@ -67,8 +67,13 @@ public final class TermDictionary {
         high = middle;
       }
     }
+    return low;
+  }
+
+  /** How many terms sort before a key. */
+  public int countBefore(byte[] key) {
     BytesRefBuilder there = new BytesRefBuilder();
-    for (Cursor cursor = new Cursor(low); cursor.next(); ) {
+    for (Cursor cursor = new Cursor(blockByOrder(key)); cursor.next(); ) {
       cursor.updateKey(there);
       if (there.get().compareTo(new BytesRef(key)) >= 0) {
         return cursor.number;
@@ -126,6 +131,10 @@ public final class TermDictionary {
   }
 
   private long locate(Term term) {
+    if (HashIndex.isCrowded(index.bucket(term.hash()))) {
+      Cursor cursor = new Cursor(blockByOrder(term.key()));
+      return cursor.seekInBlock(term) ? cursor.location() : Location.ABSENT;
+    }
     int slot = HashIndex.NONE;
     while ((slot = index.nextSlot(term.hash(), slot)) != HashIndex.NONE) {
       Cursor cursor = new Cursor(index.place(slot));

@@ -96,15 +96,17 @@ public final class SegmentWriter {
         };
     BytesColumn.write(out, size, hashedIds, starts);
     HashIndex.Writer index = new HashIndex.Writer(hashes, scratch);
-    index.forEachCollision(this::checkDistinct);
+    index.sortCrowds(this::compareDistinct);
     index.write(out, 0);
   }
 
-  private void checkDistinct(int doc, int otherDoc) {
+  private int compareDistinct(int doc, int otherDoc) {
     BytesRef id = BytesRef.deepCopyOf(source.id(doc));
-    if (id.bytesEquals(source.id(otherDoc))) {
+    int order = id.compareTo(source.id(otherDoc));
+    if (order == 0) {
       throw new IllegalArgumentException("two listings have the id " + id.utf8ToString());
     }
+    return order;
   }
 
   private void writeLarge() throws IOException {
