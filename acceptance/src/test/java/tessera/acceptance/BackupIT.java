@@ -91,6 +91,9 @@ class BackupIT {
 
     Path restored = directory.resolve("new");
     try {
+      // It fails after the copy, and must leave nothing in the next try's way.
+      assertThat(tessera(1, "cluster", "up", "--dir", restored, "--from", shelf, "--max-lag=77s"))
+          .contains("nothing was changed");
       tessera(
           0, "cluster", "up", "--dir", restored, "--from", shelf, "--snapshot", backup.snapshot());
       for (String address : addresses(restored)) {

@@ -69,12 +69,19 @@ final class BackupCommand {
         long bytesPerSecond = maxRate == null ? Long.MAX_VALUE : maxRate.bytes();
         try (var download = new Download(directory, node, bytesPerSecond)) {
           Description backup = download.take();
-          download.keepNewest(keep);
+          download.keepNewest(backup, keep);
           spec.commandLine()
               .getOut()
               .printf(
                   "Backed up %s, of which %s had to be copied.%n",
                   describe(backup), Units.roughly(download.fetchedBytes()));
+          for (String name : new Shelf(directory).contents().damaged()) {
+            spec.commandLine()
+                .getOut()
+                .printf(
+                    "note: %s is damaged or describes no backup, so unused files are kept until it is moved away.%n",
+                    name);
+          }
         }
       }
       return 0;
@@ -96,9 +103,13 @@ final class BackupCommand {
     public Integer call() throws IOException {
       PrintWriter out = spec.commandLine().getOut();
       var shelf = new Shelf(directory);
-      shelf.find(null);
+      Shelf.Contents contents = shelf.contents();
+      if (contents.damaged().isEmpty()) {
+        shelf.find(null);
+      }
       Map<Description.File, Boolean> sound = new HashMap<>();
-      for (Description backup : shelf.backups()) {
+      for (Shelf.Entry entry : contents.readable()) {
+        Description backup = entry.backup();
         for (Description.File file : backup.files()) {
           if (!sound.containsKey(file)) {
             sound.put(file, shelf.isSound(file));
@@ -112,7 +123,8 @@ final class BackupCommand {
         out.println(
             describe(backup) + (damaged.isEmpty() ? ": sound" : ": missing or damaged " + damaged));
       }
-      if (sound.containsValue(false)) {
+      contents.damaged().forEach(name -> out.println(name + ": damaged, or describes no backup"));
+      if (sound.containsValue(false) || !contents.damaged().isEmpty()) {
         throw new Failure("not every backup in " + directory + " can be restored");
       }
       return 0;

@@ -79,6 +79,7 @@ final class ClusterCommand {
         if (backup != null) {
           Map.Entry<String, Path> node = cluster.firstNode();
           first = backup.restore(node.getKey(), node.getValue(), out);
+          options.requireAgreement(asked.config(), first.config());
         }
         options.requireAgreement(
             asked.config(), cluster.startCoordinators(first, timeout).config());

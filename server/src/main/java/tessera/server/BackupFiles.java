@@ -2,6 +2,7 @@ package tessera.server;
 
 import static tessera.index.Refusal.Code.INVALID_REQUEST;
 
+import java.util.concurrent.CompletableFuture;
 import tessera.cluster.Backups;
 import tessera.cluster.Service;
 import tessera.index.Json;
@@ -10,6 +11,7 @@ import tessera.server.http.Exchange;
 import tessera.server.http.Response;
 import tessera.store.Backup;
 import tessera.store.Blob;
+import tessera.store.file.Checksums;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -34,12 +36,14 @@ final class BackupFiles {
     String file = arguments.takeText("file");
     long offset = arguments.takeNumber("offset", Long.MAX_VALUE).orElse(0);
     int length = (int) arguments.takeNumber("length", MAX_CHUNK_BYTES).orElse(MAX_CHUNK_BYTES);
+    boolean digest = arguments.takeFlag("digest");
     arguments.refuseRest();
     if (file == null) {
       throw INVALID_REQUEST.because("file: must name one of the backup's files");
     }
+    CompletableFuture<byte[]> read = service.backups().read(id, file, offset, length);
     exchange.respondWhen(
-        service.backups().read(id, file, offset, length),
+        digest ? read.thenApplyAsync(Checksums::sha256) : read,
         bytes -> Response.of("application/octet-stream", bytes, bytes.length));
   }
 
@@ -65,6 +69,7 @@ final class BackupFiles {
         Json.MAPPER
             .createObjectNode()
             .put("id", Long.toHexString(started.id()))
+            .put("digests", true)
             .put("snapshot", contents.snapshot().seq())
             .put("token", contents.snapshot().encode())
             .put("listings", contents.listings())

@@ -504,6 +504,7 @@ paths:
                 file: {type: string}
                 offset: {type: integer, format: int64, minimum: 0}
                 length: {type: integer, minimum: 0, maximum: 4194304}
+                digest: {type: boolean, description: Asks for the SHA-256 of the bytes in their place.}
       responses:
         "200":
           description: The bytes.
@@ -1255,6 +1256,7 @@ components:
         snapshot: {$ref: "#/components/schemas/Seq"}
         token: {$ref: "#/components/schemas/Token"}
         listings: {type: integer, format: int64}
+        digests: {type: boolean, description: "The node takes `digest`."}
         epoch: {type: integer, format: int64}
         position: {type: integer, format: int64}
         files:

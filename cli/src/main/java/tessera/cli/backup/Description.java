@@ -38,6 +38,11 @@ public record Description(
     public String nameOnShelf() {
       return "%s.%08x".formatted(name, crc32c);
     }
+
+    static boolean isNameOnShelf(String name) {
+      return name.matches(".*\\.[0-9a-f]{8}")
+          && PartId.parse(name.substring(0, name.lastIndexOf('.'))).isPresent();
+    }
   }
 
   public Description {

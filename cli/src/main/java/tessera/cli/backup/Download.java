@@ -3,16 +3,15 @@ package tessera.cli.backup;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.lang.foreign.MemorySegment;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.regex.Pattern;
 import org.apache.lucene.store.RateLimiter;
 import tessera.client.Reply;
 import tessera.store.env.Disk;
@@ -21,12 +20,7 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** Adds a backup to a {@link Shelf}, fetching only the files that it lacks. */
 public final class Download implements AutoCloseable {
-  private static final int CHUNK_BYTES = 4 << 20;
-  private static final String PARTIAL = ".part";
-
-  /** Nothing else in the directory is ever removed. */
-  private static final Pattern OURS =
-      Pattern.compile("[a-z]+(-[0-9a-f]+)+\\.[0-9a-f]{8}(\\.part)?|backup-[0-9]+\\.json(\\.part)?");
+  static final String PARTIAL = ".part";
 
   /** The node that is backed up. */
   @FunctionalInterface
@@ -48,7 +42,7 @@ public final class Download implements AutoCloseable {
     this.files = FileDisk.open(directory);
     this.node = node;
     this.pace = new RateLimiter.SimpleRateLimiter(bytesPerSecond / (double) (1 << 20));
-    this.chunkBytes = Math.min(CHUNK_BYTES, bytesPerSecond);
+    this.chunkBytes = Math.min(Held.CHUNK_BYTES, bytesPerSecond);
   }
 
   /** Checks files before and after the node holds them, since it lets go when left unread. */
@@ -61,18 +55,21 @@ public final class Download implements AutoCloseable {
       }
     }
     ObjectNode started = (ObjectNode) node.post("/v1/backup", "").json();
-    String id = started.remove("id").stringValue();
     Description backup;
     List<Description.File> fetched = new ArrayList<>();
-    try (Ending _ = () -> end(id)) {
+    try (var held = new Held(node, started)) {
       backup = describe(started);
-      if (last.isPresent() && last.get().clusterId() != backup.clusterId()) {
-        throw new IOException(shelf.directory() + " holds the backups of another cluster");
+      if (last.isPresent()) {
+        requireToFollow(last.get(), backup);
       }
       for (Description.File file : backup.files()) {
         if (!sound.contains(file) && !shelf.isSound(file)) {
-          fetch(id, file);
+          fetch(held, file);
           fetched.add(file);
+        } else if (!held.startsAs(file, shelf.directory().resolve(file.nameOnShelf()))) {
+          throw new IOException(
+              "%s in %s is not this cluster's file of that name, so the backups there are of another history; use a new directory"
+                  .formatted(file.nameOnShelf(), shelf.directory()));
         }
       }
     }
@@ -87,22 +84,9 @@ public final class Download implements AutoCloseable {
     return fetchedBytes;
   }
 
-  /** Removes all but the newest backups, and every file that those do not use. */
-  public void keepNewest(int count) throws IOException {
-    Set<String> used = new HashSet<>();
-    for (Description backup : shelf.backups().reversed().stream().limit(count).toList()) {
-      used.add(Shelf.nameOf(backup));
-      backup.files().forEach(file -> used.add(file.nameOnShelf()));
-    }
-    List<String> unused =
-        files.list().stream()
-            .filter(OURS.asMatchPredicate())
-            .filter(name -> !used.contains(name))
-            .toList();
-    // Descriptions first, so that a crash leaves none without its files.
-    unused.stream().filter(name -> name.endsWith(".json")).forEach(files::delete);
-    files.syncDirectory();
-    unused.forEach(files::delete);
+  /** Removes all but this backup and the newest others, and every file that those do not use. */
+  public void keepNewest(Description taken, int count) throws IOException {
+    Pruning.keep(shelf, files, taken, count);
   }
 
   @Override
@@ -116,27 +100,30 @@ public final class Download implements AutoCloseable {
     return Shelf.JSON.treeToValue(started, Description.class);
   }
 
-  private void fetch(String id, Description.File file) throws IOException {
-    String partial = file.nameOnShelf() + PARTIAL;
-    try (Disk.File to = files.open(partial).orElseGet(() -> files.create(partial))) {
-      for (long offset; (offset = to.length()) < file.bytes(); ) {
-        var range = Map.of("id", id, "file", file.name(), "offset", offset, "length", chunkBytes);
-        byte[] chunk = node.post("/v1/backup/read", json(range)).body();
-        to.write(offset, MemorySegment.ofArray(chunk));
-        fetchedBytes += chunk.length;
-        pace.pause(chunk.length);
-      }
+  /** A backup that came before the newest would be neither restored by default, nor kept. */
+  private void requireToFollow(Description newest, Description backup) throws IOException {
+    if (newest.clusterId() != backup.clusterId()) {
+      throw new IOException(shelf.directory() + " holds the backups of another cluster");
+    }
+    if (backup.snapshot() < newest.snapshot()) {
+      throw new IOException(
+          "%s holds a backup of snapshot %d, and this cluster is only at %d, so that one is of a restore or recovery which this cluster has not been through; use another directory, or move away the later backup-*.json"
+              .formatted(shelf.directory(), newest.snapshot(), backup.snapshot()));
     }
   }
 
-  /** An interrupted backup must be ended too, or it takes one of the node's few places. */
-  private void end(String id) throws IOException {
-    boolean interrupted = Thread.interrupted();
-    try {
-      node.post("/v1/backup/end", json(Map.of("id", id)));
-    } finally {
-      if (interrupted) {
-        Thread.currentThread().interrupt();
+  private void fetch(Held held, Description.File file) throws IOException {
+    String partial = file.nameOnShelf() + PARTIAL;
+    Path path = shelf.directory().resolve(partial);
+    if (Files.exists(path) && !held.startsAs(file, path)) {
+      files.delete(partial);
+    }
+    try (Disk.File to = files.open(partial).orElseGet(() -> files.create(partial))) {
+      for (long offset; (offset = to.length()) < file.bytes(); ) {
+        byte[] chunk = held.read(file, offset, chunkBytes);
+        to.write(offset, MemorySegment.ofArray(chunk));
+        fetchedBytes += chunk.length;
+        pace.pause(chunk.length);
       }
     }
   }
@@ -153,23 +140,30 @@ public final class Download implements AutoCloseable {
     files.rename(partial, file.nameOnShelf());
   }
 
-  private void publish(Description backup) {
+  /** A backup replaces only one that differs from it in nothing but the time. */
+  private String nameFor(Description backup) throws IOException {
+    for (Shelf.Entry entry : shelf.contents().readable()) {
+      if (entry.backup().files().equals(backup.files())) {
+        return entry.name();
+      }
+    }
+    int last =
+        shelf.descriptionFiles().stream()
+            .filter(file -> file.snapshot() == backup.snapshot())
+            .mapToInt(DescriptionFile::number)
+            .max()
+            .orElse(0);
+    return new DescriptionFile(backup.snapshot(), last + 1).name();
+  }
+
+  private void publish(Description backup) throws IOException {
     files.syncDirectory();
-    String name = Shelf.nameOf(backup);
+    String name = nameFor(backup);
     try (Disk.File to = files.create(name + PARTIAL)) {
-      to.write(0, MemorySegment.ofArray(Shelf.JSON.writeValueAsBytes(backup)));
+      to.write(0, MemorySegment.ofArray(DescriptionFile.encode(backup)));
       to.sync();
     }
     files.rename(name + PARTIAL, name);
     files.syncDirectory();
-  }
-
-  private static String json(Map<String, ?> members) {
-    return Shelf.JSON.writeValueAsString(members);
-  }
-
-  private interface Ending extends AutoCloseable {
-    @Override
-    void close() throws IOException;
   }
 }

@@ -11,7 +11,8 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.regex.Pattern;
+import java.util.Optional;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedInputStream;
@@ -19,7 +20,6 @@ import org.apache.lucene.util.IOUtils;
 import org.jspecify.annotations.Nullable;
 import tessera.store.log.Epoch;
 import tessera.store.log.Jump;
-import tools.jackson.core.JacksonException;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.SerializationFeature;
 import tools.jackson.databind.json.JsonMapper;
@@ -29,6 +29,7 @@ import tools.jackson.databind.json.JsonMapper;
  *
  * <pre>
  * backup-SNAPSHOT.json   a {@link Description}
+ * backup-SNAPSHOT-N.json another of the same snapshot
  * NAME.CRC32C            a file of one backup or of several
  * NAME.CRC32C.part       the start of one, which the next backup goes on with
  * restore-EPOCH          an empty file, for each restore that was made from here
@@ -42,36 +43,71 @@ public record Shelf(Path directory) {
           .enable(DeserializationFeature.FAIL_ON_NULL_CREATOR_PROPERTIES)
           .build();
 
-  private static final Pattern DESCRIPTION = Pattern.compile("backup-[0-9]+\\.json");
   private static final String RESTORE = "restore-";
 
-  static String nameOf(Description backup) {
-    return "backup-" + backup.snapshot() + ".json";
+  /** Sets apart even the restores under a clock that has stopped. */
+  private static final int CHANCE_MILLIS = 1_000;
+
+  /** A backup, and the name of its description. */
+  public record Entry(String name, Description backup) {}
+
+  /**
+   * @param readable oldest first
+   * @param damaged the names of the descriptions that cannot be read
+   */
+  public record Contents(List<Entry> readable, List<String> damaged) {}
+
+  public Contents contents() throws IOException {
+    List<Entry> readable = new ArrayList<>();
+    List<String> damaged = new ArrayList<>();
+    for (DescriptionFile file : descriptionFiles()) {
+      file.read(directory)
+          .ifPresentOrElse(
+              backup -> readable.add(new Entry(file.name(), backup)),
+              () -> damaged.add(file.name()));
+    }
+    readable.sort(Comparator.comparing(entry -> entry.backup().image().at()));
+    return new Contents(readable, damaged);
   }
 
-  /** Oldest first. */
+  /** Those that can be read, oldest first. */
   public List<Description> backups() throws IOException {
-    List<Description> backups = new ArrayList<>();
+    return contents().readable().stream().map(Entry::backup).toList();
+  }
+
+  List<DescriptionFile> descriptionFiles() throws IOException {
     try (Stream<Path> entries = Files.list(directory)) {
-      for (Path entry : entries.toList()) {
-        if (DESCRIPTION.matcher(entry.getFileName().toString()).matches()) {
-          backups.add(read(entry));
-        }
+      return entries
+          .flatMap(entry -> DescriptionFile.named(entry.getFileName().toString()).stream())
+          .sorted(
+              Comparator.comparingLong(DescriptionFile::snapshot)
+                  .thenComparingInt(DescriptionFile::number))
+          .toList();
+    }
+  }
+
+  /** The newest backup of a snapshot, or of all. An older one never stands in for it unasked. */
+  public Description find(@Nullable Long snapshot) throws IOException {
+    Contents contents = contents();
+    Optional<Entry> found =
+        contents.readable().reversed().stream()
+            .filter(entry -> snapshot == null || entry.backup().snapshot() == snapshot)
+            .findFirst();
+    for (DescriptionFile file : descriptionFiles().reversed()) {
+      if (found.isPresent() && found.get().name().equals(file.name())) {
+        break;
+      }
+      if (contents.damaged().contains(file.name())
+          && (snapshot == null || file.snapshot() == snapshot)) {
+        throw new IOException(
+            directory.resolve(file.name())
+                + " is damaged or describes no backup; move it away, or give another --snapshot");
       }
     }
-    backups.sort(
-        Comparator.comparingLong(Description::epoch).thenComparingLong(Description::position));
-    return backups;
-  }
-
-  /** The backup of a snapshot, or the newest. */
-  public Description find(@Nullable Long snapshot) throws IOException {
-    List<Description> all = backups();
     String wanted = snapshot == null ? "" : " of snapshot " + snapshot;
-    return all.reversed().stream()
-        .filter(backup -> snapshot == null || backup.snapshot() == snapshot)
-        .findFirst()
-        .orElseThrow(() -> new IOException(directory + " holds no backup" + wanted));
+    return found
+        .orElseThrow(() -> new IOException(directory + " holds no backup" + wanted))
+        .backup();
   }
 
   /**
@@ -89,12 +125,17 @@ public record Shelf(Path directory) {
               .max()
               .orElse(0);
     }
-    long millis = now.toEpochMilli();
+    long takenMillis = Long.MIN_VALUE;
     for (Description backup : backups()) {
       known = Math.max(known, backup.epoch());
-      millis = Math.max(millis, Instant.parse(backup.taken()).toEpochMilli());
+      takenMillis = Math.max(takenMillis, Instant.parse(backup.taken()).toEpochMilli());
     }
-    return Jump.restoredAfter(new Epoch(known), millis);
+    long millis = now.toEpochMilli();
+    if (millis <= Math.max(known, takenMillis)) {
+      // Another restore may have been made from a copy of this directory, which looked the same.
+      millis += ThreadLocalRandom.current().nextInt(CHANCE_MILLIS);
+    }
+    return Jump.restoredAfter(new Epoch(known), Jump.notBefore(takenMillis, millis));
   }
 
   /** Durably tells later restores of this one, before its cluster can issue a seq. */
@@ -126,14 +167,6 @@ public record Shelf(Path directory) {
     CRC32C crc = new CRC32C();
     try (InputStream in = new CheckedInputStream(Files.newInputStream(from), crc)) {
       return in.transferTo(to) == expected.bytes() && crc.getValue() == expected.crc32c();
-    }
-  }
-
-  private static Description read(Path path) throws IOException {
-    try {
-      return JSON.readValue(Files.readAllBytes(path), Description.class);
-    } catch (JacksonException e) {
-      throw new IOException(path + " does not describe a backup", e);
     }
   }
 }

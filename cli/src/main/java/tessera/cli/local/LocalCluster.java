@@ -36,6 +36,9 @@ public final class LocalCluster implements AutoCloseable {
   /** A file that stands in for cluster.json until the cluster has been created. */
   private static final String UNFINISHED = "unfinished";
 
+  /** Beside that, it says that the first node's directory holds only a copy of a backup. */
+  private static final String RESTORING = "restoring";
+
   private interface Probe<T> {
     /** Empty, or an {@link IOException}, means not yet. */
     Optional<T> get() throws IOException;
@@ -113,11 +116,16 @@ public final class LocalCluster implements AutoCloseable {
   private static void clearFailedStart(Layout layout, FileDisk files) throws IOException {
     if (files.list().contains(UNFINISHED)) {
       stopAll(layout.directory());
-      for (Server coordinator : layout.coordinators()) {
-        if (Files.exists(coordinator.data())) {
-          PathUtils.deleteDirectory(coordinator.data());
+      List<Server> made = new ArrayList<>(layout.coordinators());
+      if (files.list().contains(RESTORING)) {
+        made.add(layout.nodes().getFirst());
+      }
+      for (Server server : made) {
+        if (Files.exists(server.data())) {
+          PathUtils.deleteDirectory(server.data());
         }
       }
+      files.delete(RESTORING);
     }
     for (Server server : layout.servers()) {
       if (Files.exists(server.data())) {
@@ -142,6 +150,7 @@ public final class LocalCluster implements AutoCloseable {
     if (!isNew) {
       throw new IOException(layout.directory() + " holds a cluster; restore into a new directory");
     }
+    files.create(RESTORING).close();
     Server first = layout.nodes().getFirst();
     return Map.entry(first.name(), first.data());
   }
@@ -176,6 +185,7 @@ public final class LocalCluster implements AutoCloseable {
             timeout,
             () -> "the coordinators did not give the cluster's record");
     writeFile();
+    files.delete(RESTORING);
     files.delete(UNFINISHED);
     return record;
   }

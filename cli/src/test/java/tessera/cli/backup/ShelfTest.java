@@ -6,9 +6,14 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tessera.store.Token;
 import tessera.store.log.Epoch;
 
 /** A restore must open above all that the directory knows of, whatever the clock shows. */
@@ -29,7 +34,23 @@ class ShelfTest {
   @Test
   void theTimeIsNeverBeforeTheNewestBackup() throws IOException {
     assertThat(withBackup(3).epochOfRestore(Instant.ofEpochSecond(5)).value())
-        .isEqualTo(TAKEN.toEpochMilli());
+        .isBetween(TAKEN.toEpochMilli(), TAKEN.plusSeconds(6).toEpochMilli());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restoresFromCopiesOfOneDirectoryDifferThoughTheClockIsBehind(boolean restoredBefore)
+      throws IOException {
+    Shelf shelf = withBackup(restoredBefore ? TAKEN.toEpochMilli() - 5_000 : 3);
+    Instant slow = TAKEN.minusSeconds(3600);
+
+    assertThat(shelf.epochOfRestore(slow.plusSeconds(10)).value())
+        .isGreaterThan(shelf.epochOfRestore(slow).value() + 5_000);
+    Set<Epoch> underAStoppedClock = new HashSet<>();
+    for (int i = 0; i < 20; i++) {
+      underAStoppedClock.add(shelf.epochOfRestore(slow));
+    }
+    assertThat(underAStoppedClock).hasSizeGreaterThan(10);
   }
 
   @Test
@@ -53,9 +74,13 @@ class ShelfTest {
   }
 
   private Shelf withBackup(long epoch) throws IOException {
+    String token = new Token(7, new Epoch(epoch), epoch).encode();
+    var image = new Description.File("image-" + epoch + "-1", 0, 0);
     var backup =
-        new Description(Description.FORMAT, TAKEN.toString(), epoch, "", 0, epoch, 1, List.of());
-    Files.write(directory.resolve(Shelf.nameOf(backup)), Shelf.JSON.writeValueAsBytes(backup));
+        new Description(
+            Description.FORMAT, TAKEN.toString(), epoch, token, 0, epoch, 1, List.of(image));
+    Files.write(
+        directory.resolve("backup-" + epoch + ".json"), Shelf.JSON.writeValueAsBytes(backup));
     return new Shelf(directory);
   }
 }

@@ -3,8 +3,7 @@ package tessera.store.keys;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.ByteBuffer;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
+import tessera.store.file.Checksums;
 
 /** An idempotency key, as the first 128 bits of its SHA-256. */
 public record RequestKey(long high, long low) implements Comparable<RequestKey> {
@@ -24,10 +23,6 @@ public record RequestKey(long high, long low) implements Comparable<RequestKey> 
   }
 
   private static ByteBuffer sha256(byte[] bytes) {
-    try {
-      return ByteBuffer.wrap(MessageDigest.getInstance("SHA-256").digest(bytes));
-    } catch (NoSuchAlgorithmException impossible) {
-      throw new IllegalStateException("every JDK has SHA-256", impossible);
-    }
+    return ByteBuffer.wrap(Checksums.sha256(bytes));
   }
 }

@@ -1,6 +1,7 @@
 package tessera.store.log;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.stream.Stream;
 import org.apache.lucene.store.DataInput;
 import org.apache.lucene.store.DataOutput;
@@ -36,6 +37,8 @@ public enum Jump {
   /** Its seqs stay below 2^53, which JSON readers hold exactly. As a time it is in 2223. */
   private static final long LAST_RESTORED_EPOCH = 8_000_000_000_000L;
 
+  private static final long DAY_MILLIS = Duration.ofDays(1).toMillis();
+
   private final byte code;
   private final int logFormat;
 
@@ -60,12 +63,26 @@ public enum Jump {
    * clock that is behind the known epoch says nothing, so then the epoch jumps.
    */
   public static Epoch restoredAfter(Epoch known, long wallMillis) {
-    long epoch = wallMillis > known.value() ? wallMillis : known.value() + RESTORED_EPOCHS;
+    long epoch =
+        wallMillis > known.value()
+            ? wallMillis
+            : notBefore(known.value() + RESTORED_EPOCHS, wallMillis);
     if (epoch > LAST_RESTORED_EPOCH) {
       throw new IllegalArgumentException(
           "this machine's clock, or a time in the backups, is centuries ahead");
     }
     return new Epoch(epoch);
+  }
+
+  /**
+   * The time, or if the clock is behind a floor, a number just above that. It rises with the
+   * clock's time of day, so two that start from one floor, and know nothing of each other, still
+   * differ.
+   */
+  public static long notBefore(long floorMillis, long wallMillis) {
+    return wallMillis >= floorMillis
+        ? wallMillis
+        : floorMillis + Math.floorMod(wallMillis, DAY_MILLIS);
   }
 
   /** The seq of the snapshot that the epoch opens with. */

@@ -36,11 +36,11 @@ class JumpTest {
   }
 
   @Test
-  void aClockThatIsBehindTheKnownEpochIsIgnored() {
+  void aClockThatIsBehindTheKnownEpochAddsOnlyItsTimeOfDay() {
     Epoch known = new Epoch(NOW);
 
     assertThat(opening(Jump.restoredAfter(known, NOW - SECOND)) - opening(known))
-        .isEqualTo(15_000_000_000_000L);
+        .isEqualTo(15_000_000_000_000L + 86_399_000_000L);
   }
 
   @Test

@@ -1,0 +1,80 @@
+package tessera.cli.backup;
+
+import static tools.jackson.databind.SerializationFeature.INDENT_OUTPUT;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.DateTimeException;
+import java.time.Instant;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import tessera.index.Refusal;
+import tessera.store.Token;
+import tessera.store.file.Checksums;
+import tessera.store.log.Epoch;
+import tessera.store.log.Jump;
+import tessera.store.part.PartId;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * The file of one {@link Description}.
+ *
+ * @param number counts from 1 the backups of one snapshot. Those differ by what takes no seq, such
+ *     as a change of the limits or a rise of the formats.
+ */
+record DescriptionFile(long snapshot, int number) {
+  private static final Pattern NAME =
+      Pattern.compile("backup-(0|[1-9][0-9]{0,17})(?:-([2-9]|[1-9][0-9]{1,8}))?\\.json");
+  private static final String CHECKSUM = "checksum";
+
+  static Optional<DescriptionFile> named(String name) {
+    Matcher match = NAME.matcher(name);
+    if (!match.matches()) {
+      return Optional.empty();
+    }
+    int number = match.group(2) == null ? 1 : Integer.parseInt(match.group(2));
+    return Optional.of(new DescriptionFile(Long.parseLong(match.group(1)), number));
+  }
+
+  String name() {
+    return "backup-" + snapshot + (number == 1 ? "" : "-" + number) + ".json";
+  }
+
+  static byte[] encode(Description backup) {
+    ObjectNode json = Shelf.JSON.valueToTree(backup);
+    return Shelf.JSON.writeValueAsBytes(json.put(CHECKSUM, checksumOf(backup)));
+  }
+
+  /** Gives nothing if the file is damaged, or is no backup's. */
+  Optional<Description> read(Path directory) throws IOException {
+    try {
+      JsonNode json = Shelf.JSON.readTree(Files.readAllBytes(directory.resolve(name())));
+      Description backup = Shelf.JSON.treeToValue(json, Description.class);
+      return Optional.ofNullable(backup)
+          .filter(_ -> !json.has(CHECKSUM) || json.get(CHECKSUM).asLong() == checksumOf(backup))
+          .filter(this::agreesWithItself);
+    } catch (JacksonException | Refusal | DateTimeException | IllegalArgumentException damaged) {
+      return Optional.empty();
+    }
+  }
+
+  /** Earlier releases wrote no checksum, but nearly all that a restore reads is said twice. */
+  private boolean agreesWithItself(Description backup) {
+    var epoch = new Epoch(backup.epoch());
+    var _ = Jump.restoredAfter(epoch, Instant.parse(backup.taken()).toEpochMilli());
+    String image = new PartId(PartId.Kind.IMAGE, epoch, backup.position()).name();
+    return backup.snapshot() == snapshot
+        && Token.parse(backup.token()).seq() == snapshot
+        && !backup.files().isEmpty()
+        && backup.files().getLast().name().equals(image);
+  }
+
+  private static long checksumOf(Description backup) {
+    byte[] bytes = Shelf.JSON.writer().without(INDENT_OUTPUT).writeValueAsBytes(backup);
+    return Integer.toUnsignedLong(Checksums.of(bytes, bytes.length));
+  }
+}

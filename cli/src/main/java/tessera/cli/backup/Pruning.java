@@ -1,0 +1,48 @@
+package tessera.cli.backup;
+
+import java.io.IOException;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import tessera.store.env.FileDisk;
+
+/** Removes the backups that are not to be kept, and their files. It removes nothing else. */
+final class Pruning {
+  private Pruning() {}
+
+  /**
+   * Keeps this backup and the newest others, so many in all. While a description is damaged, no
+   * file but a description goes, since nobody can tell which ones it needs.
+   */
+  static void keep(Shelf shelf, FileDisk files, Description taken, int count) throws IOException {
+    Shelf.Contents contents = shelf.contents();
+    List<Shelf.Entry> newestFirst = contents.readable().reversed();
+    List<Shelf.Entry> wanted =
+        Stream.concat(
+                newestFirst.stream().filter(entry -> entry.backup().equals(taken)),
+                newestFirst.stream())
+            .distinct()
+            .toList();
+    // Descriptions first, so that a crash leaves none without its files.
+    wanted.stream().skip(count).forEach(entry -> files.delete(entry.name()));
+    files.syncDirectory();
+    if (contents.damaged().isEmpty()) {
+      Set<String> used = new HashSet<>();
+      wanted.stream()
+          .limit(count)
+          .forEach(entry -> entry.backup().files().forEach(file -> used.add(file.nameOnShelf())));
+      files.list().stream()
+          .filter(name -> isOurs(name) && !used.contains(name))
+          .forEach(files::delete);
+    }
+  }
+
+  private static boolean isOurs(String name) {
+    if (!name.endsWith(Download.PARTIAL)) {
+      return Description.File.isNameOnShelf(name);
+    }
+    String whole = name.substring(0, name.length() - Download.PARTIAL.length());
+    return Description.File.isNameOnShelf(whole) || DescriptionFile.named(whole).isPresent();
+  }
+}

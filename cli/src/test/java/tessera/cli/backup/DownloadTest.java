@@ -1,0 +1,210 @@
+package tessera.cli.backup;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tessera.client.Reply;
+import tessera.store.Token;
+import tessera.store.file.Checksums;
+import tessera.store.log.Epoch;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Taking a backup destroys nothing that it was not told to, and what it leaves can be restored. */
+class DownloadTest {
+  private static final int ALL = Integer.MAX_VALUE;
+
+  @TempDir Path directory;
+  private boolean givesDigests = true;
+
+  @Test
+  void aBackupOfTheSameSnapshotReplacesNoneThatDiffers() throws IOException {
+    Description first = take(1, 10, 5, "kettle", ALL);
+    take(1, 12, 5, "kettle", ALL);
+    Description last = take(1, 12, 5, "kettle", ALL);
+
+    assertThat(shelf().backups()).containsExactly(first, last);
+    assertThat(new DescriptionFile(5, 1).read(directory)).contains(first);
+    assertThat(shelf().find(5L)).isEqualTo(last);
+    assertAllSound();
+  }
+
+  @Test
+  void aClusterThatIsBehindTheDirectoryIsRefused() throws IOException {
+    Description ofARestore = take(1_800_000_000_000L, 11, 1_800_000_000_000_000L, "kettle", 1);
+
+    assertThatIOException()
+        .isThrownBy(() -> take(2, 20, 9, "lamp", 1))
+        .withMessageContaining("has not been through");
+    assertThat(shelf().backups()).containsExactly(ofARestore);
+  }
+
+  @Test
+  void theNewBackupIsKeptThoughItsNodeHadFewerRecords() throws IOException {
+    take(1, 12, 5, "kettle", 1);
+    Description last = take(1, 11, 5, "kettle", 1);
+
+    assertThat(shelf().backups()).containsExactly(last);
+    assertAllSound();
+  }
+
+  @Test
+  void otherFilesAreLeftAlone() throws IOException {
+    List<String> others =
+        List.of("secrets-1.20270106", "catalogue-de.20270106.part", "backup-20270106.json");
+    for (String name : others) {
+      Files.writeString(directory.resolve(name), "{}");
+    }
+    take(1, 10, 5, "kettle", 1);
+    Files.move(directory.resolve(others.getLast()), directory.resolve("aside"));
+    Description last = take(2, 20, 6, "lamp", 1);
+
+    assertThat(directory.toFile().list())
+        .contains(
+            others.get(0), others.get(1), "backup-6.json", last.files().getFirst().nameOnShelf())
+        .noneMatch(name -> name.startsWith("segment-1-") || name.equals("backup-5.json"));
+  }
+
+  @Test
+  void noFlippedBitOfADescriptionChangesWhatIsRestored() throws IOException {
+    Description taken = take(1, 10, 5, "kettle", ALL);
+    Path path = directory.resolve("backup-5.json");
+    byte[] sound = Files.readAllBytes(path);
+    for (int bit = 0; bit < sound.length * 8; bit++) {
+      byte[] flipped = sound.clone();
+      flipped[bit / 8] ^= (byte) (1 << (bit % 8));
+      Files.write(path, flipped);
+
+      assertThat(shelf().backups()).as("with bit %d flipped", bit).isSubsetOf(taken);
+    }
+  }
+
+  @Test
+  void aDescriptionWithoutAChecksumMustAgreeWithItsImage() throws IOException {
+    ObjectNode json = Shelf.JSON.valueToTree(take(1, 10, 5, "kettle", ALL));
+    Files.writeString(directory.resolve("backup-5.json"), json.toString());
+    assertThat(shelf().contents().damaged()).isEmpty();
+
+    Files.writeString(directory.resolve("backup-5.json"), json.put("position", 11).toString());
+    assertThat(shelf().contents().damaged()).containsExactly("backup-5.json");
+  }
+
+  @Test
+  void aDamagedDescriptionStopsNoOtherBackupAndKeepsItsFiles() throws IOException {
+    Description first = take(1, 10, 5, "kettle", ALL);
+    Description second = take(2, 20, 6, "lamp", ALL);
+    Files.writeString(directory.resolve("backup-6.json"), "{");
+
+    assertThatIOException().isThrownBy(() -> shelf().find(null)).withMessageContaining("damaged");
+    assertThat(shelf().find(5L)).isEqualTo(first);
+    Description third = take(3, 30, 7, "sofa", 1);
+    assertThat(shelf().find(null)).isEqualTo(third);
+    assertThat(shelf().isSound(second.files().getFirst())).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aFileOfAnotherHistoryIsNotTakenForItsNamesake(boolean digests) throws IOException {
+    givesDigests = digests;
+    Description first = take(1, 10, 5, "first", ALL);
+
+    assertThatIOException()
+        .isThrownBy(() -> take(1, 11, 6, "other", ALL))
+        .withMessageContaining("another history");
+    assertThat(shelf().backups()).containsExactly(first);
+  }
+
+  @Test
+  void aPartialFileOfAnotherHistoryIsFetchedAgain() throws IOException {
+    String name = take(1, 10, 5, "first", ALL).files().getFirst().nameOnShelf();
+    Files.delete(directory.resolve("backup-5.json"));
+    Files.move(directory.resolve(name), directory.resolve(name + Download.PARTIAL));
+    take(1, 11, 6, "other", ALL);
+
+    assertThat(directory.resolve(name)).hasBinaryContent(endingInItsChecksum("other"));
+  }
+
+  private void assertAllSound() throws IOException {
+    for (Description backup : shelf().backups()) {
+      for (Description.File file : backup.files()) {
+        assertThat(shelf().isSound(file)).as(file.name()).isTrue();
+      }
+    }
+  }
+
+  private Shelf shelf() {
+    return new Shelf(directory);
+  }
+
+  private Description take(long epoch, long position, long seq, String listing, int keep)
+      throws IOException {
+    Map<String, byte[]> files = new LinkedHashMap<>();
+    files.put("segment-" + epoch + "-1", endingInItsChecksum(listing));
+    files.put("image-" + epoch + "-" + position, ("at " + position).getBytes(UTF_8));
+    ObjectNode started =
+        Shelf.JSON
+            .createObjectNode()
+            .put("id", "1")
+            .put("snapshot", seq)
+            .put("token", new Token(7, new Epoch(epoch), seq).encode())
+            .put("listings", 1)
+            .put("epoch", epoch)
+            .put("position", position);
+    if (givesDigests) {
+      started.put("digests", true);
+    }
+    files.forEach(
+        (name, bytes) ->
+            started
+                .withArray("files")
+                .addObject()
+                .put("name", name)
+                .put("bytes", bytes.length)
+                .put("crc32c", Integer.toUnsignedLong(Checksums.of(bytes, bytes.length))));
+    Download.Node node =
+        (path, json) ->
+            new Reply(
+                200,
+                path.endsWith("/read")
+                    ? read(files, Shelf.JSON.readTree(json))
+                    : Shelf.JSON.writeValueAsBytes(started));
+    try (var download = new Download(directory, node, Long.MAX_VALUE)) {
+      Description taken = download.take();
+      download.keepNewest(taken, keep);
+      return taken;
+    }
+  }
+
+  private byte[] read(Map<String, byte[]> files, JsonNode range) {
+    byte[] whole = files.get(range.get("file").stringValue());
+    int from = range.get("offset").intValue();
+    int to = Math.min(whole.length, from + range.get("length").intValue());
+    byte[] bytes = Arrays.copyOfRange(whole, from, to);
+    assertThat(givesDigests || !range.has("digest")).isTrue();
+    return range.has("digest") ? Checksums.sha256(bytes) : bytes;
+  }
+
+  /** As a segment's pieces do, which gives all such files of one length the same CRC32C. */
+  private static byte[] endingInItsChecksum(String text) {
+    byte[] bytes = text.getBytes(UTF_8);
+    return ByteBuffer.allocate(bytes.length + Integer.BYTES)
+        .order(ByteOrder.LITTLE_ENDIAN)
+        .put(bytes)
+        .putInt(Checksums.of(bytes, bytes.length))
+        .array();
+  }
+}
