@@ -52,6 +52,8 @@ public record Shelf(Path directory) {
   public record Entry(String name, Description backup) {}
 
   /**
+   * What the directory holds.
+   *
    * @param readable oldest first
    * @param damaged the names of the descriptions that cannot be read
    */

@@ -168,6 +168,7 @@ class WaitingClientTest {
   private Socket connect() throws IOException {
     var socket = new Socket(listener.address().getAddress(), listener.address().getPort());
     socket.setTcpNoDelay(true);
+    socket.setSoTimeout(30_000);
     return socket;
   }
 
