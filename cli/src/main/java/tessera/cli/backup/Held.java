@@ -39,8 +39,8 @@ final class Held implements AutoCloseable {
       return false;
     }
     try (InputStream in = Files.newInputStream(local)) {
-      long offset = 0;
-      for (byte[] chunk; (chunk = in.readNBytes(CHUNK_BYTES)).length > 0; offset += chunk.length) {
+      for (long offset = 0; offset < Files.size(local); offset += CHUNK_BYTES) {
+        byte[] chunk = in.readNBytes(CHUNK_BYTES);
         if (!Arrays.equals(Checksums.sha256(chunk), digest(file, offset, chunk.length))) {
           return false;
         }
