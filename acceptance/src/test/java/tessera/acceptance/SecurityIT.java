@@ -13,6 +13,7 @@ import java.net.SocketException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
@@ -83,6 +84,11 @@ class SecurityIT {
             .isInstanceOfAny(SSLException.class, SocketException.class);
       }
 
+      byte[] whole = Files.readAllBytes(secrets);
+      Files.write(secrets, Arrays.copyOf(whole, whole.length / 2));
+      assertThat(answerTo("srvr", member, port)).as("with the file half copied").contains("Mode: ");
+      Files.write(secrets, whole);
+
       Path other = directory.resolve("other");
       tessera(0, "secrets", "create", other);
       assertThat(
@@ -128,6 +134,47 @@ class SecurityIT {
         neighbour.close();
       }
     } finally {
+      server.destroyForcibly().waitFor();
+    }
+  }
+
+  @Test
+  void turningOnSecretsClosesTheRecordOnAnExistingEnsemble() throws Exception {
+    Authority operator = Certificates.newAuthority();
+    Path operatorCa =
+        Files.writeString(
+            directory.resolve("zk-ca.pem"), SecretsFormat.pem(operator.certificate()));
+    int plainPort = freePort();
+    int securePort = freePort();
+    Process server = startZooKeeper(operator, plainPort, securePort);
+    var neighbour = new ZooKeeper("127.0.0.1:" + plainPort, 30_000, _ -> {});
+    Process node = null;
+    try {
+      tessera(0, "init", "--coordinators=127.0.0.1:" + plainPort, "--timeout=2m");
+      node =
+          Launcher.start(
+              "node",
+              "--name=a",
+              "--data",
+              directory.resolve("a"),
+              "--http=127.0.0.1:" + freePort(),
+              "--peer=127.0.0.1:" + freePort(),
+              "--coordinators=127.0.0.1:" + securePort,
+              "--secrets",
+              secrets,
+              "--coordinator-ca",
+              operatorCa);
+      for (String path : List.of("/tessera", "/tessera/record")) {
+        Eventually.holds(
+            () ->
+                assertThatThrownBy(() -> neighbour.getData(path, false, null))
+                    .isInstanceOf(KeeperException.NoAuthException.class));
+      }
+    } finally {
+      if (node != null) {
+        node.destroyForcibly().waitFor();
+      }
+      neighbour.close();
       server.destroyForcibly().waitFor();
     }
   }

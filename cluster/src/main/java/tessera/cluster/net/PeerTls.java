@@ -27,7 +27,7 @@ public record PeerTls(Encryption accepting, Encryption connecting) {
   }
 
   private static SslContextBuilder among(Authority authority, SslContextBuilder builder) {
-    return builder.trustManager(authority.certificate()).protocols("TLSv1.3");
+    return builder.trustManager(authority.trustInMembers()).protocols("TLSv1.3");
   }
 
   private static void add(SslContext context, Channel channel) {

@@ -16,6 +16,7 @@ import java.security.KeyPairGenerator;
 import java.security.PrivateKey;
 import java.security.PublicKey;
 import java.security.SecureRandom;
+import java.security.Signature;
 import java.security.cert.X509Certificate;
 import java.security.spec.ECGenParameterSpec;
 import java.time.Duration;
@@ -100,6 +101,16 @@ public final class Certificates {
     } catch (GeneralSecurityException | IOException | OperatorCreationException e) {
       throw new IllegalStateException("cannot make a certificate for " + hosts, e);
     }
+  }
+
+  /** Whether what the key signs passes with the certificate. */
+  static boolean isKeyOf(PrivateKey key, X509Certificate certificate)
+      throws GeneralSecurityException {
+    Signature signature = Signature.getInstance(certificate.getSigAlgName());
+    signature.initSign(key);
+    byte[] signed = signature.sign();
+    signature.initVerify(certificate.getPublicKey());
+    return signature.verify(signed);
   }
 
   private static GeneralName nameOf(String host) {

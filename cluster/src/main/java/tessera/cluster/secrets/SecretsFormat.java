@@ -55,7 +55,7 @@ public final class SecretsFormat {
     try {
       List<X509Certificate> certificates = PemReader.readCertificateChain(text);
       PrivateKey key = PemReader.loadPrivateKey(text, Optional.empty());
-      if (certificates.size() == 1) {
+      if (certificates.size() == 1 && Certificates.isKeyOf(key, certificates.getFirst())) {
         return new Authority(key, certificates.getFirst());
       }
     } catch (GeneralSecurityException | IOException | IllegalArgumentException damaged) {

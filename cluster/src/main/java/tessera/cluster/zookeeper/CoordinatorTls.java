@@ -8,8 +8,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import javax.net.ssl.SSLContext;
 import org.apache.zookeeper.ZooDefs.Ids;
 import org.apache.zookeeper.client.ZKClientConfig;
+import org.apache.zookeeper.common.ClientX509Util;
+import org.apache.zookeeper.common.X509Exception;
 import org.apache.zookeeper.data.ACL;
 import org.apache.zookeeper.util.PemReader;
 import org.jspecify.annotations.Nullable;
@@ -17,8 +20,8 @@ import tessera.cluster.net.Address;
 import tessera.cluster.secrets.SecretsFile;
 
 /**
- * Mutual TLS to and among the coordinators, in ZooKeeper's own settings. It reads the PEM files
- * itself, so no key is put in a property.
+ * Mutual TLS to and among the coordinators, in ZooKeeper's own settings. No key is put in a
+ * property.
  */
 public final class CoordinatorTls {
   public static final CoordinatorTls NONE = new CoordinatorTls(Map.of(), Ids.OPEN_ACL_UNSAFE);
@@ -40,8 +43,10 @@ public final class CoordinatorTls {
     if (secrets == null) {
       return NONE;
     }
+    SSLContext context = SecretsFile.read(secrets).authority().peerContext();
+    MemberContext.set(() -> context);
+    // A server reads these once, as it starts, to name its clients.
     var settings = stores(secrets, secrets);
-    MemberContext.set(SecretsFile.read(secrets).authority());
     settings.put(CONTEXT, MemberContext.class.getName());
     settings.put("hostnameVerification", "false");
     settings.put("protocol", "TLSv1.3");
@@ -57,6 +62,11 @@ public final class CoordinatorTls {
    * @param authorities who signed the servers' certificates
    */
   public static CoordinatorTls existing(Path identity, Path authorities) throws IOException {
+    MemberContext.set(new RenewedContext(() -> contextOf(identity, authorities)));
+    return new CoordinatorTls(Map.of(CONTEXT, MemberContext.class.getName()), Ids.CREATOR_ALL_ACL);
+  }
+
+  private static SSLContext contextOf(Path identity, Path authorities) throws IOException {
     try {
       PemReader.loadKeyStore(identity.toFile(), identity.toFile(), Optional.empty());
     } catch (GeneralSecurityException e) {
@@ -69,7 +79,14 @@ public final class CoordinatorTls {
     } catch (GeneralSecurityException e) {
       throw new IOException(authorities + " is not a file of PEM certificates");
     }
-    return new CoordinatorTls(stores(identity, authorities), Ids.CREATOR_ALL_ACL);
+    var config = new ZKClientConfig();
+    stores(identity, authorities)
+        .forEach((name, value) -> config.setProperty("zookeeper.ssl." + name, value));
+    try (var contexts = new ClientX509Util()) {
+      return contexts.createSSLContext(config);
+    } catch (X509Exception e) {
+      throw new IOException("cannot use " + identity + " with " + authorities, e);
+    }
   }
 
   private static Map<String, String> stores(Path identity, Path authorities) {
@@ -122,7 +139,6 @@ public final class CoordinatorTls {
       for (String prefix : List.of("ssl.", "ssl.quorum.")) {
         all.put(prefix + "clientAuth", "need");
         settings.forEach((name, value) -> all.put(prefix + name, value));
-        all.remove(prefix + CONTEXT);
       }
     }
     return all;

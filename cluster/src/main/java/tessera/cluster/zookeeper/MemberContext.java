@@ -4,24 +4,22 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.function.Supplier;
 import javax.net.ssl.SSLContext;
-import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
-import tessera.cluster.secrets.Authority;
 
 /**
- * The one TLS context of this process's sessions with its own coordinators. ZooKeeper's client
- * would build one for each session, which could resume no earlier handshake and would insist on a
- * host's name. It takes another only by the name of a class, hence the static field.
+ * The TLS context of this process's connections to and among the coordinators. Left to itself,
+ * ZooKeeper reads its files again for each connection, and so fails while one is being copied. It
+ * takes a context only by the name of a class, hence the static field.
  */
 public final class MemberContext implements Supplier<SSLContext> {
-  private static volatile @Nullable SSLContext context;
+  private static volatile @Nullable Supplier<SSLContext> source;
 
-  static void set(Authority authority) throws SSLException {
-    context = authority.memberContext();
+  static void set(Supplier<SSLContext> contexts) {
+    source = contexts;
   }
 
   @Override
   public SSLContext get() {
-    return requireNonNull(context);
+    return requireNonNull(source).get();
   }
 }

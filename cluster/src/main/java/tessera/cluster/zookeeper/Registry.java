@@ -47,6 +47,7 @@ final class Registry implements AutoCloseable {
   private SortedMap<String, Entry> newestByName = new TreeMap<>();
   private @Nullable Stat listedAt;
   private @Nullable Member self;
+  private boolean enclosed;
   private boolean mayDisplace;
   private long refreshesDisplaced;
 
@@ -74,6 +75,10 @@ final class Registry implements AutoCloseable {
   /** Lists the members, first restoring this node's entry if it has gone. */
   List<Member> refresh() throws Exception {
     ZooKeeper session = session();
+    if (!enclosed) {
+      Enclosure.ensure(session, acl);
+      enclosed = true;
+    }
     list(session);
     if (self != null && needsEntry(self, session.getSessionId())) {
       replaceEntries(self);

@@ -132,6 +132,17 @@ class PeerNetworkTest {
     assertThat(member.next()).isEqualTo(impostor.address);
     assertThat(impostor.poll(100)).isNull();
 
+    var asANodeShowsClients = SslContextBuilder.forServer(web.key(), web.certificate()).build();
+    Peer balancer =
+        new Peer(
+            new PeerTls(
+                channel ->
+                    channel.pipeline().addFirst(asANodeShowsClients.newHandler(channel.alloc())),
+                Encryption.NONE));
+    member.send(balancer.address, new Forward(2, new byte[100], null, null));
+    assertThat(member.next()).isEqualTo(balancer.address);
+    assertThat(balancer.poll(100)).isNull();
+
     new Peer(PeerTls.of(authority))
         .send(member.address, new Forward(3, new byte[3 * MIB], null, null));
     assertThat(((Forward) member.next()).id()).isEqualTo(3);

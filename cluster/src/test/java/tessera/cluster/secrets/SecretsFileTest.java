@@ -50,6 +50,14 @@ class SecretsFileTest {
   }
 
   @Test
+  void aKeyThatIsNotTheCertificatesIsRefused() {
+    var mixed = new Authority(Certificates.newAuthority().key(), secrets.authority().certificate());
+    String text = SecretsFormat.format(new Secrets(mixed, secrets.keys()));
+
+    assertThatThrownBy(() -> SecretsFormat.parse(text)).hasMessageContaining("its private key");
+  }
+
+  @Test
   void survivesWindowsLineEnds() throws IOException {
     Files.writeString(file, Files.readString(file).replace("\n", "\r\n"));
     assertThat(SecretsFile.read(file)).isEqualTo(secrets);
