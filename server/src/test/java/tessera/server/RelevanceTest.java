@@ -135,6 +135,23 @@ class RelevanceTest extends ServerFixture {
     assertProblem(send("'explain':[" + "1,".repeat(20) + "1]"), 413, "too_large", "explain");
   }
 
+  @Test
+  void onlyTheStartOfAVastHeadlineIsScored() throws IOException {
+    String title = "🩳 " + "lamp ".repeat(2_000);
+    service.commit(
+        """
+        {"put":{"id":"late","title":"%1$s zebra"}}
+        {"put":{"id":"list","title":["%1$s","zebra"]}}
+        {"put":{"id":"soon","title":"zebra %1$s"}}
+        """
+            .formatted(title));
+    JsonNode answer = answer("'q':'zebra','sort':'relevance','scores':true");
+    assertThat(answer.get("hits").findValuesAsString("id")).containsExactly("soon", "late", "list");
+    assertThat(answer.get("scores").findValues("whole_word"))
+        .extracting(JsonNode::intValue)
+        .containsExactly(1, 0, 0);
+  }
+
   private List<String> hits(String members) throws IOException {
     return answer(members).get("hits").findValuesAsString("id");
   }

@@ -138,6 +138,19 @@ class SearcherTest {
         () -> search(respelled).place(Arrays.copyOf(cursor, 9)), INVALID_REQUEST, "after: is not");
   }
 
+  @Test
+  void whatEarlierReleasesAnswerOtherwiseHasNotTheirFingerprint() {
+    Schema first = Schema.parse(SCHEMA.toJson().replace("\"analysis\":2", "\"analysis\":1"), 1);
+    assertThat(first.analysis().isExtended()).isFalse();
+    String most = "{\"q\":\"red mug\",\"match\":\"most\",\"filter\":{\"brand\":\"Acme\"}}";
+    // Those of 7a438ea.
+    assertThat(search(most).fingerprint()).isEqualTo(3154781971126488748L);
+    assertThat(SearchRequest.parse(Json.read(most.getBytes(UTF_8)), first).fingerprint())
+        .isNotEqualTo(3154781971126488748L);
+    assertThat(search("{\"q\":\"mug\",\"sort\":\"relevance\"}").fingerprint())
+        .isNotEqualTo(-6583583636908321532L);
+  }
+
   @ParameterizedTest
   @ValueSource(
       strings = {

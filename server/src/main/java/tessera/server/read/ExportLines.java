@@ -17,7 +17,6 @@ import tessera.index.segment.IndexView;
 import tessera.index.segment.LiveSegment;
 import tessera.index.segment.Reading;
 import tessera.server.read.ExportVersions.Tombstone;
-import tessera.store.Token;
 
 /** The text of one export response, produced a slice at a time. */
 final class ExportLines {
@@ -40,7 +39,7 @@ final class ExportLines {
   private final @Nullable MisfitFinder misfits;
 
   private final BytesRefBuilder id = new BytesRefBuilder();
-  private final Token snapshot;
+  private final Cursors cursors;
   private final HeavyShare share;
   private final Answer slice = new Answer();
   private Progress sent;
@@ -59,22 +58,23 @@ final class ExportLines {
       Extras extras,
       @Nullable MisfitFinder misfits,
       @Nullable Cursor after,
-      Token snapshot,
+      Cursors cursors,
       HeavyShare share) {
     this.share = share;
     this.request = request;
-    this.snapshot = snapshot;
+    this.cursors = cursors;
     this.extras = extras;
     this.misfits = misfits;
-    Tombstone reached = after != null && extras.deleted ? Tombstone.decode(after.place()) : null;
-    SearchAfter place = after == null || reached != null ? null : request.place(after.place());
+    byte[] given = after == null ? null : cursors.placeOf(after);
+    Tombstone reached = given != null && extras.deleted ? Tombstone.decode(given) : null;
+    SearchAfter place = given == null || reached != null ? null : request.place(given);
     this.sent = new Progress(place, reached, 0);
     this.produced = sent;
   }
 
   /** The first line. */
   Answer opening() {
-    return slice.open(snapshot).append("}\n");
+    return slice.open(cursors.snapshot()).append("}\n");
   }
 
   /** No less than what it takes of the heap, beside its request. */
@@ -225,7 +225,7 @@ final class ExportLines {
   }
 
   private void appendCursor(byte[] place) {
-    slice.append("{\"cursor\":\"").append(new Cursor(snapshot, place).encode()).append("\"}\n");
+    slice.append("{\"cursor\":\"").append(cursors.at(place).encode()).append("\"}\n");
   }
 
   private void appendDone() {

@@ -3,6 +3,7 @@ package tessera.server.read;
 import static tessera.index.Refusal.Code.INVALID_REQUEST;
 import static tessera.index.Refusal.Code.OVERLOADED;
 
+import java.util.Objects;
 import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 import tessera.cluster.ReadTerms;
@@ -14,6 +15,7 @@ import tessera.index.schema.Schema;
 import tessera.index.search.request.ExportRequest;
 import tessera.server.http.Arguments;
 import tessera.server.http.Exchange;
+import tessera.store.Config;
 import tools.jackson.databind.JsonNode;
 
 /** Admits exports, up to a number at once. */
@@ -66,7 +68,11 @@ public final class Exports implements AutoCloseable {
     Schema schema = read.index().schema();
     ExportRequest request = ExportRequest.parse(members, schema);
     MisfitFinder finder = misfits == null ? null : finderOf(misfits, schema);
-    var lines = new ExportLines(request, extras, finder, cursor, read.token(), share);
+    Config config = read.config();
+    long meaning =
+        request.meaningIn(read.index(), config.synonyms().since(), Objects.toString(misfits, ""));
+    var cursors = new Cursors(read.token(), config, () -> meaning);
+    var lines = new ExportLines(request, extras, finder, cursor, cursors, share);
     var stream = new ExportStream(read, lines, pool, memory.open(), membersBytes + parsing.bytes());
     if (!slots.tryAcquire()) {
       throw OVERLOADED.because("this node is running its limit of " + maxExports + " exports");

@@ -15,6 +15,7 @@ import tessera.index.search.request.SearchAfter;
 import tessera.index.search.request.SearchRequest;
 import tessera.index.segment.IndexView;
 import tessera.index.segment.ListingReader;
+import tessera.store.Config;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -31,11 +32,17 @@ final class Pages {
     void write(Read read, Workspace workspace, Runnable checkpoint);
   }
 
-  private record Hits(SearchRequest request, @Nullable SearchAfter after) implements Page {
-    static Hits of(Search search, Schema schema) {
-      SearchRequest request = SearchRequest.parse(search.members(), schema);
+  private record Hits(SearchRequest request, Cursors cursors, @Nullable SearchAfter after)
+      implements Page {
+    static Hits of(Search search, IndexView view, Read read) {
+      SearchRequest request = SearchRequest.parse(search.members(), view.schema());
+      Config config = read.config();
+      var cursors =
+          new Cursors(
+              read.token(), config, () -> request.meaningIn(view, config.synonyms().since()));
       Cursor cursor = search.cursor();
-      return new Hits(request, cursor == null ? null : request.place(cursor.place()));
+      return new Hits(
+          request, cursors, cursor == null ? null : request.place(cursors.placeOf(cursor)));
     }
 
     @Override
@@ -49,7 +56,7 @@ final class Pages {
       Optional<SearchAfter> next =
           workspace.searcher().search(read.index(), request, after, checkpoint, answer.json());
       if (next.isPresent()) {
-        byte[] cursor = new Cursor(read.token(), next.get().encode()).encodeAsAscii();
+        byte[] cursor = cursors.at(next.get().encode()).encodeAsAscii();
         answer.append(",\"next\":\"").append(cursor).append("\"");
       }
     }
@@ -90,13 +97,13 @@ final class Pages {
   }
 
   static Pages one(Search search, Read read) {
-    return new Pages(List.of(sourceOf(search, read.index().schema())), /* asList= */ false);
+    return new Pages(List.of(sourceOf(search, read.index(), read)), /* asList= */ false);
   }
 
   static Pages all(List<Search> searches, Read read) {
-    Schema schema = read.index().schema();
+    IndexView view = read.index();
     return new Pages(
-        searches.stream().map(search -> sourceOf(search, schema)).toList(), /* asList= */ true);
+        searches.stream().map(search -> sourceOf(search, view, read)).toList(), /* asList= */ true);
   }
 
   static Pages gets(JsonNode members, Read read) {
@@ -105,8 +112,8 @@ final class Pages {
     return new Pages(List.of(source), /* asList= */ false);
   }
 
-  private static Source sourceOf(Search search, Schema schema) {
-    return new Source(search.members(), () -> Hits.of(search, schema));
+  private static Source sourceOf(Search search, IndexView view, Read read) {
+    return new Source(search.members(), () -> Hits.of(search, view, read));
   }
 
   static String placeOf(int index) {

@@ -13,6 +13,9 @@ import tessera.index.text.Tokens;
 final class HeadlineMatcher {
   private static final int NONE = -1;
 
+  /** Of all of one listing's headline. Splitting a megabyte takes a tenth of a second. */
+  private static final int MAX_CHARS = 10_000;
+
   /** The distinct tokens as typed, and the same with their plurals folded. */
   private final WeightedTokens forms = new WeightedTokens();
 
@@ -28,6 +31,7 @@ final class HeadlineMatcher {
 
   // Of the present listing.
   private final BitSet heldPairs = new BitSet();
+  private int charsLeft = MAX_CHARS;
   private int titleTokens;
   private int titleTokensAsked;
 
@@ -57,8 +61,11 @@ final class HeadlineMatcher {
    * @param isTitle false for a keyword, such as a brand, whose length says nothing
    */
   void add(String text, boolean isTitle) {
+    if (charsLeft == 0 || text.isEmpty()) {
+      return;
+    }
     int previous = NONE;
-    for (String token : Tokens.of(text)) {
+    for (String token : Tokens.of(takeStartOf(text))) {
       int word = words.hold(Plurals.fold(token));
       if (word != NONE) {
         forms.hold(token);
@@ -79,8 +86,17 @@ final class HeadlineMatcher {
     score.set(Signal.ADJACENT, heldPairs.cardinality(), pairs.size());
     score.set(Signal.TITLE_SHARE, titleTokensAsked, titleTokens);
     heldPairs.clear();
+    charsLeft = MAX_CHARS;
     titleTokens = 0;
     titleTokensAsked = 0;
+  }
+
+  private String takeStartOf(String text) {
+    int end = 0;
+    for (; end < text.length() && charsLeft > 0; charsLeft--) {
+      end += Character.charCount(text.codePointAt(end));
+    }
+    return text.substring(0, end);
   }
 
   private void addToTitle(int previous, int word) {

@@ -6,6 +6,7 @@ import tessera.index.Json;
 import tessera.index.Refusal;
 import tessera.index.listing.Projection;
 import tessera.index.schema.Schema;
+import tessera.index.segment.IndexView;
 import tools.jackson.databind.JsonNode;
 
 /** A valid export. Immutable. */
@@ -20,7 +21,7 @@ public final class ExportRequest {
   private ExportRequest(RequestBody body, Schema schema) {
     query = new Query(body, schema, body.read("part", Slice::parse).orElse(Slice.WHOLE));
     fields = body.fields(schema);
-    fingerprint = query.fingerprint(new Order.ByRank());
+    fingerprint = query.fingerprint(new Order.ByRank()) + (query.variesByRelease(schema) ? 1 : 0);
   }
 
   /**
@@ -32,6 +33,19 @@ public final class ExportRequest {
    */
   public static ExportRequest parse(JsonNode body, Schema schema) {
     return new ExportRequest(new RequestBody(body, MEMBERS), schema);
+  }
+
+  /**
+   * As {@link SearchRequest#meaningIn}.
+   *
+   * @param misfits the field whose misfits are all that is exported, or nothing
+   */
+  public long meaningIn(IndexView view, long synonymsSince, String misfits) {
+    Fingerprint meaning = new Fingerprint();
+    meaning.add(fingerprint);
+    query.addMeaningIn(view, synonymsSince, meaning);
+    meaning.add(misfits);
+    return meaning.value();
   }
 
   /** Whether an id is in the slice that the request's {@code part} names. */

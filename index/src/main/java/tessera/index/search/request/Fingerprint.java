@@ -4,6 +4,7 @@ import java.util.Collection;
 import java.util.List;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.StringHelper;
+import tessera.index.schema.Field;
 
 /** A hash of what a request means, the same on every node, which ties a cursor to its request. */
 final class Fingerprint {
@@ -20,6 +21,17 @@ final class Fingerprint {
       inAnyOrder += StringHelper.murmurhash3_x64_128(value)[0];
     }
     add(inAnyOrder);
+  }
+
+  void add(String text) {
+    add(StringHelper.murmurhash3_x64_128(new BytesRef(text))[0]);
+  }
+
+  /** What gives a field's values their order and makes them equal. */
+  void addTypeOf(Field field) {
+    add(field.name());
+    add(field.type().name());
+    add(field.places());
   }
 
   void addConditions(List<Condition> conditions) {

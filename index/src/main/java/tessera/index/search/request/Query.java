@@ -9,6 +9,7 @@ import org.apache.lucene.util.BytesRef;
 import tessera.index.Json;
 import tessera.index.schema.Field;
 import tessera.index.schema.Schema;
+import tessera.index.segment.IndexView;
 import tessera.index.terms.Term;
 import tessera.index.text.ParsedQuery;
 import tools.jackson.databind.JsonNode;
@@ -135,6 +136,11 @@ public final class Query {
     return part;
   }
 
+  /** The first release gives up words by the matches that pass the filters, and later ones not. */
+  boolean variesByRelease(Schema schema) {
+    return leniency.most() && isFiltered() && !schema.analysis().isExtended();
+  }
+
   /** How many words and values each segment is asked about. */
   int valueCount() {
     return words.size()
@@ -143,7 +149,38 @@ public final class Query {
         + Condition.valueCountOf(exclude());
   }
 
-  /** Identifies the sequence of this query's matches in this order. */
+  /**
+   * Adds all that decides its matches and their order but for its {@link #fingerprint}: the text as
+   * typed, and what a snapshot's schema and synonyms make of it.
+   *
+   * @param synonymsSince the first snapshot that had the view's synonyms
+   */
+  void addMeaningIn(IndexView view, long synonymsSince, Fingerprint meaning) {
+    Schema schema = view.schema();
+    meaning.addTypeOf(schema.rank());
+    if (words.isEmpty()) {
+      return;
+    }
+    meaning.add(text);
+    meaning.add(schema.analysis().version());
+    for (Field field : schema.fields()) {
+      if (field.searched()) {
+        meaning.add(field.ordinal());
+        meaning.add(field.headline() ? 1 : 0);
+        meaning.add(field.language() == null ? "" : field.language().name());
+      }
+    }
+    if (leniency.synonyms()) {
+      meaning.add(
+          view.synonyms().of(parsed).stream()
+              .map(other -> new BytesRef(other.from() + " " + other.to() + " " + other.words()))
+              .toList());
+      // Any rule may apply despite a typo.
+      meaning.add(leniency.typos() ? synonymsSince : 0);
+    }
+  }
+
+  /** Identifies what it asks for, in this order, as nodes of earlier releases do. */
   long fingerprint(Order order) {
     Fingerprint fingerprint = new Fingerprint();
     fingerprint.add(words);

@@ -9,6 +9,7 @@ import tessera.index.listing.Projection;
 import tessera.index.schema.Field;
 import tessera.index.schema.FieldType;
 import tessera.index.schema.Schema;
+import tessera.index.segment.IndexView;
 import tools.jackson.databind.JsonNode;
 
 /** A valid search. Immutable. */
@@ -81,6 +82,9 @@ public final class SearchRequest {
 
   private final long keyTypes;
 
+  /** Whether a node of an earlier release may give other hits for it, or another order. */
+  private final boolean variesByRelease;
+
   public final int facetLimit;
   public final long countUpTo;
 
@@ -96,6 +100,8 @@ public final class SearchRequest {
     offset = body.read("offset", value -> RequestBody.integer(value, 0, MAX_OFFSET)).orElse(0);
     limit = body.read("limit", value -> RequestBody.integer(value, 0, MAX_LIMIT)).orElse(20);
     keyTypes = schema.analysis().isExtended() ? keyTypesOf(sort) : 0;
+    variesByRelease =
+        query.variesByRelease(schema) || (relevance.isPresent() && !query.words().isEmpty());
     fields = body.fields(schema);
     highlight = body.read("highlight", names -> searchedFields(names, schema));
     explain = Explain.read(body, schema);
@@ -159,7 +165,7 @@ public final class SearchRequest {
   }
 
   public long fingerprint() {
-    long ofFirstKey = query.fingerprint(sort.getFirst()) + keyTypes;
+    long ofFirstKey = query.fingerprint(sort.getFirst()) + keyTypes + (variesByRelease ? 1 : 0);
     if (hasPlainOrder()) {
       // Nodes of an earlier release take this cursor too.
       return ofFirstKey;
@@ -171,6 +177,21 @@ public final class SearchRequest {
     relevance.ifPresent(scoring -> scoring.addTo(fingerprint));
     pins.ifPresent(pinned -> pinned.addTo(fingerprint));
     return fingerprint.value();
+  }
+
+  /**
+   * Identifies the sequence of its hits in a snapshot. In two that give the same, listings that
+   * have not changed come in the same order, relevance's window aside.
+   *
+   * @param synonymsSince the first snapshot that had the view's synonyms
+   */
+  public long meaningIn(IndexView view, long synonymsSince) {
+    Fingerprint meaning = new Fingerprint();
+    meaning.add(fingerprint());
+    query.addMeaningIn(view, synonymsSince, meaning);
+    meaning.add(keyTypesOf(sort));
+    distinct.ifPresent(meaning::addTypeOf);
+    return meaning.value();
   }
 
   /** A cursor's keys mean nothing once a re-index has given their fields other types. */

@@ -1,0 +1,195 @@
+package tessera.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.Base64;
+import java.util.List;
+import java.util.zip.CRC32C;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import tessera.client.Export;
+import tessera.client.Reply;
+import tessera.index.schema.Schema;
+import tessera.index.segment.IndexView;
+import tessera.index.segment.LiveSegment;
+import tessera.index.text.Synonyms;
+import tessera.store.Config;
+import tessera.store.Formats;
+import tessera.store.SynonymRules;
+import tessera.store.Token;
+import tessera.store.read.Snapshot;
+import tools.jackson.databind.JsonNode;
+
+/** A cursor goes on exactly, or is refused. */
+class CursorsTest extends ServerFixture {
+  private static final String STAND = "'q':'tv stand'";
+
+  /** A snapshot, as if its listings had been indexed under other settings. */
+  private record Changed(Snapshot of, Schema schema, Config config) implements Snapshot {
+    @Override
+    public Token token() {
+      return of.token();
+    }
+
+    @Override
+    public IndexView index() {
+      return new IndexView(
+          schema, of.index().segments(), Synonyms.of(config.synonyms().json(), schema.analysis()));
+    }
+
+    @Override
+    public List<LiveSegment> versions() {
+      return of.versions();
+    }
+
+    @Override
+    public long listingsToIndex() {
+      return 0;
+    }
+
+    @Override
+    public boolean isRevoked() {
+      return of.isRevoked();
+    }
+
+    @Override
+    public void close() {
+      of.close();
+    }
+  }
+
+  @BeforeEach
+  void stockFurniture() {
+    for (int n = 0; n < 4; n++) {
+      service.commit("{\"put\":{\"id\":%d,\"title\":\"tv stand linen shorts\"}}".formatted(n));
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          'q':'tv stand' | 'q':'stand tv'
+          'q':'linen shorts','sort':'relevance' | 'q':'linen short','sort':'relevance'
+          """)
+  void theSameWordsInAnotherOrderOrFormAreAnotherQuery(String first, String other)
+      throws IOException {
+    String after = afterFirstPage(first);
+    ok(send(first + after));
+    assertInvalid(send(other + after), "after: is the cursor of another request");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          {"description": {"type": "text", "headline": true}} | 400
+          {"brand": {"type": "keyword", "searched": false}} | 400
+          {"colour": {"type": "keyword"}} | 200
+          """)
+  void aReindexEndsItOnlyIfThatChangesWhatIsSearched(String fields, int status) throws IOException {
+    String after = afterFirstPage(STAND);
+    String browsing = afterFirstPage("'q':''");
+    changeTo(Schema.listings().changedBy("{\"fields\":" + fields + "}"), "[]");
+    assertThat(send(STAND + after + ",'newest':true").status()).isEqualTo(status);
+    ok(send("'q':''" + browsing + ",'newest':true"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"tv stand, 400", "carpet, 200"})
+  void newSynonymsEndItOnlyIfTheyApply(String phrase, int status) throws IOException {
+    String after = afterFirstPage(STAND);
+    changeTo(Schema.listings(), "[{\"words\":[\"%s\",\"media unit\"]}]".formatted(phrase));
+    assertThat(send(STAND + after + ",'newest':true").status()).isEqualTo(status);
+  }
+
+  @Test
+  void besideOlderReleasesItHasTheirFormatAndOutlivesThemButNoReindex() throws IOException {
+    Config newest = service.config;
+    Formats formats = newest.formats();
+    service.config =
+        newest.withFormats(
+            new Formats(formats.wire(), Formats.SECOND_LOG, formats.segment(), formats.analysis()));
+    String after = afterFirstPage(STAND);
+    // What 7a438ea gives.
+    assertThat(after)
+        .contains("QwEAAAAAAAAATQAAAAAAAAADAAAAAAAAAAQBQhmUYG4jBzgAAAAAAAAAAAAAAAAAAAAAADAGN8b4");
+
+    service.config = newest;
+    assertThat(ok(send(STAND + after)).path("hits").findValuesAsString("id"))
+        .containsExactly("1", "2", "3");
+    ok(send(STAND + after + ",'newest':true"));
+    changeTo(Schema.listings(), "[]");
+    assertInvalid(send(STAND + after + ",'newest':true"), "after:");
+  }
+
+  @Test
+  void aCursorAmongDeletesSuitsOnlyItsOwnExport() throws IOException {
+    String own = "{\"deleted\":true,\"part\":[0,2]";
+    stock(3_000, 0);
+    // The header of a true cursor, then the place of a delete: its mark, its time and its id.
+    byte[] header = Arrays.copyOf(Base64.getUrlDecoder().decode(firstCursor(own + "}")), 34);
+    ByteBuffer bytes =
+        ByteBuffer.allocate(48).put(header).put((byte) 'D').putLong(1).put((byte) 'a');
+    var checksum = new CRC32C();
+    checksum.update(bytes.array(), 0, bytes.position());
+    byte[] cursor = bytes.putInt((int) checksum.getValue()).array();
+    String after =
+        ",\"after\":\"" + Base64.getUrlEncoder().withoutPadding().encodeToString(cursor) + "\"}";
+    assertThat(statusOfExport(own + after)).isEqualTo(200);
+    assertThat(statusOfExport(own.replace("[0,", "[1,") + after)).isEqualTo(400);
+  }
+
+  @Test
+  void anExportForMisfitsIsAnotherExport() throws IOException {
+    stock(1_500, 0);
+    String after = "\"after\":\"" + firstCursor("{}") + "\"}";
+    assertThat(statusOfExport("{" + after)).isEqualTo(200);
+    assertThat(statusOfExport("{\"misfits\":\"price\"," + after)).isEqualTo(400);
+  }
+
+  private String firstCursor(String request) throws IOException {
+    try (Export export = client.export(request)) {
+      JsonNode line = export.next();
+      while (!line.has("cursor")) {
+        line = export.next();
+      }
+      return line.get("cursor").stringValue();
+    }
+  }
+
+  private int statusOfExport(String request) throws IOException {
+    try (Wire wire = connect().send(Wire.request("POST /v1/export", request))) {
+      return wire.head().status();
+    }
+  }
+
+  private void changeTo(Schema schema, String synonyms) {
+    service.commit("{\"delete\":{\"id\":\"nobody\"}}");
+    long seq = service.newestSeq();
+    Config config =
+        service
+            .config
+            .withNextSchema(schema.toJson())
+            .underNextSchema(seq)
+            .withSynonyms(new SynonymRules(synonyms, seq));
+    var usual = service.onRead;
+    service.onRead = terms -> usual.apply(terms).thenApply(pin -> new Changed(pin, schema, config));
+  }
+
+  private String afterFirstPage(String members) throws IOException {
+    return ",'after':'" + ok(send(members + ",'limit':1")).get("next").stringValue() + "'";
+  }
+
+  private Reply send(String members) throws IOException {
+    return client.search("{" + members.replace('\'', '"') + "}");
+  }
+}
