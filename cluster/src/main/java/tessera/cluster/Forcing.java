@@ -75,7 +75,7 @@ final class Forcing {
   }
 
   private void callRoll() {
-    List<Member> asked = Stream.concat(self.others(), known.stream()).distinct().toList();
+    List<Member> asked = Stream.concat(self.everyone(), known.stream()).distinct().toList();
     parts.polls().askAll(asked, POLL, this::called);
   }
 

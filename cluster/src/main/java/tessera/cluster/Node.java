@@ -3,6 +3,7 @@ package tessera.cluster;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.cluster.env.Congestion;
@@ -168,7 +169,10 @@ public final class Node implements Network.Listener, AutoCloseable {
 
   @Override
   public void received(Envelope envelope) {
-    if (closed || store.clusterId() == 0 || envelope.clusterId() != store.clusterId()) {
+    if (closed
+        || store.clusterId() == 0
+        || envelope.clusterId() != store.clusterId()
+        || !parts.coordination().believes(envelope.epoch())) {
       return;
     }
     Member from = envelope.from();
@@ -228,7 +232,7 @@ public final class Node implements Network.Listener, AutoCloseable {
   /** These messages mean something only between two nodes of one epoch. */
   private void receivedInEpoch(Member from, Message message) {
     switch (message) {
-      case Follow follow -> parts.children().onFollow(from, follow);
+      case Follow follow when post.admits(from) -> parts.children().onFollow(from, follow);
       case Leave leave -> parts.children().onLeave(from, leave);
       case Ack ack -> {
         parts.children().onAck(from, ack);
@@ -243,7 +247,7 @@ public final class Node implements Network.Listener, AutoCloseable {
               store.last());
         }
         self.learn(fence.claim());
-        self.send(from, new Fenced(Claimant.fencedLog(store)));
+        self.send(from, new Fenced(Claimant.fencedLog(store, fence.claim())));
       }
       case Succeed _ -> {
         writes.onHandover();
@@ -292,16 +296,16 @@ public final class Node implements Network.Listener, AutoCloseable {
     // A node that stands aside hears no primary, and would take old news for a sign of life.
     long heardNanos = post instanceof Aside ? Long.MAX_VALUE : parts.freshness().silentNanos();
     long silentNanos = post.isMakingHeadway() ? 0 : heardNanos;
-    String trouble =
-        post instanceof Aside aside
-            ? aside.trouble()
-            : self.isLeaving(member()) ? "is stopping" : null;
+    String trouble = trouble();
     return new Opinion(
         id,
         self.roster(),
         trouble == null ? new LogEnd(store.last(), store.retainedAfter()) : LogEnd.NONE,
         silentNanos,
-        trouble == null && parts.coordination().isInTouch(),
+        trouble == null
+            && parts.coordination().isInTouch()
+            && post.hearsTheGroup()
+            && post.hardship().isEmpty(),
         store.isShortOfDisk(),
         post.role(),
         trouble == null && parts.freshness().isServing(),
@@ -309,7 +313,18 @@ public final class Node implements Network.Listener, AutoCloseable {
         post.parent().map(Member::name).orElse(null),
         trouble,
         self.reads(),
-        fitness.health());
+        fitness.health(post.hardship().orElse(null)));
+  }
+
+  /** Why a takeover cannot count on this node, if it cannot. */
+  private @Nullable String trouble() {
+    if (post instanceof Aside aside) {
+      return aside.trouble();
+    }
+    if (store.isDiskHung()) {
+      return "has a disk that hangs";
+    }
+    return self.isLeaving(member()) ? "is stopping" : null;
   }
 
   /** Any thread. */

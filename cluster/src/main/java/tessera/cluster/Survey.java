@@ -81,8 +81,13 @@ final class Survey {
 
   /** The roster goes on naming a primary that has died, until another takes over. */
   Optional<Member> workingPrimary(Map<Member, Opinion> opinions) {
+    // A node's silence also starts anew when it learns of a roster, which shows no primary at work.
     boolean heard =
-        opinions.values().stream().anyMatch(opinion -> opinion.silentNanos() < AT_WORK.toNanos());
+        opinions.values().stream()
+            .map(
+                opinion ->
+                    opinion.role() == Role.PRIMARY ? opinion.silentNanos() : opinion.lagNanos())
+            .anyMatch(nanos -> nanos < AT_WORK.toNanos());
     return heard ? self.primary() : Optional.empty();
   }
 
@@ -134,10 +139,15 @@ final class Survey {
         survivors.stream()
             .filter(node -> Objects.requireNonNull(opinions.get(node)).serving())
             .count();
+    boolean anyCouldClaim =
+        survivors.stream()
+            .anyMatch(node -> Objects.requireNonNull(opinions.get(node)).coordinated());
     return new ClusterStatus(
         self.epoch(),
         primary.map(Member::name).orElse(null),
-        primary.isEmpty() ? "there is no primary" : obstacle(primary.get(), evidence, serving),
+        primary.isEmpty()
+            ? "there is no primary"
+            : obstacle(primary.get(), evidence, serving, anyCouldClaim),
         primary.isPresent() ? List.of() : evidence.waitingFor(),
         self.store().config().map(Config::formats).orElse(null),
         List.copyOf(nodes.values()),
@@ -149,7 +159,8 @@ final class Survey {
   }
 
   /** What would keep the other nodes, of which so many serve, from replacing this primary. */
-  private @Nullable String obstacle(Member primary, Evidence evidence, long serving) {
+  private @Nullable String obstacle(
+      Member primary, Evidence evidence, long serving, boolean anyCouldClaim) {
     if (!parts.coordination().isInTouch()) {
       return "no quorum of the coordinators answers " + self.name();
     }
@@ -165,13 +176,16 @@ final class Survey {
       return "a standby is away, in trouble or has just restarted, and has not been replaced yet"
           + (absent.isEmpty() ? "" : ": " + String.join(", ", absent));
     }
-    return null;
+    return anyCouldClaim
+        ? null
+        : "no node but " + primary.name() + " reaches both the coordinators and the standbys";
   }
 
   static Entry entry(Member node, Opinion opinion) {
     Health health = opinion.health();
     String unready = health == null ? null : health.unready();
-    String hardship = opinion.shortOfDisk() ? "is short of disk" : unready;
+    String stuck = health == null ? null : health.hardship();
+    String hardship = opinion.shortOfDisk() ? "is short of disk" : stuck != null ? stuck : unready;
     return new Entry(
         node.name(),
         opinion.role(),

@@ -1,8 +1,10 @@
 package tessera.store;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -55,6 +57,7 @@ import tessera.store.write.Writer;
  */
 public final class Store implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Store.class);
+  private static final Duration HUNG = Duration.ofSeconds(5);
 
   private final Host host;
   private final Identity identity;
@@ -388,6 +391,28 @@ public final class Store implements AutoCloseable {
   /** Whether files that were found on the disk are still being checked, and so are not held yet. */
   public boolean isSurveying() {
     return blobs.isSurveying();
+  }
+
+  /** Whether a sync has been under way for this long. */
+  public boolean isSyncingFor(Duration time) {
+    return host.jobs().syncingFor().filter(taken -> taken.compareTo(time) >= 0).isPresent();
+  }
+
+  public boolean isDiskHung() {
+    return isSyncingFor(HUNG);
+  }
+
+  /** Starts a sync unless one is under way, so that a disk which hangs is seen to. */
+  public void probeDisk() {
+    if (host.jobs().syncingFor().isEmpty()) {
+      host.jobs()
+          .run(
+              Loop.Lane.SYNC,
+              List.of(),
+              Executors.callable(identity::touch),
+              _ -> {},
+              host::absorb);
+    }
   }
 
   /** Whether a primary on this disk would refuse all writes but deletes. */

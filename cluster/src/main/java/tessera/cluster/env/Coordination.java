@@ -9,9 +9,11 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.cluster.env.Coordinator.Versioned;
 import tessera.cluster.env.Message.Opinion;
+import tessera.cluster.group.ClusterRecord;
 import tessera.cluster.group.Evidence;
 import tessera.cluster.group.Member;
 import tessera.cluster.group.Roster;
+import tessera.store.log.Epoch;
 
 /**
  * A node's dealings with the coordinator: joining, keeping the registry current, and reading a
@@ -32,15 +34,18 @@ public final class Coordination {
   private final Coordinator coordinator;
   private final Polls polls;
   private final Pace complaints;
+  private final Pace doubts;
   private boolean joined;
   private boolean hasRegistry;
   private boolean polling;
+  private boolean reading;
   private boolean lost;
   private long polledAt = -POLL.toNanos();
   private long reachedAt;
 
   public Coordination(Self self, Coordinator coordinator, Polls polls) {
     this.polls = polls;
+    this.doubts = new Pace(self, EAGER_POLL);
     this.self = self;
     this.coordinator = coordinator;
     this.complaints = new Pace(self, Duration.ofSeconds(10));
@@ -56,7 +61,7 @@ public final class Coordination {
     if (joined) {
       coordinator.members(this::registryRead);
       if (lost) {
-        coordinator.glance(read -> read.filter(this::isOurs).ifPresent(this::learn));
+        glance();
       }
     } else {
       coordinator.glance(this::join);
@@ -80,6 +85,24 @@ public final class Coordination {
     }
   }
 
+  /**
+   * Whether to heed a node that is in this epoch. A restore keeps the cluster's id, so a leap may
+   * be another history's, and is believed only from the coordinators.
+   */
+  public boolean believes(Epoch heard) {
+    boolean doubtful = heard.leapsFrom(self.epoch()) && !lost;
+    if (doubtful && joined && doubts.isDue()) {
+      glance();
+    }
+    return !doubtful;
+  }
+
+  private void glance() {
+    Epoch promised = self.epoch();
+    coordinator.glance(
+        read -> read.filter(found -> isOurs(found, promised)).ifPresent(this::learn));
+  }
+
   /** Whether a takeover can be had, under the newest known roster, if these nodes answer. */
   public Evidence weigh(Collection<Member> answered) {
     return lost ? Evidence.ofBeingNewest(known(), answered) : new Evidence(self.roster(), answered);
@@ -94,7 +117,7 @@ public final class Coordination {
     Roster known = known();
     coordinator.read(
         read -> {
-          Optional<Versioned> ours = read.filter(this::isOurs);
+          Optional<Versioned> ours = read.filter(found -> isOurs(found, known.epoch()));
           if (ours.isEmpty() || !known.isAfter(ours.get().record().roster())) {
             learnAndPass(ours, done);
           } else if (ours.get().record().roster().isLost()) {
@@ -115,7 +138,7 @@ public final class Coordination {
   private void restoreIfNewest(Versioned record, Consumer<Optional<Versioned>> done) {
     learn(record);
     polls.ask(
-        self.others().toList(),
+        self.everyone().toList(),
         ASK_GROUP,
         opinions -> {
           if (Evidence.ofBeingNewest(known(), Opinion.witnesses(opinions)).suffices()) {
@@ -166,7 +189,7 @@ public final class Coordination {
     if (self.store().clusterId() == 0) {
       self.store().join(read.get().record().clusterId());
     }
-    if (isOurs(read.get())) {
+    if (isOurs(read.get(), self.epoch())) {
       LOG.info("Joined cluster {}", self.store().clusterId());
       joined = true;
       learn(read.get());
@@ -175,15 +198,30 @@ public final class Coordination {
     }
   }
 
-  private boolean isOurs(Versioned read) {
-    boolean ours = read.record().clusterId() == self.store().clusterId();
-    if (!ours && complaints.isDue()) {
-      LOG.error(
-          "The data directory belongs to cluster {}, but the coordinators serve cluster {}",
-          self.store().clusterId(),
-          read.record().clusterId());
+  /** Takes the epoch that the node had promised before it asked for the record. */
+  private boolean isOurs(Versioned read, Epoch promised) {
+    ClusterRecord record = read.record();
+    if (record.clusterId() != self.store().clusterId()) {
+      if (complaints.isDue()) {
+        LOG.error(
+            "The data directory belongs to cluster {}, but the coordinators serve cluster {}",
+            self.store().clusterId(),
+            record.clusterId());
+      }
+      return false;
     }
-    return ours;
+    if (promised.leapsFrom(record.roster().epoch()) && !record.roster().isLost()) {
+      if (complaints.isDue()) {
+        LOG.error(
+            "The data directory is at epoch {}, after a restore or a forced recovery of which these"
+                + " coordinators, at epoch {}, know nothing. Give this node that cluster's"
+                + " coordinators, or an empty directory",
+            promised,
+            record.roster().epoch());
+      }
+      return false;
+    }
+    return true;
   }
 
   private void registryRead(Optional<List<Member>> members) {
@@ -192,6 +230,13 @@ public final class Coordination {
       reachedAt = self.now();
       hasRegistry = true;
       self.setRegistry(members.get());
+      if (self.store().config().filter(config -> config.formats().hasFirstRelease()).isPresent()) {
+        coordinator.remember(members.get());
+      }
+    } else if (!reading && self.roster().lists(self.name())) {
+      // The registry's one session may be stuck at a frozen server, and a read asks all of them.
+      reading = true;
+      read(_ -> reading = false);
     }
   }
 }

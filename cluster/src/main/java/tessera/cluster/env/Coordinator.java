@@ -10,7 +10,8 @@ import tessera.cluster.group.Member;
 
 /**
  * The cluster's record and the registry of its nodes. Called on the loop, and never blocks it. Each
- * callback runs there exactly once, within about a second.
+ * callback runs there exactly once: within about a second, or for the record within several if
+ * earlier calls ran out of time.
  */
 public interface Coordinator {
   /** A record, and the version by which the coordinator knows it. */
@@ -52,6 +53,9 @@ public interface Coordinator {
    * Empty on failure.
    */
   void sightings(Set<String> except, Consumer<Optional<List<Sighting>>> done);
+
+  /** Adds to the sightings these registered nodes, if their release does not do that itself. */
+  default void remember(List<Member> registered) {}
 
   /** Leaves a node out of the sightings until it registers again. False if that may have failed. */
   void forget(String name, Consumer<Boolean> done);

@@ -93,8 +93,13 @@ public sealed interface Message {
     FIT
   }
 
-  /** A node's condition, and why it is not ready for shoppers, if so. */
-  record Health(Condition condition, @Nullable String unready) {}
+  /**
+   * A node's condition.
+   *
+   * @param unready why it is not ready for shoppers, if so
+   * @param hardship what keeps it from doing its post's work, if anything does
+   */
+  record Health(Condition condition, @Nullable String unready, @Nullable String hardship) {}
 
   /** The token names every write that was acknowledged more than this long ago. */
   record Vouch(Token token, long ageNanos) {}

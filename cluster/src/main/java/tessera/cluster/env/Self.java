@@ -56,7 +56,13 @@ public final class Self {
     this.environment = environment;
     this.store = store;
     this.listener = listener;
-    this.roster = store.group().map(RosterCodec::decode).orElse(Roster.INITIAL);
+    // A restored log names the group that was backed up, which may still be at work.
+    this.roster =
+        store
+            .group()
+            .map(RosterCodec::decode)
+            .filter(logged -> !store.promised().leapsFrom(logged.epoch()))
+            .orElse(Roster.INITIAL);
     // From a random start, so that a reply meant for an earlier run matches nothing in this one.
     this.lastId = environment.random().nextLong(1L << 62);
     this.readAtNanos = environment.loop().nanos();
@@ -174,6 +180,11 @@ public final class Self {
   }
 
   void setRegistry(List<Member> members) {
+    // A run that has just registered has had no connection to break.
+    Set<Member> before = new HashSet<>(registry);
+    members.stream()
+        .filter(run -> !before.contains(run))
+        .forEach(run -> unreachable.remove(run.peer()));
     registry = members;
   }
 
@@ -210,6 +221,22 @@ public final class Self {
         .distinct();
   }
 
+  /**
+   * The group's members whose name another run has taken at another address, which may be this one.
+   * Each has either moved, or has been copied and is still at work where it is listed.
+   */
+  public Stream<Member> displaced() {
+    return roster.members().stream()
+        .filter(listed -> !listed.peer().isEmpty() && !listed.sharesAddressWith(member))
+        .filter(
+            listed -> listed.name().equals(name()) || !listed.sharesAddressWith(locate(listed)));
+  }
+
+  /** Whom a takeover may have to hear: the {@link #others}, and those {@link #displaced}. */
+  public Stream<Member> everyone() {
+    return Stream.concat(displaced(), others());
+  }
+
   public void send(Member to, Message message) {
     environment.network().send(to.peer(), envelope(message));
   }
@@ -228,8 +255,8 @@ public final class Self {
   }
 
   /**
-   * Whether a connection to the node broke or another run has taken its name, and nothing has come
-   * from it since.
+   * Whether a connection to the node broke or another run has taken its address, and nothing has
+   * come from it since.
    */
   public boolean isUnreachable(Member other) {
     return unreachable.contains(other.peer()) || other.equals(replacedPrimary);
@@ -251,7 +278,7 @@ public final class Self {
   public void heardFrom(Member other) {
     unreachable.remove(other.peer());
     primary()
-        .filter(primary -> primary.name().equals(other.name()))
+        .filter(primary -> primary.sharesAddressWith(other))
         .ifPresent(primary -> replacedPrimary = primary.equals(other) ? null : primary);
   }
 }

@@ -1,6 +1,8 @@
 package tessera.cluster.group;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import tessera.store.log.Epoch;
@@ -13,11 +15,18 @@ import tessera.store.log.Jump;
  * @param claimant the node that has claimed the epoch, until it has listed its group
  * @param group null only until the first takeover
  * @param forcedIn the last epoch that an operator began without evidence
+ * @param forcedSince the first such epoch since the group was listed, if any. Nothing of it or of a
+ *     later one has been committed. An earlier release drops it, so rosters are equal without it.
  */
 public record Roster(
-    Epoch epoch, long revision, @Nullable Member claimant, @Nullable Group group, Epoch forcedIn) {
+    Epoch epoch,
+    long revision,
+    @Nullable Member claimant,
+    @Nullable Group group,
+    Epoch forcedIn,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Epoch forcedSince) {
   /** What {@code init} writes. */
-  public static final Roster INITIAL = new Roster(Epoch.NONE, 0, null, null, Epoch.NONE);
+  public static final Roster INITIAL = new Roster(Epoch.NONE, 0, null, null, Epoch.NONE, null);
 
   private static final Member UNKNOWN =
       new Member("the nodes of the lost record", 0, 0, "", "", "");
@@ -27,7 +36,7 @@ public record Roster(
    * so there is no evidence under it, and any roster that the cluster has had comes after it.
    */
   public static final Roster LOST =
-      new Roster(Epoch.NONE, 1, null, new Group(UNKNOWN, List.of(UNKNOWN)), Epoch.NONE);
+      new Roster(Epoch.NONE, 1, null, new Group(UNKNOWN, List.of(UNKNOWN)), Epoch.NONE, null);
 
   /**
    * What a restore writes: a group of the one disk that has the data, as its own standby, so that
@@ -35,25 +44,26 @@ public record Roster(
    */
   public static Roster restored(Epoch epoch, String nodeName, long diskId) {
     Member holder = new Member(nodeName, 0, diskId, "", "", "");
-    return new Roster(epoch, 1, null, new Group(holder, List.of(holder)), epoch);
+    return new Roster(epoch, 1, null, new Group(holder, List.of(holder)), epoch, null);
   }
 
   public Roster claimedBy(Member node) {
-    return new Roster(epoch.next(), revision + 1, node, group, forcedIn);
+    return new Roster(epoch.next(), revision + 1, node, group, forcedIn, forcedSince);
   }
 
   /** A claim that goes on without evidence, to an epoch that {@link Jump} chose. */
   public Roster forcedBy(Member node, Epoch forced) {
-    return new Roster(forced, revision + 1, node, group, forced);
+    return new Roster(
+        forced, revision + 1, node, group, forced, Objects.requireNonNullElse(forcedSince, forced));
   }
 
   public Roster with(Group next) {
-    return new Roster(epoch, revision + 1, null, next, forcedIn);
+    return new Roster(epoch, revision + 1, null, next, forcedIn, null);
   }
 
   /** The same group under an epoch whose claim was lost, with a stand-in for its claimant. */
   public Roster raisedTo(Epoch later, Member standIn) {
-    return new Roster(later, revision, standIn, group, forcedIn);
+    return new Roster(later, revision, standIn, group, forcedIn, null);
   }
 
   public boolean isAfter(Roster other) {
@@ -80,5 +90,20 @@ public record Roster(
 
   public boolean lists(String name) {
     return members().stream().anyMatch(member -> member.name().equals(name));
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof Roster that
+        && epoch.equals(that.epoch)
+        && revision == that.revision
+        && Objects.equals(claimant, that.claimant)
+        && Objects.equals(group, that.group)
+        && forcedIn.equals(that.forcedIn);
+  }
+
+  @Override
+  public int hashCode() {
+    return Objects.hash(epoch, revision, claimant, group, forcedIn);
   }
 }

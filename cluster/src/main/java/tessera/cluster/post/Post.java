@@ -38,6 +38,21 @@ public interface Post extends Source, Fetcher.Listener {
     return false;
   }
 
+  /** What keeps the node from doing this post's work, though it takes part in the protocol. */
+  default Optional<String> hardship() {
+    return Optional.empty();
+  }
+
+  /** Whether this node may take the log from here. */
+  default boolean admits(Member child) {
+    return true;
+  }
+
+  /** Whether it could hear the evidence for a takeover, as far as it knows. */
+  default boolean hearsTheGroup() {
+    return true;
+  }
+
   @Override
   default void fetched() {}
 

@@ -1,11 +1,14 @@
 package tessera.cluster.primary;
 
 import java.time.Duration;
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -34,6 +37,7 @@ import tessera.store.Store;
 import tessera.store.log.Epoch;
 import tessera.store.log.Jump;
 import tessera.store.log.LogId;
+import tessera.store.log.Position;
 
 /**
  * One attempt to take over: claim the next epoch, fence the group, wait for evidence, check that
@@ -50,8 +54,7 @@ public final class Claimant implements Post {
   /** How long those get that are known to run. An answer takes three syncs. */
   private static final Duration ASK_PRESENT = Duration.ofSeconds(3);
 
-  /** A forced claim never goes on without them, so it can only wait or be given up. */
-  private static final Duration FORCED_STALLED = Duration.ofSeconds(30);
+  private static final Duration LONGEST_STALL = Duration.ofSeconds(30);
 
   private static final int MOST_RECRUITS = 4;
 
@@ -69,10 +72,12 @@ public final class Claimant implements Post {
 
   private final Parts parts;
   private final Self self;
+  private final Epoch recorded;
   private final Roster claim;
   private final boolean forced;
   private final List<Member> present;
   private final Map<Member, LogEnd> answers = new LinkedHashMap<>();
+  private final Set<Member> passedOver = new HashSet<>();
   private final Pace repeat;
   private Stage stage = new Asking();
   private long movedAt;
@@ -86,6 +91,7 @@ public final class Claimant implements Post {
     this.present = mandate.present();
     this.repeat = new Pace(self, Duration.ofMillis(100));
     Roster roster = record.record().roster();
+    this.recorded = roster.epoch();
     this.claim =
         forced
             ? roster.forcedBy(self.member(), forcedEpoch(roster))
@@ -132,12 +138,9 @@ public final class Claimant implements Post {
 
   @Override
   public void tick() {
-    Duration patience = forced ? FORCED_STALLED : STALLED;
+    Duration patience = patience();
     if (self.passed(patience, movedAt) || parts.fetcher().isStalledFor(patience)) {
-      giveUp(
-          stage instanceof Fencing
-              ? "it stalled, with no answer from " + unheard().stream().map(Member::name).toList()
-              : "it stalled");
+      stalled();
       return;
     }
     switch (stage) {
@@ -149,8 +152,12 @@ public final class Claimant implements Post {
 
   @Override
   public void onMessage(Member from, Message message) {
-    if (stage instanceof Fencing && message instanceof Fenced fenced) {
-      answers.put(from, fenced.log());
+    if (stage instanceof Fencing
+        && message instanceof Fenced fenced
+        && !passedOver.contains(from)) {
+      // A node of a restore that was tried elsewhere can join once a forced claim has passed it.
+      boolean foreign = !claim.isLost() && fenced.log().last().epoch().leapsFrom(recorded);
+      answers.put(from, foreign ? LogEnd.NONE : fenced.log());
       gatherEvidence();
     } else if (stage instanceof Adopting adopting && adopting.holder().equals(from)) {
       if (message instanceof Append append) {
@@ -192,6 +199,35 @@ public final class Claimant implements Post {
     stage = new Over();
   }
 
+  /** Doubles with each claim since the last commit, so that slow disks and coordinators suffice. */
+  private Duration patience() {
+    if (forced || stage instanceof Adopting) {
+      return forced ? LONGEST_STALL : STALLED;
+    }
+    long failed = recorded.value() - self.store().committed().epoch().value();
+    return Collections.min(
+        List.of(STALLED.multipliedBy(1L << Math.clamp(failed, 0, 3)), LONGEST_STALL));
+  }
+
+  /**
+   * Any answers that are evidence hold every committed record. So a longer log that cannot be had
+   * is done without, if members that have run without a break can answer for it.
+   */
+  private void stalled() {
+    if (stage instanceof Adopting adopting && !askAll) {
+      LOG.info("The log of {} does not arrive; asking the others", adopting.holder().name());
+      close();
+      passedOver.add(adopting.holder());
+      answers.remove(adopting.holder());
+      moveTo(new Asking());
+      fence();
+    } else if (stage instanceof Fencing) {
+      giveUp("it stalled, with no answer from " + unheard().stream().map(Member::name).toList());
+    } else {
+      giveUp("it stalled");
+    }
+  }
+
   /** Goes on only if the record still is this claim, which names this incarnation. */
   private void ifClaimStands(Consumer<Versioned> next) {
     if (stage instanceof Over) {
@@ -222,13 +258,24 @@ public final class Claimant implements Post {
       giveUp("it was superseded");
       return;
     }
-    answers.put(self.member(), fencedLog(self.store()));
+    answers.put(self.member(), fencedLog(self.store(), claim));
     moveTo(new Fencing());
     gatherEvidence();
   }
 
-  /** What a fenced node reports of its log: only what would survive a power cut. */
-  public static LogEnd fencedLog(Store store) {
+  /**
+   * What a fenced node reports of its log: only what would survive a power cut. It first drops what
+   * a failed forced recovery has left, which would outrank the logs that it was to do without.
+   */
+  public static LogEnd fencedLog(Store store, Roster claim) {
+    Epoch since = claim.forcedSince();
+    if (since != null && claim.epoch().isAfter(store.last().epoch())) {
+      Position kept = store.last().position();
+      while (kept.isAfter(store.committed().position()) && !since.isAfter(store.epochAt(kept))) {
+        kept = new Position(kept.value() - 1);
+      }
+      store.truncateAfter(kept);
+    }
     store.syncNow();
     return new LogEnd(store.last(), store.retainedAfter());
   }
@@ -258,7 +305,7 @@ public final class Claimant implements Post {
   }
 
   private List<Member> unheard() {
-    return Stream.concat(self.others(), present.stream())
+    return Stream.concat(self.everyone(), present.stream())
         .filter(node -> askAll || claim.lists(node.name()))
         .filter(node -> !hasAnswered(node))
         .distinct()
@@ -338,7 +385,7 @@ public final class Claimant implements Post {
         .lead(
             record,
             fittestFirst
-                .filter(node -> !node.equals(self.member()))
+                .filter(node -> !node.name().equals(self.name()))
                 .distinct()
                 .limit(MOST_RECRUITS)
                 .toList());

@@ -53,9 +53,6 @@ public final class Primary implements Post {
    */
   private static final Duration RECORD_LEFT_ALONE = Duration.ofSeconds(1);
 
-  /** With its own sync this far behind a standby's, the primary's disk is taken to hang. */
-  private static final Duration HUNG = Duration.ofSeconds(5);
-
   private record Handover(Member successor, long since, Pace repeat) {}
 
   private final Parts parts;
@@ -65,6 +62,8 @@ public final class Primary implements Post {
   private final Standbys standbys;
   private final StandbyChoice choice;
   private final Stragglers stragglers;
+  private final Fatigue fatigue;
+  private final @Nullable Probation probation;
   private final MergeGate merges;
   private final PinLeases pins;
   private final FormatChoice formats;
@@ -74,8 +73,7 @@ public final class Primary implements Post {
   private final Pace inviting;
   private final Pace reclaiming;
   private long confirmedAt;
-  private Position syncedTo = Position.START;
-  private long syncKeptUpAt;
+
   private @Nullable Handover handover;
   private boolean closed;
 
@@ -92,15 +90,23 @@ public final class Primary implements Post {
     this.confirming = new Pace(self, Duration.ofMillis(50));
     this.inviting = new Pace(self, Duration.ofMillis(200));
     this.reclaiming = new Pace(self, Duration.ofMillis(250));
+    boolean forced = roster.forcedIn().equals(roster.epoch());
+    this.probation = forced ? new Probation(parts) : null;
     Config initial = claim.record().config();
     this.writer =
         store.lead(
             initial.withFormats(initial.formats().min(self.reads().newest())),
-            roster.forcedIn().equals(roster.epoch()),
+            forced,
             this::onAppend);
     this.formats = new FormatChoice(parts, writer);
     this.standbys = new Standbys(parts, roster, store.last().position(), new Regrouping());
     this.stragglers = new Stragglers(self);
+    this.fatigue =
+        new Fatigue(
+            parts,
+            writer,
+            standbys,
+            successor -> onMessage(self.member(), new HandOver(successor)));
     this.merges = new MergeGate(self, parts.children(), standbys);
     store.sync(this::commit);
   }
@@ -134,7 +140,18 @@ public final class Primary implements Post {
   @Override
   public boolean isMakingHeadway() {
     return parts.coordination().isInTouch()
+        && (isListed() || fatigue.ailment().isEmpty())
         && parts.children().all().stream().anyMatch(child -> child.isHeardWithin(UNCONFIRMED));
+  }
+
+  @Override
+  public Optional<String> hardship() {
+    return fatigue.ailment().map(why -> "cannot commit: " + why);
+  }
+
+  @Override
+  public boolean admits(Member child) {
+    return probation == null || probation.admits(child);
   }
 
   /** The writer, if a batch given to it now can be expected to commit. */
@@ -168,6 +185,10 @@ public final class Primary implements Post {
   @Override
   public void tick() {
     regroup();
+    fatigue.tick();
+    if (probation != null) {
+      probation.tick();
+    }
     if (!isListed()) {
       return;
     }
@@ -189,7 +210,6 @@ public final class Primary implements Post {
     }
     formats.tick();
     distances.tick();
-    watchOwnDisk();
   }
 
   @Override
@@ -223,7 +243,15 @@ public final class Primary implements Post {
     closed = true;
     standbys.close();
     distances.close();
+    fatigue.close();
+    endProbation();
     writer.close();
+  }
+
+  private void endProbation() {
+    if (probation != null) {
+      probation.end();
+    }
   }
 
   private boolean isListed() {
@@ -293,20 +321,6 @@ public final class Primary implements Post {
     }
   }
 
-  /** A primary whose sync hangs commits nothing but goes on vouching, so nobody else would act. */
-  private void watchOwnDisk() {
-    Optional<Child> ahead =
-        countedStandbys().filter(child -> child.durable().isAfter(store.durable())).findFirst();
-    if (ahead.isEmpty() || store.durable().isAfter(syncedTo)) {
-      syncedTo = store.durable();
-      syncKeptUpAt = self.now();
-    } else if (self.passed(HUNG, syncKeptUpAt)) {
-      LOG.warn("The log's sync hangs; asking {} to take over", ahead.get().member().name());
-      self.send(ahead.get().member(), new Succeed());
-      syncKeptUpAt = self.now();
-    }
-  }
-
   private void logCopiedMerges() {
     parts.children().announceOffers();
     merges
@@ -358,6 +372,7 @@ public final class Primary implements Post {
           roster.standbys().stream().map(Member::name).toList());
       if (!started) {
         started = true;
+        endProbation();
         commit(standbys.opening());
         writer.start();
         confirmedAt = self.now();

@@ -99,8 +99,8 @@ public final class Fitness {
     return condition;
   }
 
-  public Health health() {
-    return new Health(condition, freshness.isServing() ? unready().orElse(null) : null);
+  public Health health(@Nullable String hardship) {
+    return new Health(condition, freshness.isServing() ? unready().orElse(null) : null, hardship);
   }
 
   public void tick(int levelsBelowPrimary) {

@@ -86,6 +86,11 @@ public final class Replica implements Post {
   }
 
   @Override
+  public boolean hearsTheGroup() {
+    return vigil.hearsTheGroup();
+  }
+
+  @Override
   public void tick() {
     if (uplink != null) {
       if (uplink.isStuck()) {

@@ -43,17 +43,25 @@ final class Vigil {
 
   private static final Duration POLL = Duration.ofMillis(350);
   private static final Duration LONGEST_POLL = Duration.ofSeconds(2);
+
+  /** How long a member gets to answer at its listed address, before it is taken to have moved. */
+  private static final Duration MOVED = Duration.ofSeconds(15);
+
+  private static final int CUT_OFF_AFTER = 2;
   private static final int MOST_ASKED = 5;
 
   private final Parts parts;
   private final Self self;
   private final Pace polling;
   private final Pace rereading;
+  private final Pace calling;
   private final Pace complaints;
   private final Duration deference;
   private Duration patience = POLL;
   private OptionalLong deferringSince = OptionalLong.empty();
   private long quietSince;
+  private long primaryAliveAt;
+  private int unansweredCalls;
   private boolean busy;
   private boolean closed;
 
@@ -61,10 +69,12 @@ final class Vigil {
     this.parts = parts;
     this.self = parts.self();
     this.polling = new Pace(self, Duration.ofMillis(100));
+    this.calling = new Pace(self, LONGEST_POLL);
     this.rereading = new Pace(self, Duration.ofSeconds(1));
     this.complaints = new Pace(self, Duration.ofSeconds(10));
     this.deference = DEFERENCE.plus(self.jitter(DEFERENCE));
     this.quietSince = self.now();
+    this.primaryAliveAt = quietSince;
   }
 
   void tick() {
@@ -72,11 +82,34 @@ final class Vigil {
       deferringSince = OptionalLong.empty();
       patience = POLL;
       quietSince = self.now();
+      primaryAliveAt = quietSince;
+      callOtherStandby();
     } else if (!busy && parts.coordination().isInTouch() && polling.isDue() && hasHeldBack()) {
       busy = true;
       quietSince = self.now();
       Roster roster = self.roster();
       parts.polls().ask(whomToAsk(), patience, opinions -> polled(roster, opinions));
+    }
+  }
+
+  /** Whether the other standby has lately answered. While the primary is silent, polls decide. */
+  boolean hearsTheGroup() {
+    return unansweredCalls < CUT_OFF_AFTER || isSilent();
+  }
+
+  /** Standbys have nothing to say to each other until the primary is gone. */
+  private void callOtherStandby() {
+    List<Member> standbys = self.roster().standbys();
+    if (!standbys.contains(self.member()) || standbys.size() < 2) {
+      unansweredCalls = 0;
+    } else if (calling.isDue()) {
+      List<Member> other = standbys.stream().filter(node -> !node.equals(self.member())).toList();
+      parts
+          .polls()
+          .ask(
+              other,
+              LONGEST_POLL,
+              opinions -> unansweredCalls = opinions.size() > 1 ? 0 : unansweredCalls + 1);
     }
   }
 
@@ -115,7 +148,10 @@ final class Vigil {
                 Comparator.comparing(
                     node -> !self.roster().lists(node.name()) && self.isUnreachable(node)))
             .limit(MOST_ASKED);
-    return Stream.concat(nearest, claimant.map(self::locate)).distinct().toList();
+    return Stream.of(nearest, self.displaced(), claimant.map(self::locate))
+        .flatMap(nodes -> nodes)
+        .distinct()
+        .toList();
   }
 
   private void polled(Roster roster, Map<Member, Opinion> opinions) {
@@ -125,6 +161,7 @@ final class Vigil {
     }
     long agreedNanos = silence().toNanos() * 2 / 3;
     if (opinions.values().stream().anyMatch(opinion -> opinion.silentNanos() < agreedNanos)) {
+      primaryAliveAt = self.now();
       deferringSince = OptionalLong.empty();
       return;
     }
@@ -142,13 +179,22 @@ final class Vigil {
             "No primary; waiting for {}",
             evidence.suffices() ? "a second node" : evidence.waitingFor());
       }
-    } else if (isMyTurn(opinions)) {
+    } else if (!mayRestOnCopies(evidence, opinions) && isMyTurn(opinions)) {
       LOG.info(
           "Taking over: {}, and {} agree",
           roster.primary().map(this::describeSilence).orElse("there is no primary"),
           opinions.keySet().stream().map(Member::name).toList());
       claimIf(witnesses, read -> read.equals(roster) && isSilent());
     }
+  }
+
+  /** A copy of a member passes for the member after a restart, while that only stands still. */
+  private boolean mayRestOnCopies(Evidence evidence, Map<Member, Opinion> opinions) {
+    return evidence.restsOnRestarted()
+        && !self.passed(MOVED, primaryAliveAt)
+        && self.displaced()
+            .filter(listed -> opinions.keySet().stream().noneMatch(listed::sharesAddressWith))
+            .anyMatch(listed -> !self.isUnreachable(listed));
   }
 
   private String describeSilence(Member primary) {

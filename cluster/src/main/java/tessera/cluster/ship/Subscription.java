@@ -36,6 +36,7 @@ import tessera.store.log.Position;
 public final class Subscription {
   private static final Logger LOG = LoggerFactory.getLogger(Subscription.class);
 
+  private static final Duration OVERDUE = Duration.ofSeconds(1);
   private static final Duration LONG_WAIT = Duration.ofMillis(250);
 
   private final Self self;
@@ -240,7 +241,8 @@ public final class Subscription {
     }
     if (standby && matched.isAfter(store.durable())) {
       store.sync(this::acknowledge);
-    } else {
+    } else if (!store.isSyncingFor(OVERDUE) || !matched.isAfter(store.durable())) {
+      // Or a standby that was dropped for its disk would seem level, and be chosen again.
       acknowledge();
     }
     Position ready = preparing.isEmpty() ? matched : new Position(preparing.first().value() - 1);

@@ -1,6 +1,7 @@
 package tessera.cluster.zookeeper;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -28,8 +29,8 @@ import tessera.cluster.net.Address;
 final class FreshSessions {
   private static final Logger LOG = LoggerFactory.getLogger(FreshSessions.class);
   private static final long PAUSE_MILLIS = 50;
-  private static final long DEADLINE_MILLIS = 1000;
-  private static final int SESSION_MILLIS = 2000;
+  private static final int LEAST_PATIENCE_MILLIS = 1000;
+  private static final int MOST_PATIENCE_MILLIS = 8000;
   private static final int MAX_OPEN_PER_SERVER = 16;
 
   /** Must be safe to run several times, even at once. It throws when it has learnt nothing. */
@@ -43,6 +44,9 @@ final class FreshSessions {
   private final CoordinatorTls tls;
   private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
 
+  /** Twice what the last call took. One takes three syncs, on however slow disks. */
+  private volatile int patienceMillis = LEAST_PATIENCE_MILLIS;
+
   FreshSessions(List<Address> addresses, CoordinatorTls tls) {
     this.tls = tls;
     servers =
@@ -55,8 +59,9 @@ final class FreshSessions {
     var refusal = new AtomicReference<@Nullable CoordinatorRefusal>();
     List<Callable<T>> runners =
         servers.stream().<Callable<T>>map(server -> () -> persist(server, call, refusal)).toList();
+    long startNanos = System.nanoTime();
     try {
-      return threads.invokeAny(runners, DEADLINE_MILLIS, MILLISECONDS);
+      return threads.invokeAny(runners, patienceMillis, MILLISECONDS);
     } catch (TimeoutException e) {
       throw Objects.requireNonNullElseGet(
           refusal.get(), () -> new IOException("no quorum of the coordinators answered"));
@@ -68,6 +73,9 @@ final class FreshSessions {
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new InterruptedIOException("interrupted while waiting for the coordinators");
+    } finally {
+      long tookMillis = NANOSECONDS.toMillis(System.nanoTime() - startNanos);
+      patienceMillis = Math.clamp(2 * tookMillis, LEAST_PATIENCE_MILLIS, MOST_PATIENCE_MILLIS);
     }
   }
 
@@ -97,7 +105,7 @@ final class FreshSessions {
     ZooKeeper session;
     try {
       session =
-          new ZooKeeper(server.address.toString(), SESSION_MILLIS, _ -> {}, tls.clientConfig());
+          new ZooKeeper(server.address.toString(), 2 * patienceMillis, _ -> {}, tls.clientConfig());
     } catch (IOException | RuntimeException e) {
       server.openSessions.release();
       throw e;

@@ -33,6 +33,7 @@ final class KnownNodes {
   private final CuratorFramework curator;
   private final List<ACL> acl;
   private @Nullable Member written;
+  private Set<Member> remembered = Set.of();
 
   // A reading of the ensemble's clock, and when it was taken. This machine's serves until then.
   private long writtenMillis = System.currentTimeMillis();
@@ -49,21 +50,37 @@ final class KnownNodes {
     if (self.equals(written) && System.nanoTime() - writtenNanos < intervalNanos) {
       return;
     }
-    byte[] frame = CODEC.encode(self);
+
     var stat = new Stat();
     try {
-      stat = curator.setData().forPath(pathOf(self.name()), frame);
+      stat = curator.setData().forPath(pathOf(self.name()), CODEC.encode(self));
     } catch (KeeperException.NoNodeException first) {
-      curator
-          .create()
-          .storingStatIn(stat)
-          .creatingParentsIfNeeded()
-          .withACL(acl, /* applyToParents= */ true)
-          .forPath(pathOf(self.name()), frame);
+      create(self, stat);
     }
     written = self;
     writtenMillis = stat.getMtime();
     writtenNanos = System.nanoTime();
+  }
+
+  /** Writes the entries of those of these nodes that have none. */
+  void remember(List<Member> registered) throws Exception {
+    for (Member node : registered) {
+      if (!remembered.contains(node)
+          && curator.checkExists().forPath(pathOf(node.name())) == null) {
+        create(node, new Stat());
+      }
+    }
+    remembered = Set.copyOf(registered);
+  }
+
+  private void create(Member node, Stat into) throws Exception {
+    curator
+        .create()
+        .orSetData()
+        .storingStatIn(into)
+        .creatingParentsIfNeeded()
+        .withACL(acl, /* applyToParents= */ true)
+        .forPath(pathOf(node.name()), CODEC.encode(node));
   }
 
   List<Sighting> sightings(Set<String> except) throws Exception {

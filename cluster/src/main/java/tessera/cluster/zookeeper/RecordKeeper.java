@@ -21,9 +21,9 @@ import tessera.store.Config;
 import tessera.store.Limits;
 
 /**
- * The cluster's record. Any thread may call it. A call blocks for about a second at most, and
- * throws an {@link IOException} if no quorum answered, when a write may yet land, or a {@link
- * CoordinatorRefusal}.
+ * The cluster's record. Any thread may call it. A call blocks for a second at most, or for up to
+ * eight after slow or failed ones, and throws an {@link IOException} if no quorum answered, when a
+ * write may yet land, or a {@link CoordinatorRefusal}.
  */
 public final class RecordKeeper {
   static final String ROOT = "/tessera";

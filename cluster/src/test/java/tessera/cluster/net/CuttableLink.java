@@ -3,6 +3,7 @@ package tessera.cluster.net;
 import java.io.IOException;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -21,6 +22,8 @@ public final class CuttableLink implements AutoCloseable {
   /** Odd while cut. */
   private final AtomicInteger era = new AtomicInteger();
 
+  private volatile Duration delay = Duration.ZERO;
+
   public CuttableLink(Address target) throws IOException {
     this.target = target;
     listener.bind(address.resolve());
@@ -37,6 +40,11 @@ public final class CuttableLink implements AutoCloseable {
 
   public void cut() {
     era.incrementAndGet();
+  }
+
+  /** Holds back all that passes for this long, in each direction. */
+  public void delay(Duration each) {
+    delay = each;
   }
 
   public void heal() {
@@ -66,12 +74,13 @@ public final class CuttableLink implements AutoCloseable {
     byte[] buffer = new byte[65_536];
     try {
       for (int n; (n = from.getInputStream().read(buffer)) > 0 && era.get() == born; ) {
+        Thread.sleep(delay);
         to.getOutputStream().write(buffer, 0, n);
       }
       if (era.get() == born) {
         to.close();
       }
-    } catch (IOException closed) {
+    } catch (IOException | InterruptedException closed) {
       // One end has gone.
     }
   }

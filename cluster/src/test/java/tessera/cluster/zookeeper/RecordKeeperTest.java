@@ -7,6 +7,7 @@ import static tessera.cluster.net.Loopback.eventually;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
@@ -167,5 +168,15 @@ class RecordKeeperTest {
     ensemble.start(3, ensemble.data(3), false);
 
     assertThat(answered(keeper::read)).contains(newest);
+  }
+
+  @Test
+  void aServerThatTakesSecondsForACallIsWaitedForInTheEnd() throws Exception {
+    try (var slow = new CuttableLink(ensemble.addresses.get(0))) {
+      slow.delay(Duration.ofMillis(200));
+      var through = new RecordKeeper(List.of(slow.address()), CoordinatorTls.NONE);
+
+      assertThat(answered(() -> through.compareAndSet(CREATED, claimedBy("a")))).isPresent();
+    }
   }
 }

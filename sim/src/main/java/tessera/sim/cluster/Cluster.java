@@ -134,7 +134,7 @@ public final class Cluster {
   }
 
   public Machine machine(Member member) {
-    return machine(member.name());
+    return machine(member.peer());
   }
 
   /** The group in the coordinator's record. */

@@ -25,7 +25,10 @@ import tessera.store.Formats;
 import tessera.store.Store;
 import tessera.store.env.DiskFullException;
 
-/** A disk and the node that runs on it, if one does. Its name is also its address. */
+/**
+ * A disk and the node that runs on it, if one does. Its name is also its address, and at first its
+ * node's name.
+ */
 public final class Machine {
   /** What a fault has done to a disk, in the terms of the fault model. */
   public enum Loss {
@@ -58,7 +61,7 @@ public final class Machine {
   }
 
   public String name() {
-    return settings.name();
+    return settings.peer();
   }
 
   public SimulatedDisk disk() {
@@ -171,7 +174,20 @@ public final class Machine {
   public void install(Formats.Range reads) {
     settings =
         new NodeSettings(
-            name(), settings.peer(), settings.http(), settings.zone(), settings.tuning(), reads);
+            settings.name(),
+            settings.peer(),
+            settings.http(),
+            settings.zone(),
+            settings.tuning(),
+            reads);
+  }
+
+  /** Kills the process. The next has a copy of another machine's disk, and its node's name. */
+  public void becomeCopyOf(Machine original) {
+    rollBack(original.backup());
+    settings =
+        new NodeSettings(
+            original.settings.name(), name(), name(), settings.zone(), settings.tuning());
   }
 
   public void restart() {

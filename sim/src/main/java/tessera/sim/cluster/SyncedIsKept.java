@@ -37,6 +37,11 @@ final class SyncedIsKept implements Invariant {
     }
     LogId synced = CommittedIsDurable.lastSynced(store);
     LogId record = synced.compareTo(history.last()) < 0 ? synced : history.last();
-    machine.self().ifPresent(self -> held.put(machine, new Held(self, store.promised(), record)));
+    if (synced.epoch().leapsFrom(record.epoch()) && !store.contains(record)) {
+      // A forced epoch outranks records that its log never had.
+      record = store.committed();
+    }
+    LogId kept = record;
+    machine.self().ifPresent(self -> held.put(machine, new Held(self, store.promised(), kept)));
   }
 }

@@ -223,6 +223,7 @@ public final class SimulatedCoordinator {
     private final String node;
     private final SimulatedLoop loop;
     private @Nullable Member self;
+    private boolean mayDisplace;
 
     Connection(String node, SimulatedLoop loop) {
       this.node = node;
@@ -248,6 +249,7 @@ public final class SimulatedCoordinator {
     @Override
     public void register(Member member) {
       self = member;
+      mayDisplace = true;
       heartbeat();
     }
 
@@ -290,7 +292,14 @@ public final class SimulatedCoordinator {
 
     private Optional<Member> renew() {
       if (self != null && !loop.hasEnded()) {
-        registry.put(node, new Registration(self, world.nanos() + SESSION.toNanos()));
+        Registration holder = registry.get(self.name());
+        if (mayDisplace
+            || holder == null
+            || holder.member().equals(self)
+            || holder.expiresNanos() <= world.nanos()) {
+          registry.put(self.name(), new Registration(self, world.nanos() + SESSION.toNanos()));
+          mayDisplace = false;
+        }
       }
       return Optional.empty();
     }

@@ -9,6 +9,7 @@ import static tessera.sim.cluster.Cluster.sentBy;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import tessera.cluster.Service;
@@ -21,9 +22,12 @@ import tessera.sim.cluster.Layout;
 import tessera.sim.cluster.Machine;
 import tessera.store.Formats;
 import tessera.store.Token;
+import tessera.store.log.Epoch;
 
 /** A forced recovery issues no seq that an earlier history issued, even one that no node knows. */
 class ForcedRecoveryTest extends Scenario {
+  private CompletableFuture<String> failing;
+
   @Test
   void aSecondRecoveryFromTheOldGroupReusesNoSeqOfTheFirst() {
     start(5);
@@ -130,6 +134,51 @@ class ForcedRecoveryTest extends Scenario {
     silence.lift();
     cluster.await(s2.call(Service::forceRecovery));
     assertRecoversWith(W);
+  }
+
+  @Test
+  void aRecoveryThatFindsNoStandbyCostsTheReturningGroupNothing() {
+    Machine claimant = failToRecover();
+
+    boot(p, s1, s2);
+
+    assertRecoversWith(W);
+    assertThat(cluster.holds(claimant, W)).isTrue();
+  }
+
+  @Test
+  void norDoesOneWhoseClaimantRestarts() {
+    failToRecover().restart();
+
+    assertRecoversWith(W);
+  }
+
+  @Test
+  void aRecoveryThatFindsNoStandbySaysSoAndCanBeRepeated() {
+    Machine claimant = failToRecover();
+    assertThatExceptionOfType(Refusal.class).isThrownBy(() -> cluster.await(failing));
+
+    boot(s1);
+    cluster.await(claimant.call(Service::forceRecovery));
+
+    assertRecoversWith(W);
+  }
+
+  /** Only the group has {@link #W}. The claimant opens its epoch, and its second node dies. */
+  private Machine failToRecover() {
+    start(5);
+    Machine claimant = cluster.replicas().getFirst();
+    Machine second = cluster.replicas().getLast();
+    saveOnlyOn(s1);
+    List.of(p, s1, s2).forEach(Machine::kill);
+    cluster.heal();
+    cluster.runFor(A_WHILE);
+    Epoch before = roster().epoch();
+    failing = claimant.call(Service::forceRecovery);
+    cluster.await("the epoch is opened", () -> claimant.store().last().epoch().isAfter(before));
+    second.kill();
+    cluster.runFor(ofSeconds(1));
+    return claimant;
   }
 
   /** The primary is gone, and both standbys have restarted. A replica could be the new standby. */

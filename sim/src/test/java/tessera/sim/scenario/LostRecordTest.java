@@ -55,6 +55,7 @@ class LostRecordTest extends Scenario {
     if (restarted) {
       p.restart();
     }
+    cluster.runFor(ofSeconds(1));
     cluster.heal();
 
     boot(s1, s2);

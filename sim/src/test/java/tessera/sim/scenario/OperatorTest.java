@@ -78,6 +78,17 @@ class OperatorTest extends Scenario {
     assertThat(cluster.await(p.call(Service::status)).inventory().pins()).isEmpty();
   }
 
+  @Test
+  void aNodeThatHasJustStartedTakesNoDeadPrimaryForAWorkingOne() {
+    start(4);
+    cluster.machines().forEach(Machine::kill);
+    r.wipe();
+    boot(r);
+
+    assertThat(statusAt(r).primary()).isNull();
+    assertThat(statusAt(r).waitingFor()).hasSize(3);
+  }
+
   private ClusterStatus statusAt(Machine node) {
     return cluster.await(node.call(Service::cluster));
   }

@@ -85,6 +85,7 @@ class RolloutTest extends Scenario {
     start(4);
     if (!metIn.equals("its own log")) {
       r.kill();
+      remove(r);
     }
     cluster.running().forEach(this::upgrade);
     cluster.runFor(Duration.ofSeconds(50));
@@ -111,6 +112,27 @@ class RolloutTest extends Scenario {
                 .formatted(NEW.analysis(), OLD.analysis()));
     upgrade(r);
     assertRecoversWith(W);
+  }
+
+  @Test
+  void theFormatsWaitForAStoppedNodeUntilItIsRemoved() {
+    start(4);
+    cluster.await(r.stop());
+    List.of(p, s1, s2).forEach(this::upgrade);
+    cluster.runFor(LONG_ENOUGH);
+    assertThat(formatsOf(cluster.primary()))
+        .as("the formats, with one node stopped")
+        .isEqualTo(OLD);
+
+    remove(r);
+    cluster.runFor(LONG_ENOUGH);
+
+    assertThat(formatsOf(cluster.primary())).isEqualTo(NEW);
+  }
+
+  private void remove(Machine stopped) {
+    cluster.runFor(Duration.ofSeconds(16));
+    cluster.await(p.call(service -> service.remove(stopped.name())));
   }
 
   private void saveQuickly(Machine through) {

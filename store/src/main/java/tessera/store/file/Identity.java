@@ -14,6 +14,7 @@ import tessera.store.log.Epoch;
 public final class Identity {
   private static final String NAME = "identity";
   private static final Stamp SLOT = new Stamp(0x44495354, 1, 3); // "TSID"
+  private static final int SPARE_BYTE = 3072;
   private static final int SECOND_SLOT = 4096;
 
   private final Disk.File file;
@@ -71,6 +72,12 @@ public final class Identity {
   /** Switches, in one step, to the log and checkpoint that are named after another disk id. */
   public void renew(long newDiskId) {
     store(clusterId, newDiskId, promised.value());
+  }
+
+  /** Writes and syncs a byte that means nothing. Any thread. */
+  public void touch() {
+    Sectors.overwrite(file, SPARE_BYTE, new byte[1]);
+    file.sync();
   }
 
   public long sizeBytes() {

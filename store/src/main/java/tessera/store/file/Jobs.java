@@ -5,6 +5,7 @@ import java.lang.foreign.Arena;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
@@ -22,6 +23,7 @@ import tessera.store.env.Loop.Lane;
 public final class Jobs {
   private final Loop loop;
   private final ReadWriteLock running = new ReentrantReadWriteLock();
+  private final List<Long> syncStarts = new ArrayList<>();
   private volatile boolean stopped;
 
   public Jobs(Loop loop) {
@@ -35,6 +37,11 @@ public final class Jobs {
   /** Any thread. */
   long indexMemoryBytes() {
     return loop.indexMemoryBytes();
+  }
+
+  /** For how long the oldest sync that is under way has taken, if there is one. */
+  public Optional<Duration> syncingFor() {
+    return syncStarts.stream().findFirst().map(start -> Duration.ofNanos(nanos() - start));
   }
 
   Arena newArena() {
@@ -58,11 +65,20 @@ public final class Jobs {
       Consumer<T> done,
       Consumer<Exception> failed) {
     Lease lease = new Lease(uses);
+    Long started = lane == Lane.SYNC ? nanos() : null;
+    if (started != null) {
+      syncStarts.add(started);
+    }
+    Runnable release =
+        () -> {
+          syncStarts.remove(started);
+          lease.release();
+        };
     loop.offload(
         lane,
         () -> call(job),
-        result -> finish(lease, () -> done.accept(result)),
-        failure -> finish(lease, () -> fail(failure, failed)));
+        result -> finish(release, () -> done.accept(result)),
+        failure -> finish(release, () -> fail(failure, failed)));
   }
 
   /**
@@ -167,8 +183,8 @@ public final class Jobs {
     failed.accept(failure);
   }
 
-  private void finish(Lease lease, Runnable callback) {
-    lease.release();
+  private void finish(Runnable release, Runnable callback) {
+    release.run();
     unlessStopped(callback);
   }
 

@@ -5,12 +5,20 @@ public record Epoch(long value) implements Comparable<Epoch> {
   /** Before the first claim. */
   public static final Epoch NONE = new Epoch(0);
 
+  /** More claims than a record that has gone back could hide, and fewer than any {@link Jump}. */
+  private static final long LEAP = 1_000;
+
   public Epoch next() {
     return new Epoch(value + 1);
   }
 
   public boolean isAfter(Epoch other) {
     return value > other.value;
+  }
+
+  /** Whether it is so far after another that a restore or a forced recovery lies between them. */
+  public boolean leapsFrom(Epoch earlier) {
+    return value - earlier.value > LEAP;
   }
 
   @Override

@@ -1,0 +1,148 @@
+package tessera.cluster.primary;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tessera.cluster.env.Message.Opinion;
+import tessera.cluster.env.Message.Succeed;
+import tessera.cluster.env.Pace;
+import tessera.cluster.env.Self;
+import tessera.cluster.group.Member;
+import tessera.cluster.post.Parts;
+import tessera.cluster.ship.Child;
+import tessera.store.Store;
+import tessera.store.log.Position;
+import tessera.store.write.Writer;
+
+/**
+ * Notices that the primary gets nothing done. It goes on vouching, so no other node would act. It
+ * passes the role on only to a standby that is doing better, by that standby's own word. None of
+ * this is needed for safety: any node may claim at any time.
+ */
+final class Fatigue {
+  private static final Logger LOG = LoggerFactory.getLogger(Fatigue.class);
+  private static final Duration POLL = Duration.ofSeconds(1);
+
+  /** Longer than a standby takes to find that its own disk hangs. */
+  private static final Duration STUCK = Duration.ofSeconds(15);
+
+  /** Longer than old snapshots and merges usually take to give their room back. */
+  private static final Duration SHORT = Duration.ofSeconds(20);
+
+  private final Parts parts;
+  private final Self self;
+  private final Store store;
+  private final Writer writer;
+  private final Standbys standbys;
+  private final Consumer<Member> handOver;
+  private final Pace polling;
+  private final Pace complaints;
+  private Position committed = Position.START;
+  private Position durable = Position.START;
+  private long movedAt;
+  private long commitsFlowedAt;
+  private long noShorterAt;
+  private boolean closed;
+
+  Fatigue(Parts parts, Writer writer, Standbys standbys, Consumer<Member> handOver) {
+    this.parts = parts;
+    this.self = parts.self();
+    this.store = self.store();
+    this.writer = writer;
+    this.standbys = standbys;
+    this.handOver = handOver;
+    this.polling = new Pace(self, POLL);
+    this.complaints = new Pace(self, Duration.ofSeconds(10));
+    this.movedAt = self.now();
+    this.commitsFlowedAt = movedAt;
+    this.noShorterAt = movedAt;
+  }
+
+  /** What keeps it from committing, if anything does. */
+  Optional<String> ailment() {
+    if (store.isDiskHung()) {
+      return Optional.of("its disk hangs");
+    }
+    return self.passed(STUCK, movedAt) ? Optional.of("no standby takes its log") : Optional.empty();
+  }
+
+  void tick() {
+    noteProgress();
+    if (!store.isShortOfDisk()) {
+      noShorterAt = self.now();
+    }
+    if (!polling.isDue()) {
+      return;
+    }
+    if (self.passed(POLL, commitsFlowedAt)) {
+      // A flush that hangs in a read logs nothing, so no sync would show it.
+      store.probeDisk();
+    }
+    if (!standbys.listed().isEmpty() && (ailment().isPresent() || store.isShortOfDisk())) {
+      parts.polls().ask(standbys.listed(), POLL, this::polled);
+    }
+  }
+
+  void close() {
+    closed = true;
+  }
+
+  private void noteProgress() {
+    Position nowCommitted = store.committed().position();
+    boolean commits = nowCommitted.isAfter(committed);
+    if (commits || writer.isDrained()) {
+      commitsFlowedAt = self.now();
+    }
+    List<Child> followers =
+        parts.children().all().stream().filter(child -> standbys.mustSync(child.member())).toList();
+    Position nowDurable = followers.stream().map(Child::durable).reduce(durable, Position::max);
+    if (commits
+        || nowCommitted.equals(store.last().position())
+        || nowDurable.isAfter(durable)
+        || followers.stream().anyMatch(this::isBusy)) {
+      movedAt = self.now();
+    }
+    committed = nowCommitted;
+    durable = nowDurable;
+  }
+
+  /** A file that a first standby must fetch shows in no position. */
+  private boolean isBusy(Child child) {
+    return child.hasTakenLogWithin(POLL) || (standbys.listed().isEmpty() && child.isAtAMerge());
+  }
+
+  private void polled(Map<Member, Opinion> opinions) {
+    if (closed) {
+      return;
+    }
+    List<Member> fit =
+        standbys.listed().stream().filter(standby -> isFit(opinions.get(standby))).toList();
+    if (fit.size() < 2) {
+      noShorterAt = self.now();
+    }
+    Optional<String> ailment = ailment();
+    if (ailment.isPresent()
+        && !fit.isEmpty()
+        && Opinion.witnesses(opinions).containsAll(standbys.listed())) {
+      LOG.warn("Asking {} to replace this primary: {}", fit.getFirst().name(), ailment.get());
+      self.send(fit.getFirst(), new Succeed());
+    } else if (ailment.isPresent()) {
+      if (complaints.isDue()) {
+        LOG.warn("This primary cannot commit, nor be replaced just now: {}", ailment.get());
+      }
+    } else if (self.passed(SHORT, noShorterAt)) {
+      LOG.warn("This primary is short of disk, and both its standbys have room");
+      noShorterAt = self.now();
+      handOver.accept(fit.getFirst());
+    }
+  }
+
+  private static boolean isFit(@Nullable Opinion opinion) {
+    return opinion != null && opinion.coordinated() && !opinion.shortOfDisk();
+  }
+}

@@ -1,0 +1,76 @@
+package tessera.cluster.primary;
+
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import tessera.cluster.env.Message.Opinion;
+import tessera.cluster.env.Pace;
+import tessera.cluster.env.Self;
+import tessera.cluster.group.Member;
+import tessera.cluster.post.Parts;
+import tessera.store.log.LogId;
+
+/**
+ * A forced epoch, until its group is listed. Nothing has been given up yet, so it ends if a node
+ * returns with a better log. And no node may follow it, which drops that node's own records, before
+ * its log has been seen.
+ */
+final class Probation {
+  private static final Duration POLL = Duration.ofSeconds(2);
+  private static final Duration ALONE = Duration.ofSeconds(30);
+
+  private final Parts parts;
+  private final Self self;
+  private final LogId adopted;
+  private final Pace polling;
+  private final Set<Member> admitted = new HashSet<>();
+  private long accompaniedAt;
+  private boolean over;
+
+  /** To be made before the epoch's first record. */
+  Probation(Parts parts) {
+    this.parts = parts;
+    this.self = parts.self();
+    this.adopted = self.store().last();
+    this.polling = new Pace(self, Duration.ofMillis(500));
+    this.accompaniedAt = self.now();
+  }
+
+  boolean admits(Member node) {
+    return over || admitted.contains(node);
+  }
+
+  void tick() {
+    if (!over && polling.isDue()) {
+      parts.polls().ask(self.everyone().toList(), POLL, this::polled);
+    }
+  }
+
+  void end() {
+    over = true;
+  }
+
+  private void polled(Map<Member, Opinion> opinions) {
+    if (over) {
+      return;
+    }
+    for (Map.Entry<Member, Opinion> entry : opinions.entrySet()) {
+      LogId end = entry.getValue().log().last();
+      if (end.compareTo(adopted) > 0 && !end.epoch().equals(self.epoch())) {
+        giveUp(entry.getKey().name() + " is back, with a log that ends at " + end);
+        return;
+      }
+    }
+    admitted.addAll(Opinion.witnesses(opinions));
+    if (opinions.size() > 1) {
+      accompaniedAt = self.now();
+    } else if (self.passed(ALONE, accompaniedAt)) {
+      giveUp("no node is left to be the standby");
+    }
+  }
+
+  private void giveUp(String reason) {
+    parts.host().stepDown("giving up the forced recovery: " + reason);
+  }
+}
