@@ -80,6 +80,11 @@ class CommandLineIT {
     cluster("down").succeeded();
     assertThat(pidsUsing(directory)).isEmpty();
     cluster("down").succeeded();
+    String secrets = directory.resolve("secrets").toString();
+    run(TESSERA, "secrets", "create", secrets).succeeded();
+    assertThat(cluster("up", "--secrets", secrets, "--max-lag", "1s").failedWithOneLine())
+        .contains("nothing was changed");
+    assertThat(file().toString()).doesNotContain("--secrets");
     cluster("up").succeeded();
     assertEveryNodeHasTheKettle(token);
   }

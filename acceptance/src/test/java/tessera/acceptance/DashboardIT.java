@@ -185,10 +185,48 @@ class DashboardIT {
 
       browser.get(home + "?sort=price:desc&distinct=brand&f.price=under+10&f.price=10+to+50");
       awaitJugs(29, 28, 27);
+      await("#found", notes -> notes.getFirst().startsWith("3 results"));
       browser.get(home + "?sort=none&distinct=none&page=x&f.none=1&f.price=none&q=jug+7");
       await("#hits summary span", titles -> titles.indexOf("Jug 7") == 0);
       assertThat(browser.manage().logs().get(LogType.BROWSER).getAll())
           .noneMatch(entry -> entry.getLevel().equals(Level.SEVERE));
+    }
+  }
+
+  @Test
+  void aFailedSearchShowsNothingOfTheLastAndIsTriedAgain(@TempDir Path directory) throws Exception {
+    try (var cluster = LocalCluster.create(directory, 2, Testbed.limits(15, 300, 0));
+        var client = new NodeClient(cluster.addresses().getFirst().http())) {
+      assertThat(client.write(LISTINGS).isOk()).isTrue();
+      browser.get("http://" + client.address() + "/?q=kettle");
+      await("#facets label span", values -> values.contains("Acme"));
+
+      cluster.nodes().getFirst().kill();
+      browser.findElement(By.id("q")).clear();
+      type("q", "mug");
+      await("#hits li, #facets label", List::isEmpty);
+
+      cluster.nodes().getFirst().start();
+      await("#hits summary span", List.of(MARKUP)::equals);
+    }
+  }
+
+  @Test
+  void pagesOfASnapshotThatHasExpiredStartAgain(@TempDir Path directory) throws Exception {
+    try (var cluster = LocalCluster.create(directory, 1, Testbed.limits(1, 300, 0));
+        var client = new NodeClient(cluster.addresses().getFirst().http())) {
+      assertThat(client.write(jugsOfThreeBrands()).isOk()).isTrue();
+      Eventually.holds(() -> assertThat(client.get("0").isOk()).isTrue());
+      browser.get("http://" + client.address() + "/?q=jug&sort=price:desc");
+      awaitJugs(29, 28, 27, 26, 25, 24, 23, 22, 21, 20);
+      String dearer = "{\"put\": {\"id\": 30, \"title\": \"Jug 30\", \"price\": 30}}";
+      long seq = client.write(dearer).json().required("seq").longValue();
+      Eventually.holds(
+          () -> assertThat(client.status().json().path("oldest_snapshot").asLong()).isEqualTo(seq));
+
+      browser.findElement(By.id("next")).click();
+      awaitJugs(30, 29, 28, 27, 26, 25, 24, 23, 22, 21);
+      await("#found", notes -> notes.getFirst().startsWith("The results have changed"));
     }
   }
 

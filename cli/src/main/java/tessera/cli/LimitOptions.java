@@ -57,6 +57,14 @@ final class LimitOptions {
 
   /** Those that were given, and the defaults for the rest. */
   Limits orDefaults(int nodesPerDisk) {
+    requireInRange("--max-lag", maxLag);
+    requireInRange("--pin-lease", pinLease);
+    requireInRange("--max-pin-age", maxPinAge);
+    requireInRange("--keep-deletes", keepDeletes);
+    if (maxPinnedBytes != null && maxPinnedBytes > 0 && maxPinnedBytes < Limits.MIN_PINNED_BYTES) {
+      throw new Failure(
+          "--max-pinned-bytes must be at least " + formatPinnedBytes(Limits.MIN_PINNED_BYTES));
+    }
     Limits usual = Limits.DEFAULT;
     return new Limits(
         requireNonNullElse(maxLag, usual.maxLag()),
@@ -92,6 +100,15 @@ final class LimitOptions {
 
   static String formatPinnedBytes(long bytes) {
     return bytes == 0 ? AUTO : Units.format(new Units.Size(bytes));
+  }
+
+  private static void requireInRange(String option, @Nullable Duration given) {
+    if (given != null
+        && (given.compareTo(Limits.SHORTEST) < 0 || given.compareTo(Limits.LONGEST) > 0)) {
+      throw new Failure(
+          "%s must be from %s to %s"
+              .formatted(option, Units.format(Limits.SHORTEST), Units.format(Limits.LONGEST)));
+    }
   }
 
   private static void put(ObjectNode json, String name, @Nullable Duration given) {

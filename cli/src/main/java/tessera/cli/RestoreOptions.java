@@ -5,6 +5,8 @@ import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.List;
+import java.util.stream.Stream;
 import org.apache.commons.io.file.PathUtils;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -39,7 +41,7 @@ final class RestoreOptions {
       throws IOException, InterruptedException {
     var shelf = new Shelf(from);
     Description backup = shelf.find(snapshot);
-    if (!PathUtils.isEmptyDirectory(Files.createDirectories(data))) {
+    if (!entriesOf(Files.createDirectories(data)).isEmpty()) {
       throw new Failure(data + " is not empty; a backup is restored only into a new node");
     }
     out.println("Restoring " + BackupCommand.describe(backup));
@@ -52,8 +54,17 @@ final class RestoreOptions {
       long clusterId = clone ? ClusterOptions.newClusterId() : backup.clusterId();
       return Restoration.install(data, backup.image(), epoch, clusterId, nodeName);
     } catch (IOException | InterruptedException | RuntimeException e) {
-      PathUtils.deleteDirectory(data);
+      for (Path made : entriesOf(data)) {
+        PathUtils.delete(made);
+      }
       throw e;
+    }
+  }
+
+  /** The top of a new file system has a {@code lost+found}, which is not the node's. */
+  private static List<Path> entriesOf(Path data) throws IOException {
+    try (Stream<Path> entries = Files.list(data)) {
+      return entries.filter(entry -> !entry.endsWith("lost+found")).toList();
     }
   }
 

@@ -52,6 +52,8 @@ class MainTest {
         "cluster up --dir DIR/c --max-lag 5 | 2 | such as 500ms",
         "cluster up --dir DIR/c --max-lag 0s | 2 | from 1ms",
         "cluster up --dir DIR/c --max-pinned-bytes 1GB | 2 | such as 256MiB",
+        "cluster up --dir DIR/c --max-lag 20ms | 1 | --max-lag must be from 500ms",
+        "init --coordinators 127.0.0.1:1 --max-pinned-bytes 1KiB | 1 | at least 1MiB",
         "cluster up --dir DIR/c --replicas 0 | 1 | --replicas must be from 1",
         "cluster up --dir DIR/c --base-port 65530 | 1 | --base-port must be",
         "cluster down --dir DIR/absent | 1 | absent does not exist",

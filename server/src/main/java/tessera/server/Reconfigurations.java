@@ -14,21 +14,14 @@ import tessera.server.http.Exchange;
 import tessera.server.http.Problem;
 import tessera.server.http.Response;
 import tessera.store.ConfigChange;
+import tessera.store.Limits;
 import tessera.store.write.WriteOutcome;
 import tools.jackson.databind.JsonNode;
 
 /** Passes operators' changes of the configuration to the service. */
 final class Reconfigurations {
-  /** A few heartbeats. Under that no node could ever serve, and nobody means it. */
-  private static final long MIN_MILLIS = 500;
-
-  private static final long MAX_MILLIS = Duration.ofDays(365).toMillis();
-
-  /**
-   * A merge may retire a quarter of the limit, so with next to none, merges and then writes stop.
-   */
-  private static final long MIN_PINNED_BYTES = 1 << 20;
-
+  private static final long MIN_MILLIS = Limits.SHORTEST.toMillis();
+  private static final long MAX_MILLIS = Limits.LONGEST.toMillis();
   private static final long MAX_PINNED_BYTES = 1L << 60;
 
   private final Service service;
@@ -116,7 +109,7 @@ final class Reconfigurations {
 
   private static @Nullable Long takePinnedBytes(Arguments arguments) {
     OptionalLong bytes = arguments.takeNumber("max_pinned_bytes", MAX_PINNED_BYTES);
-    if (bytes.orElse(0) > 0 && bytes.getAsLong() < MIN_PINNED_BYTES) {
+    if (bytes.orElse(0) > 0 && bytes.getAsLong() < Limits.MIN_PINNED_BYTES) {
       throw INVALID_REQUEST.because(
           "max_pinned_bytes: must be at least 1 MiB, or 0 for half of the free space");
     }

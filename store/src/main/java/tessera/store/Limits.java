@@ -19,6 +19,16 @@ public record Limits(
   public static final Limits DEFAULT =
       new Limits(Duration.ofSeconds(5), Duration.ofSeconds(15), Duration.ofMinutes(5), 0, 1);
 
+  /** A few heartbeats. Under that no node could ever serve, and nobody means it. */
+  public static final Duration SHORTEST = Duration.ofMillis(500);
+
+  public static final Duration LONGEST = Duration.ofDays(365);
+
+  /**
+   * A merge may retire a quarter of the limit, so with next to none, merges and then writes stop.
+   */
+  public static final long MIN_PINNED_BYTES = 1 << 20;
+
   /** Deletes are kept for a day. */
   public Limits(
       Duration maxLag,

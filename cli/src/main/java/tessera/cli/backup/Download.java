@@ -5,6 +5,7 @@ import java.io.OutputStream;
 import java.lang.foreign.MemorySegment;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
@@ -21,6 +22,7 @@ import tools.jackson.databind.node.ObjectNode;
 /** Adds a backup to a {@link Shelf}, fetching only the files that it lacks. */
 public final class Download implements AutoCloseable {
   static final String PARTIAL = ".part";
+  private static final Duration RENEWAL = Duration.ofSeconds(15);
 
   /** The node that is backed up. */
   @FunctionalInterface
@@ -45,7 +47,7 @@ public final class Download implements AutoCloseable {
     this.chunkBytes = Math.min(Held.CHUNK_BYTES, bytesPerSecond);
   }
 
-  /** Checks files before and after the node holds them, since it lets go when left unread. */
+  /** Checks what files it can before and after the node holds them, since that costs it disk. */
   public Description take() throws IOException {
     Optional<Description> last = shelf.backups().reversed().stream().findFirst();
     Set<Description.File> sound = new HashSet<>();
@@ -57,7 +59,7 @@ public final class Download implements AutoCloseable {
     ObjectNode started = (ObjectNode) node.post("/v1/backup", "").json();
     Description backup;
     List<Description.File> fetched = new ArrayList<>();
-    try (var held = new Held(node, started)) {
+    try (var held = new Held(node, started, RENEWAL)) {
       backup = describe(started);
       if (last.isPresent()) {
         requireToFollow(last.get(), backup);

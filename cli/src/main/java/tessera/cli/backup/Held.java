@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.Map;
 import tessera.store.file.Checksums;
@@ -16,12 +17,29 @@ final class Held implements AutoCloseable {
   private final Download.Node node;
   private final String id;
   private final boolean givesDigests;
+  private final Thread renewing;
 
   /** Takes from the node's first answer what describes the holding, and not the backup. */
-  Held(Download.Node node, ObjectNode started) {
+  Held(Download.Node node, ObjectNode started, Duration renewal) {
     this.node = node;
     this.id = started.remove("id").stringValue();
     this.givesDigests = started.remove("digests") != null;
+    String anyFile = started.path("files").path(0).path("name").asString("");
+    this.renewing = Thread.ofVirtual().start(() -> renew(anyFile, renewal));
+  }
+
+  /**
+   * The node lets go when it is left unread, and checking one of the shelf's files may take long.
+   */
+  private void renew(String file, Duration period) {
+    try {
+      while (true) {
+        Thread.sleep(period);
+        post("/v1/backup/read", Map.of("id", id, "file", file, "length", 1));
+      }
+    } catch (InterruptedException | IOException | RuntimeException over) {
+      // If the node has let go, the next read says so.
+    }
   }
 
   byte[] read(Description.File file, long offset, long length) throws IOException {
@@ -61,6 +79,7 @@ final class Held implements AutoCloseable {
   /** An interrupted backup must be ended too, or it takes one of the node's few places. */
   @Override
   public void close() throws IOException {
+    renewing.interrupt();
     boolean interrupted = Thread.interrupted();
     try {
       post("/v1/backup/end", Map.of("id", id));

@@ -184,9 +184,12 @@ public final class LocalCluster implements AutoCloseable {
                     : keeper.read().map(Versioned::record),
             timeout,
             () -> "the coordinators did not give the cluster's record");
-    writeFile();
-    files.delete(RESTORING);
-    files.delete(UNFINISHED);
+    // An existing cluster's file changes only once its nodes start, since the command may yet fail.
+    if (isNew) {
+      writeFile();
+      files.delete(RESTORING);
+      files.delete(UNFINISHED);
+    }
     return record;
   }
 

@@ -9,11 +9,14 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.LinkedBlockingQueue;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -136,6 +139,21 @@ class DownloadTest {
     take(1, 11, 6, "other", ALL);
 
     assertThat(directory.resolve(name)).hasBinaryContent(endingInItsChecksum("other"));
+  }
+
+  @Test
+  @Timeout(60)
+  void aHoldIsRenewedWhileNothingIsRead() throws Exception {
+    var requests = new LinkedBlockingQueue<String>();
+    Download.Node node =
+        (path, _) -> {
+          requests.add(path);
+          return new Reply(200, new byte[1]);
+        };
+    try (var _ =
+        new Held(node, Shelf.JSON.createObjectNode().put("id", "1"), Duration.ofMillis(1))) {
+      assertThat(List.of(requests.take(), requests.take())).containsOnly("/v1/backup/read");
+    }
   }
 
   private void assertAllSound() throws IOException {

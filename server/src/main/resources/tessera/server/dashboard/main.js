@@ -2,7 +2,7 @@
 
 import * as api from "./api.js";
 import { byId, count, setText } from "./dom.js";
-import { startSearch } from "./search.js";
+import { tendSearch } from "./search.js";
 import { showStorage } from "./storage.js";
 import { showTraffic } from "./traffic.js";
 import { showTree } from "./tree.js";
@@ -26,7 +26,7 @@ function showHealth(text, level) {
 function judge(status) {
   if (cluster.primary === null) {
     const waiting = cluster.waiting_for.length ? `; waiting for ${cluster.waiting_for.join(", ")}` : "";
-    return [`No primary${waiting}`, "bad"];
+    return [`No primary that can commit${waiting}`, "bad"];
   }
   if (!status.serving) {
     return ["This node is catching up", "bad"];
@@ -55,7 +55,7 @@ async function refresh() {
   setText("identity", `${status.name} · ${status.role} · ${count(status.listings)} listings · snapshot ${status.snapshot}`);
   showHealth(...judge(status));
   if (status.serving) {
-    await startSearch();
+    await tendSearch();
   }
 }
 
@@ -89,7 +89,7 @@ async function poll() {
 
 byId("login").addEventListener("submit", (event) => {
   event.preventDefault();
-  if (!api.useKey(byId("key").value.trim())) {
+  if (!api.useKey(byId("key").value.trim().replace(/^Bearer\s+/i, ""))) {
     askForKey("That is not a key: it has a space, a curly quote or another character that no key has.");
     return;
   }
@@ -98,6 +98,9 @@ byId("login").addEventListener("submit", (event) => {
     poll();
   }
 });
+
+// A hidden page does not poll, so what it shows on its return may be long past.
+document.addEventListener("visibilitychange", () => showHealth("Asking this node…", "warn"));
 
 allowRemoval(() => (clusterDueAt = 0), () => askForKey("Removing a node takes the admin key."));
 

@@ -6,6 +6,7 @@ import { byId, count, duration, html, redraw } from "./dom.js";
 
 const HITS = 10;
 const LAST_PAGE = 10_000 / HITS + 1;
+const SLOW_MILLIS = 500;
 const FACET_FIELDS = 2;
 const FACET_VALUES = 5;
 const RANGES = [{ lt: 10 }, { gte: 10, lt: 50 }, { gte: 50, lt: 200 }, { gte: 200 }];
@@ -13,6 +14,9 @@ const RANGES = [{ lt: 10 }, { gte: 10, lt: 50 }, { gte: 50, lt: 200 }, { gte: 20
 let fields;
 let state;
 let searches = 0;
+
+/** Whether the last search failed in a way that may pass, and no other has begun. */
+let mayRetry = false;
 
 /** That of the hits on show. Other pages of them come from it too, so that none repeats or is skipped. */
 let snapshot;
@@ -40,6 +44,7 @@ function request(at) {
     filter: Object.fromEntries(faceted().map((field) => [field, valuesOf(field)]).filter(([, values]) => values.length)),
     sort: state.sort,
     distinct: state.distinct || undefined,
+    count_distinct: state.distinct ? true : undefined,
     offset: (state.page - 1) * HITS,
     // One more than is shown says whether there is a next page.
     limit: HITS + 1,
@@ -70,7 +75,7 @@ function choice(field, { value, count: matches }, exact) {
 
 function facet(field, values, total) {
   // A ticked value stays in view when it is not among the commonest, or it could never be cleared.
-  const absent = [...ticksOf(field)].filter((tick) => field !== price() && values.every(({ value }) => value !== tick)).map((value) => ({ value }));
+  const absent = [...ticksOf(field)].filter((tick) => values.every(({ value }) => label(value) !== tick)).map((value) => ({ value }));
   const note = total.exact ? [] : [html("small", {}, `in the first ${count(total.value)}`)];
   return html("div", { "data-key": field }, html("h2", {}, field, ...note), ...[...values, ...absent].map((each) => choice(field, each, total.exact)));
 }
@@ -86,37 +91,49 @@ function hit(listing) {
       html("pre", {}, JSON.stringify(listing, null, 2))));
 }
 
-function summary({ total, fallback }, millis) {
-  const matches = `${total.exact ? "" : "Over "}${count(total.value)} ${total.value === 1 ? "listing" : "listings"}`;
+function summary({ total, distinct_total: groups, fallback }, millis) {
+  const [{ exact, value }, noun] = groups ? [groups, "result"] : [total, "listing"];
+  const matches = `${exact ? "" : "Over "}${count(value)} ${noun}${value === 1 ? "" : "s"}`;
   return `${matches}${fallback ? ", counting those with only some of the words," : ""} at snapshot ${snapshot} in ${duration(millis)}`;
 }
 
-/** A snapshot is kept only for some seconds, and the newest then takes its place. */
-async function ask(at) {
-  try {
-    return parse(await api.text("/v1/search", request(at)));
-  } catch (failure) {
-    return at !== undefined && failure instanceof api.Refusal ? ask() : { failure };
-  }
-}
-
-async function search(at) {
-  const turn = ++searches;
-  const started = performance.now();
-  const answer = await ask(at);
-  if (turn !== searches) {
-    return;
-  }
-  const hits = answer.hits ?? [];
-  snapshot = answer.snapshot;
-  byId("found").textContent = answer.failure?.message ?? summary(answer, performance.now() - started);
+/** Without an answer it shows only the ticks, so that they can be cleared. */
+function show(note, answer) {
+  const hits = answer?.hits ?? [];
+  const facets = answer
+    ? Object.entries(answer.facets ?? {}).map(([field, values]) => facet(field, values, answer.facet_totals[field]))
+    : faceted().filter((field) => ticksOf(field).size).map((field) => facet(field, [], { exact: true }));
+  byId("found").textContent = note;
   byId("hits").replaceChildren(...hits.slice(0, HITS).map(hit));
   byId("page").textContent = `Page ${count(state.page)}`;
   byId("previous").disabled = state.page === 1;
   byId("next").disabled = hits.length <= HITS || state.page === LAST_PAGE;
-  if (answer.facets) {
-    redraw(byId("facets"),
-      ...Object.entries(answer.facets).map(([field, values]) => facet(field, values, answer.facet_totals[field])));
+  redraw(byId("facets"), ...facets);
+}
+
+async function search(at, preface = "") {
+  const turn = ++searches;
+  const started = performance.now();
+  mayRetry = false;
+  byId("next").disabled = true;
+  const slow = setTimeout(() => turn === searches && show("Searching…"), SLOW_MILLIS);
+  const { answer, failure } = await api.text("/v1/search", request(at))
+    .then((text) => ({ answer: parse(text) }), (thrown) => ({ failure: thrown }));
+  clearTimeout(slow);
+  if (turn !== searches) {
+    return;
+  }
+  snapshot = answer?.snapshot ?? at;
+  if (answer) {
+    show(preface + summary(answer, performance.now() - started), answer);
+  } else if (at !== undefined && failure.status === 410) {
+    // The same page of a newer snapshot would repeat or skip hits.
+    state = { ...state, page: 1 };
+    address.write(state, { typed: true });
+    await search(undefined, "The results have changed, so this is their first page. ");
+  } else {
+    mayRetry = failure.status !== 400;
+    show(failure instanceof api.Refusal ? failure.message : "No answer from this node");
   }
 }
 
@@ -128,8 +145,8 @@ function change(changes) {
 }
 
 /** An address may have been edited, or be from another schema. What has no control here is dropped. */
-function followAddress() {
-  state = address.read();
+function follow(wanted) {
+  state = wanted;
   state.page = Math.min(Math.max(1, parseInt(state.page) || 1), LAST_PAGE);
   byId("q").value = state.q;
   for (const name of ["sort", "distinct"]) {
@@ -140,22 +157,38 @@ function followAddress() {
   return search();
 }
 
-/** Does nothing once it has succeeded. */
-export async function startSearch() {
-  if (fields) {
-    return;
-  }
-  fields = (await api.json("/v1/config")).schema.fields;
+function offerChoices() {
   const sorts = namesOf((field) => ["decimal", "integer", "number", "time"].includes(field.type))
     .flatMap((name) => [`${name}:asc`, `${name}:desc`]);
   byId("sort").replaceChildren(...["best_match", "relevance", ...sorts].map((sort) => html("option", {}, sort)));
-  byId("distinct").append(...keywords().map((value) => html("option", { value }, `one for each ${value}`)));
-  byId("search").addEventListener("submit", (event) => event.preventDefault());
+  byId("distinct").replaceChildren(html("option", { value: "" }, "every listing"),
+    ...keywords().map((value) => html("option", { value }, `one for each ${value}`)));
+}
+
+function listen() {
   for (const name of ["q", "sort", "distinct"]) {
     byId(name).addEventListener(name === "q" ? "input" : "change", () => change({ [name]: byId(name).value }));
   }
+  byId("search").addEventListener("submit", () => change({}));
   byId("previous").addEventListener("click", () => change({ page: Math.max(1, state.page - 1) }));
   byId("next").addEventListener("click", () => change({ page: Math.min(LAST_PAGE, state.page + 1) }));
-  addEventListener("popstate", followAddress);
-  await followAddress();
+  addEventListener("popstate", () => follow(address.read()));
+}
+
+byId("search").addEventListener("submit", (event) => event.preventDefault());
+
+/** Call it whenever the node is seen to serve. It starts the search, follows the schema, and tries again what has failed. */
+export async function tendSearch() {
+  const current = (await api.json("/v1/config")).schema.fields;
+  if (JSON.stringify(current) !== JSON.stringify(fields)) {
+    if (!fields) {
+      listen();
+    }
+    fields = current;
+    offerChoices();
+    const typed = byId("q").value;
+    follow(state ?? { ...address.read(), ...(typed ? { q: typed, page: 1 } : {}) });
+  } else if (mayRetry) {
+    search(state.page === 1 ? undefined : snapshot);
+  }
 }

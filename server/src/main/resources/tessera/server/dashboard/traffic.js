@@ -19,7 +19,6 @@ function parse(text) {
 
 const total = (scrape, picks) => scrape.samples.filter(picks).reduce((sum, sample) => sum + sample.value, 0);
 
-// A counter that falls means that the node has restarted.
 const growth = (from, to, picks) => Math.max(0, total(to, picks) - total(from, picks));
 
 const named = (name) => (sample) => sample.name === name;
@@ -70,7 +69,13 @@ function tile({ title, picks, note = () => "", format = count, scale = 1, scrape
 }
 
 export function showTraffic(metrics) {
-  scrapes.push({ seconds: performance.now() / 1000, samples: parse(metrics) });
+  const scrape = { seconds: performance.now() / 1000, samples: parse(metrics) };
+  const cpu = named("process_cpu_seconds_total");
+  if (scrapes.length && total(scrape, cpu) < total(scrapes.at(-1), cpu)) {
+    // The node has restarted, and no window may span its counters' reset.
+    scrapes.length = 0;
+  }
+  scrapes.push(scrape);
   scrapes.splice(0, scrapes.length - KEPT_SCRAPES);
   redraw(byId("traffic"), ...TILES.map(tile));
 }

@@ -5,6 +5,9 @@ import { byId, duration, html, redraw, setText } from "./dom.js";
 
 const MOST_NODES = 12;
 
+/** The node whose removal was last refused. */
+let refusedName;
+
 export const lastHeard = (node) => (node.last_heard_ms === null ? "" : `${duration(node.last_heard_ms)} ago`);
 
 function ofNode(node) {
@@ -17,6 +20,9 @@ function ofNode(node) {
 export function showTrouble(cluster) {
   const nodes = cluster.nodes.filter((node) => node.trouble !== null || !node.serving);
   const down = cluster.coordinators.filter((server) => !server.up);
+  if (!nodes.some((node) => node.missing && node.name === refusedName)) {
+    setText("trouble-note", "");
+  }
   const lines = [
     ...(cluster.can_fail_over ? [] : [`The cluster cannot fail over, because ${cluster.cannot_fail_over_because}.`]),
     ...down.map((server) => `The coordinator at ${server.address} is down, or outside a quorum.`),
@@ -41,6 +47,7 @@ export function allowRemoval(removed, needsKey) {
       setText("trouble-note", "");
       removed();
     } catch (failure) {
+      refusedName = name;
       setText("trouble-note", `${name} was not removed: ${failure.message}`);
       if (failure.status === 403) {
         needsKey();

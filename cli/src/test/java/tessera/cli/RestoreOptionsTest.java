@@ -1,0 +1,38 @@
+package tessera.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.Writer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tessera.store.Token;
+import tessera.store.log.Epoch;
+
+class RestoreOptionsTest {
+  @Test
+  void aFailedRestoreLeavesALinkToANewDiskAsItWas(@TempDir Path directory) throws IOException {
+    var options = new RestoreOptions();
+    options.from = Files.createDirectory(directory.resolve("backups"));
+    Files.writeString(options.from.resolve("image-1-1.00000001"), "rot");
+    Files.writeString(
+        options.from.resolve("backup-1.json"),
+        """
+        {"format": 1, "taken": "2027-01-05T00:00:00Z", "snapshot": 1, "token": "%s", "listings": 0,
+         "epoch": 1, "position": 1, "files": [{"name": "image-1-1", "bytes": 3, "crc32c": 1}]}
+        """
+            .formatted(new Token(7, new Epoch(1), 1).encode()));
+    Path disk = Files.createDirectories(directory.resolve("disk/lost+found")).getParent();
+    Path data = Files.createSymbolicLink(directory.resolve("data"), disk);
+
+    assertThatIOException()
+        .isThrownBy(() -> options.restore("a", data, new PrintWriter(Writer.nullWriter())))
+        .withMessageContaining("fails its checksum");
+    assertThat(data).isSymbolicLink();
+    assertThat(disk.toFile().list()).containsExactly("lost+found");
+  }
+}
