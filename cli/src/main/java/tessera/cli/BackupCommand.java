@@ -50,6 +50,10 @@ final class BackupCommand {
         description = "Afterwards remove all but the newest N. Default: keep all.")
     int keep = Integer.MAX_VALUE;
 
+    // Leaves the node's link and disk to shoppers; the gain was not measured. Off, since the node
+    // keeps
+    // the backup's files for as long as the copy takes. Turn it on for a first backup from a busy
+    // node. See journal/backup.md.
     @Option(
         names = "--max-rate",
         paramLabel = "SIZE",

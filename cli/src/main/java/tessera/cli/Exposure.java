@@ -11,12 +11,19 @@ import tessera.cluster.secrets.SecretsFile;
 
 /** Keeps a cluster on loopback unless its operator says otherwise. */
 final class Exposure {
+  // Keeps strangers out, for about a tenth of the searches and 6% of the primary's CPU. Off, since
+  // it
+  // needs a file that the operator makes, and loopback is safe enough for a trial. Turn it on for
+  // any
+  // other address. See journal/security.md.
   @Option(
       names = "--secrets",
       paramLabel = "FILE",
       description = "From 'secrets create': use TLS on every connection, and require API keys.")
   @Nullable Path secrets;
 
+  // Saves that cost on a network. Off, since it opens the catalogue to all who reach it. Turn it on
+  // only where nobody else can, as in a benchmark. See journal/security.md.
   @Option(
       names = "--insecure",
       description =

@@ -26,6 +26,9 @@ final class Terms {
   Terms(Arguments arguments) {
     String token = arguments.takeText("token");
     askedAt = arguments.takeNumber("at", Long.MAX_VALUE);
+    // The read then sees every acknowledged write. Off, since it waits for a round trip to the
+    // primary, and fails while there is none: turn it on for checkout. Its cost was not measured by
+    // itself. See journal/one-loop.md.
     fresh = arguments.takeFlag("fresh");
     waitMillis = arguments.takeNumber("wait_ms", MAX_WAIT_MILLIS).orElse(DEFAULT_WAIT_MILLIS);
     if (token != null) {

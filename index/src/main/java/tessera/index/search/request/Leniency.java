@@ -21,8 +21,18 @@ public record Leniency(
 
   static Leniency read(RequestBody body) {
     return new Leniency(
+        // Finds listings while the last word is being typed. Off, since a finished word would also
+        // find longer ones: turn it on in a search box. Its gain in hits was not measured. See
+        // journal/prefix-lists.md.
         body.read("prefix", RequestBody::flag).orElse(false),
+        // Finds misspelt words. Off, since it adds listings that lack the words, and at 4M listings
+        // a
+        // node answered 10,100 such searches a second: turn it on for what shoppers type. Its gain
+        // in hits was not measured. See journal/typo-look-up.md.
         body.read("typos", RequestBody::flag).orElse(false),
+        // "most" finds a product despite stray words; by another shop's title, all words find it
+        // only 27 to 52% of the time. Off, since its hits may lack words: turn it on for long or
+        // pasted queries, and not to select listings. See journal/most-words.md.
         body.read("match", Leniency::isMost).orElse(false),
         body.read("synonyms", RequestBody::flag).orElse(true),
         Relevance.candidates(body));

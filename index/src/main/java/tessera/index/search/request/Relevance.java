@@ -50,7 +50,14 @@ public final class Relevance {
     }
   }
 
-  /** Empty if the request has another sort. */
+  /**
+   * Empty if the request has another sort.
+   *
+   * <p>On held-out queries for known products it put 98.6% in the first ten and 83.1% first. It is
+   * off by default because it takes 43% more of the engine's CPU, and programs may rely on the
+   * default order. Turn it on for long queries that are after one product. See
+   * journal/relevance.md.
+   */
   static Optional<Relevance> read(RequestBody body, Schema schema) {
     if (isAskedFor(body)) {
       return Optional.of(new Relevance(body, schema));
