@@ -80,7 +80,7 @@ final class Batches implements Target {
         .filter(Objects::nonNull)
         .forEach(filter -> ListingFilter.parse(filter, Shop.SCHEMA).holdsFor(listing));
     if (operation.increments() != null && operation.plain() instanceof Operation.Patch patch) {
-      operation.increments().addedTo(patch, listing);
+      operation.increments().addedTo(patch, listing, _ -> true);
     }
   }
 }

@@ -65,6 +65,7 @@ final class Checkpoints implements Target, CheckpointCodec.Locator {
               5,
               100,
               10,
+              3,
               new Edit.Reclaim(new Position(2), 1),
               new History(List.of(new History.Term(id, 0, Jump.NONE))),
               new Manifest.Settings(

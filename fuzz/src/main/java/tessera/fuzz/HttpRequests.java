@@ -38,6 +38,11 @@ final class HttpRequests implements Target {
 
   private record Fixed(Token token, IndexView index, boolean isRevoked) implements Snapshot {
     @Override
+    public long deletesKeptFromMillis() {
+      return 0;
+    }
+
+    @Override
     public List<LiveSegment> versions() {
       return List.of();
     }

@@ -1067,6 +1067,9 @@ components:
             - outcome_unknown
         detail: {type: string}
         retryable: {type: boolean}
+        remembered:
+          type: boolean
+          description: This refusal is the answer to every try under the write's Idempotency-Key.
         snapshot: {$ref: "#/components/schemas/Seq"}
         token: {$ref: "#/components/schemas/Token"}
 

@@ -43,6 +43,11 @@ class CursorsTest extends ServerFixture {
     }
 
     @Override
+    public long deletesKeptFromMillis() {
+      return 0;
+    }
+
+    @Override
     public List<LiveSegment> versions() {
       return of.versions();
     }

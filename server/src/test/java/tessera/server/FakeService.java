@@ -365,6 +365,11 @@ final class FakeService implements Service {
     }
 
     @Override
+    public long deletesKeptFromMillis() {
+      return 0;
+    }
+
+    @Override
     public List<LiveSegment> versions() {
       return List.of();
     }

@@ -97,6 +97,16 @@ class DependentWritesTest {
   }
 
   @Test
+  void aStaleAmountRefusesNothing() {
+    save("{'put':{'id':'a','stock':9223372036854775807},'version':5}");
+
+    assertThat(save("{'patch':{'id':'a'},'add':{'stock':1},'version':4}").stale())
+        .containsExactly("a");
+    assertThat(save("{'patch_where':{'id':'a'},'add':{'stock':1},'version':4}").matched())
+        .containsExactly(1);
+  }
+
+  @Test
   void buyersInOneFlushNeverTakeMoreThanThereIs() {
     long seq = save("{'put':{'id':'a','stock':3}}").token().seq();
     List<CompletableFuture<WriteOutcome>> outcomes =

@@ -259,6 +259,28 @@ class VersionsTest {
     assertThat(save(many("put", 4, 0, 1)).stale()).containsExactly("k0");
   }
 
+  @Test
+  void aForgottenDeleteStaysForgottenWhenTheLimitIsRaised() {
+    for (int n = 0; n < 20; n++) {
+      save(many("delete", 100, n, 1));
+      rig.loop.pass(Duration.ofSeconds(1));
+    }
+    rig.loop.pass(KEEP);
+    save("{'put':{'id':'k19'}}");
+
+    var day = new ConfigChange.SetLimits(null, null, null, null, Duration.ofDays(1));
+    rig.writer.reconfigure(day, outcome -> assertThat(outcome).isInstanceOf(Saved.class));
+    rig.loop.settle();
+    assertThat(save("{'patch':{'id':'k19','stock':2},'version':1}").stale()).isEmpty();
+    Rig copy = new Rig(directory.resolve("copy"));
+    copy.copy(rig);
+    copy.follow(rig);
+    rig.close();
+    rig = copy.lead(LIMITS, false);
+
+    assertThat(save(many("put", 1, 0, 19)).stale()).isEmpty();
+  }
+
   private static String op(String verb, long version, String members) {
     return "{'%s':{'id':'a'%s},'version':%d}\n"
         .formatted(verb, members.isEmpty() ? "" : "," + members, version);

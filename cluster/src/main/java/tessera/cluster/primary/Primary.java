@@ -45,6 +45,9 @@ public final class Primary implements Post {
   /** With no word from a standby for this long, writes are refused rather than left in doubt. */
   private static final Duration UNCONFIRMED = Duration.ofSeconds(1);
 
+  /** Served time stops this soon after the standbys fall silent. */
+  private static final Duration LATELY = Duration.ofMillis(250);
+
   /** Taking writes again while the successor is about to claim would leave those in doubt. */
   private static final Duration HANDOVER = Duration.ofSeconds(5);
 

@@ -53,6 +53,11 @@ public final class FieldVersions {
     return version > whole;
   }
 
+  /** Whether a patch of this version would be newer in a field. */
+  public boolean admits(long version, Field field) {
+    return version > of(field.name());
+  }
+
   /** Whether any field has a later version than the last put or delete. */
   public boolean hasNewerFields() {
     return !newer.isEmpty();

@@ -7,6 +7,7 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.NumericUtils;
 import org.jspecify.annotations.Nullable;
@@ -47,22 +48,28 @@ public final class Increments {
   /**
    * The patch, made to set the sums as well. A value that is absent counts as 0.
    *
+   * @param isNewerIn where it is not, its version will drop the sum, which so must not refuse it
    * @throws Refusal if a field cannot hold its sum, or the value that it has
    */
-  public Operation.Patch addedTo(Operation.Patch patch, @Nullable Listing listing) {
+  public Operation.Patch addedTo(
+      Operation.Patch patch, @Nullable Listing listing, Predicate<Field> isNewerIn) {
     List<Member> changes = Members.decode(patch.changes());
     amounts.forEach(
         (field, amount) -> {
-          if (listing != null && listing.hasMisfit(field)) {
-            throw refusal(field.name(), "holds a value that does not fit its type; set it first")
-                .at("add");
-          }
-          long before = listing == null ? 0 : listing.number(field).orElse(0);
+          long before = listing == null || !isNewerIn.test(field) ? 0 : valueOf(field, listing);
           changes.add(
               new Member(field.ordinal(), Member.NONE, new BytesRef(sum(field, before, amount))));
         });
     Collections.sort(changes);
     return new Operation.Patch(patch.line(), patch.version(), patch.id(), Member.encode(changes));
+  }
+
+  private static long valueOf(Field field, Listing listing) {
+    if (listing.hasMisfit(field)) {
+      throw refusal(field.name(), "holds a value that does not fit its type; set it first")
+          .at("add");
+    }
+    return listing.number(field).orElse(0);
   }
 
   private static boolean canAddTo(Field field) {

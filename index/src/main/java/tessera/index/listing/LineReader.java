@@ -37,9 +37,6 @@ final class LineReader implements AutoCloseable {
   /** A listing with room for its wrapping. A longer line is refused unread. */
   private static final int MAX_LINE_BYTES = Operations.MAX_LISTING_BYTES + 1024;
 
-  /** In an exported file, members with such names say what to do with the listing. */
-  private static final String RESERVED = "tessera:";
-
   private static final int USUAL_MEMBERS = 16;
 
   private final BytesRef text;
@@ -258,11 +255,6 @@ final class LineReader implements AutoCloseable {
     int start = tokenStart();
     if (known.isEmpty()) {
       requireWholeCharacters(name, name);
-      if (name.startsWith(RESERVED) && first != JsonToken.VALUE_NULL) {
-        throw INVALID_REQUEST
-            .because("names that start with \"" + RESERVED + "\" are reserved")
-            .at(field(name));
-      }
       checkUnindexed(name);
     } else if (first != JsonToken.VALUE_NULL) {
       check(known.get());

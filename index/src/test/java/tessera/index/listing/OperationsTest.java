@@ -74,7 +74,6 @@ class OperationsTest {
           {"patch": {"id": "a", "price": 0.001}}    | field "price": "0.001" has more than 2
           {"delete": {"id": "a", "price": 1}}       | field "price": a delete takes only
           {"put": {"id": "a", "x": [1234e56789012345]}} | field "x": a number's exponent
-          {"put": {"id": "a", "tessera:deleted": "b"}} | are reserved
           {"put": {"id": "\\ud83d"}}                | surrogate
           {"put": {"id": "a", "title": "\\ude00"}}  | field "title"
           {"put": {"id": "a", "x": [{"k": "\\ud83d"}]}} | field "x"
@@ -253,11 +252,6 @@ class OperationsTest {
                 .getFirst()
                 .id())
         .isEqualTo("-0".getBytes(UTF_8));
-  }
-
-  @Test
-  void aReservedNameCanBeRemoved() {
-    assertThat(parse("{\"patch\":{\"id\":\"a\",\"tessera:deleted\":null}}")).hasSize(1);
   }
 
   @Test

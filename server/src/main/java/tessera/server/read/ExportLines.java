@@ -14,7 +14,6 @@ import tessera.index.search.Export;
 import tessera.index.search.request.ExportRequest;
 import tessera.index.search.request.SearchAfter;
 import tessera.index.segment.IndexView;
-import tessera.index.segment.LiveSegment;
 import tessera.index.segment.Reading;
 import tessera.server.read.ExportVersions.Tombstone;
 
@@ -90,8 +89,9 @@ final class ExportLines {
    * @param coverMemory run during long steps; throws if there is no room for {@link #heldBytes}
    */
   Answer nextSlice(
-      IndexView view, List<LiveSegment> versionRows, Runnable check, Runnable coverMemory) {
-    Visits.Visit visit = Reading.visit(view.segments().isEmpty() ? versionRows : view.segments());
+      IndexView view, ExportVersions.Rows versionRows, Runnable check, Runnable coverMemory) {
+    Visits.Visit visit =
+        Reading.visit(view.segments().isEmpty() ? versionRows.segments() : view.segments());
     try (var turns = new Turns(share, check, System.nanoTime())) {
       checkpoint =
           () -> {
@@ -105,7 +105,7 @@ final class ExportLines {
     }
   }
 
-  private Answer produce(IndexView view, List<LiveSegment> versionRows, Turns turns) {
+  private Answer produce(IndexView view, ExportVersions.Rows versionRows, Turns turns) {
     if (export == null) {
       export = new Export(view, request, sent.place(), () -> checkpoint.run());
     }
@@ -114,7 +114,7 @@ final class ExportLines {
     tombstone = sent.tombstone();
     var versions =
         new ExportVersions(
-            extras.versions || extras.deleted ? versionRows : List.of(),
+            extras.versions || extras.deleted ? versionRows : ExportVersions.Rows.NONE,
             extras.deleted ? view.segments() : List.of(),
             view.schema());
     long passedOverBefore = passedOver;

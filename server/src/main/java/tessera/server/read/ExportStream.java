@@ -109,7 +109,12 @@ final class ExportStream {
   private void produce() {
     Runnable next;
     try {
-      Answer slice = lines.nextSlice(read.index(), read.versions(), read::check, this::coverMemory);
+      Answer slice =
+          lines.nextSlice(
+              read.index(),
+              new ExportVersions.Rows(read.versions(), read.deletesKeptFromMillis()),
+              read::check,
+              this::coverMemory);
       next = () -> deliver(slice);
     } catch (Throwable failure) {
       next = () -> interrupt(failure);

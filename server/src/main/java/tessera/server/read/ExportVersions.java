@@ -44,7 +44,13 @@ final class ExportVersions {
     }
   }
 
+  /** A snapshot's rows. Those of deletes before a time are forgotten, and wait to be removed. */
+  record Rows(List<LiveSegment> segments, long keptFromMillis) {
+    static final Rows NONE = new Rows(List.of(), 0);
+  }
+
   private final Reading rows;
+  private final long keptFromMillis;
   private final Reading listings;
   private final Schema schema;
   private final BytesRefBuilder stored = new BytesRefBuilder();
@@ -52,8 +58,9 @@ final class ExportVersions {
   /** In each segment, the first row that {@link #next} has not passed. */
   private int @Nullable [] positions;
 
-  ExportVersions(List<LiveSegment> rows, List<LiveSegment> listings, Schema schema) {
-    this.rows = new Reading(rows);
+  ExportVersions(Rows rows, List<LiveSegment> listings, Schema schema) {
+    this.rows = new Reading(rows.segments);
+    this.keptFromMillis = rows.keptFromMillis;
     this.listings = new Reading(listings);
     this.schema = schema;
   }
@@ -93,7 +100,7 @@ final class ExportVersions {
         first = i;
       }
     }
-    if (first < 0) {
+    if (first < 0 || segments.get(first).segment().rank(positions[first]) < keptFromMillis) {
       return null;
     }
     Segment segment = segments.get(first).segment();

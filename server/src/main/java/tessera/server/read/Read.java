@@ -144,6 +144,10 @@ final class Read {
     return snapshot.versions();
   }
 
+  long deletesKeptFromMillis() {
+    return snapshot.deletesKeptFromMillis();
+  }
+
   long listingsToIndex() {
     return snapshot.listingsToIndex();
   }

@@ -43,7 +43,9 @@ import tessera.store.part.StoredSegment;
  * A readable manifest as a file. Numbers are variable-length, and lists follow their length.
  *
  * <pre>
- * file    = logId seq turnoverBytes servedMillis RECLAIM CONFIG GROUP? term...
+ * file    = logId seq turnoverBytes servedMillis RECLAIM CONFIG
+ *           deletesKeptFromMillis    only if CONFIG has log format 3 or later
+ *           GROUP? term...
  *           (placed deletes patches)... placed... footer   segments of both kinds, then runs of keys
  * logId   = epoch position
  * term    = logId seqBefore jump:i8
@@ -93,6 +95,9 @@ public final class CheckpointCodec {
     out.writeVLong(manifest.servedMillis());
     EditCodec.write(out, manifest.reclaimed());
     EditCodec.write(out, new Edit.Configure(manifest.config()));
+    if (manifest.config().formats().log() > Formats.SECOND_LOG) {
+      out.writeVLong(manifest.deletesKeptFromMillis());
+    }
     out.writeVInt(manifest.group().isPresent() ? 1 : 0);
     if (manifest.group().isPresent()) {
       EditCodec.write(out, manifest.group().get());
@@ -157,6 +162,8 @@ public final class CheckpointCodec {
     Edit.Reclaim reclaimed = (Edit.Reclaim) EditCodec.read(in);
     Manifest.Settings settings =
         Manifest.Settings.of(((Edit.Configure) EditCodec.read(in)).config(), null, id.position());
+    long deletesKeptFromMillis =
+        settings.config().formats().log() > Formats.SECOND_LOG ? in.readVLong() : 0;
     Optional<Edit.Group> group =
         in.readVInt() == 0 ? Optional.empty() : Optional.of((Edit.Group) EditCodec.read(in));
     History history = readHistory(in);
@@ -174,6 +181,7 @@ public final class CheckpointCodec {
         seq,
         turnoverBytes,
         servedMillis,
+        deletesKeptFromMillis,
         reclaimed,
         history,
         settings,

@@ -28,6 +28,8 @@ import tessera.store.part.StoredSegment;
  * @param turnoverBytes all the log that commits and merges have written and all the files that they
  *     have retired. The difference between two states is what keeping the older one costs.
  * @param servedMillis for how long primaries have served, by which keys age
+ * @param deletesKeptFromMillis the served time before which deletes are forgotten. It never goes
+ *     back, and changes only with the seq. It is 0 until log format 3, whose checkpoints hold it.
  * @param reclaimed the cluster's reclaim point
  * @param segments largest first
  * @param versions segments of rows, largest first, which only a primary reads
@@ -37,6 +39,7 @@ public record Manifest(
     long seq,
     long turnoverBytes,
     long servedMillis,
+    long deletesKeptFromMillis,
     Edit.Reclaim reclaimed,
     History history,
     @Nullable Settings settings,
@@ -48,6 +51,7 @@ public record Manifest(
   public static final Manifest EMPTY =
       new Manifest(
           LogId.START,
+          0,
           0,
           0,
           0,

@@ -11,6 +11,8 @@ import org.jspecify.annotations.Nullable;
 import tessera.index.segment.Derived;
 import tessera.index.segment.LegacyPatches;
 import tessera.index.segment.LiveSegment;
+import tessera.store.Config;
+import tessera.store.Formats;
 import tessera.store.file.Extent;
 import tessera.store.keys.KeyRun;
 import tessera.store.log.Edit;
@@ -48,6 +50,7 @@ final class Replay {
   private long seq;
   private long turnoverBytes;
   private long servedMillis;
+  private long deletesKeptFromMillis;
   private Edit.Reclaim reclaimed;
   private History history;
   private Manifest.@Nullable Settings settings;
@@ -62,6 +65,7 @@ final class Replay {
     seq = before.seq();
     turnoverBytes = before.turnoverBytes();
     servedMillis = before.servedMillis();
+    deletesKeptFromMillis = before.deletesKeptFromMillis();
     reclaimed = before.reclaimed();
     history = before.history();
     settings = before.settings();
@@ -90,6 +94,7 @@ final class Replay {
         seq,
         turnoverBytes,
         servedMillis,
+        deletesKeptFromMillis,
         reclaimed,
         history,
         settings,
@@ -111,6 +116,11 @@ final class Replay {
     }
     for (Edit.Patching patching : patchings) {
       change(patching.segment(), segment -> segment.patch(patching.patches()));
+    }
+    Config config = Objects.requireNonNull(settings).config();
+    if (commit.lastSeq() > seq && config.formats().log() > Formats.SECOND_LOG) {
+      long keptFrom = commit.servedMillis() - config.limits().keepDeletes().toMillis();
+      deletesKeptFromMillis = Math.max(deletesKeptFromMillis, keptFrom);
     }
     seq = commit.lastSeq();
     servedMillis = commit.servedMillis();

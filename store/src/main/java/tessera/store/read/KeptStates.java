@@ -375,6 +375,11 @@ public final class KeptStates implements Snapshots {
     }
 
     @Override
+    public long deletesKeptFromMillis() {
+      return state.manifest().deletesKeptFromMillis();
+    }
+
+    @Override
     public List<LiveSegment> versions() {
       return state.manifest().versions().stream().map(StoredSegment::live).toList();
     }

@@ -20,6 +20,9 @@ public interface Snapshot extends AutoCloseable {
    */
   List<LiveSegment> versions();
 
+  /** A row of a delete before this time is forgotten, and only waits to be removed. */
+  long deletesKeptFromMillis();
+
   /** The configuration that was in force in this state. */
   Config config();
 

@@ -118,7 +118,7 @@ final class BulkShare {
       updater = new Updater(base, readers);
       // The deletes of one moment expire in one commit, so each step's get a moment of their own.
       int laterMillis = first < targets.namedCount() ? 0 : first / stepSize;
-      versioning = Versioning.withoutSweep(base, servedMillis + laterMillis);
+      versioning = Versioning.withoutSweep(base, servedMillis, servedMillis + laterMillis);
       versions = versioning.new Pending();
     }
 
@@ -187,7 +187,8 @@ final class BulkShare {
       Rule rule = sent.rule();
       Batch.Line line =
           rule != null && rule.readsListing()
-              ? rule.resolve(sent, now.exists() ? updater.listingOf(now) : null, base.schema())
+              ? rule.resolve(
+                  sent, now.exists() ? updater.listingOf(now) : null, versions, base.schema())
               : sent;
       Operation operation = line.operation();
       Operation admitted =

@@ -53,6 +53,7 @@ public final class EpochWriter implements Writer {
   private Edit.@Nullable Group unloggedGroup;
   private long servedMillis;
   private boolean committedSinceTick;
+  private boolean reachable = true;
   private long lastRequestNanos;
 
   public EpochWriter(Host host, Tail tail, KeptStates kept, BlobStore blobs, long clusterId) {
@@ -123,6 +124,11 @@ public final class EpochWriter implements Writer {
     } else {
       reconfigurer.refuse(done, UNAVAILABLE, "the primary is changing");
     }
+  }
+
+  @Override
+  public void setReachable(boolean reachable) {
+    this.reachable = reachable;
   }
 
   @Override
@@ -266,13 +272,15 @@ public final class EpochWriter implements Writer {
 
   /**
    * Served time is counted in ticks, and only while writes can commit. So neither a pause nor a
-   * lost standby nor a jump of the clock ages a key.
+   * lost standby nor a full disk nor a jump of the clock ages a key or a delete.
    */
   private void tick() {
     if (phase == Phase.CLOSED) {
       return;
     }
-    if (phase == Phase.SERVING && (committedSinceTick || tail.isCommitted())) {
+    boolean takesPuts =
+        phase == Phase.SERVING && reachable && !host.room().isShort() && !merges.isBehind();
+    if (takesPuts && (committedSinceTick || tail.isCommitted())) {
       servedMillis += TICK.toMillis();
     }
     committedSinceTick = false;

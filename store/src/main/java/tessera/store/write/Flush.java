@@ -297,7 +297,9 @@ final class Flush {
       Change now = changes.find(index);
       Rule rule = line.rule();
       if (rule != null) {
-        line = rule.resolve(line, now.exists() ? listings.listingOf(now) : null, base.schema());
+        line =
+            rule.resolve(
+                line, now.exists() ? listings.listingOf(now) : null, versions, base.schema());
       }
       Operation sent = line.operation();
       Operation admitted =

@@ -53,14 +53,18 @@ record Rule(
    *
    * @throws Refusal if the precondition fails, or a sum cannot be made
    */
-  Batch.Line resolve(Batch.Line line, @Nullable Listing listing, Schema schema) {
+  Batch.Line resolve(
+      Batch.Line line, @Nullable Listing listing, Versioning.Pending versions, Schema schema) {
     try {
       if (precondition != null && !precondition.holdsFor(listing, schema)) {
         throw Refusal.Code.PRECONDITION_FAILED.because(
             listing == null ? "does not exist, so \"if\" does not hold" : "\"if\" does not hold");
       }
       return increments != null && line.operation() instanceof Operation.Patch patch
-          ? Batch.line(increments.addedTo(patch, listing), schema).of(line.id())
+          ? Batch.line(
+                  increments.addedTo(patch, listing, field -> versions.isNewerIn(line, field)),
+                  schema)
+              .of(line.id())
           : line;
     } catch (Refusal refusal) {
       String id = Json.excerpt(new String(line.id().bytes(), UTF_8));

@@ -52,7 +52,10 @@ final class VersionTable {
   VersionTable(Manifest manifest, long servedMillis) {
     segments = manifest.versions().stream().map(StoredSegment::live).toList();
     schema = manifest.schema();
-    keptFromMillis = servedMillis - manifest.config().limits().keepDeletes().toMillis();
+    keptFromMillis =
+        Math.max(
+            manifest.deletesKeptFromMillis(),
+            servedMillis - manifest.config().limits().keepDeletes().toMillis());
   }
 
   /** The entries of those ids that have a row. */

@@ -22,6 +22,7 @@ import tessera.index.listing.FieldVersions;
 import tessera.index.listing.Listing;
 import tessera.index.listing.Operation;
 import tessera.index.listing.Operations;
+import tessera.index.schema.Field;
 import tessera.index.schema.Schema;
 import tessera.index.segment.IdFinder;
 import tessera.index.updates.PatchSet;
@@ -42,7 +43,10 @@ final class Versioning {
   private final VersionTable table;
   private final Schema schema;
   private final int format;
-  private final long servedMillis;
+
+  /** The time that its deletes get. */
+  private final long deletedMillis;
+
   private final Map<Id, Entry> inBase = new HashMap<>();
   private final Map<Id, Written> changes = new LinkedHashMap<>();
   private VersionTable.Expired expired;
@@ -50,16 +54,20 @@ final class Versioning {
 
   /** The rows of deletes up to {@code sweptMillis} are gone already. */
   Versioning(Manifest base, long servedMillis, long sweptMillis) {
+    this(base, servedMillis, servedMillis, sweptMillis);
+  }
+
+  private Versioning(Manifest base, long servedMillis, long deletedMillis, long sweptMillis) {
     this.table = new VersionTable(base, servedMillis);
     this.schema = base.schema();
     this.format = base.config().formats().segment();
-    this.servedMillis = servedMillis;
+    this.deletedMillis = deletedMillis;
     this.expired = new VersionTable.Expired(sweptMillis, List.of());
   }
 
   /** For a part of a flush, which leaves the expired rows to the next. */
-  static Versioning withoutSweep(Manifest base, long servedMillis) {
-    return new Versioning(base, servedMillis, Long.MAX_VALUE);
+  static Versioning withoutSweep(Manifest base, long servedMillis, long deletedMillis) {
+    return new Versioning(base, servedMillis, deletedMillis, Long.MAX_VALUE);
   }
 
   /** What the base has for those of the lines that need it. Calls may overlap. */
@@ -178,8 +186,14 @@ final class Versioning {
         write(line, now.with(next.withoutValues(), NOT_DELETED));
         return next.hasNewerFields() ? next.amended(put, schema) : put;
       }
-      write(line, now.with(next, servedMillis));
+      write(line, now.with(next, deletedMillis));
       return operation;
+    }
+
+    /** Whether a patch would set a field. */
+    boolean isNewerIn(Batch.Line line, Field field) {
+      long version = line.operation().version();
+      return version == UNVERSIONED || entryOf(line.id()).versions().admits(version, field);
     }
 
     long sizeBytes() {
@@ -199,7 +213,7 @@ final class Versioning {
             "line %d: the patches that wait for this listing's put would pass %d bytes"
                 .formatted(patch.line(), Operations.MAX_LISTING_BYTES));
       }
-      write(line, now.with(next, servedMillis));
+      write(line, now.with(next, deletedMillis));
     }
 
     private void noteUnversioned(Batch.Line line, Entry now, @Nullable Supplier<Listing> listing) {
@@ -207,7 +221,7 @@ final class Versioning {
       if (isPut && listing == null) {
         write(line, now.with(now.versions().withoutValues(), NOT_DELETED));
       } else if (!isPut && listing != null) {
-        write(line, now.with(holding(now.versions(), listing), servedMillis));
+        write(line, now.with(holding(now.versions(), listing), deletedMillis));
       }
     }
 

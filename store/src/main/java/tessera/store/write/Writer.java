@@ -29,6 +29,12 @@ public interface Writer {
    */
   void reconfigure(ConfigChange change, Consumer<WriteOutcome> done);
 
+  /**
+   * Says whether a batch could reach it and find a standby just now, which an idle log does not
+   * show. It is taken to be so at first. While it is not, keys and deletes do not age.
+   */
+  void setReachable(boolean reachable);
+
   /** Whether no batch or change is queued, being flushed or uncommitted. */
   boolean isDrained();
 

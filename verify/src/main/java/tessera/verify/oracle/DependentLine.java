@@ -50,16 +50,15 @@ record DependentLine(ObjectNode json, Schema schema) {
     return Set.copyOf(json.path("add").propertyNames());
   }
 
-  /** Whether it adds to a value that does not fit its field, as the listing is indexed. */
-  boolean addsToMisfit(Item listing) {
-    return added().stream().anyMatch(listing::onlyStores);
-  }
-
-  /** Puts the sums into a plain patch, and says whether the fields can hold them all. */
-  boolean addSums(ObjectNode plain, @Nullable Item listing) {
+  /**
+   * Puts the sums into a plain patch, and says whether the fields can hold them all. The amounts of
+   * fields in which it is stale start from nothing.
+   */
+  boolean addSums(ObjectNode plain, @Nullable Item listing, List<String> newer) {
     for (Map.Entry<String, JsonNode> amount : json.path("add").properties()) {
       Field field = schema.field(amount.getKey()).orElseThrow();
-      BigDecimal before = listing == null ? null : listing.number(field);
+      BigDecimal before =
+          listing == null || !newer.contains(field.name()) ? null : listing.number(field);
       JsonNode sum = sum(field, before == null ? BigDecimal.ZERO : before, amount.getValue());
       if (!Fit.fits(field, sum)) {
         return false;

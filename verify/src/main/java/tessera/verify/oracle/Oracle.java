@@ -214,8 +214,13 @@ public final class Oracle {
     private Line resolve(DependentLine dependent, String id) {
       ObjectNode plain = dependent.plain(id);
       Item listing = find(seq, id);
-      isRefused |= !dependent.addSums(plain, listing) || !dependent.admits(listing);
-      isRefused |= listing != null && dependent.addsToMisfit(under(schemaAt(seq), listing));
+      List<String> newer = List.copyOf(dependent.added());
+      if (plain.hasNonNull("version") && stampsById.containsKey(id)) {
+        newer = stampsById.get(id).olderThan(plain.path("version").longValue(), newer);
+      }
+      isRefused |= !dependent.addSums(plain, listing, newer) || !dependent.admits(listing);
+      isRefused |=
+          listing != null && newer.stream().anyMatch(under(schemaAt(seq), listing)::onlyStores);
       Line line = line(plain);
       return new Line(line.verb, line.names, line.members, line.version, dependent.added(), null);
     }
