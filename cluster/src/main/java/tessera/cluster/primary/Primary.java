@@ -188,6 +188,8 @@ public final class Primary implements Post {
   @Override
   public void tick() {
     regroup();
+    writer.setReachable(
+        writer().isPresent() && !self.passed(LATELY, confirmedAt) && !isOutrunningAStandby());
     fatigue.tick();
     if (probation != null) {
       probation.tick();
