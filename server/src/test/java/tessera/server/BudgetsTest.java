@@ -13,9 +13,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tessera.client.Reply;
+import tessera.index.memory.HeapBudget;
 import tessera.server.http.HttpLimits;
 import tessera.server.read.ReadLimits;
 import tessera.store.read.Snapshot;
+import tessera.store.write.WriteOutcome;
 
 /** What requests that are within every limit on size may hold of a node together. */
 class BudgetsTest extends ServerFixture {
@@ -28,6 +30,54 @@ class BudgetsTest extends ServerFixture {
     Reply reply =
         call("GET /v1/search", "", Collections.nCopies(100, "a: b").toArray(String[]::new));
     assertProblem(reply, 413, "too_large", "100 headers");
+  }
+
+  @Test
+  void longHeadsAreCountedFromTheirFirstLine() throws IOException {
+    restart(new HttpLimits(20, 1 << 20, AMPLE, AMPLE, AMPLE), ReadLimits.DEFAULT);
+    String unfinished = "GET /health/live HTTP/1.1\r\nA: " + "a".repeat(30_000) + "\r\nB: b\r\n";
+    try (Wire first = connect().send(unfinished);
+        Wire _ = connect().send(unfinished);
+        Wire _ = connect().send(unfinished)) {
+      await("all three to be read", () -> server.held().get("head bytes") > 9 * 30_000);
+      assertProblem(
+          call("GET /v1/search", "", "A: " + "a".repeat(30_000)), 429, "overloaded", "headers");
+      try (Wire fourth = connect().send(unfinished)) {
+        assertProblem(fourth.reply(), 429, "overloaded", "headers");
+      }
+      ok(client.search("{}"));
+      ok(first.send("Host: 127.0.0.1\r\n\r\n").reply());
+    }
+  }
+
+  @Test
+  void aWriteKeepsItsConnectionsPlaceUntilItIsAnswered() throws IOException {
+    restart(new HttpLimits(1, 1 << 20, AMPLE, AMPLE, AMPLE), ReadLimits.DEFAULT);
+    var outcome = new CompletableFuture<WriteOutcome>();
+    service.onWrite = (_, _) -> outcome;
+    try (Wire _ = connect().send(Wire.request("PUT /v1/listings/a", "{}"))) {
+      await("the write to be under way", () -> outcome.getNumberOfDependents() > 0);
+    }
+    pause(Duration.ofMillis(200));
+    assertProblem(call("GET /v1/search", ""), 429, "overloaded", "limit of 1 connections");
+    outcome.complete(service.commit("{\"put\":{\"id\":\"a\"}}"));
+    await("its place to come back", () -> largePage().isOk());
+  }
+
+  /** A primary's indexing comes on top of these. */
+  @ParameterizedTest
+  @ValueSource(longs = {512, 1 << 10, 4 << 10, 32 << 10})
+  void allThatRequestsAndCachesMayHoldFitsTheSmallestDefaultHeapAndLargerOnes(long heapMib) {
+    var heap = new HeapBudget(heapMib << 20);
+    var http = new HttpLimits(heap.connections(), heap.bodyBytes(), AMPLE, AMPLE, AMPLE);
+    // Event loops, two pools of three levels, the threads for the disk, and exports.
+    int readers = 32 + 6 * heap.searchThreads() + heap.diskThreads() + ReadLimits.DEFAULT.exports();
+    long searches = heap.searchBytes() + readers * HeapBudget.UNCOUNTED_SEARCH_BYTES;
+    // A value takes an array's header, a reference, its first bytes and two slots beside its bytes.
+    long facets = heap.facetBytes() + 44 * heap.facetValues();
+    long caches = facets + heap.matchCacheBytes() + heap.keptCountsBytes() + heap.recipeBytes();
+    assertThat(http.mostHeldBytes() + searches + caches + heap.snapshotBytes())
+        .isLessThan(heap.heapBytes());
   }
 
   @Test

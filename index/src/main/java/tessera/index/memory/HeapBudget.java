@@ -10,14 +10,17 @@ import tessera.index.write.Document;
 public record HeapBudget(long heapBytes) {
   public static final HeapBudget OF_THIS_JVM = new HeapBudget(Runtime.getRuntime().maxMemory());
 
-  /** Twice what a connection can hold of the heap outside the budgets. */
-  private static final long BYTES_PER_CONNECTION = 128 << 10;
+  /** The most that a connection and its request hold of the heap outside the other budgets. */
+  public static final long BYTES_PER_CONNECTION = 48 << 10;
+
+  /** What a search may allocate without being counted. A shopper's takes a tenth of it. */
+  public static final long UNCOUNTED_SEARCH_BYTES = 256 << 10;
 
   /** The largest answer of a search, and the listing that takes it past that. */
   public static final int LARGEST_ANSWER_BYTES = 68 << 20;
 
   public int connections() {
-    return Math.clamp(heapBytes / BYTES_PER_CONNECTION, 1000, 10_000);
+    return Math.clamp(heapBytes >> 18, 1000, 10_000);
   }
 
   /** All large request bodies that are not yet answered. The largest batch always fits. */
@@ -56,6 +59,11 @@ public record HeapBudget(long heapBytes) {
   /** The most threads of a pool of searches. A facet of many values takes 150 MiB. */
   public int searchThreads() {
     return Math.clamp(heapBytes >> 30, 2, Integer.MAX_VALUE);
+  }
+
+  /** The most threads that wait for the disk. */
+  public int diskThreads() {
+    return Math.clamp(heapBytes >> 24, 16, 128);
   }
 
   /** What running searches and exports are sure of. They may borrow more while it is free. */

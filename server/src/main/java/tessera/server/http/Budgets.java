@@ -8,9 +8,14 @@ import java.util.concurrent.Semaphore;
  * has its own, so that a flood of one refuses no other.
  */
 record Budgets(
-    Semaphore bodyBytes, Semaphore slowBodyBytes, Semaphore argumentBytes, Semaphore answerBytes) {
+    Semaphore headBytes,
+    Semaphore bodyBytes,
+    Semaphore slowBodyBytes,
+    Semaphore argumentBytes,
+    Semaphore answerBytes) {
   Budgets(HttpLimits limits) {
     this(
+        new Semaphore(limits.headBytes()),
         new Semaphore(limits.bodyBytes()),
         new Semaphore(limits.slowBodyBytes()),
         new Semaphore(limits.argumentBytes()),
@@ -19,6 +24,7 @@ record Budgets(
 
   Map<String, Long> heldBytes(HttpLimits limits) {
     return Map.of(
+        "head bytes", (long) limits.headBytes() - headBytes.availablePermits(),
         "body bytes", (long) limits.bodyBytes() - bodyBytes.availablePermits(),
         "slow body bytes", (long) limits.slowBodyBytes() - slowBodyBytes.availablePermits(),
         "argument bytes", (long) limits.argumentBytes() - argumentBytes.availablePermits(),

@@ -95,6 +95,11 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private volatile boolean lastRequest;
   private boolean hurried;
 
+  /** Whether a whole request has yet to be answered, and so is kept by whatever works on it. */
+  private boolean isInHand;
+
+  private @Nullable Runnable afterAnswer;
+
   /** Of the answers written since the socket was last seen to have taken all. */
   private int gatheredBytes;
 
@@ -143,6 +148,15 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   boolean isClosed() {
     return !channel.isOpen();
+  }
+
+  /** Runs a task as soon as no request of this closed connection is in hand. */
+  void afterLastAnswer(Runnable task) {
+    if (isInHand) {
+      afterAnswer = task;
+    } else {
+      task.run();
+    }
   }
 
   /** See {@link Exchange#whenAbandoned}. */
@@ -327,12 +341,16 @@ final class Connection extends ChannelInboundHandlerAdapter {
     if (piece instanceof LastHttpContent) {
       state = new Answering();
       deadline.stop();
+      isInHand = true;
       exchange.handle();
     }
   }
 
   private static void requireWellFormed(HttpObject message) {
     Throwable cause = message.decoderResult().cause();
+    if (cause instanceof Refusal refusal) {
+      throw refusal;
+    }
     if (cause instanceof TooLongFrameException) {
       throw TOO_LARGE.because(String.valueOf(cause.getMessage()));
     }
@@ -353,7 +371,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   }
 
   void respond(Exchange exchange, String code, ByteBuf answer, Head.Persistence persistence) {
-    exchange.end(application, code);
+    end(exchange, code);
     if (state instanceof Discarding) {
       var _ = channel.writeAndFlush(answer);
       return;
@@ -371,6 +389,16 @@ final class Connection extends ChannelInboundHandlerAdapter {
       goOn(true);
     } else {
       loop.flushLater(() -> send(exchange, sent, keepAlive));
+    }
+  }
+
+  private void end(Exchange exchange, String code) {
+    exchange.end(application, code);
+    isInHand = false;
+    Runnable task = afterAnswer;
+    afterAnswer = null;
+    if (task != null) {
+      task.run();
     }
   }
 
@@ -405,7 +433,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   }
 
   void finishStream(Exchange exchange, ByteBuf ending, Head.Persistence persistence) {
-    exchange.end(application, Response.OK);
+    end(exchange, Response.OK);
     state = new Answering();
     deadline.start(limits.streamStall());
     ChannelFuture sent = channel.writeAndFlush(ending);
@@ -414,7 +442,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   }
 
   void cutStream(Exchange exchange, Problem cause) {
-    exchange.end(application, cause.code());
+    end(exchange, cause.code());
     state = new Answering();
     deadline.start(limits.streamStall());
     ChannelFuture sent = channel.writeAndFlush(Unpooled.EMPTY_BUFFER);

@@ -43,6 +43,11 @@ public record HttpLimits(
     return bodyBytes / 4 * 3;
   }
 
+  /** The memory of all connections that have sent a long request line, or long headers. */
+  int headBytes() {
+    return Math.max(bodyBytes / 4, RequestDecoder.MAX_HELD_BYTES);
+  }
+
   /** The memory of the parsed arguments of all unanswered requests that have many. */
   int argumentBytes() {
     return Math.max(bodyBytes / 2, Arguments.MAX_BYTES);
@@ -51,5 +56,14 @@ public record HttpLimits(
   /** The memory of all large answers being made, and of all answers that wait for their clients. */
   int answerBytes() {
     return Math.max(bodyBytes, HeapBudget.LARGEST_ANSWER_BYTES);
+  }
+
+  /** All that clients can hold of the heap at once, but for their running searches. */
+  public long mostHeldBytes() {
+    return (connections + overflowConnections()) * HeapBudget.BYTES_PER_CONNECTION
+        + headBytes()
+        + bodyBytes
+        + argumentBytes()
+        + answerBytes();
   }
 }

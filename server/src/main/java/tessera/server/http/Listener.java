@@ -213,8 +213,6 @@ public final class Listener implements AutoCloseable {
 
   private void serve(Channel channel) {
     Semaphore slots = channel.attr(SLOTS).get();
-    var _ = channel.closeFuture().addListener(_ -> slots.release());
-    encryption.addTo(channel);
     int pausesBefore = channel.attr(PAUSES_BEFORE).get();
     var overflow = new Overflow(application, limits);
     var connection =
@@ -223,7 +221,16 @@ public final class Listener implements AutoCloseable {
                 channel, application, limits, budgets, this::isCrowded, pauses, pausesBefore)
             : new Connection(
                 channel, overflow, overflow.limits(), budgets, () -> false, pauses, pausesBefore);
-    channel.pipeline().addLast(new RequestDecoder(connection::wantsMore), connection);
+    var heads = new Allowance(budgets.headBytes());
+    Runnable giveBack =
+        () -> {
+          heads.release();
+          slots.release();
+        };
+    // A request that outlives its connection keeps its place, or nothing would bound such requests.
+    var _ = channel.closeFuture().addListener(_ -> connection.afterLastAnswer(giveBack));
+    encryption.addTo(channel);
+    channel.pipeline().addLast(new RequestDecoder(connection::wantsMore, heads), connection);
     channels.add(channel);
   }
 

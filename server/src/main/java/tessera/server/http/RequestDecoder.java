@@ -1,14 +1,19 @@
 package tessera.server.http;
 
+import static tessera.index.Refusal.Code.OVERLOADED;
+
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelPipeline;
+import io.netty.handler.codec.DecoderResult;
 import io.netty.handler.codec.TooLongFrameException;
 import io.netty.handler.codec.http.DefaultHttpHeaders;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpHeadersFactory;
+import io.netty.handler.codec.http.HttpMessage;
+import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequestDecoder;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -22,10 +27,30 @@ final class RequestDecoder extends HttpRequestDecoder {
   private static final int MAX_HEADER_BYTES = 32 << 10;
   private static final int MAX_HEADERS = 100;
 
-  private final BooleanSupplier wanted;
+  /** A head's strings, the copies of its target, and the buffer that Netty keeps for its lines. */
+  private static final int HELD_PER_BYTE = 3;
 
-  /** Bytes stay bytes while nothing more is {@code wanted}, and from then until {@link #resume}. */
-  RequestDecoder(BooleanSupplier wanted) {
+  /** A head this short is bounded by the number of connections instead. */
+  private static final int UNCOUNTED_BYTES = 2 << 10;
+
+  /** With trailers, and the line ends that the limits leave out. */
+  static final int MAX_HELD_BYTES = HELD_PER_BYTE * 2 * (MAX_LINE_BYTES + MAX_HEADER_BYTES);
+
+  private final BooleanSupplier wanted;
+  private final Allowance allowance;
+
+  /** Read since the last request ended or the last piece of a body. */
+  private int headBytes;
+
+  private int longestHeadBytes = UNCOUNTED_BYTES;
+  private boolean isRefused;
+
+  /**
+   * Bytes stay bytes while nothing more is {@code wanted}, and from then until {@link #resume}.
+   *
+   * @param allowance grows with the longest head so far, and is the caller's to release
+   */
+  RequestDecoder(BooleanSupplier wanted, Allowance allowance) {
     super(
         new HttpDecoderConfig()
             .setMaxInitialLineLength(MAX_LINE_BYTES)
@@ -34,6 +59,7 @@ final class RequestDecoder extends HttpRequestDecoder {
             .setHeadersFactory(FewHeaders.FACTORY)
             .setTrailersFactory(FewHeaders.FACTORY));
     this.wanted = wanted;
+    this.allowance = allowance;
   }
 
   static void resume(ChannelPipeline pipeline) {
@@ -50,8 +76,35 @@ final class RequestDecoder extends HttpRequestDecoder {
   @Override
   protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> out)
       throws Exception {
-    if (wanted.getAsBoolean()) {
+    if (isRefused) {
+      in.skipBytes(in.readableBytes());
+    } else if (wanted.getAsBoolean()) {
+      int start = in.readerIndex();
       super.decode(context, in, out);
+      count(in.readerIndex() - start, out);
+    }
+  }
+
+  /** One step of decoding gives a head, a piece of a body, or nothing yet. */
+  private void count(int readBytes, List<Object> decoded) {
+    if (decoded.isEmpty() || decoded.getFirst() instanceof HttpMessage) {
+      headBytes = Math.min(headBytes + readBytes, MAX_HELD_BYTES / HELD_PER_BYTE);
+    }
+    if (headBytes > longestHeadBytes) {
+      longestHeadBytes = headBytes;
+      isRefused = !allowance.resize(HELD_PER_BYTE * headBytes);
+    }
+    if (isRefused) {
+      HttpObject refused =
+          decoded.isEmpty() ? createInvalidMessage() : (HttpObject) decoded.getFirst();
+      refused.setDecoderResult(
+          DecoderResult.failure(
+              OVERLOADED.because("this node is holding too many long URLs and headers")));
+      if (decoded.isEmpty()) {
+        decoded.add(refused);
+      }
+    } else if (!decoded.isEmpty()) {
+      headBytes = 0;
     }
   }
 

@@ -3,6 +3,7 @@ package tessera.server.read;
 import java.util.function.Consumer;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
+import tessera.index.memory.HeapBudget;
 import tessera.index.search.answer.Gaps;
 import tessera.index.segment.ColdListing;
 import tessera.server.http.Response;
@@ -13,7 +14,10 @@ import tessera.server.http.Response;
  */
 final class DiskWaits implements AutoCloseable {
   private static final int THREADS =
-      Math.clamp(4L * Runtime.getRuntime().availableProcessors(), 16, 128);
+      Math.clamp(
+          4L * Runtime.getRuntime().availableProcessors(),
+          16,
+          HeapBudget.OF_THIS_JVM.diskThreads());
 
   private static final int QUEUED = 512;
 

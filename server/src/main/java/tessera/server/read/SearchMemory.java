@@ -15,9 +15,6 @@ import tessera.index.memory.HeapBudget;
  * than it has been during that work.
  */
 public final class SearchMemory {
-  /** A shopper's search allocates a tenth of this. The number of threads bounds those. */
-  private static final long UNCOUNTED_BYTES = 256 << 10;
-
   private final HeapBudget budget;
   private final LongSupplier liveHeapBytes;
   private final AtomicLong takenBytes = new AtomicLong();
@@ -49,7 +46,7 @@ public final class SearchMemory {
 
     /** Hears the most that its work holds now, and throws {@code overloaded} if it must stop. */
     void cover(long bytes) {
-      if (bytes <= UNCOUNTED_BYTES) {
+      if (bytes <= HeapBudget.UNCOUNTED_SEARCH_BYTES) {
         close();
         return;
       }
