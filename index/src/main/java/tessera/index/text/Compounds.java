@@ -9,7 +9,7 @@ import java.util.Map;
  * Names of goods that are written both as one word and as two, so often that a catalogue has both.
  * Other words are joined or split only for a query that finds nothing.
  */
-final class Compounds {
+public final class Compounds {
   private static final Map<String, List<String>> PARTS = new HashMap<>();
 
   static {
@@ -43,7 +43,7 @@ final class Compounds {
   private Compounds() {}
 
   /** The two words of a listed compound, or none. */
-  static List<String> partsOf(String word) {
+  public static List<String> partsOf(String word) {
     return PARTS.getOrDefault(word, List.of());
   }
 

@@ -14,6 +14,7 @@ import org.apache.lucene.analysis.icu.ICUFoldingFilter;
  */
 final class Folding {
   private static final Normalizer2 NFKC = Normalizer2.getNFKCInstance();
+  private static final Normalizer2 NFKC_CASEFOLD = Normalizer2.getNFKCCasefoldInstance();
   private static final Normalizer2 NFD = Normalizer2.getNFDInstance();
 
   /** Lucene's folding takes the voicing marks off kana, which makes バッグ (bag) パック (pack). */
@@ -44,6 +45,11 @@ final class Folding {
     return hasCommaAfterDigit(folded)
         ? NUMBER.matcher(folded).replaceAll(number -> withoutCommas(number.group()))
         : folded;
+  }
+
+  /** Folds case, width and Unicode form, but leaves accents and numbers as they are. */
+  static String keepingAccents(String text) {
+    return NFKC_CASEFOLD.normalize(prepare(text)).replace('’', '\'').replace("i\u0307", "i");
   }
 
   /** The text as typed on a keyboard without ä, ö and ü, if it has any. */

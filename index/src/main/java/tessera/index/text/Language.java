@@ -18,19 +18,20 @@ import org.apache.lucene.analysis.tokenattributes.OffsetAttribute;
  */
 public enum Language {
   ENGLISH("en", "the an and for with of to on in by from"),
-  GERMAN("de", "der die das den dem des ein eine einen und fur fuer mit von vom aus zum zur im"),
+  GERMAN(
+      "de", "der die das den dem des ein eine einen und für fur fuer mit von vom aus zum zur im"),
   FRENCH("fr", "le la les un une et pour avec de du des en au aux"),
   SPANISH("es", "el la los las un una y para con de del en al"),
   ITALIAN("it", "il lo la gli le un uno una per con di da del della in"),
   PORTUGUESE("pt", "os as um uma para com de da do das dos em"),
   DUTCH("nl", "de het een en voor met van"),
-  SWEDISH("sv", "en ett och for med av till"),
+  SWEDISH("sv", "en ett och för for med av till"),
   DANISH("da", "en et og for med af til"),
   NORWEGIAN("no", "en et og for med av til"),
   FINNISH("fi", "ja"),
   CZECH("cs", "do na se ze"),
   RUSSIAN("ru", "и для с из на в"),
-  TURKISH("tr", "ve icin ile");
+  TURKISH("tr", "ve için icin ile");
 
   private final String code;
   private final String stopWords;
@@ -45,7 +46,7 @@ public enum Language {
     return code;
   }
 
-  /** Folded, but for plurals. */
+  /** In small letters, both with their accents and without. */
   Set<String> stopWords() {
     return Set.of(stopWords.split(" ", -1));
   }

@@ -6,17 +6,13 @@ import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.regex.MatchResult;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
- * The plain spellings of numbers and sizes in folded text. A listing is indexed by them as well,
- * and a query accepts them in place of what was typed, so any two spellings meet.
+ * The plain spellings of numbers and sizes by which version 2 indexes a listing as well. Queries
+ * are read by {@link Quantities}, which gives each of these too.
  */
 final class Numbers {
-  /** The plain spelling of a range of a text. */
-  record Respelling(int start, int end, String plain) {}
-
   /**
    * @param mayApply spares most texts the pattern
    */
@@ -83,19 +79,6 @@ final class Numbers {
       }
     }
     return texts;
-  }
-
-  /** Each change that a rule would make. */
-  static List<Respelling> find(String folded) {
-    List<Respelling> found = new ArrayList<>(0);
-    for (Rule rule : RULES) {
-      if (rule.mayApply.test(folded)) {
-        for (Matcher match = rule.pattern.matcher(folded); match.find(); ) {
-          found.add(new Respelling(match.start(), match.end(), rule.plain.apply(match)));
-        }
-      }
-    }
-    return found;
   }
 
   private static boolean followsDigit(String text, char mark) {

@@ -8,26 +8,61 @@ import org.jspecify.annotations.Nullable;
  * What the text of a query asks for, whatever the listings are.
  *
  * @param words in order, repeats included, stop words left out
+ * @param typed the same with the stop words
  * @param starts if the last word is unfinished, what it may be the start of: first of all, as typed
  * @param alternatives other spellings, which count as the words themselves do
+ * @param completions like those, but the one word of each is the start of any word
  * @param fallbacks those that count only if no listing matches without them, besides the joined
  *     words of {@link #allFallbacks}
+ * @param links the places of other languages' stop words. When the fallbacks count, a listing has
+ *     each of these if it has the {@linkplain #firstTellingPlace first other word} in any way.
  * @param wholeWords a listing is a better match if its headline has all these too: each code that
  *     was typed with links, as one word, or else the unfinished word as it stands
  * @param ids a listing with one of these ids has every word
  */
 public record ParsedQuery(
     List<QueryWord> words,
+    List<TypedWord> typed,
     List<String> starts,
     List<Alternative> alternatives,
+    List<Alternative> completions,
     List<Alternative> fallbacks,
+    List<Integer> links,
     List<String> wholeWords,
     List<String> ids) {
   private static final int MIN_JOINED_LETTERS = 5;
 
+  /**
+   * The same, unless it is an id that holds no word, such as "-----". That gets a word which no
+   * text has, so only the listing with the id matches.
+   */
+  public ParsedQuery withWordForId() {
+    return words.isEmpty() && !ids.isEmpty()
+        ? new ParsedQuery(
+            List.of(new QueryWord("-", "-", false)),
+            typed,
+            starts,
+            alternatives,
+            completions,
+            fallbacks,
+            links,
+            wholeWords,
+            ids)
+        : this;
+  }
+
   /** The last word, if it may be just the start of one. */
   public @Nullable QueryWord unfinished() {
     return starts.isEmpty() ? null : words.getLast();
+  }
+
+  /** The first that is not among the links. The last word is never one. */
+  public int firstTellingPlace() {
+    int place = 0;
+    while (place < links.size() && links.get(place) == place) {
+      place++;
+    }
+    return place;
   }
 
   /** The {@link QueryWord#word} of each. */

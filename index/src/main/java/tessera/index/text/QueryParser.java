@@ -5,23 +5,17 @@ import static java.util.stream.Collectors.joining;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import tessera.index.text.Piece.Kind;
 
 /** Reads one query: its words, and which of them may be unfinished or be an id. */
 final class QueryParser {
+  private static final int MAX_ID_CHARS = 256;
+
   /** Shorter ones, and those of letters alone, are more likely meant as words. */
-  private static final Pattern ID = Pattern.compile("(?=.*[\\d_.-])\\S{5,256}");
-
-  /** "10,0" is on the way to 10,000 as well as to 10,05. */
-  private static final Pattern HALF_GROUPED =
-      Pattern.compile("(?<![\\w.,])[1-9]\\d{0,2}(?:,|(?:\\.\\d{3})*+\\.)\\d{1,2}$");
-
-  /** "1,250,0" is on the way to a million, and is no list. */
-  private static final Pattern LONG_GROUPED =
-      Pattern.compile("(?<![\\w.,])[1-9]\\d{0,2}(?:,\\d{3})++,\\d{1,2}$");
+  private static final Pattern ID =
+      Pattern.compile("(?=\\S*[\\p{Nd}_.-])\\S{5," + MAX_ID_CHARS + "}");
 
   /** A shorter start is seldom meant as the word that it happens to be. */
   private static final int MIN_WHOLE_LETTERS = 3;
@@ -37,41 +31,59 @@ final class QueryParser {
     this.analysis = analysis;
     unfinished =
         prefix && !text.isEmpty() && !Character.isWhitespace(text.charAt(text.length() - 1));
-    this.text =
-        unfinished && analysis.isExtended() && Ascii.isDigitAt(text, text.length() - 1)
-            ? LONG_GROUPED.matcher(text).replaceFirst(number -> number.group().replace(",", ""))
-            : text;
+    this.text = text;
   }
 
   ParsedQuery parse() {
     List<QueryWord> plain = analysis.languages().isEmpty() ? PlainQuery.wordsOf(text) : null;
-    return plain == null ? parseByTheRules() : of(plain, startsOf(plain));
+    if (plain == null) {
+      return parseByTheRules();
+    }
+    List<TypedWord> typed = new ArrayList<>(plain.size());
+    plain.forEach(word -> typed.add(new TypedWord(word, typed.size(), true, false)));
+    return of(plain, typed, List.of());
   }
 
   ParsedQuery parseByTheRules() {
     QueryText query = new QueryText(analysis, text);
     List<QueryWord> words = query.words();
-    List<String> starts = startsOf(words);
-    if (!analysis.isExtended() || words.isEmpty()) {
-      return of(words, starts);
+    if (!analysis.isExtended()) {
+      return of(words, query.typed(), List.of());
     }
+    List<String> ids = ids();
+    if (words.isEmpty()) {
+      return of(words, List.of(), ids);
+    }
+    List<String> starts = startsOf(words);
     if (!starts.isEmpty()) {
-      addOtherStarts(query.pieces().getLast(), starts);
+      query.pieces().getLast().withoutElision().ifPresent(starts::add);
     }
     QuerySpellings spellings = new QuerySpellings(query, unfinished);
     List<String> whole = codesOf(query.pieces());
     return new ParsedQuery(
         words,
+        query.typed(),
         starts,
         spellings.alternatives(),
+        starts.isEmpty() ? List.of() : QueryStarts.of(query),
         spellings.fallbacks(),
+        query.links(),
         whole.isEmpty() ? wholeStart(words, starts) : whole,
-        ids());
+        ids);
   }
 
-  private ParsedQuery of(List<QueryWord> words, List<String> starts) {
+  private ParsedQuery of(List<QueryWord> words, List<TypedWord> typed, List<String> ids) {
+    List<String> starts = startsOf(words);
     return new ParsedQuery(
-        words, starts, List.of(), List.of(), wholeStart(words, starts), List.of());
+        words,
+        typed,
+        starts,
+        List.of(),
+        List.of(),
+        List.of(),
+        List.of(),
+        wholeStart(words, starts),
+        ids);
   }
 
   private List<String> startsOf(List<QueryWord> words) {
@@ -111,20 +123,10 @@ final class QueryParser {
     return left.isLinked() && left.kind() == Kind.WORD && right.kind() == Kind.WORD;
   }
 
-  private void addOtherStarts(Piece last, List<String> starts) {
-    Matcher number = HALF_GROUPED.matcher(text);
-    if (number.find()) {
-      starts.add(number.group().replaceAll("[.,]", ""));
-    }
-    if (last.kind() == Kind.WORD) {
-      last.withoutElision().ifPresent(starts::add);
-    }
-  }
-
   /** An id is compared exactly, but a shopper seldom holds the shift key. */
   private List<String> ids() {
     String id = text.strip();
-    return ID.matcher(id).matches()
+    return id.length() <= 2 * MAX_ID_CHARS && ID.matcher(id).matches()
         ? Stream.of(id, id.toUpperCase(Locale.ROOT), id.toLowerCase(Locale.ROOT))
             .distinct()
             .toList()

@@ -6,12 +6,17 @@ import tessera.index.text.Piece.Kind;
 
 /** A query's text, cut into pieces, and the words that each piece gives. */
 final class QueryText {
+  static final int MAX_JOINED_PIECES = 4;
+
   final Analysis analysis;
   final String written;
   final String folded;
 
   private final List<Piece> pieces;
   private final List<QueryWord> words = new ArrayList<>();
+
+  private final List<TypedWord> typed = new ArrayList<>();
+  private final List<Integer> links = new ArrayList<>(0);
 
   /** For each piece, and for the end, how many words come before it. */
   private final int[] firstWords;
@@ -22,10 +27,13 @@ final class QueryText {
     folded = analysis.fold(written);
     pieces = analysis.queryPieces(folded);
     firstWords = new int[pieces.size() + 1];
+    StopWords stopWords = new StopWords(written, pieces, analysis.languages());
     for (int i = 0; i < pieces.size(); i++) {
-      if (!analysis.isExtended() || !StopWords.isLeftOut(pieces, i, analysis.languages())) {
-        addWords(pieces.get(i));
+      boolean counts = !analysis.isExtended() || !stopWords.isLeftOut(i);
+      if (counts && stopWords.mayBeOne(i)) {
+        links.add(words.size());
       }
+      addWords(pieces.get(i), counts);
       firstWords[i + 1] = words.size();
     }
   }
@@ -38,13 +46,40 @@ final class QueryText {
     return words;
   }
 
+  List<TypedWord> typed() {
+    return typed;
+  }
+
+  /** The places of the stop words of languages that no field has. */
+  List<Integer> links() {
+    return links;
+  }
+
   /** The index of a piece's first word. One that is left out has none of its own. */
   int firstWordOf(int piece) {
     return firstWords[piece];
   }
 
-  boolean isLeftOut(int piece) {
+  private boolean isLeftOut(int piece) {
     return firstWords[piece] == firstWords[piece + 1];
+  }
+
+  /**
+   * Whether a piece and the next may be one word: they are linked (wi-fi), or a word and its number
+   * (iphone 13). Two numbers are never joined, since 5-8 is not 58.
+   */
+  boolean joinsNext(int index) {
+    Piece left = pieces.get(index);
+    Piece right = pieces.get(index + 1);
+    if (left.kind() != Kind.WORD
+        || right.kind() != Kind.WORD
+        || isLeftOut(index)
+        || isLeftOut(index + 1)) {
+      return false;
+    }
+    return right.startsWithDigit()
+        ? !left.endsWithDigit() && (left.isLinked() || left.gap().isBlank())
+        : left.isLinked();
   }
 
   /** The words of some other text, which is folded already. */
@@ -54,8 +89,15 @@ final class QueryText {
     return forms;
   }
 
-  private void addWords(Piece piece) {
+  private void addWords(Piece piece, boolean counts) {
     boolean spelt = piece.kind() == Kind.WORD;
-    piece.queryWords(word -> words.add(new QueryWord(word, spelt ? piece.typed() : word, spelt)));
+    piece.queryWords(
+        form -> {
+          QueryWord word = new QueryWord(form, spelt ? piece.typed() : form, spelt);
+          typed.add(new TypedWord(word, words.size(), counts, !spelt || piece.isLinked()));
+          if (counts) {
+            words.add(word);
+          }
+        });
   }
 }

@@ -3,8 +3,12 @@ package tessera.index.text;
 import static java.util.stream.Collectors.toUnmodifiableMap;
 import static java.util.stream.Collectors.toUnmodifiableSet;
 
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
 import java.util.stream.Stream;
 
@@ -17,34 +21,53 @@ final class StopWords {
   static final Set<String> OF_ANY_LANGUAGE =
       BY_LANGUAGE.values().stream().flatMap(Set::stream).collect(toUnmodifiableSet());
 
-  private StopWords() {}
+  private final List<Piece> pieces;
+  private final List<Language> languages;
 
-  /** Whether a piece is left out: it is a stop word of English, or of one of these languages. */
-  static boolean isLeftOut(List<Piece> pieces, int index, List<Language> languages) {
-    String word = pieces.get(index).text();
-    if (word.equals("a")) {
-      // It is an article in "case for a phone", but not in "vitamin a serum".
-      return index > 0
-          && standsFree(pieces, index)
-          && isListed(pieces.get(index - 1).text(), languages);
+  /** The text of each piece with its accents, since "thé" is tea. */
+  private final List<String> accented = new ArrayList<>();
+
+  StopWords(String written, List<Piece> pieces, List<Language> languages) {
+    this.pieces = pieces;
+    this.languages = languages;
+    Map<String, Queue<String>> byFolded = new HashMap<>();
+    if (!Folding.isAscii(written)) {
+      for (Piece piece : Splitter.split(Folding.keepingAccents(written))) {
+        byFolded
+            .computeIfAbsent(Folding.fold(piece.text()), _ -> new ArrayDeque<>())
+            .add(piece.text());
+      }
     }
-    return mayBeOne(pieces, index) && isListed(word, languages);
+    for (Piece piece : pieces) {
+      Queue<String> spellings = byFolded.get(piece.text());
+      accented.add(spellings == null || spellings.isEmpty() ? piece.text() : spellings.remove());
+    }
+  }
+
+  /** Whether a piece is left out: it is a stop word of English, or of one of the languages. */
+  boolean isLeftOut(int index) {
+    if (accented.get(index).equals("a")) {
+      // It is an article in "case for a phone", but not in "vitamin a serum".
+      return index > 0 && standsFree(index) && isListed(index - 1);
+    }
+    return mayBeOne(index) && isListed(index);
   }
 
   /**
    * Whether it is a stop word in some language. In another it may mean something, as "van" does.
    */
-  static boolean mayBeOne(List<Piece> pieces, int index) {
-    return OF_ANY_LANGUAGE.contains(pieces.get(index).text()) && standsFree(pieces, index);
+  boolean mayBeOne(int index) {
+    return OF_ANY_LANGUAGE.contains(accented.get(index)) && standsFree(index);
   }
 
-  private static boolean isListed(String word, List<Language> languages) {
+  private boolean isListed(int index) {
     return Stream.concat(Stream.of(Language.ENGLISH), languages.stream())
-        .anyMatch(language -> BY_LANGUAGE.getOrDefault(language, Set.of()).contains(word));
+        .anyMatch(
+            language -> BY_LANGUAGE.getOrDefault(language, Set.of()).contains(accented.get(index)));
   }
 
   /** The last word links nothing ("slip on"), and these are no links: "all-in-one", "55 in tv". */
-  private static boolean standsFree(List<Piece> pieces, int index) {
+  private boolean standsFree(int index) {
     Piece piece = pieces.get(index);
     if (index == pieces.size() - 1 || piece.isLinked()) {
       return false;

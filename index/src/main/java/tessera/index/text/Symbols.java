@@ -16,8 +16,7 @@ final class Symbols {
   private static final String PLUS = "plus";
   private static final int MAX_INITIALS = 2;
   private static final int MAX_PLUSES = 4;
-  private static final Pattern FRACTION =
-      Pattern.compile("([1-9]\\d?)/(2|3|4|8|16|32|64)(?![\\d.])(.*)");
+  private static final Pattern FRACTION = Pattern.compile("(\\d\\d?)/(\\d\\d?)(?![\\d.])(.*)");
 
   private Symbols() {}
 
@@ -109,9 +108,17 @@ final class Symbols {
     if (!parts.matches() || whole.text().length() > Splitter.MAX_WORD_CHARS) {
       return null;
     }
-    int above = Integer.parseInt(parts.group(1));
-    int below = Integer.parseInt(parts.group(2));
-    return above < below && (above % 2 == 1 || below == 3) ? whole : null;
+    return isFraction(parts.group(1), parts.group(2)) ? whole : null;
+  }
+
+  /** Takes one or two digits each. */
+  static boolean isFraction(String numerator, String denominator) {
+    int above = Integer.parseInt(numerator);
+    int below = Integer.parseInt(denominator);
+    return !numerator.startsWith("0")
+        && !denominator.startsWith("0")
+        && above < below
+        && (below == 3 || (above % 2 == 1 && Integer.bitCount(below) == 1));
   }
 
   private static boolean isMeasure(Piece fraction, @Nullable Piece next) {

@@ -1,5 +1,6 @@
 package tessera.index.text;
 
+import static java.util.stream.Collectors.joining;
 import static tessera.index.Refusal.Code.INVALID_REQUEST;
 import static tessera.index.Refusal.Code.TOO_LARGE;
 
@@ -13,6 +14,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.lucene.util.UnicodeUtil;
 import tessera.index.Json;
 import tessera.index.Refusal;
@@ -34,7 +36,7 @@ final class SynonymTable {
   /** By rule, the numbers of the phrases that it leads to. */
   private final int[][] targets;
 
-  /** Sorted; see {@link #keyOf}. */
+  /** Sorted; see {@link Phrase#key}. Under the oldest analysis, words with spaces between. */
   private final List<String> keys;
 
   private final int[][] rulesOfKeys;
@@ -65,37 +67,39 @@ final class SynonymTable {
     return keys.isEmpty();
   }
 
-  /** From analysis 2 on, "t shirt" is the phrase "tshirt". Two numbers stay apart. */
-  String keyOf(List<String> phrase) {
-    if (phrase.size() == 1) {
-      return phrase.getFirst();
-    }
-    StringBuilder key = new StringBuilder();
-    for (String word : phrase) {
-      boolean numbers = Ascii.isDigitAt(key, key.length() - 1) && Ascii.isDigitAt(word, 0);
-      key.append(!key.isEmpty() && (numbers || !analysis.isExtended()) ? " " : "").append(word);
-    }
-    return key.toString();
-  }
-
-  /** The synonyms of the phrase with this key, each once. */
-  Set<List<String>> of(String key) {
-    int index = Collections.binarySearch(keys, key);
-    if (index < 0) {
-      return Set.of();
-    }
-    Set<List<String>> synonyms = ofKeys(index, index + 1);
-    if (!analysis.isExtended()) {
-      synonyms.remove(wordsOf(key));
+  /** The synonyms of some words of a query, each once. */
+  Set<List<String>> of(List<TypedWord> words) {
+    Set<List<String>> synonyms = new LinkedHashSet<>();
+    if (analysis.isExtended()) {
+      Phrase.ofQuery(words, false)
+          .forEach(phrase -> addOfKeys(phrase, (char) (Phrase.SEPARATOR + 1), synonyms));
+    } else {
+      addOfKeys(new Phrase(spaced(words), ""), (char) (Phrase.SEPARATOR + 1), synonyms);
+      synonyms.remove(wordsOf(spaced(words)));
     }
     return synonyms;
   }
 
-  /** The synonyms of all phrases whose keys start so, each once. The oldest analysis has none. */
-  Set<List<String>> ofStart(String start) {
-    return analysis.isExtended()
-        ? ofKeys(placeOf(start), placeOf(start + Character.MAX_VALUE))
-        : Set.of();
+  /** The synonyms of all phrases that start so, each once. The oldest analysis has none. */
+  Set<List<String>> ofStart(Phrase start) {
+    Set<List<String>> synonyms = new LinkedHashSet<>();
+    if (analysis.isExtended()) {
+      addOfKeys(start, Character.MAX_VALUE, synonyms);
+    }
+    return synonyms;
+  }
+
+  /** Takes the keys that start with a phrase's text, and whose next char is below a bound. */
+  private void addOfKeys(Phrase phrase, char bound, Set<List<String>> synonyms) {
+    int from = placeOf(phrase.text());
+    if (from < keys.size() && keys.get(from).startsWith(phrase.text())) {
+      IntStream.range(from, placeOf(phrase.text() + bound))
+          .filter(key -> phrase.fits(keys.get(key)))
+          .flatMap(key -> IntStream.of(rulesOfKeys[key]))
+          .distinct()
+          .flatMap(rule -> IntStream.of(targets[rule]))
+          .forEach(number -> synonyms.add(wordsOf(phrases.get(number))));
+    }
   }
 
   private int placeOf(String key) {
@@ -103,21 +107,25 @@ final class SynonymTable {
     return index < 0 ? -index - 1 : index;
   }
 
-  private Set<List<String>> ofKeys(int from, int to) {
-    Set<List<String>> synonyms = new LinkedHashSet<>();
-    IntStream.range(from, to)
-        .flatMap(key -> IntStream.of(rulesOfKeys[key]))
-        .distinct()
-        .flatMap(rule -> IntStream.of(targets[rule]))
-        .mapToObj(number -> wordsOf(phrases.get(number)))
-        .forEach(
-            words -> {
-              synonyms.add(words);
-              if (analysis.isExtended()) {
-                synonyms.add(List.of(keyOf(words)));
-              }
-            });
-    return synonyms;
+  /** Those of a rule's phrase, both with its stop words and without. */
+  private static Stream<Phrase> spellingsOf(List<TypedWord> phrase) {
+    List<TypedWord> counted = counted(phrase);
+    Stream<Phrase> spellings = Phrase.ofRule(counted).stream();
+    return counted.size() == phrase.size()
+        ? spellings
+        : Stream.concat(spellings, Phrase.ofRule(phrase).stream());
+  }
+
+  static List<TypedWord> counted(List<TypedWord> words) {
+    return words.stream().allMatch(TypedWord::counts)
+        ? words
+        : words.stream().filter(TypedWord::counts).toList();
+  }
+
+  private static String spaced(List<TypedWord> words) {
+    return words.size() == 1
+        ? words.getFirst().word().word()
+        : counted(words).stream().map(typed -> typed.word().word()).collect(joining(" "));
   }
 
   private static List<String> wordsOf(String phrase) {
@@ -136,23 +144,41 @@ final class SynonymTable {
       require(
           mutual || (rule.size() == 2 && rule.has("from") && rule.has("to")),
           "must have words, or from and to");
-      List<List<String>> from = phrases(rule, mutual ? "words" : "from");
-      List<List<String>> to = mutual ? from : phrases(rule, "to");
+      List<List<TypedWord>> from = phrases(rule, mutual ? "words" : "from");
+      List<List<TypedWord>> to = mutual ? from : phrases(rule, "to");
       requireOfOldest(!mutual || from.size() > 1, "words: must hold at least two phrases");
-      for (List<String> phrase : from) {
-        phrase.stream()
-            .filter(word -> analysis.isExtended() && !Alphabets.of(word).isEmpty())
-            .forEach(word -> spellings.addAll(Plurals.spellings(word)));
-        List<Integer> own = rulesByKey.computeIfAbsent(keyOf(phrase), _ -> new ArrayList<>(1));
-        if (own.isEmpty() || own.getLast() != index) {
-          own.add(index);
+      for (List<TypedWord> phrase : from) {
+        if (analysis.isExtended()) {
+          counted(phrase).stream()
+              .map(typed -> typed.word().word())
+              .filter(word -> !Alphabets.of(word).isEmpty())
+              .forEach(word -> spellings.addAll(Plurals.spellings(word)));
+          spellingsOf(phrase).forEach(spelling -> lead(spelling.key(), index));
+        } else {
+          lead(spaced(phrase), index);
         }
       }
       return to.stream()
-          .map(words -> String.join(" ", words))
+          .flatMap(this::waysToList)
           .mapToInt(phrase -> numbers.computeIfAbsent(phrase, _ -> numbers.size()))
           .distinct()
           .toArray();
+    }
+
+    private void lead(String key, int rule) {
+      List<Integer> own = rulesByKey.computeIfAbsent(key, _ -> new ArrayList<>(1));
+      if (own.isEmpty() || own.getLast() != rule) {
+        own.add(rule);
+      }
+    }
+
+    /** From analysis 2 on, a listing may have a phrase as one word. */
+    private Stream<String> waysToList(List<TypedWord> phrase) {
+      Stream<String> apart = Stream.of(spaced(phrase));
+      return analysis.isExtended() && phrase.size() > 1
+          ? Stream.concat(
+              apart, spellingsOf(phrase).map(Phrase::text).filter(text -> text.indexOf(' ') < 0))
+          : apart;
     }
 
     int[][] rulesOfKeys() {
@@ -201,16 +227,16 @@ final class SynonymTable {
   }
 
   /** One phrase may stand without a list. */
-  private List<List<String>> phrases(JsonNode rule, String member) {
+  private List<List<TypedWord>> phrases(JsonNode rule, String member) {
     JsonNode given = rule.get(member);
-    List<List<String>> phrases = new ArrayList<>();
+    List<List<TypedWord>> phrases = new ArrayList<>();
     for (JsonNode phrase : given.isArray() ? given.values() : List.of(given)) {
       require(
           phrase.isString() && UnicodeUtil.validUTF16String(phrase.stringValue()),
           member + ": must be a string or a list of strings");
-      List<String> forms = analysis.parse(phrase.stringValue(), false).forms();
-      if (!forms.isEmpty() && forms.size() <= MAX_PHRASE_WORDS) {
-        phrases.add(forms);
+      List<TypedWord> words = analysis.parse(phrase.stringValue(), false).typed();
+      if (!words.isEmpty() && counted(words).size() <= MAX_PHRASE_WORDS) {
+        phrases.add(words);
       } else if (!analysis.isExtended()) {
         throw INVALID_REQUEST.because(
             "%s: %s must hold from 1 to %d words"

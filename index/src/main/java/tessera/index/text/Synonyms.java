@@ -6,6 +6,7 @@ import static tessera.index.text.SynonymTable.MAX_PHRASE_WORDS;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.apache.lucene.util.automaton.CharacterRunAutomaton;
 import org.apache.lucene.util.automaton.LevenshteinAutomata;
 import org.jspecify.annotations.Nullable;
@@ -61,10 +62,9 @@ public final class Synonyms {
       return List.of();
     }
     List<Alternative> found = new ArrayList<>(0);
-    List<String> forms = query.forms();
-    addAround(forms, 0, forms.size() - 1, found);
+    forEachRun(query.typed(), run -> add(table().of(run), run, found));
     if (query.unfinished() != null) {
-      addCompletions(forms, query.unfinished().typed(), found);
+      addCompletions(query.typed(), found);
     }
     return found;
   }
@@ -81,39 +81,82 @@ public final class Synonyms {
     int edits = Math.max(1, word.maxTypos());
     var near =
         new CharacterRunAutomaton(new LevenshteinAutomata(word.typed(), true).toAutomaton(edits));
-    List<String> forms = query.forms();
     for (String meant : table().spellings) {
       if (near.run(meant)) {
-        forms.set(index, Plurals.fold(meant));
-        addAround(forms, index, index, found);
+        forEachRun(
+            with(query.typed(), index, Plurals.fold(meant)),
+            run -> {
+              if (run.getFirst().place() <= index && index < endOf(run)) {
+                add(table().of(run), run, found);
+              }
+            });
       }
     }
     return found;
   }
 
-  /** Tries each phrase that has any of the words from one index to another, both included. */
-  private void addAround(List<String> forms, int first, int last, List<Alternative> found) {
-    for (int from = Math.max(0, first + 1 - MAX_PHRASE_WORDS); from <= last; from++) {
-      int end = Math.min(forms.size(), from + MAX_PHRASE_WORDS);
-      for (int to = Math.max(from, first) + 1; to <= end; to++) {
-        add(table().of(table().keyOf(forms.subList(from, to))), from, to, found);
+  private void addCompletions(List<TypedWord> words, List<Alternative> found) {
+    TypedWord last = words.getLast();
+    addOfStarts(words, last.word().typed().length(), false, found);
+    for (String form : Plurals.hiddenCompletions(last.word().typed())) {
+      addOfStarts(with(words, last.place(), form), last.word().typed().length(), true, found);
+    }
+  }
+
+  /**
+   * @param letters how many of the last word's were typed
+   */
+  private void addOfStarts(
+      List<TypedWord> words, int letters, boolean isWhole, List<Alternative> found) {
+    int untyped = words.getLast().word().typed().length() - letters;
+    forEachRun(
+        words,
+        run -> {
+          if (endOf(run) == endOf(words)) {
+            for (Phrase start : Phrase.ofQuery(run, true)) {
+              if (start.text().length() - untyped >= MIN_START_LETTERS) {
+                add(table().ofStart(isWhole ? start.closed() : start), run, found);
+              }
+            }
+          }
+        });
+  }
+
+  /** Gives each run of neighbours that may be a phrase, both with its stop words and without. */
+  private static void forEachRun(List<TypedWord> words, Consumer<List<TypedWord>> action) {
+    List<TypedWord> counted = SynonymTable.counted(words);
+    for (List<TypedWord> all :
+        counted.size() == words.size() ? List.of(words) : List.of(counted, words)) {
+      for (int from = 0; from < all.size(); from++) {
+        for (int to = from + 1; to <= Math.min(all.size(), from + MAX_PHRASE_WORDS); to++) {
+          action.accept(all.subList(from, to));
+        }
       }
     }
   }
 
-  private void addCompletions(List<String> forms, String start, List<Alternative> found) {
-    List<String> typed = new ArrayList<>(forms);
-    typed.set(typed.size() - 1, start);
-    for (int from = Math.max(0, typed.size() - MAX_PHRASE_WORDS); from < typed.size(); from++) {
-      String key = table().keyOf(typed.subList(from, typed.size()));
-      if (key.length() >= MIN_START_LETTERS) {
-        add(table().ofStart(key), from, typed.size(), found);
-      }
-    }
+  /** The words near a place, with the one there replaced. */
+  private static List<TypedWord> with(List<TypedWord> words, int place, String form) {
+    return words.stream()
+        .filter(word -> Math.abs(word.place() - place) <= MAX_PHRASE_WORDS)
+        .map(
+            word ->
+                word.counts() && word.place() == place
+                    ? new TypedWord(new QueryWord(form, form, true), place, true, word.bound())
+                    : word)
+        .toList();
   }
 
-  private static void add(Set<List<String>> synonyms, int from, int to, List<Alternative> found) {
-    synonyms.forEach(synonym -> found.add(new Alternative(from, to, synonym)));
+  private static int endOf(List<TypedWord> run) {
+    return run.getLast().place() + (run.getLast().counts() ? 1 : 0);
+  }
+
+  private static void add(
+      Set<List<String>> synonyms, List<TypedWord> run, List<Alternative> found) {
+    int from = run.getFirst().place();
+    if (from < endOf(run)) {
+      synonyms.forEach(synonym -> found.add(new Alternative(from, endOf(run), synonym)));
+    }
   }
 
   private SynonymTable table() {

@@ -3,6 +3,7 @@ package tessera.index.text;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** The names of units of measure, folded. No unit is converted to another. */
 final class Units {
@@ -43,10 +44,16 @@ final class Units {
           ct count\
           """);
 
+  private static final Set<String> LENGTHS = Set.of("inch", "ft", "yd", "mm", "cm", "m");
+
   private Units() {}
 
   static boolean isUnit(String word) {
     return !namesOf(word).isEmpty();
+  }
+
+  static boolean isLength(String word) {
+    return !namesOf(word).isEmpty() && LENGTHS.contains(namesOf(word).getFirst());
   }
 
   /** All the names of the unit that a word names, if it names one. */

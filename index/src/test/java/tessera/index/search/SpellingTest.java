@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.aggregator.ArgumentsAccessor;
 import org.junit.jupiter.params.provider.CsvFileSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tessera.index.Json;
 import tessera.index.schema.Schema;
 import tessera.index.search.request.SearchRequest;
@@ -26,7 +27,11 @@ class SpellingTest {
       Json.MAPPER.readTree(
           """
           [{"words": ["sofa", "couch"]}, {"words": ["tv stand", "media unit"]},
-           {"words": ["hi-fi", "stereo"]}, {"words": ["jumper", "sweater"]}]
+           {"words": ["hi-fi", "stereo"]}, {"words": ["jumper", "sweater"]},
+           {"words": ["carpet", "rug"]}, {"words": ["sports car", "roadster"]},
+           {"words": ["slip on", "loafer"]}, {"words": ["all in one", "combo"]},
+           {"words": ["hoodie", "pullover"]}, {"words": ["airfryer", "oven"]},
+           {"words": ["ps5", "console"]}]
           """);
 
   @ParameterizedTest
@@ -91,6 +96,18 @@ class SpellingTest {
     assertThat(search(schema(1, null), mats, "mat", "\"prefix\": true")).startsWith("Mattress");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"ＡＢ１２３", "١٢٣٤٥", "-----", "1,250,5"})
+  void anIdFindsItsListingWhateverItHolds(String id) {
+    Schema schema = Schema.listings();
+    String listing = "{\"id\": \"%s\", \"title\": \"Plain\"}".formatted(id);
+
+    for (String members : List.of("", "\"prefix\": true, \"typos\": true")) {
+      assertThat(search(schema, Stream.of(listing), id, members)).containsExactly("Plain");
+      assertThat(search(schema, Stream.of(listing), "_____", members)).isEmpty();
+    }
+  }
+
   private static List<String> tablets(int count) {
     return Stream.concat(Stream.generate(() -> "Tablet").limit(count), Stream.of("Table")).toList();
   }
@@ -115,6 +132,11 @@ class SpellingTest {
                         .put("title", titles.get(i))
                         .put("stock", i)
                         .toString());
+    return search(schema, listings, q, members);
+  }
+
+  private static List<String> search(
+      Schema schema, Stream<String> listings, String q, String members) {
     IndexView view =
         new IndexView(
             schema,

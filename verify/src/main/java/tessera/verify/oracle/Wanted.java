@@ -59,7 +59,22 @@ final class Wanted {
     alternatives.add(terms);
   }
 
-  /** The same, but they count as a typo does. */
+  /** Lets it have any word that starts so. */
+  void addStart(String start) {
+    exact.addAll(vocabulary.words(other -> other.startsWith(start)));
+  }
+
+  /** Lets it have another word instead, in any way, which counts as a typo does. */
+  void giveUpFor(Wanted other) {
+    if (!other.equals(this)) {
+      slips.addAll(other.exact);
+      slips.addAll(other.slips);
+      guesses.addAll(other.alternatives);
+      guesses.addAll(other.guesses);
+    }
+  }
+
+  /** Lets it have all these words, which count as a typo does. */
   void addGuess(List<String> words) {
     guesses.add(words.stream().map(vocabulary::word).toList());
   }

@@ -6,11 +6,14 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import tessera.index.schema.Field;
 import tessera.index.schema.Schema;
 import tessera.index.text.Alternative;
 import tessera.index.text.ParsedQuery;
+import tessera.index.text.Plurals;
 import tessera.index.text.QueryWord;
+import tessera.index.text.TypedWord;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.MissingNode;
 
@@ -46,7 +49,8 @@ final class Wording {
     query =
         schema
             .analysis()
-            .parse(request.path("q").asString(""), request.path("prefix").asBoolean(false));
+            .parse(request.path("q").asString(""), request.path("prefix").asBoolean(false))
+            .withWordForId();
     wholeWords = query.wholeWords().stream().map(vocabulary::word).toList();
     boolean applies = request.path("synonyms").asBoolean(true);
     rules = new SynonymRules(applies ? synonyms : MissingNode.getInstance(), schema.analysis());
@@ -63,11 +67,17 @@ final class Wording {
     addAlternatives(extended, vocabulary);
     long exact = extended ? countExact() : 1;
     boolean typos = request.path("typos").asBoolean(false);
-    if (exact == 0 && inPlace.size() <= MAX_WORDS_GUESSED) {
+    boolean guesses = exact == 0 && inPlace.size() <= MAX_WORDS_GUESSED;
+    if (guesses) {
       guess(typos);
     }
     if (typos && exact < PLENTY) {
       distinct.forEach(Wanted::allowTypos);
+    }
+    if (guesses) {
+      for (int link : query.links()) {
+        inPlace.get(link).giveUpFor(inPlace.get(query.firstTellingPlace()));
+      }
     }
   }
 
@@ -96,9 +106,25 @@ final class Wording {
 
   private void addAlternatives(boolean extended, Vocabulary vocabulary) {
     List<Alternative> all = new ArrayList<>(query.alternatives());
-    all.addAll(rules.of(query.forms()));
+    all.addAll(rules.of(query.typed()));
     if (extended && query.unfinished() != null) {
-      all.addAll(rules.completing(with(inPlace.size() - 1, query.starts().getFirst())));
+      String start = query.starts().getFirst();
+      all.addAll(rules.completing(query.typed(), OptionalInt.empty()));
+      rules
+          .words()
+          .filter(form -> !form.startsWith(start))
+          .filter(form -> Plurals.spellings(form).stream().anyMatch(one -> one.startsWith(start)))
+          .forEach(
+              form ->
+                  all.addAll(
+                      rules.completing(
+                          with(inPlace.size() - 1, form),
+                          OptionalInt.of(form.length() - start.length()))));
+    }
+    for (Alternative start : query.completions()) {
+      inPlace
+          .subList(start.from(), start.to())
+          .forEach(word -> word.addStart(start.words().getFirst()));
     }
     for (Alternative other : all) {
       List<Term> terms = other.words().stream().map(vocabulary::word).toList();
@@ -152,9 +178,13 @@ final class Wording {
   }
 
   /** The query's words, with one replaced. */
-  private List<String> with(int index, String word) {
-    List<String> forms = query.forms();
-    forms.set(index, word);
-    return forms;
+  private List<TypedWord> with(int index, String form) {
+    return query.typed().stream()
+        .map(
+            word ->
+                word.counts() && word.place() == index
+                    ? new TypedWord(new QueryWord(form, form, true), index, true, word.bound())
+                    : word)
+        .toList();
   }
 }

@@ -29,13 +29,15 @@ class SpellingCataloguesTest {
           car,pet,carpet,car pet,air fryer,airfryer,wi-fi,WiFi,fi wi,wood,wooden,table,tablet,tables,lamp,\
           lamb,iPhone13,iphone 13,iphone13,55in,55 inch,1/2",2",H&M,h & m,C++,c,for,the,de,sofa,couch,\
           couches,t shirt,tshirt,tee,Lederjacke,Jacken,Stühle,stuhl,d'olive,olive,无线蓝牙耳机,无线耳机,\
-          革財布,革の財布,마우스,망,30x40,30 * 40,2.50,2.5,<b>pet</b>,sku-1,SKU-2,headphones,headband\
+          革財布,革の財布,마우스,망,30x40,30 * 40,2.50,2.5,<b>pet</b>,sku-1,SKU-2,headphones,headband,\
+          slip on,loafer,sportscar,sports car,hoodies,la,3/16",3/1,wi-f,men's,mice\
           """
               .split(",", -1));
 
   private static final String SYNONYMS =
       """
       [{"words": ["sofa", "couch"]}, {"words": ["t-shirt", "tee"]},
+       {"words": ["slip on", "loafer"]}, {"words": ["sports car", "carpet", "hoodie"]},
        {"from": "wooden table", "to": ["car pet", "lamp"]}]
       """;
 

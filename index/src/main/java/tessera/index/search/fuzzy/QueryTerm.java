@@ -33,6 +33,9 @@ final class QueryTerm {
   private boolean mayHaveTypos;
   private @Nullable NearStarts nearStarts;
 
+  /** Whoever has that word, in any way, has this one loosely. */
+  private @Nullable QueryTerm standIn;
+
   /** Made on first use, for all segments. Many searches never come to their typos. */
   private @Nullable Slips slips;
 
@@ -72,6 +75,11 @@ final class QueryTerm {
     }
   }
 
+  /** Lets a listing lack this word, which only links, if it has another. */
+  void giveUpFor(QueryTerm other) {
+    standIn = other.equals(this) ? null : other;
+  }
+
   /** The listings of the segment at an index that have it without a typo. */
   UnionPostings exactlyIn(int index, DocBatch batch) {
     UnionPostings holders = new UnionPostings(view.segments().get(index).segment().size(), batch);
@@ -82,8 +90,13 @@ final class QueryTerm {
   /** Adds those that have it with a typo. If there are none, returns {@code exactly} itself. */
   UnionPostings looselyIn(int index, UnionPostings exactly, DocBatch batch) {
     UnionPostings holders = exactly;
-    if (nearStarts != null || guessed.hasPhraseIn(index)) {
+    if (standIn != null) {
       holders = exactly.copy();
+      standIn.exact.addTo(holders, index, batch);
+      holders = standIn.looselyIn(index, holders, batch);
+    }
+    if (nearStarts != null || guessed.hasPhraseIn(index)) {
+      holders = holders.copy();
       guessed.addTo(holders, index, batch);
       if (nearStarts != null) {
         nearStarts.addLater(holders, index);

@@ -110,11 +110,15 @@ final class Wording {
       }
     }
     List<Alternative> fallbacks = Forms.thatMayBeIn(view, query.allFallbacks());
-    if (unknown.isEmpty() && (fallbacks.isEmpty() || !matchesNothing.getAsBoolean())) {
+    boolean hasNone = fallbacks.isEmpty() && query.links().isEmpty();
+    if (unknown.isEmpty() && (hasNone || !matchesNothing.getAsBoolean())) {
       return false;
     }
     var _ = segments();
     fallbacks.forEach(this::addGuess);
+    query
+        .links()
+        .forEach(link -> byPlace.get(link).giveUpFor(byPlace.get(query.firstTellingPlace())));
     for (QueryTerm term : unknown) {
       checkpoint.run();
       Guesses.of(term.word).forEach(term.guessed::add);
@@ -181,6 +185,11 @@ final class Wording {
       for (Alternative other : alternatives) {
         byPlace.subList(other.from(), other.to()).forEach(term -> term.exact.add(other.words()));
       }
+    }
+    for (Alternative start : query.completions()) {
+      byPlace
+          .subList(start.from(), start.to())
+          .forEach(term -> term.exact.addStart(start.words().getFirst()));
     }
   }
 

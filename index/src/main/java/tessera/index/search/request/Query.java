@@ -30,7 +30,7 @@ public final class Query {
   Query(RequestBody body, Schema schema, Slice part) {
     text = body.read("q", Query::readText).orElse("");
     leniency = Leniency.read(body);
-    parsed = schema.analysis().parse(text, leniency.prefix());
+    parsed = schema.analysis().parse(text, leniency.prefix()).withWordForId();
     words = new ArrayList<>(parsed.words().size());
     terms = new ArrayList<>(parsed.words().size());
     for (String word : new LinkedHashSet<>(parsed.forms())) {

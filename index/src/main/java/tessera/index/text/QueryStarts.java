@@ -1,0 +1,61 @@
+package tessera.index.text;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** The longer words that the last few of an unfinished query may together be the start of. */
+final class QueryStarts {
+  /** "10,0" is on the way to 10,000 as well as to 10,05, and "1,250,0" may be a list or not. */
+  private static final Pattern HALF_GROUPED =
+      Pattern.compile("(?<![\\w.,])[1-9]\\d{0,2}([.,])(?:\\d{3}\\1){0,5}\\d{1,3}$");
+
+  /** "3/1" is on the way to 3/16. */
+  private static final Pattern HALF_FRACTION = Pattern.compile("(?<![\\w.,])\\d\\d?/\\d$");
+
+  private final QueryText query;
+  private final List<Alternative> starts = new ArrayList<>(0);
+
+  private QueryStarts(QueryText query) {
+    this.query = query;
+  }
+
+  static List<Alternative> of(QueryText query) {
+    QueryStarts all = new QueryStarts(query);
+    String typed = Folding.keepingAccents(query.written);
+    Matcher number = HALF_GROUPED.matcher(typed);
+    if (number.find()) {
+      all.add(number.group(), number.group().replace(number.group(1), ""));
+    }
+    Matcher fraction = HALF_FRACTION.matcher(typed);
+    if (fraction.find()) {
+      all.add(fraction.group(), fraction.group());
+    }
+    all.addJoins();
+    return all.starts;
+  }
+
+  /** Takes the end of the query. */
+  private void add(String end, String start) {
+    int count = query.words().size();
+    int from = Math.max(0, count - query.formsOf(query.analysis.fold(end)).size());
+    if (from < count && !start.equals(query.words().getLast().typed())) {
+      starts.add(new Alternative(from, count, List.of(start)));
+    }
+  }
+
+  /** "wi-f" is on the way to "wifi". */
+  private void addJoins() {
+    List<Piece> pieces = query.pieces();
+    String joined = pieces.getLast().typed();
+    int least = Math.max(0, pieces.size() - QueryText.MAX_JOINED_PIECES);
+    for (int first = pieces.size() - 2; first >= least && query.joinsNext(first); first--) {
+      joined = pieces.get(first).typed() + joined;
+      if (joined.length() <= Splitter.MAX_WORD_CHARS) {
+        starts.add(
+            new Alternative(query.firstWordOf(first), query.words().size(), List.of(joined)));
+      }
+    }
+  }
+}
