@@ -108,6 +108,16 @@ class CursorsTest extends ServerFixture {
     ok(send("'q':''" + browsing + ",'newest':true"));
   }
 
+  @Test
+  void aSortWithNoWordsOutlivesTheFirstAnalysis() throws IOException {
+    String byPrice = "'sort':'price:asc'";
+    changeTo(Schema.listings().changedBy("{\"analysis\":1}"), "[]");
+    String after = afterFirstPage(byPrice);
+    changeTo(Schema.listings(), "[]");
+    assertThat(ok(send(byPrice + after + ",'newest':true")).path("hits").findValuesAsString("id"))
+        .containsExactly("1", "2", "3");
+  }
+
   @ParameterizedTest
   @CsvSource({"tv stand, 400", "carpet, 200"})
   void newSynonymsEndItOnlyIfTheyApply(String phrase, int status) throws IOException {
@@ -124,11 +134,15 @@ class CursorsTest extends ServerFixture {
         newest.withFormats(
             new Formats(formats.wire(), Formats.SECOND_LOG, formats.segment(), formats.analysis()));
     String after = afterFirstPage(STAND);
+    String most = STAND + ",'match':'most','filter':{'id':[0,1]}";
+    String afterMost = afterFirstPage(most);
+    ok(send(most + afterMost));
     // What 7a438ea gives.
     assertThat(after)
         .contains("QwEAAAAAAAAATQAAAAAAAAADAAAAAAAAAAQBQhmUYG4jBzgAAAAAAAAAAAAAAAAAAAAAADAGN8b4");
 
     service.config = newest;
+    assertInvalid(send(most + afterMost), "after:");
     assertThat(ok(send(STAND + after)).path("hits").findValuesAsString("id"))
         .containsExactly("1", "2", "3");
     ok(send(STAND + after + ",'newest':true"));

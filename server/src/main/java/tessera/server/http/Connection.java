@@ -15,6 +15,7 @@ import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.handler.codec.TooLongFrameException;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpObject;
@@ -85,7 +86,10 @@ final class Connection extends ChannelInboundHandlerAdapter {
   /** What is still unread arrived after this many pauses of the process. */
   private int pausesBeforeUnread;
 
-  private boolean tlsEnded;
+  private boolean inputEnded;
+
+  /** Whether the request in hand is answered even if its client seems to have left. */
+  private boolean owesAnswer;
 
   /** What a client sent ahead. Reading and decoding stop while it holds anything. */
   private final Queue<HttpObject> backlog = new ArrayDeque<>();
@@ -170,7 +174,12 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   /** As far as has been read. A client that has shut only its sending side looks the same. */
   boolean hasClientLeft() {
-    return tlsEnded || !channel.isActive();
+    return inputEnded || !channel.isActive();
+  }
+
+  /** A client that is still listening must hear whether its change was made. */
+  void answerDespiteHalfClose() {
+    owesAnswer = true;
   }
 
   int pauses() {
@@ -240,7 +249,15 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   @Override
   public void userEventTriggered(ChannelHandlerContext context, Object event) {
-    tlsEnded |= event instanceof SslCloseCompletionEvent;
+    inputEnded |= event instanceof SslCloseCompletionEvent;
+    if (event instanceof ChannelInputShutdownEvent) {
+      inputEnded = true;
+      lastRequest = true;
+      if (!owesAnswer) {
+        channel.flush();
+        var _ = close();
+      }
+    }
     context.fireUserEventTriggered(event);
   }
 
@@ -395,6 +412,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private void end(Exchange exchange, String code) {
     exchange.end(application, code);
     isInHand = false;
+    owesAnswer = false;
     Runnable task = afterAnswer;
     afterAnswer = null;
     if (task != null) {

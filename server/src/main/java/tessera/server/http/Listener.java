@@ -177,6 +177,7 @@ public final class Listener implements AutoCloseable {
         .option(
             ChannelOption.RECVBUF_ALLOCATOR,
             new ServerChannelRecvByteBufAllocator().maxMessagesPerRead(ACCEPTS_PER_ROUND))
+        .childOption(ChannelOption.ALLOW_HALF_CLOSURE, true)
         // With less room, a request of the usual size would often take a second system call.
         .childOption(
             ChannelOption.RECVBUF_ALLOCATOR, new AdaptiveRecvByteBufAllocator(2048, 2048, 64 << 10))

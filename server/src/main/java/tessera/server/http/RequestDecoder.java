@@ -1,5 +1,6 @@
 package tessera.server.http;
 
+import static io.netty.handler.codec.http.HttpHeaderNames.SEC_WEBSOCKET_KEY1;
 import static tessera.index.Refusal.Code.OVERLOADED;
 
 import io.netty.buffer.ByteBuf;
@@ -134,7 +135,8 @@ final class RequestDecoder extends HttpRequestDecoder {
       if (size() == MAX_HEADERS) {
         throw new TooLongFrameException("a request may have at most " + MAX_HEADERS + " headers");
       }
-      return super.add(name, value);
+      // Netty would take eight bytes of the next request for the body of that old handshake.
+      return SEC_WEBSOCKET_KEY1.contentEqualsIgnoreCase(name) ? this : super.add(name, value);
     }
   }
 }

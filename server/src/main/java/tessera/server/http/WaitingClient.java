@@ -35,6 +35,7 @@ final class WaitingClient implements Caller {
 
   WaitingClient(Connection connection, int pausesBefore, Exchange exchange, Duration settling) {
     this.connection = connection;
+    connection.answerDespiteHalfClose();
     this.pausesBefore = pausesBefore;
     this.deadlineMillis = deadlineOf(exchange.headers(DEADLINE));
     this.notBeforeNanos = System.nanoTime() + settling.toNanos();
@@ -73,7 +74,9 @@ final class WaitingClient implements Caller {
 
   private Optional<Refusal> objection() {
     if (connection.hasClientLeft()) {
-      return Optional.of(UNAVAILABLE.because("the request's client has left" + NOT_APPLIED));
+      return Optional.of(
+          UNAVAILABLE.because(
+              "the request's client has left, or has shut its sending side" + NOT_APPLIED));
     }
     if (connection.pauses() != pausesBefore) {
       return Optional.of(

@@ -41,8 +41,14 @@ final class Pages {
           new Cursors(
               read.token(), config, () -> request.meaningIn(view, config.synonyms().since()));
       Cursor cursor = search.cursor();
+      if (cursor == null) {
+        return new Hits(request, cursors, null);
+      }
+      byte[] place = cursors.placeOf(cursor, request.query);
       return new Hits(
-          request, cursors, cursor == null ? null : request.place(cursors.placeOf(cursor)));
+          request,
+          cursors,
+          cursor.meaning().isPresent() ? request.placeOfSameMeaning(place) : request.place(place));
     }
 
     @Override

@@ -27,7 +27,8 @@ public final class State {
             manifest.schema(),
             manifest.segments().stream().map(StoredSegment::live).toList(),
             manifest.synonyms(),
-            derived);
+            derived,
+            manifest.config().formats().hasFirstRelease());
   }
 
   public Manifest manifest() {

@@ -180,7 +180,8 @@ public final class MatchTiers {
    * lack fewer. A search that has enough under its filters has enough without, so it never asks.
    */
   private boolean mayLack(int missing) {
-    if (!query.isFiltered()) {
+    // The first release counts within the filters, and all nodes must give one answer.
+    if (!query.isFiltered() || view.isBesideFirstRelease()) {
       return true;
     }
     MatchTiers all = unfiltered();

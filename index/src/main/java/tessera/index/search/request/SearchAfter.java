@@ -52,6 +52,11 @@ public final class SearchAfter implements Comparable<SearchAfter> {
     return out.putLong(rank).put(id.bytes, id.offset, id.length).array();
   }
 
+  /** The fingerprint in what {@link #encode} gave. */
+  static long fingerprintIn(byte[] encoded) {
+    return encoded.length < FIXED_BYTES ? 0 : ByteBuffer.wrap(encoded).getLong(1);
+  }
+
   static SearchAfter decode(byte[] encoded, long fingerprint, int keyCount) {
     ByteBuffer in = ByteBuffer.wrap(encoded);
     int givenCount = encoded.length == 0 ? 0 : in.get();

@@ -154,6 +154,11 @@ public final class SearchRequest {
     return SearchAfter.decode(encoded, fingerprint(), keyCount());
   }
 
+  /** The same, for a place that is known to be of a request with this one's {@link #meaningIn}. */
+  public SearchAfter placeOfSameMeaning(byte[] encoded) {
+    return SearchAfter.decode(encoded, SearchAfter.fingerprintIn(encoded), keyCount());
+  }
+
   /** Whether the hits are just the matches in order of one key. */
   public boolean hasPlainOrder() {
     return keyCount() == 1 && distinct.isEmpty();
@@ -165,7 +170,11 @@ public final class SearchRequest {
   }
 
   public long fingerprint() {
-    long ofFirstKey = query.fingerprint(sort.getFirst()) + keyTypes + (variesByRelease ? 1 : 0);
+    return fingerprint(keyTypes + (variesByRelease ? 1 : 0));
+  }
+
+  private long fingerprint(long variant) {
+    long ofFirstKey = query.fingerprint(sort.getFirst()) + variant;
     if (hasPlainOrder()) {
       // Nodes of an earlier release take this cursor too.
       return ofFirstKey;
@@ -187,7 +196,7 @@ public final class SearchRequest {
    */
   public long meaningIn(IndexView view, long synonymsSince) {
     Fingerprint meaning = new Fingerprint();
-    meaning.add(fingerprint());
+    meaning.add(fingerprint(0));
     query.addMeaningIn(view, synonymsSince, meaning);
     meaning.add(keyTypesOf(sort));
     distinct.ifPresent(meaning::addTypeOf);
