@@ -77,6 +77,12 @@ final class Proxy implements AutoCloseable {
   private final Process process;
 
   Proxy(Kind kind, Path directory, String node) throws IOException, InterruptedException {
+    this(kind, kind.config, directory, node);
+  }
+
+  /** With another configuration, in which {@code PORT} is filled in. */
+  Proxy(Kind kind, String config, Path directory, String node)
+      throws IOException, InterruptedException {
     Path program = Path.of("/usr/sbin", kind.program);
     assumeTrue(Files.isExecutable(program), "no " + program);
     this.kind = kind;
@@ -85,7 +91,7 @@ final class Proxy implements AutoCloseable {
     }
     // Started by root, Varnish does its work as another user.
     Files.setPosixFilePermissions(directory, PosixFilePermissions.fromString("rwxr-xr-x"));
-    Files.writeString(directory.resolve("config"), fill(kind.config, directory, node));
+    Files.writeString(directory.resolve("config"), fill(config, directory, node));
     Stream<String> arguments =
         Stream.of(kind.arguments.split(" ", -1)).map(word -> fill(word, directory, node));
     process =
@@ -99,6 +105,10 @@ final class Proxy implements AutoCloseable {
       close();
       throw e;
     }
+  }
+
+  int port() {
+    return port;
   }
 
   String url(String target) {

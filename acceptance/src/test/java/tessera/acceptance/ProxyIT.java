@@ -10,6 +10,7 @@ import java.net.URLEncoder;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.UUID;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -26,6 +27,8 @@ import tools.jackson.databind.JsonNode;
 @Timeout(300)
 class ProxyIT {
   private static final String FRESH = "fresh=true&wait_ms=10000";
+
+  private static final String VOUCHED = "Tessera-Proxy-Safe: exports";
 
   @TempDir static Path data;
   private static Testbed bed;
@@ -49,7 +52,7 @@ class ProxyIT {
   @EnumSource
   void noAnswerIsKeptForLater(Kind kind) throws Exception {
     try (Proxy proxy = proxy(kind)) {
-      String get = proxy.url("/v1/listings/" + kind + "?" + FRESH);
+      String get = proxy.url("/v1/listings?id=" + kind + "&" + FRESH);
       String search = proxy.url("/v1/search?filter=%7B%22id%22:%22" + kind + "%22%7D&" + FRESH);
       assertThat(curl(get).path("code").asString()).isEqualTo("not_found");
       for (int stock = 1; stock <= 2; stock++) {
@@ -67,7 +70,9 @@ class ProxyIT {
     try (Proxy proxy = proxy(kind)) {
       for (String id : ids) {
         String body = Json.object().put("title", id).toString();
-        assertThat(curl("-XPUT", "-d", body, byParameter(proxy, id)).has("seq")).isTrue();
+        String key = "Idempotency-Key: " + UUID.randomUUID();
+        assertThat(curl("-XPUT", "-H", key, "-d", body, byParameter(proxy, id)).has("seq"))
+            .isTrue();
       }
       for (String id : ids) {
         JsonNode answer = curl(byParameter(proxy, id) + "&" + FRESH);
@@ -88,14 +93,25 @@ class ProxyIT {
   }
 
   @ParameterizedTest
+  @EnumSource(names = {"NGINX", "VARNISH"})
+  void whatItsDefaultsMakeUnsafeIsRefused(Kind kind) throws Exception {
+    try (Proxy proxy = proxy(kind)) {
+      assertThat(curl("-XDELETE", proxy.url("/v1/listings/a%2F..%2F1")).toString())
+          .contains("?id=");
+      assertThat(curl("-XDELETE", byParameter(proxy, "1")).toString()).contains("Idempotency-Key");
+      assertThat(curl("-d", "{}", proxy.url("/v1/export")).toString()).contains("HTTP/1.1");
+    }
+  }
+
+  @ParameterizedTest
   @EnumSource
   void anExportWhoseNodeIsKilledFails(Kind kind) throws Exception {
     try (Proxy proxy = proxy(kind)) {
-      Process whole = startCurl("-d", "{}", proxy.url("/v1/export"));
+      Process whole = startCurl("-H", VOUCHED, "-d", "{}", proxy.url("/v1/export"));
       assertThat(new String(whole.getInputStream().readAllBytes(), UTF_8)).contains("{\"done\":");
       assertThat(whole.waitFor()).isZero();
 
-      Process cut = startCurl("-d", "{}", proxy.url("/v1/export"));
+      Process cut = startCurl("-H", VOUCHED, "-d", "{}", proxy.url("/v1/export"));
       InputStream lines = cut.getInputStream();
       assertThat(lines.readNBytes(1000)).hasSize(1000);
       bed.kill(replica);

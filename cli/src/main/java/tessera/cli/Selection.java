@@ -27,6 +27,7 @@ import tools.jackson.databind.node.StringNode;
 final class Selection {
   private static final Pattern CONDITION =
       Pattern.compile("(?s)\\s*([^<>=\\s]+)\\s*([<>]=?|=)(.*)");
+  private static final Pattern FOREIGN_OPERATOR = Pattern.compile("[^<>=]*(!=|==|<>)");
   private static final Map<String, String> BOUNDS =
       Map.of("<", "lt", "<=", "lte", ">", "gt", ">=", "gte");
 
@@ -59,6 +60,13 @@ final class Selection {
   @Nullable Long at;
 
   Query query(String words, Schema schema) {
+    for (String name : fields) {
+      if (Attributes.resolve(name, schema).isPresent()) {
+        throw new Failure(
+            "%s is one attribute, and only whole fields are given: use --fields %s"
+                .formatted(name, name.substring(0, name.indexOf('.'))));
+      }
+    }
     return Query.of(words)
         .with("prefix", prefix)
         .with("typos", typos)
@@ -80,6 +88,11 @@ final class Selection {
       Matcher parts = CONDITION.matcher(condition);
       if (!parts.matches()) {
         throw new Failure("'" + condition + "' is not a condition such as brand=Acme or price<50");
+      }
+      if (FOREIGN_OPERATOR.matcher(condition).lookingAt()) {
+        throw new Failure(
+            "'%s' has an operator other than = < <= > >=: write brand=Acme, with --exclude for its opposite"
+                .formatted(condition));
       }
       Field field = field(parts.group(1), schema);
       JsonNode value = value(parts.group(3).strip(), field);

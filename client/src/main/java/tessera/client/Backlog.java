@@ -1,5 +1,6 @@
 package tessera.client;
 
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -20,6 +21,11 @@ final class Backlog {
   /** What a primary takes without shedding any, however busy it is. */
   private static final int WINDOW_BYTES = 4 << 20;
 
+  /** More batches share the link while they are quick, and fewer once they are slow. */
+  private static final Duration QUICK = Duration.ofSeconds(2);
+
+  private static final Duration SLOW = Duration.ofSeconds(4);
+
   /** An operation, and its place among all that the writer was given. */
   record Entry(long number, Operation operation, CompletableFuture<Written> outcome) {}
 
@@ -28,10 +34,13 @@ final class Backlog {
   private final TreeSet<Long> inFlight = new TreeSet<>();
   private final Map<String, Long> batchById = new HashMap<>();
   private final int batchBytes;
+  private final int mostInFlight;
+  private int mayBeInFlight = 1;
   private long queuedBytes;
   private long added;
 
   Backlog(int batchesInFlight) {
+    mostInFlight = batchesInFlight;
     batchBytes = Math.max(MIN_BATCH_BYTES, WINDOW_BYTES / batchesInFlight);
   }
 
@@ -57,7 +66,9 @@ final class Backlog {
 
   boolean hasBatch() {
     Entry head = queued.peek();
-    return head != null && !batchById.containsKey(head.operation.id());
+    return head != null
+        && inFlight.size() < mayBeInFlight
+        && !batchById.containsKey(head.operation.id());
   }
 
   /** Requires {@link #hasBatch}. */
@@ -84,7 +95,12 @@ final class Backlog {
     return batch;
   }
 
-  void settle(List<Entry> batch) {
+  void settle(List<Entry> batch, Duration took) {
+    if (took.compareTo(QUICK) < 0) {
+      mayBeInFlight = Math.min(mayBeInFlight + 1, mostInFlight);
+    } else if (took.compareTo(SLOW) > 0) {
+      mayBeInFlight = Math.max(mayBeInFlight / 2, 1);
+    }
     inFlight.remove(batch.get(0).number);
     batch.forEach(entry -> batchById.remove(entry.operation.id()));
   }

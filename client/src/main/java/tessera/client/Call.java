@@ -16,6 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A try that hangs is not given up, since it may be a heavy one: another is started beside it.
  * That is done soon if its node answers nothing at all, and late if the node is merely busy. A read
  * that is much slower than usual is also sent to a second node once, if the budget of {@link
- * Hedges} allows.
+ * Hedges} allows. Tries share the client's link, so one whose answer is arriving runs alone.
  */
 final class Call {
   private static final Duration WRITE_PATIENCE = Duration.ofSeconds(2);
@@ -33,13 +34,22 @@ final class Call {
   /** A failure is mostly a node's own, but after these many it is probably the cluster's. */
   private static final int TRIES_PER_ROUND = 3;
 
+  /** A balancer passes each try to another node. */
+  private static final int TRIES_PER_BALANCER = 3;
+
+  /** A body of this size may be long on its way, with nothing wrong. */
+  private static final int LARGE_BODY_BYTES = 64 << 10;
+
+  private static final long NO_BYTES = Long.MIN_VALUE;
+
   private enum Kind {
     READ,
     WRITE,
     ONCE_EACH
   }
 
-  private record Try(Node node, long startNanos, CompletableFuture<Reply> reply) {}
+  private record Try(
+      Node node, long startNanos, AtomicLong lastBytesNanos, CompletableFuture<Reply> reply) {}
 
   private final Cluster cluster;
   private final Request request;
@@ -50,6 +60,7 @@ final class Call {
   private final BlockingQueue<Try> ended = new LinkedBlockingQueue<>();
   private final Set<Node> tried = new HashSet<>();
   private final Backoff backoff = new Backoff();
+  private long deadlineNanos;
   private int failures;
   private boolean shed;
   private long hedgeAfterNanos = Long.MAX_VALUE;
@@ -86,7 +97,8 @@ final class Call {
    */
   Reply run() {
     try {
-      return tryUntil(System.nanoTime() + timeout.toNanos());
+      deadlineNanos = System.nanoTime() + timeout.toNanos();
+      return tryUntilDeadline();
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new UnavailableException("interrupted", e);
@@ -100,7 +112,7 @@ final class Call {
     return mayHaveTakenEffect;
   }
 
-  private Reply tryUntil(long deadlineNanos) throws InterruptedException {
+  private Reply tryUntilDeadline() throws InterruptedException {
     long startNanos = System.nanoTime();
     long dueNanos = startNanos;
     if (kind == Kind.READ) {
@@ -108,6 +120,7 @@ final class Call {
     }
     for (long now = dueNanos; now - deadlineNanos < 0; now = System.nanoTime()) {
       if (now - dueNanos >= 0) {
+        open.stream().filter(this::isArriving).findFirst().ifPresent(this::keepOnly);
         if (open.stream().allMatch(this::isHung)) {
           startTry();
         }
@@ -120,7 +133,7 @@ final class Call {
           Math.min(
               Math.min(dueNanos - now, deadlineNanos - now), hedgeAfterNanos - (now - startNanos));
       Try done = ended.poll(waitNanos, NANOSECONDS);
-      if (done != null) {
+      if (done != null && open.contains(done)) {
         Reply reply = settle(done);
         if (reply != null) {
           if (kind == Kind.READ) {
@@ -138,7 +151,7 @@ final class Call {
   private void hedge() {
     hedgeAfterNanos = Long.MAX_VALUE;
     // A read that some node has refused or failed is being repeated anyway.
-    if (open.size() == 1 && failures == 0 && ended.isEmpty()) {
+    if (open.size() == 1 && failures == 0 && ended.isEmpty() && !isArriving(open.get(0))) {
       open.get(0).node.faltered = true;
       choose(tried)
           .filter(node -> !node.suspect && cluster.hedges.trySpend())
@@ -146,7 +159,25 @@ final class Call {
     }
   }
 
+  private boolean isArriving(Try pending) {
+    long lastNanos = pending.lastBytesNanos.get();
+    return kind == Kind.READ
+        && lastNanos != NO_BYTES
+        && !pending.reply.isDone()
+        && System.nanoTime() - lastNanos < patienceNanos * BUSY_PATIENCE_FACTOR;
+  }
+
+  private void keepOnly(Try arriving) {
+    List<Try> others =
+        open.stream().filter(other -> !other.equals(arriving) && !other.reply.isDone()).toList();
+    open.removeAll(others);
+    others.forEach(this::abandon);
+  }
+
   private boolean isHung(Try pending) {
+    if (isArriving(pending)) {
+      return false;
+    }
     long waitedNanos = System.nanoTime() - pending.startNanos;
     if (waitedNanos >= patienceNanos && pending.node.isSilentSince(pending.startNanos)) {
       cluster.suspect(pending.node);
@@ -174,7 +205,7 @@ final class Call {
     Optional<Node> next = choose(tried);
     if (kind != Kind.ONCE_EACH && next.filter(node -> !node.suspect).isEmpty()) {
       // A node that has refused is a better bet than one that is thought to be down, and may hang.
-      Set<Node> busy = open.stream().map(Try::node).collect(toSet());
+      Set<Node> busy = open.stream().map(Try::node).filter(this::isFull).collect(toSet());
       Optional<Node> again = choose(busy);
       if (next.isEmpty() || again.filter(node -> !node.suspect).isPresent()) {
         tried.retainAll(busy);
@@ -184,12 +215,29 @@ final class Call {
     next.ifPresent(this::send);
   }
 
+  /** An address that the cluster does not list may be a balancer's. */
+  private boolean isFull(Node node) {
+    return node.listed
+        || open.stream().filter(each -> each.node.equals(node)).count() >= TRIES_PER_BALANCER;
+  }
+
   private Optional<Node> choose(Set<Node> except) {
     return kind == Kind.WRITE ? cluster.nodes.forWrite(except) : cluster.nodes.forRead(except);
   }
 
   private void send(Node node) {
-    var sent = new Try(node, System.nanoTime(), cluster.transport.start(node.address, request));
+    long nowNanos = System.nanoTime();
+    var lastBytesNanos = new AtomicLong(NO_BYTES);
+    CompletableFuture<Reply> answer =
+        cluster.transport.start(
+            node.address,
+            request,
+            Duration.ofNanos(deadlineNanos - nowNanos),
+            () -> lastBytesNanos.set(System.nanoTime()));
+    var sent = new Try(node, nowNanos, lastBytesNanos, answer);
+    if (request.body().length >= LARGE_BODY_BYTES) {
+      cluster.soundUnlessDone(node, answer);
+    }
     tried.add(node);
     open.add(sent);
     node.requests.incrementAndGet();
@@ -234,7 +282,10 @@ final class Call {
   }
 
   private void steer(Node node, RefusedException refusal) {
-    if (refusal.code().equals("lagging")) {
+    if (refusal.problem().has("now_ms")) {
+      // Its clock is ahead, which the next try allows for.
+      tried.remove(node);
+    } else if (refusal.code().equals("lagging")) {
       cluster.suspect(node);
     } else if (kind == Kind.READ) {
       node.refusedRead();

@@ -122,6 +122,23 @@ final class Cluster implements AutoCloseable {
     doubt();
   }
 
+  /** If the answer is slow to come, finds out whether its node is alive. */
+  void soundUnlessDone(Node node, Future<Reply> answer) {
+    Runnable sound =
+        () -> {
+          if (!answer.isDone()) {
+            Future<?> unused = ask(node, Request.READY).thenAccept(reply -> noteAlive(node, reply));
+          }
+        };
+    Future<?> unused = timer.schedule(sound, TICK.toMillis(), MILLISECONDS);
+  }
+
+  private static void noteAlive(Node node, Reply ready) {
+    if (ready.isOk()) {
+      node.answered();
+    }
+  }
+
   /** Has the list of nodes, and with it the primary, read again soon. */
   void doubt() {
     doubted = true;
@@ -163,7 +180,8 @@ final class Cluster implements AutoCloseable {
   }
 
   private CompletableFuture<Reply> ask(Node node, Request request) {
-    CompletableFuture<Reply> reply = transport.start(node.address, request);
+    CompletableFuture<Reply> reply =
+        transport.start(node.address, request, CHECK_TIMEOUT, () -> {});
     Future<?> unused =
         timer.schedule(() -> reply.cancel(true), CHECK_TIMEOUT.toMillis(), MILLISECONDS);
     return reply;

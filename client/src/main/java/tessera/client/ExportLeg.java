@@ -39,7 +39,9 @@ final class ExportLeg implements AutoCloseable {
 
   static ExportLeg open(Transport transport, Node node, Query query, Duration silence)
       throws IOException {
-    Export response = transport.stream(node.address, Request.export(query.toString()), silence);
+    // It is taken as whole only at its done line.
+    Request request = Request.export(query.toString()).safeBehindProxies("exports");
+    Export response = transport.stream(node.address, request, silence);
     try {
       Optional<Reply> refusal = response.refusal();
       if (refusal.isPresent() && transport.identity.of(refusal.get()) == Identity.Origin.FOREIGN) {

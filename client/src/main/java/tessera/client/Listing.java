@@ -68,7 +68,7 @@ public final class Listing {
   public JsonNode json() {
     JsonNode parsed = json;
     if (parsed == null) {
-      parsed = Reply.JSON.readTree(text);
+      parsed = Trees.read(text);
       json = parsed;
     }
     return parsed;

@@ -9,6 +9,8 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.SerializationFeature;
+import tools.jackson.databind.exc.InvalidDefinitionException;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
@@ -198,9 +200,26 @@ public final class Operation {
 
   private static ObjectNode changesIn(Object changes) {
     ObjectNode named = tree(changes);
-    return changes instanceof Map || changes instanceof JsonNode || changes instanceof Listing
-        ? named
-        : Reply.JSON.createObjectNode().setAll(named).removeNulls();
+    if (changes instanceof Map || changes instanceof JsonNode || changes instanceof Listing) {
+      return named;
+    }
+    if (named.isEmpty() && !hasProperties(changes)) {
+      throw new IllegalArgumentException(
+          "a "
+              + changes.getClass().getName()
+              + " has no getter or public field, so it sets nothing");
+    }
+    return Reply.JSON.createObjectNode().setAll(named).removeNulls();
+  }
+
+  /** A bean may leave out its nulls, and so be empty with nothing wrong. */
+  private static boolean hasProperties(Object bean) {
+    try {
+      Reply.JSON.writer().with(SerializationFeature.FAIL_ON_EMPTY_BEANS).writeValueAsBytes(bean);
+      return true;
+    } catch (InvalidDefinitionException empty) {
+      return false;
+    }
   }
 
   private static ObjectNode tree(Object value) {

@@ -1,5 +1,7 @@
 package tessera.client;
 
+import static java.net.HttpURLConnection.HTTP_ENTITY_TOO_LARGE;
+
 import java.util.Set;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
@@ -75,7 +77,9 @@ public final class RefusedException extends TesseraException {
     String cause =
         problem.has("code")
             ? problem.path("code").asString("") + ": " + problem.path("detail").asString("")
-            : "and does not seem to be a Tessera node";
+            : status == HTTP_ENTITY_TOO_LARGE
+                ? "from a proxy, which must take 32 MiB (nginx's client_max_body_size)"
+                : "and does not seem to be a Tessera node";
     return address + " answered " + status + " " + cause;
   }
 }

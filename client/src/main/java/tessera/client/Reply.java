@@ -32,7 +32,7 @@ public record Reply(int status, byte[] body) {
 
   /** The body, parsed afresh at each call. */
   public JsonNode json() {
-    return JSON.readTree(body);
+    return Trees.read(body);
   }
 
   /** The problem's code, such as {@code too_stale}; empty if the request succeeded. */

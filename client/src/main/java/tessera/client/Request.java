@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
 import java.net.URLEncoder;
+import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -33,7 +34,15 @@ record Request(String method, String target, Map<String, String> headers, byte[]
     if (id.contains("/") || id.equals(".") || id.equals("..")) {
       return get("/v1/listings/?id=" + encode(id) + (query.isEmpty() ? "" : "&" + query));
     }
-    return get("/v1/listings/" + encode(id) + (query.isEmpty() ? "" : "?" + query));
+    return get("/v1/listings/" + encode(id) + (query.isEmpty() ? "" : "?" + query))
+        .safeBehindProxies("paths");
+  }
+
+  /** Tells the node that no proxy can do this request the named harm. */
+  Request safeBehindProxies(String hazard) {
+    Map<String, String> more = new HashMap<>(headers);
+    more.put("Tessera-Proxy-Safe", hazard);
+    return new Request(method, target, more, body);
   }
 
   static Request search(String json) {
@@ -61,6 +70,9 @@ record Request(String method, String target, Map<String, String> headers, byte[]
   }
 
   private static String encode(String text) {
+    if (!UTF_8.newEncoder().canEncode(text)) {
+      throw new IllegalArgumentException("half of a surrogate pair cannot be sent: " + text);
+    }
     return URLEncoder.encode(text, UTF_8).replace("+", "%20");
   }
 }

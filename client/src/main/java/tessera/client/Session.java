@@ -58,6 +58,10 @@ public sealed class Session permits Tessera {
 
   /** Reads a listing on a query's terms: its {@code fields}, and {@code fresh} or {@code at}. */
   public Optional<Listing> get(String id, Query terms) {
+    // A URL cannot carry a name with a comma, or with spaces around it.
+    if (terms.members().path("fields").valueStream().anyMatch(Session::isUnfitForUrl)) {
+      return getAll(List.of(id), terms).stream().findFirst();
+    }
     return read(terms, carried -> fetchListing(id, carried)).optional("listing").map(Listing::new);
   }
 
@@ -193,6 +197,11 @@ public sealed class Session permits Tessera {
       }
       throw refusal;
     }
+  }
+
+  private static boolean isUnfitForUrl(JsonNode field) {
+    String name = field.asString("");
+    return name.isEmpty() || name.contains(",") || !name.equals(name.strip());
   }
 
   private static String asParameter(JsonNode value) {

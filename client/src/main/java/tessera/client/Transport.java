@@ -17,13 +17,14 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
 
-/** Carries one request to one node, over a pool of connections. It repeats nothing. */
+/** Carries one request to one node, over a pool of connections. */
 final class Transport implements AutoCloseable {
   static final String UNUSABLE =
       " is not HOST:PORT as Java takes it; for a host whose name has an underscore, give its IP address";
 
   final Identity identity = new Identity();
   private final Credentials credentials;
+  private final Clocks clocks = new Clocks();
   private final HttpClient http;
 
   Transport(Credentials credentials, Duration connectTimeout) {
@@ -37,17 +38,37 @@ final class Transport implements AutoCloseable {
     this.http = builder.build();
   }
 
-  /** Has no time limit. Cancelling the future closes the request's connection. */
-  CompletableFuture<Reply> start(String address, Request request) {
+  /**
+   * Has no time limit. Cancelling the future closes the request's connection.
+   *
+   * @param wait how long the caller waits, after which no node starts a change
+   * @param onBytes hears of each piece of the answer
+   */
+  CompletableFuture<Reply> start(String address, Request request, Duration wait, Runnable onBytes) {
     if (!canReach(address)) {
       return CompletableFuture.failedFuture(unusable(address));
     }
-    return http.sendAsync(toHttp(address, request), BodyHandlers.ofByteArray())
-        .thenApply(response -> new Reply(response.statusCode(), response.body()));
+    HttpRequest.Builder builder = toHttp(address, request);
+    if (!request.method().equals("GET")) {
+      builder.header(Clocks.DEADLINE, Long.toString(clocks.deadlineMillis(address, wait)));
+    }
+    return http.sendAsync(builder.build(), head -> new WatchedBody(onBytes))
+        .thenApply(
+            response -> {
+              var reply = new Reply(response.statusCode(), response.body());
+              clocks.learn(address, reply);
+              return reply;
+            });
   }
 
+  /** Asks again only if the node did nothing because the two clocks differ. */
   Reply call(String address, Request request, Duration timeout) throws IOException {
-    return await(start(address, request), address, timeout);
+    long startNanos = System.nanoTime();
+    Reply reply = await(start(address, request, timeout, () -> {}), address, timeout);
+    Duration left = timeout.minusNanos(System.nanoTime() - startNanos);
+    return Clocks.timeIn(reply).isEmpty() || left.isNegative()
+        ? reply
+        : await(start(address, request, left, () -> {}), address, left);
   }
 
   /** Starts an export, which fails once the node has been silent for the timeout. */
@@ -55,7 +76,7 @@ final class Transport implements AutoCloseable {
     if (!canReach(address)) {
       throw unusable(address);
     }
-    var headers = http.sendAsync(toHttp(address, request), BodyHandlers.ofPublisher());
+    var headers = http.sendAsync(toHttp(address, request).build(), BodyHandlers.ofPublisher());
     var response = await(headers, address, timeout);
     var body = new PacedBody(timeout);
     response.body().subscribe(body);
@@ -89,7 +110,7 @@ final class Transport implements AutoCloseable {
     return new ConnectException(address + UNUSABLE);
   }
 
-  private HttpRequest toHttp(String address, Request request) {
+  private HttpRequest.Builder toHttp(String address, Request request) {
     HttpRequest.Builder builder = credentials.request(address, request.target());
     request.headers().forEach(builder::header);
     String cluster = identity.id();
@@ -97,11 +118,9 @@ final class Transport implements AutoCloseable {
       builder.header(Identity.HEADER, cluster);
     }
     byte[] body = request.body();
-    return builder
-        .method(
-            request.method(),
-            body.length == 0 ? BodyPublishers.noBody() : BodyPublishers.ofByteArray(body))
-        .build();
+    return builder.method(
+        request.method(),
+        body.length == 0 ? BodyPublishers.noBody() : BodyPublishers.ofByteArray(body));
   }
 
   // A request's own timeout ends with the headers, and a node can be paused after sending those.

@@ -1,5 +1,6 @@
 package tessera.client;
 
+import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
@@ -36,7 +37,10 @@ public final class Writer implements AutoCloseable {
       this.onInvalid = onInvalid;
     }
 
-    /** More than the default of one is faster, and keeps only each listing's own order. */
+    /**
+     * More than the default of one is faster, and keeps only each listing's own order. Fewer are
+     * used while batches are slow.
+     */
     public Options batchesInFlight(int batches) {
       if (batches < 1) {
         throw new IllegalArgumentException("a writer needs at least one batch in flight");
@@ -169,10 +173,11 @@ public final class Writer implements AutoCloseable {
 
   private void sendUntilClosed() {
     for (List<Entry> batch = nextBatch(); !batch.isEmpty(); batch = nextBatch()) {
+      long startNanos = System.nanoTime();
       try {
         send(batch);
       } finally {
-        settle(batch);
+        settle(batch, Duration.ofNanos(System.nanoTime() - startNanos));
       }
     }
   }
@@ -190,10 +195,10 @@ public final class Writer implements AutoCloseable {
     }
   }
 
-  private void settle(List<Entry> batch) {
+  private void settle(List<Entry> batch, Duration took) {
     locked(
         () -> {
-          backlog.settle(batch);
+          backlog.settle(batch, took);
           progress.signalAll();
         });
   }

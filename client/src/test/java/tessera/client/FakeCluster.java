@@ -28,7 +28,7 @@ final class FakeCluster implements AutoCloseable {
     System.setProperty("sun.net.httpserver.nodelay", "true");
   }
 
-  record Seen(int node, String target, String key, String body, String cluster) {
+  record Seen(int node, String target, String key, String body, String cluster, String deadline) {
     JsonNode json() {
       return Reply.JSON.readTree(body);
     }
@@ -51,6 +51,9 @@ final class FakeCluster implements AutoCloseable {
 
   /** Null for a release that neither gives its cluster's id nor looks at a request's. */
   volatile String id = "1";
+
+  /** For how many tenths of a second the script's answers trickle in. */
+  volatile int dripTenths;
 
   /** Where the nodes are said to be. */
   volatile IntFunction<String> listedAt = this::address;
@@ -114,11 +117,17 @@ final class FakeCluster implements AutoCloseable {
             exchange.getRequestURI().toString(),
             exchange.getRequestHeaders().getFirst("Idempotency-Key"),
             new String(exchange.getRequestBody().readAllBytes(), UTF_8),
-            exchange.getRequestHeaders().getFirst("Tessera-Cluster"));
+            exchange.getRequestHeaders().getFirst("Tessera-Cluster"),
+            exchange.getRequestHeaders().getFirst("Tessera-Deadline"));
     try (exchange) {
       Answer answer = answer(request);
       if (!answer.equals(HANG_UP)) {
         exchange.sendResponseHeaders(answer.status, 0);
+        for (int i = 0; i < dripTenths && seen.contains(request); i++) {
+          exchange.getResponseBody().write(' ');
+          exchange.getResponseBody().flush();
+          Thread.sleep(100);
+        }
         exchange.getResponseBody().write(answer.body.getBytes(UTF_8));
       }
     } catch (InterruptedException e) {

@@ -12,7 +12,9 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import tessera.client.Writer.Options;
@@ -39,6 +41,25 @@ class WriterTest {
       writer.flush();
       assertThat(applied.stream().collect(groupingBy(Operation::id)))
           .isEqualTo(given.stream().collect(groupingBy(Operation::id)));
+    }
+  }
+
+  @Test
+  void aSecondBatchWaitsUntilTheLinkHasShownThatItIsQuick() throws InterruptedException {
+    var sending = new Semaphore(0);
+    var answer = new CompletableFuture<Written>();
+    Function<List<Operation>, Written> slow =
+        batch -> {
+          sending.release();
+          return answer.join();
+        };
+    try (var writer = new Writer(slow, Options.DEFAULT.batchesInFlight(8))) {
+      writer.delete("a");
+      sending.acquire();
+      writer.delete("b");
+      boolean overtook = sending.tryAcquire(300, TimeUnit.MILLISECONDS);
+      answer.complete(WRITTEN);
+      assertThat(overtook).isFalse();
     }
   }
 

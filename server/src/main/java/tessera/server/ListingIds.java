@@ -9,7 +9,7 @@ import tessera.server.http.Exchange;
  * Reads which listing a request names: the rest of its path, or else its parameter {@code id}.
  *
  * <p>A proxy may decode a path and tidy it, so that {@code shop%2F%2F1} arrives as {@code shop/1},
- * which is another listing. No proxy touches the query.
+ * which is another listing. No proxy touches the query. See {@link Proxies}.
  */
 final class ListingIds {
   static final String PATH = "/v1/listings";
@@ -25,10 +25,6 @@ final class ListingIds {
         throw INVALID_REQUEST.because("id: the path must go on from " + PREFIX + " with an id");
       }
       return id;
-    }
-    if (path.indexOf('/', PREFIX.length()) >= 0 && exchange.isProxied()) {
-      throw INVALID_REQUEST.because(
-          "id: a proxy may have changed the slashes in this path; use " + PATH + "?id=ID");
     }
     return exchange.target().pathAfter(PREFIX);
   }

@@ -149,7 +149,10 @@ final class Routes implements Application {
       Consumer<Exchange> handler) {
     byPathAndMethod
         .computeIfAbsent(path, _ -> new TreeMap<>())
-        .put(method, new Endpoint(route, gate.guard(needed), maxBodyBytes, handler));
+        .put(
+            method,
+            new Endpoint(
+                route, Proxies.guard(method, path, gate.guard(needed)), maxBodyBytes, handler));
   }
 
   /** Only shoppers' reads wait their turn and are shed. Writes and health checks pass them. */

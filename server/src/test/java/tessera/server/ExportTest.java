@@ -132,7 +132,8 @@ class ExportTest extends ServerFixture {
   @Test
   void withoutChunksTheErrorLineIsFollowedByAReset() throws IOException {
     stock(5000, 2000);
-    try (Wire wire = connect().send("POST /v1/export HTTP/1.0\r\n\r\n")) {
+    try (Wire wire =
+        connect().send("POST /v1/export HTTP/1.0\r\nTessera-Proxy-Safe: exports\r\n\r\n")) {
       assertThat(wire.head().status()).isEqualTo(200);
       service.reclaimBefore(2);
       awaitNoPins();
@@ -285,7 +286,9 @@ class ExportTest extends ServerFixture {
   @Test
   void aConnectionGoesOnAfterAnExport() throws IOException {
     try (Wire wire = connect()) {
-      wire.send(Wire.request("POST /v1/export", "") + "POST /v1/export HTTP/1.0\r\n\r\n");
+      wire.send(
+          Wire.request("POST /v1/export", "")
+              + "POST /v1/export HTTP/1.0\r\nTessera-Proxy-Safe: exports\r\n\r\n");
       assertThat(wire.rest())
           .containsSubsequence("chunked", "\"done\"", "\r\n0\r\n\r\nHTTP/1.1 200")
           .as("HTTP/1.0 has no chunks")

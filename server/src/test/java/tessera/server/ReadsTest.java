@@ -50,13 +50,16 @@ class ReadsTest extends ServerFixture {
     var newest = new ReadTerms(List.of(), OptionalLong.empty(), false, Duration.ofMillis(250));
 
     send(line + "?token=" + token.encode() + "&fresh=true&wait_ms=9", "");
-    send(line, "{\"token\":\"" + token.encode() + "\",\"fresh\":true,\"wait_ms\":9}");
     send(line + "?at=1", "");
-    send(line + "?fresh=false", "{\"at\":1}");
     send(line + "?token=&at=", "");
-    send(line, "{\"token\":null,\"at\":null}");
+    assertThat(service.reads).containsExactly(waiting, exact, newest);
 
-    assertThat(service.reads).containsExactly(waiting, waiting, exact, exact, newest, newest);
+    if (line.startsWith("POST")) {
+      send(line, "{\"token\":\"" + token.encode() + "\",\"fresh\":true,\"wait_ms\":9}");
+      send(line + "?fresh=false", "{\"at\":1}");
+      send(line, "{\"token\":null,\"at\":null}");
+      assertThat(service.reads).containsExactly(waiting, exact, newest, waiting, exact, newest);
+    }
   }
 
   private void send(String line, String body) throws IOException {
@@ -95,7 +98,8 @@ class ReadsTest extends ServerFixture {
           """)
   void aBadRequestIsToldItsFault(String query, String body, String named) throws IOException {
     for (String line : List.of("GET /v1/listings/k1", "POST /v1/search", "POST /v1/export")) {
-      assertInvalid(call(line + query, body == null ? "" : body), named);
+      boolean isGetWithBody = body != null && line.startsWith("GET");
+      assertInvalid(call(line + query, body == null ? "" : body), isGetWithBody ? "body" : named);
     }
   }
 

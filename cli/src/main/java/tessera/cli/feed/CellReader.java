@@ -2,6 +2,7 @@ package tessera.cli.feed;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tessera.cli.feed.Dialect.Apostrophes;
@@ -22,10 +23,13 @@ final class CellReader {
   /** The elided century of {@code '47} or {@code '65-70}. */
   private static final Pattern YEAR = Pattern.compile("'\\d\\d([-/]'?\\d\\d)?");
 
+  private static final Pattern ONE_NUMBER = Pattern.compile("\\[\\s*\\d+\\s*]");
+
   private static final ObjectReader LISTS =
       Json.MAPPER.reader().with(JsonReadFeature.ALLOW_SINGLE_QUOTES);
 
   private final Schema schema;
+  private final Set<String> split;
   private final boolean isExport;
   private final boolean isTyped;
 
@@ -36,7 +40,8 @@ final class CellReader {
   private final @Nullable Apostrophes apostrophes;
   private final @Nullable List<String> nulls;
 
-  CellReader(Header header, boolean isExport, Dialect dialect, Schema schema) {
+  CellReader(Header header, boolean isExport, Dialect dialect, Schema schema, Set<String> split) {
+    this.split = split;
     this.schema = schema;
     this.isExport = isExport;
     this.isTyped = header.look() == Header.Look.EXPORT;
@@ -77,6 +82,11 @@ final class CellReader {
         && field.type() == FieldType.ATTRIBUTES
         && Attributes.nameIn(field).isEmpty()) {
       members.set(name, attributes(text, name));
+    } else if (field != null && mayBeListOfOne(text, field)) {
+      throw BadRow.value(
+          name,
+          text,
+          "may be a list: give --split '%s=,' or write it as a JSON list of text".formatted(name));
     } else if (field == null && isTyped) {
       members.set(name, Cells.readTyped(text));
     } else {
@@ -84,12 +94,19 @@ final class CellReader {
     }
   }
 
+  private boolean mayBeListOfOne(String text, Field field) {
+    return !isExport
+        && field.type() == FieldType.KEYWORD
+        && !split.contains(field.name())
+        && ONE_NUMBER.matcher(text).matches();
+  }
+
   private static ObjectNode attributes(String text, String name) {
     try {
       if (LISTS.readTree(text) instanceof ObjectNode attributes) {
         return attributes;
       }
-    } catch (JacksonException prose) {
+    } catch (JacksonException | NumberFormatException prose) {
       // It is refused as any other text is.
     }
     throw BadRow.value(name, text, "is not a JSON object");
@@ -120,7 +137,7 @@ final class CellReader {
     if (Cells.looksLikeList(text)) {
       try {
         return LISTS.readTree(text);
-      } catch (JacksonException prose) {
+      } catch (JacksonException | NumberFormatException prose) {
         return StringNode.valueOf(text);
       }
     }

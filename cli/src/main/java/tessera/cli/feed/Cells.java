@@ -2,7 +2,6 @@ package tessera.cli.feed;
 
 import java.util.Set;
 import java.util.regex.Pattern;
-import tessera.index.Json;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.StringNode;
@@ -106,7 +105,8 @@ final class Cells {
   static JsonNode read(String text) {
     if (text.endsWith("]") && STARTS_LIST.matcher(text).lookingAt()) {
       try {
-        return Json.MAPPER.readTree(text);
+        JsonNode list = JsonValues.read(text);
+        return list.isArray() ? list : StringNode.valueOf(text);
       } catch (JacksonException prose) {
         return StringNode.valueOf(text);
       }

@@ -47,7 +47,7 @@ public final class Dialect {
   @Option(
       names = "--null",
       paramLabel = "TEXT",
-      description = "What a table has for no value; '' for nothing. Default: NULL and \\N.")
+      description = "The text for no value; '' for none. Default: in a table, NULL and \\N.")
   @Nullable List<String> nulls;
 
   @Option(

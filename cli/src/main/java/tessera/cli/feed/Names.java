@@ -31,6 +31,7 @@ final class Names {
   private static final int MAX_REMEMBERED = 1000;
 
   private final Schema schema;
+  private final List<String> nulls;
   private final Map<String, String> fieldsByLooseName = new HashMap<>();
   private final Map<String, String> renamesByLooseName = new HashMap<>();
   private final Map<String, String> unmetByLooseName = new ConcurrentHashMap<>();
@@ -39,6 +40,7 @@ final class Names {
 
   Names(Schema schema, Dialect dialect) throws IOException {
     this.schema = schema;
+    this.nulls = dialect.nulls == null ? List.of() : dialect.nulls;
     schema.fields().forEach(field -> fieldsByLooseName.put(loose(field.name()), field.name()));
     for (String rename : dialect.renames) {
       String[] pair = pair(rename, "--map", "COLUMN=FIELD");
@@ -143,9 +145,15 @@ final class Names {
   }
 
   /**
-   * MongoDB's exports give a value's type as an object around it, such as {@code {"$oid": ...}}.
+   * Applies {@code --null}. MongoDB's exports give a value's type as an object around it, such as
+   * {@code {"$oid": ...}}.
    */
   private JsonNode plain(JsonNode value, String field) {
+    if (value.isString()
+        && !value.asString().isBlank()
+        && nulls.contains(value.asString().strip())) {
+      return JsonNodeFactory.instance.nullNode();
+    }
     boolean isTyped =
         value.isObject()
             && value.size() == 1

@@ -65,7 +65,7 @@ final class TableRows implements Rows {
         header.columns().stream().map(isExport ? names::exactFieldOf : names::fieldOf).toList();
     requireUsableHeader();
     joins = new Joins(header, fields.indexOf(Names.ID), names);
-    cellReader = new CellReader(header, isExport, dialect, schema);
+    cellReader = new CellReader(header, isExport, dialect, schema, names.separators().keySet());
     feed = new LineFeed(reader);
   }
 

@@ -129,6 +129,26 @@ class AmbiguitiesTest {
   }
 
   @Test
+  void aListOfOneNumberIsNotTakenForAKeyword() throws IOException {
+    run.of("a.csv", "id,title,tags\na,[12],x\nb,Mug,[12]\n");
+    assertThat(run.operations).extracting(Operation::id).containsExactly("a");
+    assertThat(run.said()).contains("line 3", "may be a list");
+  }
+
+  @Test
+  void theTextForNoValueHoldsInEveryFormat() throws IOException {
+    run.of("a.xml", "<item><id>a</id><brand>N/A</brand></item>", "--null", "N/A");
+    run.of("a.ndjson", "{\"id\":\"a\",\"price\":\"N/A\"}", "--null", "N/A");
+    assertThat(run.listings()).map(Object::toString).containsOnly("{\"id\":\"a\"}").hasSize(2);
+  }
+
+  @Test
+  void aVastExponentInAListSpoilsNothing() throws IOException {
+    run.of("a.csv", "id;tags;more\na;['x',1e99999999999];[\"x\",1e99999999999]\n");
+    assertThat(run.operations).hasSize(1);
+  }
+
+  @Test
   void whatUnwrappingLeavesOutIsNamed() throws IOException {
     run.of("a.json", "[{\"id\":1,\"price\":5,\"it\":{\"title\":\"Mug\"}}]", "--unwrap", "it");
     assertThat(run.said()).contains("not imported: price");

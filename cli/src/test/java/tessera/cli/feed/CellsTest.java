@@ -3,6 +3,7 @@ package tessera.cli.feed;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.Set;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.Chars;
@@ -27,7 +28,7 @@ class CellsTest {
     assertThat(cell).isNotBlank();
     var header = new Header(1, ',', List.of("id", "title"), false, Header.Look.EXPORT);
     ObjectNode row = Json.MAPPER.createObjectNode();
-    new CellReader(header, /* isExport= */ true, new Dialect(), Schema.listings())
+    new CellReader(header, /* isExport= */ true, new Dialect(), Schema.listings(), Set.of())
         .read(cell, /* quoted= */ true, "title", row);
     assertThat(row.path("title").stringValue()).isEqualTo(text);
   }

@@ -8,6 +8,7 @@ import java.math.BigInteger;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tessera.index.Json;
@@ -32,6 +33,8 @@ public final class Arguments {
   static final int MAX_BYTES = MAX_VALUES * VALUE_BYTES;
 
   private static final Pattern DIGITS = Pattern.compile("[0-9]{1,18}");
+  private static final Pattern ENCODED_COMMA_IN_IDS =
+      Pattern.compile("(?:^|&)(pinned|explain)=(?!\\[|%5[Bb])[^&]*%2[Cc]");
   private static final Pattern VERSION = Pattern.compile("[0-9]{1,19}");
 
   private final ObjectNode members;
@@ -83,6 +86,12 @@ public final class Arguments {
   }
 
   private static Arguments merge(ObjectNode members, Target target) {
+    Matcher doubtful = ENCODED_COMMA_IN_IDS.matcher(target.query());
+    if (doubtful.find()) {
+      throw INVALID_REQUEST.because(
+          doubtful.group(1)
+              + ": %2C may be part of an id or lie between two; write a bare comma, or a JSON list");
+    }
     for (Map.Entry<String, String> parameter : target.parameters().entrySet()) {
       String name = parameter.getKey();
       if (members.has(name)) {

@@ -10,6 +10,7 @@ import static tessera.index.Refusal.Code.INVALID_REQUEST;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpUtil;
 import tessera.index.Refusal;
 
 /** The headers that change what a request means, and that this server does not follow. */
@@ -36,6 +37,11 @@ final class Demands {
     }
     // No answer has an ETag, so a full answer is what such a GET asks for.
     boolean isGet = head.method().equals(HttpMethod.GET) || head.method().equals(HttpMethod.HEAD);
+    if (isGet
+        && (HttpUtil.getContentLength(head, 0L) > 0 || HttpUtil.isTransferEncodingChunked(head))) {
+      throw INVALID_REQUEST.because(
+          "body: a proxy may drop a GET's, and so change the question; use parameters, or POST");
+    }
     if (!isGet && headers.contains(IF_NONE_MATCH)) {
       throw unconditional("If-None-Match");
     }

@@ -59,7 +59,8 @@ public final class Exchange {
   /** Whether it bears a proxy's marks. The only one that nginx leaves by default is HTTP/1.0. */
   public boolean isProxied() {
     return head.protocolVersion().equals(HttpVersion.HTTP_1_0)
-        || Stream.of("Via", "Forwarded", "X-Forwarded-For").anyMatch(head.headers()::contains);
+        || Stream.of("Via", "Forwarded", "X-Forwarded-For", "X-Real-IP", "X-Varnish")
+            .anyMatch(head.headers()::contains);
   }
 
   /** Valid until the exchange is answered. */

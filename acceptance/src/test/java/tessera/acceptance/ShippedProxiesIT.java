@@ -1,0 +1,282 @@
+package tessera.acceptance;
+
+import static java.net.http.HttpRequest.BodyPublishers.ofString;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static tessera.acceptance.Testbed.PATIENCE;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.net.URI;
+import java.net.URLEncoder;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import tessera.acceptance.Proxy.Kind;
+import tessera.bench.cluster.Await;
+import tessera.bench.cluster.LocalCluster;
+import tessera.bench.cluster.LocalProcess;
+import tessera.bench.cluster.Security;
+import tessera.client.NodeClient;
+import tessera.client.Query;
+import tessera.client.Tessera;
+import tessera.client.Writer;
+import tessera.cluster.secrets.Certificates;
+import tessera.cluster.secrets.Secrets;
+import tessera.cluster.secrets.SecretsFile;
+import tessera.cluster.secrets.SecretsFormat;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.MissingNode;
+
+/** The files in {@code deploy/}, with only their names, ports and paths filled in. */
+@Timeout(400)
+class ShippedProxiesIT {
+  private static final String NGINX_AROUND =
+      """
+      daemon off;
+      master_process off;
+      pid pid;
+      events {}
+      http {
+        access_log off;
+        client_body_temp_path temp;
+        proxy_temp_path temp;
+        fastcgi_temp_path temp;
+        uwsgi_temp_path temp;
+        scgi_temp_path temp;
+        %s
+      }
+      """;
+  private static final int SELLERS = 24;
+
+  @TempDir static Path home;
+  private static LocalCluster cluster;
+  private static Secrets secrets;
+  private static Tessera tessera;
+  private static HttpClient http;
+
+  @TempDir Path directory;
+
+  @BeforeAll
+  static void start() throws Exception {
+    Path file = home.resolve("secrets");
+    Launcher.tessera(0, "secrets", "create", file);
+    secrets = SecretsFile.read(file);
+    Certificates.Issued own = Certificates.issue(secrets.authority(), List.of("127.0.0.1"));
+    String key = Base64.getMimeEncoder().encodeToString(own.key().getEncoded());
+    Files.writeString(home.resolve("ca.pem"), SecretsFormat.pem(secrets.authority().certificate()));
+    Files.writeString(
+        home.resolve("proxy.pem"),
+        SecretsFormat.pem(own.certificate())
+            + "-----BEGIN %1$s-----\n%2$s\n-----END %1$s-----\n".formatted("PRIVATE KEY", key));
+    Security security = Security.of(file);
+    cluster = LocalCluster.create(home.resolve("c"), 2, Testbed.limits(15, 300, 0), security);
+    tessera =
+        Tessera.builder(cluster.addresses().getFirst().http())
+            .credentials(security.credentials())
+            .connect();
+    http = security.credentials().configure(HttpClient.newBuilder()).build();
+    try (Writer writer = tessera.writer()) {
+      IntStream.range(0, 1000).forEach(n -> writer.put(Map.of("id", -n, "x", "x".repeat(50_000))));
+    }
+  }
+
+  @AfterAll
+  static void stop() {
+    http.shutdownNow();
+    tessera.close();
+    cluster.close();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"NGINX", "HAPROXY"})
+  void itPassesLargeBatchesLongUrlsAndOddIds(Kind kind) throws Exception {
+    try (Proxy proxy = shipped(kind)) {
+      String line = "{\"put\":{\"id\":\"big%d\",\"x\":\"" + "x".repeat(500_000) + "\"}}\n";
+      succeed(
+          proxy,
+          "POST",
+          "/v1/writes",
+          IntStream.range(0, 8).mapToObj(line::formatted).collect(joining()));
+      succeed(proxy, "GET", "/v1/search?fields=id&q=" + "%20".repeat(4000), "");
+      for (String id : List.of("/1", "a/../1", "./1", "a//1")) {
+        String path = "/v1/listings/" + URLEncoder.encode(id, UTF_8);
+        succeed(proxy, "PUT", path, "{}");
+        assertThat(tessera.getFresh(id)).isPresent();
+        succeed(proxy, "DELETE", path, "");
+      }
+    }
+  }
+
+  /** The pause catches writes between their commit and their answer, and the death drops them. */
+  @ParameterizedTest
+  @EnumSource(names = {"NGINX", "HAPROXY"})
+  void throughAPauseAndADeathEachSaleCountsOnce(Kind kind) throws Exception {
+    Map<String, Boolean> acknowledged = new ConcurrentHashMap<>();
+    var sales = new AtomicInteger();
+    var stop = new AtomicBoolean();
+    LocalProcess victim = cluster.node(standby());
+    try (Proxy proxy = shipped(kind);
+        var sellers = Executors.newCachedThreadPool()) {
+      Runnable sell =
+          () -> {
+            while (!stop.get()) {
+              String id = kind + "-" + sales.incrementAndGet();
+              String sale = "{\"patch\":{\"id\":\"%s\"},\"add\":{\"stock\":1}}".formatted(id);
+              String create = "{\"put\":{\"id\":\"%s\"},\"if\":{\"id\":{\"exists\":false}}}\n";
+              int status = statusOf(proxy, create.formatted(id) + sale);
+              acknowledged.merge(status == 412 ? "repeated" : id, status == 200, (a, _) -> a);
+            }
+          };
+      try {
+        IntStream.range(0, SELLERS).forEach(_ -> sellers.execute(sell));
+        awaitMore(acknowledged);
+        victim.pause();
+        IntStream.range(0, SELLERS).forEach(_ -> sellers.execute(sell));
+        awaitMore(acknowledged);
+        victim.kill();
+        awaitMore(acknowledged);
+      } finally {
+        stop.set(true);
+        victim.kill();
+      }
+    } finally {
+      victim.start();
+    }
+    assertThat(acknowledged).doesNotContainKey("repeated");
+    List<String> ids =
+        acknowledged.keySet().stream().filter(acknowledged::get).limit(1000).toList();
+    assertThat(tessera.getAll(ids, Query.all().fresh()))
+        .hasSameSizeAs(ids)
+        .allMatch(listing -> listing.json().path("stock").asInt() == 1);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"NGINX", "HAPROXY"})
+  void anExportWhoseNodeIsKilledFails(Kind kind) throws Exception {
+    LocalProcess victim = cluster.node(standby());
+    try (Proxy proxy = shipped(kind, List.of(victim, victim, victim))) {
+      assertThat(succeed(proxy, "POST", "/v1/export", "{\"fields\":[\"id\"]}"))
+          .contains("\"done\"");
+      HttpResponse<InputStream> export =
+          http.send(request(proxy, "POST", "/v1/export", "{}"), BodyHandlers.ofInputStream());
+      try (InputStream lines = export.body()) {
+        assertThat(lines.readNBytes(1000)).hasSize(1000);
+        victim.kill();
+        assertThatThrownBy(() -> lines.transferTo(OutputStream.nullOutputStream()))
+            .isInstanceOf(IOException.class);
+      } finally {
+        victim.kill();
+        victim.start();
+      }
+    }
+  }
+
+  /** Once the cluster has healed from the last test. */
+  private static String standby() throws Exception {
+    List<String> found = new ArrayList<>();
+    String address = cluster.addresses().getFirst().http();
+    try (var node = new NodeClient(address, cluster.security().credentials())) {
+      Await.until(
+          "a cluster that can fail over",
+          PATIENCE,
+          () -> {
+            JsonNode status = describe(node);
+            status
+                .path("nodes")
+                .valueStream()
+                .filter(each -> status.path("can_fail_over").asBoolean(false))
+                .filter(each -> each.path("role").asString().equals("standby"))
+                .forEach(each -> found.add(each.path("name").asString()));
+            return !found.isEmpty();
+          });
+    }
+    return found.getLast();
+  }
+
+  private static JsonNode describe(NodeClient node) {
+    try {
+      return node.cluster().json();
+    } catch (IOException starting) {
+      return MissingNode.getInstance();
+    }
+  }
+
+  private Proxy shipped(Kind kind) throws Exception {
+    return shipped(kind, cluster.nodes());
+  }
+
+  /** The nodes' certificates name localhost, which stands in for their {@code --tls-name}. */
+  private Proxy shipped(Kind kind, List<LocalProcess> nodes) throws Exception {
+    String config =
+        Files.readString(Path.of("../deploy", kind == Kind.NGINX ? "nginx.conf" : "haproxy.cfg"))
+            .replaceAll(":?7443", "127.0.0.1:PORT")
+            .replace("/etc/tessera", home.toString())
+            .replaceAll("(ssl_name|verifyhost) tessera", "$1 localhost");
+    for (int i = 0; i < nodes.size(); i++) {
+      config = config.replace("h" + (i + 1) + ":7400", nodes.get(i).address().http());
+    }
+    return new Proxy(
+        kind, kind == Kind.NGINX ? NGINX_AROUND.formatted(config) : config, directory, "");
+  }
+
+  private static void awaitMore(Map<String, Boolean> outcomes) throws InterruptedException {
+    long goal = outcomes.values().stream().filter(ok -> ok).count() + 5 * SELLERS;
+    Await.until(
+        "more sales", PATIENCE, () -> outcomes.values().stream().filter(ok -> ok).count() >= goal);
+  }
+
+  private static int statusOf(Proxy proxy, String batch) {
+    try {
+      return http.send(request(proxy, "POST", "/v1/writes", batch), BodyHandlers.discarding())
+          .statusCode();
+    } catch (IOException | InterruptedException unknown) {
+      return 0;
+    }
+  }
+
+  /** A node may be catching up after an earlier test, which is no fault of the proxy's. */
+  private static String succeed(Proxy proxy, String method, String target, String body)
+      throws InterruptedException {
+    List<HttpResponse<String>> answers = new ArrayList<>();
+    Await.until(
+        "an answer",
+        PATIENCE,
+        () -> {
+          answers.add(
+              http.sendAsync(request(proxy, method, target, body), BodyHandlers.ofString()).join());
+          return answers.getLast().statusCode() < 500 && answers.getLast().statusCode() != 429;
+        });
+    assertThat(answers.getLast().statusCode()).as(answers.getLast()::body).isEqualTo(200);
+    return answers.getLast().body();
+  }
+
+  private static HttpRequest request(Proxy proxy, String method, String target, String body) {
+    return HttpRequest.newBuilder(URI.create("https://127.0.0.1:" + proxy.port() + target))
+        .version(HttpClient.Version.HTTP_1_1)
+        .header("Authorization", "Bearer " + secrets.strongestKey().secret())
+        .method(method, ofString(body))
+        .build();
+  }
+}

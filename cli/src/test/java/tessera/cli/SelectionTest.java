@@ -1,0 +1,23 @@
+package tessera.cli;
+
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import picocli.CommandLine;
+import tessera.index.schema.Schema;
+
+class SelectionTest {
+  @ParameterizedTest
+  @CsvSource({
+    "--filter=specs.colour!=blue, --exclude",
+    "--filter=brand==Acme, brand=Acme",
+    "--filter=brand<>Acme, --exclude",
+    "--fields=specs.colour, --fields specs"
+  })
+  void whatWouldSilentlyMeanSomethingElseIsRefused(String option, String advice) {
+    Selection selection = CommandLine.populateCommand(new Selection(), option);
+    Schema schema = Schema.listings().with("{\"specs\": {\"type\": \"attributes\"}}");
+    assertThatThrownBy(() -> selection.query("", schema)).hasMessageContaining(advice);
+  }
+}

@@ -1,0 +1,60 @@
+package tessera.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import tessera.client.FakeCluster.Answer;
+
+class OddValuesTest {
+  private static final String LISTING = "{\"id\":\"a\",\"price\":1.50,\"ref\":[12e56789012345]}";
+
+  @AutoClose FakeCluster cluster;
+  @AutoClose Tessera tessera;
+
+  @BeforeEach
+  void start() throws IOException {
+    cluster = new FakeCluster();
+    cluster.script =
+        request ->
+            new Answer(200, "{\"snapshot\":1,\"token\":\"t\",\"listings\":[" + LISTING + "]}");
+    tessera = cluster.client().connect();
+  }
+
+  @Test
+  void aNumberThatJavaCannotHoldKeepsItsDigits() {
+    assertThat(tessera.getAll(List.of("a"))).singleElement().hasToString(LISTING);
+    assertThat(new Listing(LISTING, null).id()).isEqualTo("a");
+  }
+
+  @Test
+  void aFieldsNameMayHoldAComma() {
+    assertThat(tessera.get("a", Query.all().fields("w,h"))).isPresent();
+    assertThat(cluster.last().json().at("/fields/0").asString()).isEqualTo("w,h");
+  }
+
+  @Test
+  void halfACharacterNamesNoOtherListing() {
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> tessera.get("a\uD83D"))
+        .withMessageContaining("surrogate");
+  }
+
+  @Test
+  void changesThatJacksonCannotSeeAreRefused() {
+    assertThatIllegalArgumentException().isThrownBy(() -> Operation.patch("a", new Hidden()));
+  }
+
+  private static final class Hidden {
+    final int price = 5;
+
+    @Override
+    public String toString() {
+      return "costs " + price;
+    }
+  }
+}
