@@ -65,7 +65,7 @@ class ShippedProxiesIT {
         fastcgi_temp_path temp;
         uwsgi_temp_path temp;
         scgi_temp_path temp;
-        %s
+        SHIPPED
       }
       """;
   private static final int SELLERS = 24;
@@ -144,8 +144,9 @@ class ShippedProxiesIT {
             while (!stop.get()) {
               String id = kind + "-" + sales.incrementAndGet();
               String sale = "{\"patch\":{\"id\":\"%s\"},\"add\":{\"stock\":1}}".formatted(id);
-              String create = "{\"put\":{\"id\":\"%s\"},\"if\":{\"id\":{\"exists\":false}}}\n";
-              int status = statusOf(proxy, create.formatted(id) + sale);
+              String create =
+                  "{\"put\":{\"id\":\"%s\"},\"if\":{\"id\":{\"exists\":false}}}\n".formatted(id);
+              int status = statusOf(proxy, create + sale);
               acknowledged.merge(status == 412 ? "repeated" : id, status == 200, (a, _) -> a);
             }
           };
@@ -238,7 +239,7 @@ class ShippedProxiesIT {
       config = config.replace("h" + (i + 1) + ":7400", nodes.get(i).address().http());
     }
     return new Proxy(
-        kind, kind == Kind.NGINX ? NGINX_AROUND.formatted(config) : config, directory, "");
+        kind, kind == Kind.NGINX ? NGINX_AROUND.replace("SHIPPED", config) : config, directory, "");
   }
 
   private static void awaitMore(Map<String, Boolean> outcomes) throws InterruptedException {

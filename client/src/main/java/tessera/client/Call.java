@@ -80,8 +80,8 @@ final class Call {
   }
 
   /** The request must carry an idempotency key. */
-  static Call write(Cluster cluster, Request request) {
-    return new Call(cluster, request, Kind.WRITE, cluster.timeouts.write(), WRITE_PATIENCE);
+  static Call write(Cluster cluster, Request request, Duration timeout) {
+    return new Call(cluster, request, Kind.WRITE, timeout, WRITE_PATIENCE);
   }
 
   /** A read that gives up when every node has failed once. */

@@ -3,6 +3,7 @@ package tessera.client;
 import com.fasterxml.jackson.annotation.JsonValue;
 import java.math.BigDecimal;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -68,7 +69,7 @@ public final class Listing {
   public JsonNode json() {
     JsonNode parsed = json;
     if (parsed == null) {
-      parsed = Trees.read(text);
+      parsed = Trees.read(Objects.requireNonNull(text));
       json = parsed;
     }
     return parsed;

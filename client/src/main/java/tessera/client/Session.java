@@ -136,7 +136,9 @@ public sealed class Session permits Tessera {
 
   private Written send(String key, List<Operation> batch) {
     cluster.requireOpen();
-    return new Write(cluster, key, batch, done -> advance(done.seq(), done.token())).send();
+    return new Write(
+            cluster, key, batch, done -> advance(done.seq(), done.token()), System::nanoTime)
+        .send();
   }
 
   private JsonNode read(Query query, Function<Query, JsonNode> sender) {

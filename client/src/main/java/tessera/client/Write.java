@@ -2,8 +2,10 @@ package tessera.client;
 
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,14 +16,25 @@ final class Write {
   /** How long the cluster promises to remember a key. */
   static final Duration KEY_LIFE = Duration.ofMinutes(10);
 
+  /** For a last try to reach the primary while its key is still known. */
+  private static final Duration KEY_MARGIN = Duration.ofSeconds(15);
+
   private final Cluster cluster;
   private final String key;
   private final Request request;
   private final Consumer<Written> onWritten;
-  private final long startNanos = System.nanoTime();
+  private final LongSupplier nanos;
+  private final long startNanos;
   private @Nullable OutcomeUnknownException unknown;
 
-  Write(Cluster cluster, String key, List<Operation> operations, Consumer<Written> onWritten) {
+  Write(
+      Cluster cluster,
+      String key,
+      List<Operation> operations,
+      Consumer<Written> onWritten,
+      LongSupplier nanos) {
+    this.nanos = nanos;
+    this.startNanos = nanos.getAsLong();
     this.cluster = cluster;
     this.key = key;
     this.request = Request.write(ndjson(operations), key);
@@ -29,11 +42,13 @@ final class Write {
   }
 
   synchronized Written send() {
-    Duration age = Duration.ofNanos(System.nanoTime() - startNanos);
-    if (unknown != null && age.plus(cluster.timeouts.write()).compareTo(KEY_LIFE) > 0) {
+    Duration age = Duration.ofNanos(nanos.getAsLong() - startNanos);
+    Duration left = KEY_LIFE.minus(KEY_MARGIN).minus(age);
+    if (unknown != null && left.isNegative()) {
       throw unknown;
     }
-    Call call = Call.write(cluster, request);
+    Call call =
+        Call.write(cluster, request, Collections.min(List.of(left, cluster.timeouts.write())));
     try {
       Written written = Written.of(call.run().json());
       onWritten.accept(written);

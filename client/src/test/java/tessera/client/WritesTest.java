@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Iterator;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -98,6 +99,22 @@ class WritesTest {
     try (Tessera hasty = cluster.client().writeTimeout(Duration.ofMillis(300)).connect()) {
       assertThatThrownBy(() -> hasty.delete("a")).isInstanceOf(OutcomeUnknownException.class);
     }
+  }
+
+  @Test
+  void aRepeatGetsTheTimeThatItsKeyHasLeft() {
+    var nanos = new AtomicLong();
+    var write =
+        new Write(tessera.cluster, "k", List.of(Operation.delete("a")), done -> {}, nanos::get);
+    answer(HANG_UP, problem(401, "unauthorized"), written(4));
+    var unknown = catchThrowableOfType(OutcomeUnknownException.class, write::send);
+    nanos.set(Write.KEY_LIFE.minusSeconds(50).toNanos());
+    assertThat(unknown.repeat().seq()).isEqualTo(4);
+    assertThat(Long.parseLong(cluster.last().deadline()))
+        .isLessThan(System.currentTimeMillis() + 50_000);
+
+    nanos.set(Write.KEY_LIFE.toNanos());
+    assertThatThrownBy(unknown::repeat).isSameAs(unknown);
   }
 
   private void answer(Answer... answers) {

@@ -150,6 +150,7 @@ paths:
       summary: Create a listing, or replace all of it
       parameters:
         - $ref: "#/components/parameters/idempotencyKey"
+        - $ref: "#/components/parameters/deadline"
         - $ref: "#/components/parameters/version"
       requestBody: {$ref: "#/components/requestBodies/Fields"}
       responses:
@@ -161,6 +162,7 @@ paths:
       summary: Set some of a listing's fields, and remove those that are null
       parameters:
         - $ref: "#/components/parameters/idempotencyKey"
+        - $ref: "#/components/parameters/deadline"
         - $ref: "#/components/parameters/version"
       requestBody: {$ref: "#/components/requestBodies/Fields"}
       responses:
@@ -172,6 +174,7 @@ paths:
       summary: Remove a listing
       parameters:
         - $ref: "#/components/parameters/idempotencyKey"
+        - $ref: "#/components/parameters/deadline"
         - $ref: "#/components/parameters/version"
       responses:
         "200": {$ref: "#/components/responses/Written"}
@@ -200,6 +203,7 @@ paths:
       summary: Create a listing, or replace all of it
       parameters:
         - $ref: "#/components/parameters/idempotencyKey"
+        - $ref: "#/components/parameters/deadline"
         - $ref: "#/components/parameters/version"
       requestBody: {$ref: "#/components/requestBodies/Fields"}
       responses:
@@ -211,6 +215,7 @@ paths:
       summary: Set some of a listing's fields, and remove those that are null
       parameters:
         - $ref: "#/components/parameters/idempotencyKey"
+        - $ref: "#/components/parameters/deadline"
         - $ref: "#/components/parameters/version"
       requestBody: {$ref: "#/components/requestBodies/Fields"}
       responses:
@@ -222,6 +227,7 @@ paths:
       summary: Remove a listing
       parameters:
         - $ref: "#/components/parameters/idempotencyKey"
+        - $ref: "#/components/parameters/deadline"
         - $ref: "#/components/parameters/version"
       responses:
         "200": {$ref: "#/components/responses/Written"}
@@ -234,6 +240,7 @@ paths:
       summary: Apply a batch, all at once or not at all
       parameters:
         - $ref: "#/components/parameters/idempotencyKey"
+        - $ref: "#/components/parameters/deadline"
       requestBody:
         required: true
         description: One operation on each line; up to 10,000 and 32 MiB.
@@ -608,6 +615,13 @@ components:
       name: version
       in: query
       schema: {$ref: "#/components/schemas/Version"}
+    deadline:
+      name: Tessera-Deadline
+      in: header
+      description: >-
+        When the client gives up, in milliseconds since 1970. Past it the request gets `unavailable`
+        with `now_ms`. Changes of the configuration and of the primary take it too.
+      schema: {type: integer, format: int64}
     idempotencyKey:
       name: Idempotency-Key
       in: header
@@ -721,7 +735,7 @@ components:
         version: {$ref: "#/components/schemas/Version"}
         if:
           $ref: "#/components/schemas/Conditions"
-          description: Unless it holds for each of the operation's listings, the batch gets `precondition_failed`.
+          description: Unless it holds for each of the operation's listings, the batch gets `precondition_failed`. Its member `$stored` maps members to the values that they must be stored with.
         add:
           type: object
           description: Beside `patch` or `patch_where`, amounts to add to decimals, integers and numbers.
@@ -1067,6 +1081,7 @@ components:
             - outcome_unknown
         detail: {type: string}
         retryable: {type: boolean}
+        now_ms: {type: integer, format: int64, description: "The node's clock, if the deadline had passed."}
         remembered:
           type: boolean
           description: This refusal is the answer to every try under the write's Idempotency-Key.
