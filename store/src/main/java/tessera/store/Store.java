@@ -155,7 +155,7 @@ public final class Store implements AutoCloseable {
 
   /** A random id that lasts until the store knowingly loses records. */
   public long diskId() {
-    return identity.diskId();
+    return identity.diskId() + identity.logNote().losses();
   }
 
   /** The newest epoch that was promised. */

@@ -19,6 +19,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tessera.store.env.Loop.Lane;
 import tessera.store.file.Checksums;
@@ -224,6 +225,74 @@ class RecoveryTest {
 
     assertThat(rig.store.promised()).isEqualTo(new Epoch(9));
     assertThat(rig.store.diskId()).isEqualTo(diskId);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theLossOfTheNewestLogFileChangesTheDiskIdAndCostsNoOtherRecord(boolean onlyEmptied)
+      throws IOException {
+    rig.save(put("a", 1));
+    LogId kept = rig.store.last();
+    rig.restart();
+    rig.lead().save(put("b", 1));
+    rig.store.close();
+    Path newest = rig.path.resolve(rig.files("log").getLast());
+    Files.delete(newest);
+    if (onlyEmptied) {
+      Files.createFile(newest);
+    }
+
+    rig.open();
+    long renewed = rig.store.diskId();
+    assertThat(renewed).isNotEqualTo(diskId);
+    assertThat(rig.store.last()).isEqualTo(kept);
+
+    rig.restart();
+    rig.lead().save(put("c", 1));
+    rig.restart();
+    assertThat(rig.store.diskId()).isEqualTo(renewed);
+    assertThat(rig.lead().stock()).containsOnlyKeys("a", "c");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"8, 1", "6, 1", "3, 1", "8, 8"})
+  void aDamagedFrameIsMendedFromItsRecord(int before, int bytes) throws IOException {
+    rig.save(put("a", 1));
+    rig.save(put("b", 1));
+    byte[] record = rig.store.read(rig.store.last().position()).bytes();
+    rig.save(put("c", 1));
+    LogId last = rig.store.last();
+    rig.store.close();
+    String log = rig.files("log").getLast();
+    for (int i = 0; i < bytes; i++) {
+      flip(log, offsetOf(record, log) - before + i);
+    }
+
+    rig.open();
+
+    assertThat(rig.store.last()).isEqualTo(last);
+    assertThat(rig.store.diskId()).isEqualTo(diskId);
+    assertThat(rig.lead().stock()).containsOnlyKeys("a", "b", "c");
+  }
+
+  @Test
+  void aRecordThatIsLostWithItsFrameChangesTheDiskIdAndCostsNoEarlierRecord() throws IOException {
+    rig.save(put("a", 1));
+    LogId kept = rig.store.last();
+    rig.save(put("b", 1));
+    byte[] record = rig.store.read(kept.position().next()).bytes();
+    rig.save(put("c", 1));
+    rig.store.close();
+    String log = rig.files("log").getLast();
+    int offset = offsetOf(record, log);
+    flip(log, offset - 1);
+    flip(log, offset + 1);
+
+    rig.open();
+
+    assertThat(rig.store.last()).isEqualTo(kept);
+    assertThat(rig.store.diskId()).isNotEqualTo(diskId);
+    assertThat(rig.lead().stock()).containsOnlyKeys("a");
   }
 
   private void load() {

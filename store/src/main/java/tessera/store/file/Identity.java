@@ -18,6 +18,7 @@ public final class Identity {
   private static final int SECOND_SLOT = 4096;
 
   private final Disk.File file;
+  private final LogNote logNote;
   private volatile long clusterId;
   private long diskId;
   private Epoch promised = Epoch.NONE;
@@ -27,13 +28,14 @@ public final class Identity {
     file = disk.open(NAME).orElseGet(() -> disk.create(NAME));
     try {
       // Writing it back mends a bad slot, and syncs a change that a killed process left unsynced.
-      Optional<long[]> first = read(0);
+      Optional<long[]> first = SLOT.decodeAt(file, 0);
       if (first.isPresent()) {
         file.sync();
         write(SECOND_SLOT, first.get());
       } else {
-        read(SECOND_SLOT).ifPresent(values -> write(0, values));
+        SLOT.decodeAt(file, SECOND_SLOT).ifPresent(values -> write(0, values));
       }
+      logNote = new LogNote(file, diskId);
     } catch (RuntimeException failure) {
       file.close();
       throw failure;
@@ -47,6 +49,10 @@ public final class Identity {
 
   public long diskId() {
     return diskId;
+  }
+
+  public LogNote logNote() {
+    return logNote;
   }
 
   public Epoch promised() {
@@ -72,6 +78,7 @@ public final class Identity {
   /** Switches, in one step, to the log and checkpoint that are named after another disk id. */
   public void renew(long newDiskId) {
     store(clusterId, newDiskId, promised.value());
+    logNote.switchTo(newDiskId);
   }
 
   /** Writes and syncs a byte that means nothing. Any thread. */
@@ -86,13 +93,6 @@ public final class Identity {
 
   public void close() {
     file.close();
-  }
-
-  private Optional<long[]> read(int offset) {
-    if (file.length() < offset + SLOT.sizeBytes()) {
-      return Optional.empty();
-    }
-    return SLOT.decode(Sectors.salvage(file, offset, SLOT.sizeBytes()));
   }
 
   private void store(long... values) {

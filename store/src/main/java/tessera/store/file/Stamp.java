@@ -5,6 +5,7 @@ import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.util.Optional;
+import tessera.store.env.Disk;
 
 /**
  * The format of a few numbers that stand alone, such as a header or a footer: {@code magic:i32
@@ -45,6 +46,13 @@ public record Stamp(int magic, int version, int values) {
     long[] numbers = new long[values];
     in.asLongBuffer().get(numbers);
     return Optional.of(numbers);
+  }
+
+  /** Decodes the stamp at an offset, which may be past the file's end or be unreadable. */
+  Optional<long[]> decodeAt(Disk.File file, int offset) {
+    return file.length() < offset + sizeBytes()
+        ? Optional.empty()
+        : decode(Sectors.salvage(file, offset, sizeBytes()));
   }
 
   /** Decodes the stamp with which an extent ends. */

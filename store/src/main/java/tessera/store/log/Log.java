@@ -7,6 +7,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.LongConsumer;
 import tessera.store.Blob;
 import tessera.store.env.Loop.Lane;
 import tessera.store.file.DataFile;
@@ -24,6 +25,10 @@ public final class Log {
 
   private final Host host;
   private final long diskId;
+
+  /** Told, on the thread that synced it, the number of the newest file that has a record. */
+  private final LongConsumer onSynced;
+
   private final List<LogFile> files = new ArrayList<>();
   private final NavigableMap<Position, Epoch> epochStarts = new TreeMap<>();
   private final NavigableMap<Position, List<Blob>> needs = new TreeMap<>();
@@ -37,7 +42,8 @@ public final class Log {
   private boolean syncing;
   private long truncations;
 
-  Log(Host host, long diskId, LogId checkpoint, long nextFileNumber) {
+  Log(Host host, long diskId, LogId checkpoint, long nextFileNumber, LongConsumer onSynced) {
+    this.onSynced = onSynced;
     this.host = host;
     this.diskId = diskId;
     this.nextFileNumber = nextFileNumber;
@@ -49,14 +55,14 @@ public final class Log {
 
   /** Durably creates the empty log of a new disk id, for {@link LogRecovery} to find. */
   public static void create(Host host, long diskId, LogId after) {
-    Log log = new Log(host, diskId, after, 1);
+    Log log = new Log(host, diskId, after, 1, _ -> {});
     log.startFile(after.position().next());
     log.syncNow();
   }
 
   /** A log with no records and no file, which can take none. */
   public static Log none(Host host) {
-    return new Log(host, 0, LogId.START, 1);
+    return new Log(host, 0, LogId.START, 1, _ -> {});
   }
 
   public LogId last() {
@@ -204,7 +210,7 @@ public final class Log {
 
   public void syncNow() {
     Sync sync = planSync();
-    sync.run(host);
+    sync.run(host, onSynced);
     finish(sync);
   }
 
@@ -253,7 +259,7 @@ public final class Log {
         .runOrDie(
             Lane.SYNC,
             sync.files.stream().map(LogFile::file).toList(),
-            () -> sync.run(host),
+            () -> sync.run(host, onSynced),
             () -> {
               syncing = false;
               finish(sync);
@@ -268,7 +274,13 @@ public final class Log {
     List<LogFile> dirty =
         files.stream().filter(file -> !file.isListed || file.end() > durable.value() + 1).toList();
     boolean unlisted = dirty.stream().anyMatch(file -> !file.isListed);
-    return new Sync(dirty, unlisted, last.position(), truncations);
+    long newestFile =
+        dirty.stream()
+            .filter(file -> file.end() > file.first())
+            .mapToLong(LogFile::number)
+            .max()
+            .orElse(0);
+    return new Sync(dirty, unlisted, newestFile, last.position(), truncations);
   }
 
   private void finish(Sync sync) {
@@ -302,12 +314,14 @@ public final class Log {
     return files.get(index);
   }
 
-  private record Sync(List<LogFile> files, boolean directory, Position upTo, long truncations) {
-    void run(Host host) {
+  private record Sync(
+      List<LogFile> files, boolean directory, long newestFile, Position upTo, long truncations) {
+    void run(Host host, LongConsumer onSynced) {
       files.forEach(file -> file.file().sync());
       if (directory) {
         host.directory().sync();
       }
+      onSynced.accept(newestFile);
     }
   }
 }

@@ -8,6 +8,9 @@ import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.zip.CRC32C;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import tessera.index.io.CorruptDataException;
 import tessera.store.SizeLimits;
 import tessera.store.env.DiskFullException;
@@ -33,9 +36,11 @@ import tessera.store.part.Piece;
  * frame's check depends on its place, so that a record's content cannot pass for a frame.
  */
 final class LogFile {
+  private static final Logger LOG = LoggerFactory.getLogger(LogFile.class);
   private static final Pattern RECORD_NAME = Pattern.compile("record-(\\d{1,18})");
   private static final Stamp HEADER = new Stamp(0x474c5354, 1, 1); // "TSLG"
   private static final int FRAME_BYTES = 2 * Integer.BYTES;
+  private static final int SEARCH_BYTES = 64 << 10;
   private static final long UNSIZED = -1;
   private static final long SEALED = 0;
 
@@ -79,11 +84,14 @@ final class LogFile {
     return new LogFile(name, directory.create(name.text()));
   }
 
-  /** Opens a file for reading. What follows its last record is unknown, so it takes no more. */
+  /**
+   * Opens a file for reading, and puts right the frames of sound records. What follows its last
+   * record is unknown, so it takes no more.
+   */
   static LogFile open(Directory directory, Name name) {
     LogFile found = new LogFile(name, directory.open(name.text()));
     long offset = found.endOffset;
-    for (int length; (length = found.readableFrameLength(offset)) > 0; ) {
+    for (int length; (length = found.mendedFrameLength(offset)) > 0; ) {
       offset += FRAME_BYTES + length;
     }
     found.file.usedUpTo(Math.min(offset, found.file.length()));
@@ -93,6 +101,10 @@ final class LogFile {
 
   DataFile file() {
     return file;
+  }
+
+  long number() {
+    return name.number;
   }
 
   long first() {
@@ -183,6 +195,11 @@ final class LogFile {
     }
   }
 
+  /** During recovery: whether a record is framed next, sound or not. */
+  boolean nextIsFramed() {
+    return frameLength(endOffset) > 0;
+  }
+
   /** During recovery: whether the next record is too large ever to have been sent to a standby. */
   boolean nextIsUnshippable() {
     return frameLength(endOffset) > SizeLimits.FIRST_RELEASE_FRAME_BYTES;
@@ -260,6 +277,42 @@ final class LogFile {
 
   private byte[] frame(long offset, int length) {
     return Layouts.wrap(new byte[FRAME_BYTES]).putInt(length).putInt(check(offset, length)).array();
+  }
+
+  private int mendedFrameLength(long offset) {
+    int framed = readableFrameLength(offset);
+    int length = framed > 0 ? 0 : lengthOfSoundRecord(offset + FRAME_BYTES);
+    if (length > 0) {
+      try {
+        file.overwrite(offset, frame(offset, length));
+        LOG.warn("Mended the frame at byte {} of {}", offset, file.name());
+      } catch (DiskFullException neverWritten) {
+        return 0;
+      }
+    }
+    return Math.max(framed, length);
+  }
+
+  /** Finds where a record ends by its trailer, which has the checksum of all before it; or 0. */
+  private int lengthOfSoundRecord(long start) {
+    long end = Math.min(file.length(), start + SizeLimits.FRAME_BYTES);
+    if (start >= end || file.salvage(start, 1)[0] == 0) {
+      return 0; // A record begins with its version.
+    }
+    CRC32C crc = new CRC32C();
+    for (long at = start; at + LogRecord.TRAILER_BYTES <= end; at += SEARCH_BYTES) {
+      byte[] bytes =
+          file.salvage(at, (int) Math.min(SEARCH_BYTES + LogRecord.TRAILER_BYTES - 1, end - at));
+      ByteBuffer words = Layouts.wrap(bytes);
+      for (int i = 0; i + LogRecord.TRAILER_BYTES <= bytes.length; i++) {
+        if (words.getInt(i + Integer.BYTES) == LogRecord.MAGIC
+            && words.getInt(i) == (int) crc.getValue()) {
+          return (int) (at + i - start) + LogRecord.TRAILER_BYTES;
+        }
+        crc.update(bytes[i]);
+      }
+    }
+    return 0;
   }
 
   /** Not for finding where the log ends: a frame that cannot be read is no sign of that. */

@@ -27,7 +27,7 @@ import tessera.store.part.Part;
 public final class LogRecord {
   static final int TRAILER_BYTES = 2 * Integer.BYTES;
 
-  private static final int MAGIC = 0x43525354; // "TSRC"
+  static final int MAGIC = 0x43525354; // "TSRC"
 
   private final byte[] bytes;
   private final LogId id;

@@ -11,6 +11,7 @@ import org.slf4j.LoggerFactory;
 import tessera.index.io.CorruptDataException;
 import tessera.store.file.DataFile;
 import tessera.store.file.Host;
+import tessera.store.file.LogNote;
 import tessera.store.part.Piece;
 
 /** Finds the log that a disk holds: the longest chain of sound records after the checkpoint. */
@@ -25,9 +26,12 @@ public final class LogRecovery {
   private final List<LogFile> chain = new ArrayList<>();
 
   private final long nextFileNumber;
+  private final LogNote note;
+  private final boolean lacksNewestFile;
   private Position knownCommitted = Position.START;
 
-  public LogRecovery(Host host, long diskId) {
+  public LogRecovery(Host host, long diskId, LogNote note) {
+    this.note = note;
     this.host = host;
     this.diskId = diskId;
     List<LogFile.Name> names =
@@ -42,7 +46,11 @@ public final class LogRecovery {
       chain.add(file);
       filesByName.put(name.text(), file.file());
     }
-    nextFileNumber = names.isEmpty() ? 1 : names.getLast().number() + 1;
+    long newest = names.isEmpty() ? 0 : names.getLast().number();
+    nextFileNumber = Math.max(newest, note.newestFile()) + 1;
+    lacksNewestFile =
+        newest < note.newestFile()
+            || (newest > 0 && newest == note.newestFile() && chain.getLast().framed().isEmpty());
   }
 
   /** A log file in which the checkpoint says that a part lies. */
@@ -55,8 +63,10 @@ public final class LogRecovery {
   }
 
   /**
-   * Reads and syncs the records after a checkpoint. A torn tail is left behind; if records are lost
-   * that had been synced, it throws {@link CorruptDataException}.
+   * Reads and syncs the records after a checkpoint. A torn tail is left behind. If a synced record
+   * is damaged, so that a peer's copy can mend it, this throws {@link CorruptDataException}. If
+   * synced records have gone with their frames or their file, it notes the loss and keeps those
+   * before.
    */
   public Log recover(LogId checkpoint) {
     long wanted = checkpoint.position().next().value();
@@ -66,9 +76,11 @@ public final class LogRecovery {
     if (chain.isEmpty() || chain.getFirst().first() > wanted) {
       throw new CorruptDataException("the log", "no file holds record " + wanted);
     }
-    Log log = new Log(host, diskId, checkpoint, nextFileNumber);
+    Log log =
+        new Log(host, diskId, checkpoint, nextFileNumber, number -> note.noteFile(diskId, number));
     long reached = chain.getFirst().first();
     long synced = checkpoint.position().value();
+    boolean framed = false;
     for (int i = 0; i < chain.size(); i++) {
       LogFile file = chain.get(i);
       long limit = limitOf(i);
@@ -76,6 +88,7 @@ public final class LogRecovery {
       if (file.first() == reached) {
         scan(file, limit, log);
         reached = file.end();
+        framed = reached < limit && file.nextIsFramed();
         if (reached < limit && file.nextIsUnshippable()) {
           // A commit needs a standby's copy, so neither it nor any later record was acknowledged.
           LOG.warn(
@@ -86,8 +99,15 @@ public final class LogRecovery {
         }
       }
     }
-    if (reached <= synced) {
+    if (reached <= synced && (framed || reached < wanted)) {
       throw new CorruptDataException(LogFile.recordName(reached), "it was synced and is lost");
+    }
+    if (reached <= synced || lacksNewestFile) {
+      LOG.error(
+          "The log has lost synced records after {}, so this node is no witness to what it had{}",
+          log.last(),
+          lacksNewestFile ? ": its newest file is missing or empty" : "");
+      note.noteLoss();
     }
     log.syncNow();
     return log;

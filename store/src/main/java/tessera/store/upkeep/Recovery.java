@@ -90,7 +90,7 @@ public final class Recovery {
     blobs.forgetAll();
     long diskId = identity.diskId();
     met.clear();
-    LogRecovery found = new LogRecovery(host, diskId);
+    LogRecovery found = new LogRecovery(host, diskId, identity.logNote());
     logMet = found;
     Checkpoint checkpoint = newestCheckpoint(diskId, found);
     Log log = found.recover(checkpoint.manifest().id());

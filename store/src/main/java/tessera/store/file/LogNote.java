@@ -1,0 +1,77 @@
+package tessera.store.file;
+
+import java.util.List;
+import tessera.store.env.Disk;
+
+/**
+ * What is known of a log outside its own files, so that their loss can be seen. It lies in the file
+ * {@code identity}, in two slots that take turns, and speaks only of the present disk id's log. Any
+ * thread.
+ */
+public final class LogNote {
+  private static final Stamp SLOT = new Stamp(0x4e4c5354, 1, 3); // "TSLN"
+  private static final List<Integer> OFFSETS = List.of(1024, 2048);
+
+  private final Disk.File file;
+  private volatile long diskId;
+  private volatile long losses;
+  private volatile long newestFile;
+  private int nextSlot;
+
+  LogNote(Disk.File file, long diskId) {
+    this.file = file;
+    this.diskId = diskId;
+    for (int slot = 0; slot < OFFSETS.size(); slot++) {
+      long[] found = SLOT.decodeAt(file, OFFSETS.get(slot)).orElse(null);
+      if (found != null
+          && found[0] == diskId
+          && (found[1] > losses || (found[1] == losses && found[2] > newestFile))) {
+        losses = found[1];
+        newestFile = found[2];
+        nextSlot = 1 - slot;
+      }
+    }
+  }
+
+  /** How often the log has been found to have lost synced records. */
+  public long losses() {
+    return losses;
+  }
+
+  /** The number of the newest file in which a record has been synced, or 0. */
+  public long newestFile() {
+    return newestFile;
+  }
+
+  /** Durably notes a file of this disk id's log, unless it or a later one has been noted. */
+  public void noteFile(long ofDiskId, long number) {
+    if (number > newestFile) {
+      synchronized (this) {
+        if (ofDiskId == diskId && number > newestFile) {
+          write(losses, number);
+        }
+      }
+    }
+  }
+
+  /** Durably counts a loss, and forgets the newest file, which may be what was lost. */
+  public synchronized void noteLoss() {
+    // In both slots, so that damage to one cannot take it back.
+    write(losses + 1, 0);
+    write(losses, 0);
+  }
+
+  synchronized void switchTo(long newDiskId) {
+    diskId = newDiskId;
+    losses = 0;
+    newestFile = 0;
+  }
+
+  private void write(long newLosses, long newFile) {
+    Sectors.overwrite(file, OFFSETS.get(nextSlot), SLOT.encode(diskId, newLosses, newFile));
+    file.sync();
+    losses = newLosses;
+    newestFile = newFile;
+    nextSlot = 1 - nextSlot;
+  }
+}
