@@ -2,13 +2,18 @@ package tessera.cli;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 import tessera.client.NodeClient;
+import tessera.client.Reply;
+import tools.jackson.databind.json.JsonMapper;
 
 @Command(
     name = "recover",
@@ -25,6 +30,13 @@ final class RecoverCommand implements Callable<Integer> {
       description = "Required. Acknowledged writes that only those nodes hold are lost for good.")
   boolean acceptDataLoss;
 
+  @Option(
+      names = "--give-up",
+      split = ",",
+      paramLabel = "NAME",
+      description = "Lost pieces to go on without. A refusal names them, and says what they held.")
+  @Nullable List<String> giveUp;
+
   @Spec CommandSpec spec;
 
   @Override
@@ -36,10 +48,19 @@ final class RecoverCommand implements Callable<Integer> {
     }
     try (var client =
         new NodeClient(target.address.toString(), PATIENCE, target.login.credentials())) {
-      String primary =
-          target.require(client, NodeClient::recover).json().path("primary").asString();
+      String primary = target.require(client, this::send).json().path("primary").asString();
       spec.commandLine().getOut().println(primary + " is now the primary.");
     }
     return 0;
+  }
+
+  private Reply send(NodeClient client) throws IOException {
+    return giveUp == null
+        ? client.recover()
+        : client.send(
+            "POST",
+            "/v1/cluster/recover",
+            JsonMapper.shared()
+                .writeValueAsString(Map.of("accept_data_loss", true, "give_up", giveUp)));
   }
 }

@@ -9,7 +9,10 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import tessera.cluster.env.Coordinator.Sighting;
 import tessera.cluster.env.Coordinator.Versioned;
 import tessera.cluster.env.Message.LogEnd;
@@ -24,32 +27,52 @@ import tessera.cluster.post.Post;
 import tessera.cluster.primary.Claimant;
 import tessera.cluster.replica.Mender;
 import tessera.index.Refusal.Code;
+import tessera.store.Blob;
 import tessera.store.log.Epoch;
 import tessera.store.log.Jump;
+import tessera.store.log.LogId;
+import tessera.store.part.PartId;
 
 /**
- * One request to take over without evidence. It gives up only what absent nodes hold, so it first
- * hears from every node that runs, and its claim then waits for each of those. On the loop.
+ * One request to take over without evidence. It gives up only what absent nodes hold, and lost
+ * pieces that the operator has named, so it first hears from every node that runs, and its claim
+ * then waits for each of those. On the loop.
  */
 final class Forcing {
+  /** What an operator gives up to go on when no node has a log. */
+  private static final String EVERYTHING = "catalogue";
+
   private static final Duration POLL = Duration.ofSeconds(3);
+  private static final int MOST_TRIES = 3;
   private static final Duration RECHECK = Duration.ofMillis(25);
   private static final Duration BETWEEN_POLLS = Duration.ofMillis(250);
 
   /** Longer than a dead node stays in the registry. */
   private static final Duration ROLL_CALL = Duration.ofSeconds(20);
 
+  private static final Logger LOG = LoggerFactory.getLogger(Forcing.class);
+
   private final Parts parts;
   private final Self self;
   private final Survey survey;
   private final Supplier<Post> post;
   private final CompletableFuture<String> result;
-  private final long startedAt;
+  private final Set<String> mayGiveUp;
+  private long startedAt;
+
+  private boolean salvaged;
+  private int tries;
 
   /** Every node that was never removed. One may run though it cannot reach the coordinators. */
   private List<Member> known = List.of();
 
-  Forcing(Parts parts, Survey survey, Supplier<Post> post, CompletableFuture<String> result) {
+  Forcing(
+      Parts parts,
+      Survey survey,
+      Supplier<Post> post,
+      Set<String> mayGiveUp,
+      CompletableFuture<String> result) {
+    this.mayGiveUp = mayGiveUp;
     this.parts = parts;
     this.self = parts.self();
     this.survey = survey;
@@ -81,8 +104,12 @@ final class Forcing {
 
   private void called(Map<Member, Opinion> opinions) {
     List<Member> witnesses = Opinion.witnesses(opinions);
+    if (salvaged && self.primary().isPresent()) {
+      result.complete(self.primary().get().name());
+      return;
+    }
     if (survey.workingPrimary(opinions).isPresent()
-        || (opinions.size() > 1 && parts.coordination().weigh(witnesses).suffices())) {
+        || (!salvaged && opinions.size() > 1 && parts.coordination().weigh(witnesses).suffices())) {
       fail(
           Code.INVALID_REQUEST,
           "the cluster is not waiting for any node, so nothing need be given up");
@@ -120,16 +147,40 @@ final class Forcing {
                 + " first, or stop it: its release cannot replay this recovery");
       }
     }
+    for (Map.Entry<Member, Opinion> entry : opinions.entrySet()) {
+      // An earlier release does not say how far a damaged log goes.
+      if (entry.getValue().trouble() != null
+          && entry.getValue().log().last().equals(LogId.START)
+          && !entry.getKey().equals(self.member())) {
+        return Optional.of(describe(entry) + ", and its log is unknown; upgrade it, or stop it");
+      }
+    }
     Map.Entry<Member, Opinion> best =
         Collections.max(
             opinions.entrySet(),
-            Comparator.<Map.Entry<Member, Opinion>, Boolean>comparing(
-                    entry -> entry.getValue().trouble() == null)
-                .thenComparing(entry -> entry.getValue().log(), LogEnd.WORST_FIRST));
+            Comparator.<Map.Entry<Member, Opinion>, LogId>comparing(
+                    entry -> entry.getValue().log().last())
+                .thenComparing(entry -> entry.getValue().trouble() == null)
+                .thenComparing(entry -> entry.getValue().log(), LogEnd.WORST_FIRST)
+                .thenComparing(entry -> entry.getKey().equals(self.member())));
     String elsewhere =
         "; send the request to " + best.getKey().name() + " at " + best.getKey().http();
-    if (post.get() instanceof Aside aside && best.getValue().trouble() == null) {
+    if (best.getValue().trouble() != null) {
+      return best.getKey().equals(self.member()) && post.get() instanceof Mender
+          ? objectionToSalvage()
+          : Optional.of(
+              describe(best)
+                  + ", and has the best log"
+                  + elsewhere
+                  + ", or stop it to go on without that log");
+    }
+    if (post.get() instanceof Aside aside) {
       return Optional.of("this node " + aside.trouble() + elsewhere);
+    }
+    if (best.getValue().log().last().equals(LogId.START) && !mayGiveUp.contains(EVERYTHING)) {
+      return Optional.of(
+          "every node that runs is empty. Start one that has data, or restore a backup; to go on with no listings, add "
+              + option(Stream.of(EVERYTHING)));
     }
     LogEnd log = best.getValue().log();
     if (log.last().compareTo(self.store().last()) > 0
@@ -139,13 +190,47 @@ final class Forcing {
     return Optional.empty();
   }
 
-  private void force(List<Member> witnesses) {
-    if (post.get() instanceof Mender) {
-      parts.host().startOver("an operator is forcing a recovery, and no node is sound");
-      callRoll();
-      return;
+  private Optional<String> objectionToSalvage() {
+    List<Blob> lost = self.store().repairs().wanted();
+    if (lost.isEmpty()) {
+      return Optional.of("this node is still checking its files");
     }
+    if (lost.stream().map(Blob::name).allMatch(mayGiveUp::contains)) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        "no node that runs has a sound copy of %s. Put a backup's file of that name in this node's directory; or, to go on without it and keep the rest, add %s"
+            .formatted(
+                lost.stream().map(Forcing::describe).collect(Collectors.joining(", ")),
+                option(Stream.concat(mayGiveUp.stream(), lost.stream().map(Blob::name)))));
+  }
+
+  private static String describe(Map.Entry<Member, Opinion> node) {
+    return node.getKey().name() + " " + node.getValue().trouble();
+  }
+
+  private static String describe(Blob lost) {
+    String content =
+        PartId.parse(lost.name())
+            .map(
+                part ->
+                    switch (part.kind()) {
+                      case KEYS -> "idempotency keys";
+                      case VERSIONS -> "versions";
+                      case CHANGES -> "changes, without which their segment goes too";
+                      case SEGMENT, IMAGE -> "listings";
+                    })
+            .orElse("the log, without which all later writes go too");
+    return "%s (%d bytes of %s)".formatted(lost.name(), lost.lengthBytes(), content);
+  }
+
+  private static String option(Stream<String> names) {
+    return "--give-up " + names.distinct().sorted().collect(Collectors.joining(","));
+  }
+
+  private void force(List<Member> witnesses) {
     Roster polled = self.roster();
+    Post asked = post.get();
     parts
         .coordination()
         .read(
@@ -155,12 +240,44 @@ final class Forcing {
                       found ->
                           found.record().roster().equals(polled)
                               || found.record().roster().isLost());
-              if (unchanged.isEmpty() || post.get() instanceof Aside || isTakingOver()) {
+              if (unchanged.isEmpty() || !post.get().equals(asked) || isTakingOver()) {
                 fail(Code.UNAVAILABLE, "the coordinators did not answer, or a takeover has begun");
+                return;
+              }
+              if (asked instanceof Mender) {
+                salvage(unchanged.get(), asked);
                 return;
               }
               parts.host().claim(unchanged.get(), new Mandate(/* forced= */ true, witnesses));
               awaitPrimaryAfter(self.epoch());
+            });
+  }
+
+  /** What is left is a new history, which needs an epoch of its own. It is then the best log. */
+  private void salvage(Versioned record, Post mender) {
+    Roster recorded = record.record().roster();
+    Roster claim = recorded.forcedBy(self.member(), Claimant.forcedEpoch(self, recorded));
+    parts
+        .coordination()
+        .compareAndSet(
+            record,
+            claim,
+            outcome -> {
+              if (outcome.isEmpty()
+                  || !self.epoch().equals(claim.epoch())
+                  || !post.get().equals(mender)) {
+                fail(Code.UNAVAILABLE, "the coordinators did not answer, or a takeover has begun");
+                return;
+              }
+              LOG.warn("An operator gives up {}", mayGiveUp);
+              salvaged = self.store().salvage(mayGiveUp);
+              if (salvaged || (self.store().isWrecked() && ++tries < MOST_TRIES)) {
+                // Other damage may have come to light, which a peer may be able to mend.
+                startedAt = self.now();
+                callRoll();
+              } else {
+                fail(Code.UNAVAILABLE, "that failed, and the log of " + self.name() + " says why");
+              }
             });
   }
 

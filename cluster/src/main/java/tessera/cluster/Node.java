@@ -69,6 +69,7 @@ import tessera.store.Image;
 import tessera.store.Store;
 import tessera.store.env.DiskFullException;
 import tessera.store.env.Loop;
+import tessera.store.log.Position;
 
 /**
  * One member of a cluster: it routes messages and time to its parts, and holds one {@link Post}.
@@ -300,7 +301,7 @@ public final class Node implements Network.Listener, AutoCloseable {
     return new Opinion(
         id,
         self.roster(),
-        trouble == null ? new LogEnd(store.last(), store.retainedAfter()) : LogEnd.NONE,
+        new LogEnd(store.lastSound(), trouble == null ? store.retainedAfter() : Position.START),
         silentNanos,
         trouble == null
             && parts.coordination().isInTouch()

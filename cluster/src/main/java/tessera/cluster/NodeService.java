@@ -1,6 +1,7 @@
 package tessera.cluster;
 
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -92,8 +93,8 @@ record NodeService(
   }
 
   @Override
-  public CompletableFuture<String> forceRecovery() {
-    return onLoop(operator::forceRecovery);
+  public CompletableFuture<String> forceRecovery(Set<String> mayGiveUp) {
+    return onLoop(result -> operator.forceRecovery(mayGiveUp, result));
   }
 
   @Override

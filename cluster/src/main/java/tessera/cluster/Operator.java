@@ -156,8 +156,8 @@ final class Operator {
     }
   }
 
-  void forceRecovery(CompletableFuture<String> result) {
-    new Forcing(parts, survey, post, result).start();
+  void forceRecovery(Set<String> mayGiveUp, CompletableFuture<String> result) {
+    new Forcing(parts, survey, post, mayGiveUp, result).start();
   }
 
   private void awaitPrimaryAfter(Epoch epoch, long since, CompletableFuture<String> result) {

@@ -13,6 +13,7 @@ import tessera.cluster.fresh.LatestQueries;
 import tessera.index.Refusal;
 import tessera.index.Refusal.Code;
 import tessera.store.Token;
+import tessera.store.log.Epoch;
 import tessera.store.read.Snapshot;
 import tessera.store.read.Snapshots;
 
@@ -184,6 +185,21 @@ final class Reads {
             });
       } else {
         attempt();
+      }
+      Epoch reached = self.store().committed().epoch();
+      if (waiters.contains(this) && hasTokenAfter(reached)) {
+        latest.find(this::refuseIfOfAnotherHistory);
+      }
+    }
+
+    private boolean hasTokenAfter(Epoch epoch) {
+      return terms.tokens().stream().anyMatch(token -> token.epoch().leapsFrom(epoch));
+    }
+
+    /** The latest token follows all that this history has issued. A restore may have gone back. */
+    private void refuseIfOfAnotherHistory(Token newest) {
+      if (hasTokenAfter(newest.epoch())) {
+        refuse(Code.WRITE_LOST.because("the token is of a history that was given up"));
       }
     }
 

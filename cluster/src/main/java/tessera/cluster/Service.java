@@ -1,6 +1,7 @@
 package tessera.cluster;
 
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import tessera.cluster.env.Front;
@@ -74,7 +75,14 @@ public interface Service {
    * Takes over without evidence, giving up writes that only absent nodes hold; gives the new
    * primary's name.
    */
-  CompletableFuture<String> forceRecovery();
+  default CompletableFuture<String> forceRecovery() {
+    return forceRecovery(Set.of());
+  }
+
+  /**
+   * The same, giving up also these pieces if no node has them. A refusal names those that it must.
+   */
+  CompletableFuture<String> forceRecovery(Set<String> mayGiveUp);
 
   /**
    * Prepares the node to stop: it hands over if it is the primary, and has itself replaced if it is

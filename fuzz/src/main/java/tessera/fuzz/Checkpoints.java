@@ -26,6 +26,7 @@ import tessera.store.log.LogId;
 import tessera.store.log.Position;
 import tessera.store.manifest.CheckpointCodec;
 import tessera.store.manifest.History;
+import tessera.store.manifest.Losses;
 import tessera.store.manifest.Manifest;
 import tessera.store.part.Part;
 import tessera.store.part.PartId;
@@ -89,7 +90,7 @@ final class Checkpoints implements Target, CheckpointCodec.Locator {
   @Override
   public boolean run(byte[] input) {
     try (scratch) {
-      return CheckpointCodec.read(MemorySegment.ofArray(input), this).isReadable();
+      return CheckpointCodec.read(MemorySegment.ofArray(input), this, Losses.NONE).isReadable();
     } catch (RuntimeException malformed) {
       return false;
     } finally {

@@ -5,9 +5,11 @@ import static tessera.index.Refusal.Code.INVALID_REQUEST;
 import static tessera.index.Refusal.Code.LAGGING;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -111,12 +113,16 @@ final class Administration {
   void recover(Exchange exchange) {
     Arguments arguments = Arguments.of(exchange);
     boolean accepted = arguments.takeFlag("accept_data_loss");
+    List<String> giveUp = arguments.takeTexts("give_up");
     arguments.refuseRest();
     if (!accepted) {
       throw INVALID_REQUEST.because(
           "accept_data_loss: must be true, since writes that only absent nodes hold are given up");
     }
-    ifStillWanted(exchange, service::forceRecovery, Administration::namePrimary);
+    ifStillWanted(
+        exchange,
+        () -> service.forceRecovery(giveUp == null ? Set.of() : Set.copyOf(giveUp)),
+        Administration::namePrimary);
   }
 
   /** For an action that tests for itself, when it acts, that the cluster still calls for it. */

@@ -40,10 +40,10 @@ import tessera.store.part.PartId;
 import tessera.store.part.Stored;
 import tessera.store.read.KeptStates;
 import tessera.store.read.Snapshots;
-import tessera.store.upkeep.Holdings;
 import tessera.store.upkeep.Recovery;
 import tessera.store.upkeep.Repairs;
 import tessera.store.upkeep.Upkeep;
+import tessera.store.upkeep.Wreck;
 import tessera.store.write.EpochWriter;
 import tessera.store.write.ReclaimPolicy;
 import tessera.store.write.Writer;
@@ -70,7 +70,7 @@ public final class Store implements AutoCloseable {
   /**
    * What the disk holds, while damage keeps it from being recovered. The store then seems empty.
    */
-  private @Nullable Holdings wreck;
+  private @Nullable Wreck wreck;
 
   private @Nullable EpochWriter writer;
   private long merges;
@@ -101,7 +101,7 @@ public final class Store implements AutoCloseable {
     if (identity.diskId() == 0) {
       recovery.switchToEmpty();
     }
-    repairs = new Repairs(host, blobs, () -> wreck != null ? wreck : upkeep());
+    repairs = new Repairs(host, disk, blobs, () -> wreck != null ? wreck : upkeep());
     upkeep = recover();
   }
 
@@ -388,6 +388,39 @@ public final class Store implements AutoCloseable {
     upkeep.start(this::leads);
   }
 
+  /** The last record that a {@link #salvage} could keep, even while the store is wrecked. */
+  public LogId lastSound() {
+    return wreck != null ? wreck.lastSound() : last();
+  }
+
+  /**
+   * Goes on without those of the named pieces that are damaged, as a new history of the promised
+   * epoch, with a new disk id. If it meets other damage it gives up nothing, and is wrecked.
+   *
+   * @return whether it did
+   */
+  public boolean salvage(Set<String> mayGiveUp) {
+    requireNoWriter();
+    upkeep.stop();
+    repairs.forget();
+    boolean switched = false;
+    try {
+      recovery.switchToSalvage(mayGiveUp, promised());
+      switched = true;
+    } catch (CorruptDataException damage) {
+      wreck = recovery.wreck();
+      if (repairs.examineNow(damage)) {
+        upkeep = recovery.placeholder();
+        return false;
+      }
+      LOG.error("Cannot go on without {}: {}", mayGiveUp, damage.getMessage());
+    } catch (DiskFullException full) {
+      LOG.error("No room to go on without {}", mayGiveUp);
+    }
+    reopen();
+    return switched;
+  }
+
   /** Whether files that were found on the disk are still being checked, and so are not held yet. */
   public boolean isSurveying() {
     return blobs.isSurveying();
@@ -487,6 +520,8 @@ public final class Store implements AutoCloseable {
     if (wreck == null) {
       blobs.survey();
       upkeep.start(this::leads);
+    } else {
+      host.room().refresh(/* mayGrow= */ false);
     }
   }
 

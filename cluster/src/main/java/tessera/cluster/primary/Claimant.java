@@ -94,7 +94,7 @@ public final class Claimant implements Post {
     this.recorded = roster.epoch();
     this.claim =
         forced
-            ? roster.forcedBy(self.member(), forcedEpoch(roster))
+            ? roster.forcedBy(self.member(), forcedEpoch(self, roster))
             : roster.claimedBy(self.member());
     this.movedAt = self.now();
     LOG.info("Claiming epoch {}{}", claim.epoch(), forced ? " by force" : "");
@@ -113,7 +113,7 @@ public final class Claimant implements Post {
   }
 
   /** Once the record is lost nobody knows how far the epochs went, just as after a backup. */
-  private Epoch forcedEpoch(Roster recorded) {
+  public static Epoch forcedEpoch(Self self, Roster recorded) {
     long wallMillis = self.loop().wallMillis();
     return recorded.isLost()
         ? Jump.restoredAfter(self.epoch(), wallMillis)

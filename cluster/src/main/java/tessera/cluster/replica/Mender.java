@@ -94,6 +94,7 @@ public final class Mender implements Aside {
     } else if (round != null) {
       advance(round, wanted);
     } else if (rounds.isDue()) {
+      repairs.lookInDirectory();
       polling = true;
       parts.polls().ask(self.others().toList(), POLL, this::begin);
     }
@@ -180,7 +181,12 @@ public final class Mender implements Aside {
       return;
     }
     Roster roster = self.roster();
-    boolean forced = roster.claimant() != null && roster.forcedIn().equals(roster.epoch());
+    // Not at the claim: the recovery has chosen another log only once it has opened its epoch.
+    boolean forced =
+        roster.claimant() != null
+            && roster.forcedIn().equals(roster.epoch())
+            && opinions.values().stream()
+                .anyMatch(opinion -> opinion.log().last().epoch().equals(roster.epoch()));
     if (forced || (opinions.size() > 1 && isDispensable(opinions))) {
       parts.host().startOver("it " + trouble() + ", and no peer has one");
     } else if (complaints.isDue()) {

@@ -3,6 +3,7 @@ package tessera.cluster.replica;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -116,7 +117,11 @@ final class Vigil {
   /** The primary has asked this node to take over. */
   void succeed() {
     Epoch asked = self.epoch();
-    claimIf(List.of(), roster -> roster.epoch().equals(asked));
+    // A standby that stood still may find the request long after the primary has dropped it.
+    boolean listed = self.roster().lists(self.name());
+    claimIf(
+        List.of(),
+        roster -> roster.epoch().equals(asked) && (!listed || roster.lists(self.name())));
   }
 
   void close() {
@@ -179,7 +184,7 @@ final class Vigil {
             "No primary; waiting for {}",
             evidence.suffices() ? "a second node" : evidence.waitingFor());
       }
-    } else if (!mayRestOnCopies(evidence, opinions) && isMyTurn(opinions)) {
+    } else if (!mayRestOnCopies(evidence, opinions) && isMyTurn(ofWitnesses(opinions))) {
       LOG.info(
           "Taking over: {}, and {} agree",
           roster.primary().map(this::describeSilence).orElse("there is no primary"),
@@ -203,6 +208,16 @@ final class Vigil {
             primary.name(),
             silence().toMillis(),
             self.isUnreachable(primary) ? " since its connection ended" : "");
+  }
+
+  /** This node's own, and those of the nodes whose logs could be adopted. */
+  private Map<Member, Opinion> ofWitnesses(Map<Member, Opinion> opinions) {
+    Map<Member, Opinion> sound = new LinkedHashMap<>(opinions);
+    sound
+        .entrySet()
+        .removeIf(
+            entry -> entry.getValue().trouble() != null && !entry.getKey().equals(self.member()));
+    return sound;
   }
 
   private boolean isMyTurn(Map<Member, Opinion> opinions) {

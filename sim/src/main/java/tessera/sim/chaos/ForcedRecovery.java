@@ -5,13 +5,14 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.Set;
 import tessera.cluster.ReadTerms;
-import tessera.cluster.Service;
 import tessera.index.Refusal;
 import tessera.sim.cluster.Cluster;
 import tessera.sim.cluster.Machine;
 import tessera.store.Token;
 import tessera.store.log.Epoch;
+import tessera.store.log.LogId;
 
 /** What an operator does for a cluster that cannot have evidence, and what must come of it. */
 record ForcedRecovery(Cluster cluster) {
@@ -27,6 +28,7 @@ record ForcedRecovery(Cluster cluster) {
         throw cluster.stuck("a forced recovery failed: " + refusal.detail());
       }
       cluster.runFor(Duration.ofSeconds(1));
+      emptyThoseAsideWithBetterLogs();
       forceThrough(
           Collections.max(
               cluster.running(),
@@ -58,9 +60,31 @@ record ForcedRecovery(Cluster cluster) {
     }
   }
 
+  /** One of the two ways that the refusal offers. A salvage would leave the history's checks. */
+  private void emptyThoseAsideWithBetterLogs() {
+    List<Machine> sound = cluster.running().stream().filter(Machine::takesPart).toList();
+    LogId best =
+        sound.stream()
+            .map(each -> each.store().last())
+            .max(Comparator.naturalOrder())
+            .orElse(LogId.START);
+    cluster.running().stream()
+        .filter(each -> !each.takesPart())
+        .filter(
+            each ->
+                each.store().lastSound().compareTo(best) > 0
+                    || each.store().lastSound().equals(LogId.START))
+        .forEach(
+            each -> {
+              each.wipe();
+              each.start();
+            });
+    cluster.runFor(Duration.ofSeconds(1));
+  }
+
   private void forceThrough(Machine machine) {
     cluster.world().note(() -> "*** an operator forces a recovery through " + machine);
-    cluster.await(machine.call(Service::forceRecovery));
+    cluster.await(machine.call(service -> service.forceRecovery(Set.of("catalogue"))));
   }
 
   private boolean isHonoured(Machine machine, Token token) {

@@ -19,6 +19,7 @@ import tessera.index.Refusal.Code;
 import tessera.sim.cluster.Machine;
 import tessera.sim.world.SimulatedCoordinator.Fate;
 import tessera.sim.world.SimulatedCoordinator.Kind;
+import tessera.store.log.Epoch;
 import tessera.store.write.WriteOutcome;
 import tessera.store.write.WriteOutcome.Saved;
 
@@ -121,5 +122,19 @@ class HandoverTest extends Scenario {
                 .distinct())
         .isEmpty();
     assertThat(cluster.primary()).isEqualTo(primary);
+  }
+
+  @Test
+  void aSuccessorThatWakesAfterItWasDroppedDeposesNobody() {
+    start(4);
+    Epoch before = roster().epoch();
+    s1.pause();
+    var _ = p.call(service -> service.handOver(s1.name(), Caller.PATIENT));
+    cluster.runFor(A_WHILE);
+
+    s1.resume();
+    cluster.runFor(A_WHILE);
+
+    assertThat(roster().epoch()).isEqualTo(before);
   }
 }

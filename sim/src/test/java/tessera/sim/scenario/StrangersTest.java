@@ -13,9 +13,11 @@ import tessera.cluster.env.Message;
 import tessera.cluster.env.Message.Probe;
 import tessera.cluster.env.Network.Envelope;
 import tessera.cluster.group.Roster;
+import tessera.index.Refusal.Code;
 import tessera.sim.cluster.Cluster;
 import tessera.sim.cluster.Layout;
 import tessera.sim.cluster.Machine;
+import tessera.store.Token;
 import tessera.store.log.Epoch;
 
 /** Nodes that have the cluster's id, and are not its own: those of a restore, and copies. */
@@ -63,6 +65,16 @@ class StrangersTest extends Scenario {
 
     assertThat(roster()).as("the record").isEqualTo(before);
     assertThat(cluster.machines()).as("nodes that serve").allMatch(Machine::isServing);
+  }
+
+  @Test
+  void aTokenOfAHistoryWithALaterEpochIsReportedAsLost() {
+    start(4);
+    long restored = p.loop().wallMillis();
+    var token = new Token(p.store().clusterId(), new Epoch(restored), restored * 1000 + 1);
+
+    assertThat(cluster.machines())
+        .allSatisfy(each -> assertThat(refusalOf(each, after(token))).contains(Code.WRITE_LOST));
   }
 
   @Test

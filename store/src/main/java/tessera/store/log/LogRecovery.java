@@ -1,15 +1,18 @@
 package tessera.store.log;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.index.io.CorruptDataException;
 import tessera.store.file.DataFile;
+import tessera.store.file.Extent;
 import tessera.store.file.Host;
 import tessera.store.file.LogNote;
 import tessera.store.part.Piece;
@@ -66,9 +69,9 @@ public final class LogRecovery {
    * Reads and syncs the records after a checkpoint. A torn tail is left behind. If a synced record
    * is damaged, so that a peer's copy can mend it, this throws {@link CorruptDataException}. If
    * synced records have gone with their frames or their file, it notes the loss and keeps those
-   * before.
+   * before. So it does for a damaged record that it may give up.
    */
-  public Log recover(LogId checkpoint) {
+  public Log recover(LogId checkpoint, Set<String> mayGiveUp) {
     long wanted = checkpoint.position().next().value();
     while (chain.size() > 1 && chain.get(1).first() <= wanted) {
       chain.removeFirst();
@@ -99,7 +102,8 @@ public final class LogRecovery {
         }
       }
     }
-    if (reached <= synced && (framed || reached < wanted)) {
+    boolean mendable = framed && !mayGiveUp.contains(LogFile.recordName(reached));
+    if (reached <= synced && (mendable || reached < wanted)) {
       throw new CorruptDataException(LogFile.recordName(reached), "it was synced and is lost");
     }
     if (reached <= synced || lacksNewestFile) {
@@ -126,6 +130,29 @@ public final class LogRecovery {
       file.framed().stream().limit(limitOf(i) - file.first()).forEach(framed::add);
     }
     return framed;
+  }
+
+  /** The last record that follows a checkpoint with none before it damaged, or the checkpoint's. */
+  public LogId lastSound(LogId checkpoint) {
+    return framed().stream()
+        .filter(
+            record ->
+                LogFile.positionOfRecord(record.blob().name()).orElseThrow()
+                    > checkpoint.position().value())
+        .map(Piece::extent)
+        .takeWhile(Extent::isSound)
+        .reduce((_, later) -> later)
+        .map(LogRecovery::idOf)
+        .orElse(checkpoint);
+  }
+
+  private static LogId idOf(Extent sound) {
+    int length = (int) sound.lengthBytes();
+    byte[] bytes =
+        Arrays.copyOf(sound.file().read(sound.offset(), length), length + LogRecord.TRAILER_BYTES);
+    System.arraycopy(
+        LogRecord.trailer(sound.checksum()), 0, bytes, length, LogRecord.TRAILER_BYTES);
+    return LogRecord.decode(bytes).id();
   }
 
   /** The position at which a file of the chain is superseded. */

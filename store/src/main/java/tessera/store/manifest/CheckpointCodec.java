@@ -10,6 +10,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.apache.lucene.store.ByteBuffersDataInput;
 import org.apache.lucene.store.DataInput;
 import org.apache.lucene.store.DataOutput;
@@ -132,9 +133,18 @@ public final class CheckpointCodec {
   }
 
   /** Opens the manifest in what {@link #verify} gave, and every part that it names. */
-  public static Manifest read(MemorySegment body, Locator locator) {
+  public static Manifest read(MemorySegment body, Locator locator, Losses losses) {
     try {
-      return read(new ByteBuffersDataInput(blocksOf(body)), locator);
+      return read(new ByteBuffersDataInput(blocksOf(body)), locator, losses);
+    } catch (IOException malformed) {
+      throw new UncheckedIOException(malformed);
+    }
+  }
+
+  /** The last record of the state in what {@link #verify} gave. */
+  public static LogId idIn(MemorySegment body) {
+    try {
+      return readId(new ByteBuffersDataInput(blocksOf(body)));
     } catch (IOException malformed) {
       throw new UncheckedIOException(malformed);
     }
@@ -154,7 +164,7 @@ public final class CheckpointCodec {
     return blocks;
   }
 
-  private static Manifest read(DataInput in, Locator locator) throws IOException {
+  private static Manifest read(DataInput in, Locator locator, Losses losses) throws IOException {
     LogId id = readId(in);
     long seq = in.readVLong();
     long turnoverBytes = in.readVLong();
@@ -169,12 +179,18 @@ public final class CheckpointCodec {
     History history = readHistory(in);
     List<StoredSegment> segments = new ArrayList<>();
     for (int left = in.readVInt(); left > 0; left--) {
-      segments.add(readSegment(in, locator, settings.schema()));
+      Part part = Part.read(in);
+      Optional<Extent> place = readPlace(in, part, locator, losses);
+      if (place.isPresent()) {
+        segments.add(readSegment(in, part, place.get(), settings.schema()));
+      } else {
+        skipChanges(in);
+      }
     }
     List<KeyRun> keyRuns = new ArrayList<>();
     for (int left = in.readVInt(); left > 0; left--) {
       Part part = Part.read(in);
-      keyRuns.add(new KeyRun(part, readPlace(in, part, locator)));
+      readPlace(in, part, locator, losses).ifPresent(place -> keyRuns.add(new KeyRun(part, place)));
     }
     return new Manifest(
         id,
@@ -228,9 +244,16 @@ public final class CheckpointCodec {
     out.writeVLong(inLog ? stored.extent().offset() : 0);
   }
 
-  private static Extent readPlace(DataInput in, Part part, Locator locator) throws IOException {
+  /** Gives nothing for a part that is lost. */
+  private static Optional<Extent> readPlace(DataInput in, Part part, Locator locator, Losses losses)
+      throws IOException {
     String logFile = Prefixed.text(in);
     long offset = in.readVLong();
+    Supplier<Extent> place = () -> locate(part, logFile, offset, locator);
+    return losses.claims(part, place) ? Optional.empty() : Optional.of(place.get());
+  }
+
+  private static Extent locate(Part part, String logFile, long offset, Locator locator) {
     if (logFile.isEmpty()) {
       return locator.inOwnFile(part);
     }
@@ -275,10 +298,16 @@ public final class CheckpointCodec {
     PatchSet.EMPTY.write(out);
   }
 
-  private static StoredSegment readSegment(DataInput in, Locator locator, Schema schema)
+  private static void skipChanges(DataInput in) throws IOException {
+    EditCodec.readPositions(in);
+    for (boolean more = true; more; ) {
+      more = PatchSet.read(in).hasOverlays();
+    }
+  }
+
+  private static StoredSegment readSegment(DataInput in, Part part, Extent place, Schema schema)
       throws IOException {
-    Part part = Part.read(in);
-    StoredSegment opened = StoredSegment.open(part, readPlace(in, part, locator), null, schema);
+    StoredSegment opened = StoredSegment.open(part, place, null, schema);
     Deletes deletes = opened.live().deletes();
     int[] deleted = EditCodec.readPositions(in);
     for (int position : deleted) {

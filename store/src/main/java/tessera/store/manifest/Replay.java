@@ -40,6 +40,10 @@ final class Replay {
     Extent locate(LogRecord record, Part part);
 
     @Nullable Journals loadedJournals(Part part);
+
+    default Losses losses() {
+      return Losses.NONE;
+    }
   }
 
   private final LogRecord record;
@@ -107,12 +111,20 @@ final class Replay {
   private void commit(Edit.Commit commit) {
     require(commit.firstSeq() == seq + 1, "leaves a gap in the seqs");
     for (Part part : commit.segments()) {
-      segmentsOf(part.id().kind()).add(openSegment(part, parts.loadedJournals(part)));
+      if (!isLost(part)) {
+        segmentsOf(part.id().kind()).add(openSegment(part, parts.loadedJournals(part)));
+      }
     }
-    commit.keys().ifPresent(part -> keyRuns.add(openKeys(part)));
-    List<Edit.Patching> patchings = commit.patchings().stream().map(this::upgraded).toList();
+    commit.keys().filter(part -> !isLost(part)).ifPresent(part -> keyRuns.add(openKeys(part)));
+    List<Edit.Patching> patchings =
+        commit.patchings().stream()
+            .filter(patching -> !parts.losses().has(patching.segment()))
+            .map(this::upgraded)
+            .toList();
     for (Edit.Removal removal : commit.removals()) {
-      change(removal.segment(), segment -> segment.delete(removal.positions()));
+      if (!parts.losses().has(removal.segment())) {
+        change(removal.segment(), segment -> segment.delete(removal.positions()));
+      }
     }
     for (Edit.Patching patching : patchings) {
       change(patching.segment(), segment -> segment.patch(patching.patches()));
@@ -130,7 +142,10 @@ final class Replay {
 
   private void merge(Edit.Merge merge) {
     Predicate<Stored> isInput = part -> merge.inputs().contains(part.id());
-    if (merge.kind().isSegment()) {
+    if (merge.inputs().stream().anyMatch(parts.losses()::has)
+        || merge.parts().stream().anyMatch(this::isLost)) {
+      mergeWithLosses(merge, isInput);
+    } else if (merge.kind().isSegment()) {
       List<StoredSegment> family = segmentsOf(merge.kind());
       long liveCount = Manifest.liveCount(family);
       List<StoredSegment> inputs = family.stream().filter(isInput).toList();
@@ -143,6 +158,26 @@ final class Replay {
     }
     turnoverBytes += record.bytes().length;
     turnoverBytes += merge.rounds().stream().mapToLong(Part::lengthBytes).sum();
+  }
+
+  /** An output has all that a lost input had. One without its later changes is of no use. */
+  private void mergeWithLosses(Edit.Merge merge, Predicate<Stored> isInput) {
+    List.of(segments, versions, keyRuns).forEach(family -> family.removeIf(isInput));
+    Part output = merge.output().orElse(null);
+    if (output == null) {
+      return;
+    }
+    if (merge.parts().stream().anyMatch(this::isLost)) {
+      parts.losses().add(output.id());
+    } else if (merge.kind().isSegment()) {
+      segmentsOf(merge.kind()).add(openMerged(output, merge, List.of()));
+    } else {
+      keyRuns.add(openKeys(output));
+    }
+  }
+
+  private boolean isLost(Part part) {
+    return parts.losses().claims(part, () -> parts.locate(record, part));
   }
 
   private void configure(Edit.Configure configure) {

@@ -1,10 +1,13 @@
 package tessera.store.upkeep;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
@@ -19,14 +22,18 @@ import tessera.store.file.Directory;
 import tessera.store.file.Extent;
 import tessera.store.file.Host;
 import tessera.store.file.Identity;
+import tessera.store.log.Epoch;
 import tessera.store.log.Log;
 import tessera.store.log.LogId;
 import tessera.store.log.LogRecovery;
 import tessera.store.manifest.CheckpointCodec;
 import tessera.store.manifest.Ledger;
+import tessera.store.manifest.Losses;
 import tessera.store.manifest.Manifest;
+import tessera.store.manifest.Salvage;
 import tessera.store.part.Part;
 import tessera.store.part.Piece;
+import tessera.store.part.Stored;
 import tessera.store.read.KeptStates;
 
 /**
@@ -43,6 +50,7 @@ public final class Recovery {
   // What the latest attempt came across, so that it can be mended if the attempt failed.
   private final List<Piece> met = new ArrayList<>();
   private @Nullable LogRecovery logMet;
+  private LogId checkpointMet = LogId.START;
 
   public Recovery(
       Host host, Identity identity, BlobStore blobs, KeptStates kept, RandomGenerator random) {
@@ -86,25 +94,72 @@ public final class Recovery {
   }
 
   private Upkeep replay() {
-    kept.revokeAll();
-    blobs.forgetAll();
     long diskId = identity.diskId();
-    met.clear();
-    LogRecovery found = new LogRecovery(host, diskId, identity.logNote());
-    logMet = found;
-    Checkpoint checkpoint = newestCheckpoint(diskId, found);
-    Log log = found.recover(checkpoint.manifest().id());
+    LogRecovery found = begin();
+    Checkpoint checkpoint = newestCheckpoint(diskId, found, Losses.NONE);
+    Log log = found.recover(checkpoint.manifest().id(), Set.of());
     log.needs().forEach(this::recover);
     Ledger ledger = new Ledger(host, log, blobs, checkpoint.manifest(), kept::publish);
     ledger.commit(found.knownCommitted());
     return new Upkeep(host, diskId, ledger, checkpoint, kept, blobs);
   }
 
+  private LogRecovery begin() {
+    kept.revokeAll();
+    blobs.forgetAll();
+    met.clear();
+    checkpointMet = LogId.START;
+    logMet = new LogRecovery(host, identity.diskId(), identity.logNote());
+    return logMet;
+  }
+
+  /**
+   * Durably switches to all that the disk holds but for those of the named pieces that are damaged,
+   * as a new history of this epoch. A damaged record costs all that follow it. Throws {@link
+   * CorruptDataException} at any other damage.
+   */
+  public void switchToSalvage(Set<String> mayGiveUp, Epoch epoch) {
+    try {
+      Losses losses = new Losses(mayGiveUp);
+      LogRecovery found = begin();
+      Manifest checkpoint = newestCheckpoint(identity.diskId(), found, losses).manifest();
+      Log log = found.recover(checkpoint.id(), mayGiveUp);
+      Manifest left = new Salvage(log, this::recover, losses).from(checkpoint, epoch);
+      if (left.isReadable()) {
+        switchTo(left);
+      } else {
+        switchToEmpty();
+      }
+    } catch (InternalError fault) {
+      throw MappedReads.damage(CorruptDataException.SOME_FILE, fault);
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+
+  /** The log of a new disk id holds no part, so each gets a file, as it does in a copy. */
+  private void switchTo(Manifest state) throws IOException {
+    for (Stored part : state.parts()) {
+      if (!part.hasOwnFile()) {
+        DataFile file = host.directory().create(part.id().name());
+        file.write(0, part.extent().read(0, Math.toIntExact(part.extent().lengthBytes())));
+        file.sync();
+      }
+    }
+    long diskId = newDiskId();
+    DataFile file = host.directory().create(Checkpoint.name(diskId, state.position()));
+    CheckpointCodec.write(state, CheckpointCodec.Use.ANY_NODE, file, () -> false);
+    file.sync();
+    switchTo(diskId, state.id());
+  }
+
   /** After {@link #recover} has failed: the parts that it had come to, and the log's records. */
-  public Holdings wreck() {
-    List<Piece> pieces =
-        Stream.concat(met.stream(), Objects.requireNonNull(logMet).framed().stream()).toList();
-    return () -> pieces;
+  public Wreck wreck() {
+    LogRecovery log = Objects.requireNonNull(logMet);
+    return new Wreck(
+        host.directory(),
+        Stream.concat(met.stream(), log.framed().stream()).toList(),
+        log.lastSound(checkpointMet));
   }
 
   /** After {@link #recover} has failed: an empty ledger that touches no file, to stand in. */
@@ -161,7 +216,7 @@ public final class Recovery {
         || host.directory().names().stream().anyMatch(name -> name.contains(infix));
   }
 
-  private Checkpoint newestCheckpoint(long diskId, LogRecovery log) {
+  private Checkpoint newestCheckpoint(long diskId, LogRecovery log, Losses losses) {
     List<String> oldestFirst =
         host.directory().names().stream()
             .filter(name -> name.startsWith(Checkpoint.prefix(diskId)))
@@ -172,7 +227,8 @@ public final class Recovery {
       Optional<Extent> body = CheckpointCodec.verify(file);
       if (body.isPresent()) {
         file.sync();
-        Manifest manifest = CheckpointCodec.read(body.get().bytes(), locator(log));
+        checkpointMet = CheckpointCodec.idIn(body.get().bytes());
+        Manifest manifest = CheckpointCodec.read(body.get().bytes(), locator(log), losses);
         return new Checkpoint(manifest, body);
       }
     }

@@ -15,6 +15,7 @@ import tessera.index.io.CorruptDataException;
 import tessera.store.Blob;
 import tessera.store.Blobs;
 import tessera.store.blob.BlobStore;
+import tessera.store.env.Disk;
 import tessera.store.env.DiskFullException;
 import tessera.store.env.Loop.Lane;
 import tessera.store.file.DataFile;
@@ -36,6 +37,7 @@ public final class Repairs implements Blobs {
   private static final Logger LOG = LoggerFactory.getLogger(Repairs.class);
 
   private final Host host;
+  private final Disk disk;
   private final BlobStore blobs;
   private final Supplier<Holdings> holdings;
   private final Set<Piece> damaged = new LinkedHashSet<>();
@@ -56,8 +58,9 @@ public final class Repairs implements Blobs {
     }
   }
 
-  public Repairs(Host host, BlobStore blobs, Supplier<Holdings> holdings) {
+  public Repairs(Host host, Disk disk, BlobStore blobs, Supplier<Holdings> holdings) {
     this.host = host;
+    this.disk = disk;
     this.blobs = blobs;
     this.holdings = holdings;
   }
@@ -100,6 +103,33 @@ public final class Repairs implements Blobs {
       dropCopy();
     }
     return damaged.stream().map(Piece::blob).toList();
+  }
+
+  /**
+   * Mends a piece from a backup's file that an operator has put in the directory, which it then
+   * removes. It {@linkplain #isExamining is examining} meanwhile.
+   */
+  public void lookInDirectory() {
+    for (Blob blob : wanted()) {
+      String name = "%s.%08x".formatted(blob.name(), blob.checksum());
+      Optional<DataFile> found = writing ? Optional.empty() : wholeFile(name, blob.lengthBytes());
+      if (found.isPresent()) {
+        dropCopy();
+        copy = new Copy(findDamaged(blob).orElseThrow(), found.get());
+        copy.receivedBytes = blob.lengthBytes();
+        examining.add(name);
+        write(blob, new byte[0], () -> examining.remove(name));
+      }
+    }
+  }
+
+  /** One that is still being copied in is left alone. */
+  private Optional<DataFile> wholeFile(String name, long lengthBytes) {
+    try (Disk.File file = disk.open(name).orElse(null)) {
+      return file != null && file.length() == lengthBytes
+          ? Optional.of(host.directory().open(name))
+          : Optional.empty();
+    }
   }
 
   /** See {@link Holdings#doWithout}. The pieces leave {@link #wanted} a little later. */
@@ -153,7 +183,9 @@ public final class Repairs implements Blobs {
             Lane.COPY,
             uses,
             () -> {
-              target.file.write(offset, bytes);
+              if (bytes.length > 0) {
+                target.file.write(offset, bytes);
+              }
               if (last) {
                 overwrite(target.piece, target.file);
               }

@@ -1,0 +1,183 @@
+package tessera.sim.scenario;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
+
+import java.lang.foreign.MemorySegment;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import tessera.index.Refusal;
+import tessera.index.Refusal.Code;
+import tessera.index.io.CorruptDataException;
+import tessera.sim.cluster.Layout;
+import tessera.sim.cluster.Machine;
+import tessera.store.Blob;
+import tessera.store.Inventory;
+import tessera.store.Token;
+import tessera.store.env.Disk;
+
+/** A piece of which no node has a sound copy costs only what it held, and only once it is named. */
+class SalvageTest extends Scenario {
+  private List<Inventory.Segment> files;
+  private long listings;
+  private Token last;
+
+  @Test
+  void aSegmentThatIsMissingEverywhereCostsOnlyItsOwnListings() {
+    load();
+    String lost = files.getLast().name();
+    cluster.machines().forEach(Machine::kill);
+    cluster.machines().forEach(each -> each.disk().delete(lost));
+    boot(p, s1, s2);
+    assertRefused(s1, Set.of(), "--give-up " + lost);
+    assertThat(s1.disk().list()).contains(files.getFirst().name());
+
+    force(s1, Set.of(lost));
+
+    assertListings(listings - files.getLast().listings());
+    assertThat(refusalOf(p, after(last))).contains(Code.WRITE_LOST);
+    assertThat(cluster.save("next").token().seq()).isGreaterThan(last.seq());
+    cluster.machines().forEach(Machine::restart);
+    assertRecoversWith("next");
+  }
+
+  @Test
+  void soDoesOneThatRotsUnderRunningNodesAndHasBeenChangedSince() {
+    load();
+    String lost = files.getFirst().name();
+    String changes =
+        IntStream.rangeClosed(1, 50)
+            .mapToObj(
+                n ->
+                    "{\"delete\":{\"id\":\"batch%d-0\"}}\n{\"patch\":{\"id\":\"batch%d-1\",\"stock\":3}}"
+                        .formatted(n, n))
+            .collect(Collectors.joining("\n"));
+    cluster.await(p.call(node -> node.write(changes.getBytes(UTF_8), null)));
+    listings = p.store().stats().listings();
+    cluster.awaitHealthy();
+    long live =
+        p.store().inventory().segments().stream()
+            .filter(segment -> segment.name().equals(lost))
+            .mapToLong(Inventory.Segment::listings)
+            .sum();
+    assertThat(live).as("live listings").isPositive().isLessThan(files.getFirst().listings());
+    for (Machine machine : cluster.machines()) {
+      machine.flipByte(lost, 100);
+      machine.service().reportDamage(new CorruptDataException(lost, "wrong checksum"));
+    }
+    cluster.runFor(A_WHILE);
+
+    force(p, Set.of(lost));
+
+    assertListings(listings - live);
+    assertThat(cluster.holds(s2, W)).isTrue();
+  }
+
+  @Test
+  void aSecondFileThatAPeerHasIsNotGivenUp() {
+    load();
+    String lost = files.getFirst().name();
+    cluster.machines().forEach(Machine::kill);
+    cluster.machines().forEach(each -> each.disk().delete(lost));
+    s1.disk().delete(files.getLast().name());
+    boot(p, s1, s2);
+
+    force(s1, Set.of(lost));
+
+    assertListings(listings - files.getFirst().listings());
+  }
+
+  @Test
+  void anEmptyNodeIsNotPreferredToTheOnlySurvivorThoughThatIsDamaged() {
+    load();
+    String lost = files.getLast().name();
+    cluster.machines().forEach(Machine::kill);
+    s1.disk().delete(lost);
+    s2.wipe();
+    boot(s1, s2);
+
+    assertRefused(s2, Set.of(), "send the request to " + s1);
+    force(s1, Set.of(lost));
+
+    assertListings(listings - files.getLast().listings());
+  }
+
+  @Test
+  void emptyNodesGoOnOnlyIfTheCatalogueIsGivenUp() {
+    load();
+    cluster.machines().forEach(Machine::kill);
+    List.of(s1, s2).forEach(Machine::wipe);
+    boot(s1, s2);
+
+    assertRefused(s1, Set.of(), "--give-up catalogue");
+    force(s1, Set.of("catalogue"));
+
+    assertListings(0);
+  }
+
+  @Test
+  void aBackupsFileMendsEveryNodeUnderTheNameThatItHasThere() {
+    load();
+    Blob lost = p.store().largeBlobs().getFirst();
+    byte[] bytes = p.disk().bytes(lost.name());
+    String inBackup = "%s.%08x".formatted(lost.name(), lost.checksum());
+    cluster.machines().forEach(Machine::kill);
+    cluster.machines().forEach(each -> each.disk().delete(lost.name()));
+    boot(p, s1, s2);
+    cluster.runFor(A_WHILE);
+
+    try (Disk.File file = s1.disk().create(inBackup)) {
+      file.write(0, MemorySegment.ofArray(bytes));
+    }
+
+    assertListings(listings);
+    assertThat(refusalOf(p, after(last))).isEmpty();
+    assertThat(s1.disk().list()).doesNotContain(inBackup);
+  }
+
+  /** Leaves two segments or more with files of their own, the largest first. */
+  private void load() {
+    start(Layout.of(3));
+    cluster.leaveFaultModel();
+    do {
+      writeFor(ofSeconds(1));
+      cluster.runFor(A_WHILE);
+      files =
+          p.store().inventory().segments().stream()
+              .filter(segment -> p.disk().list().contains(segment.name()))
+              .sorted(Comparator.comparing(Inventory.Segment::bytes).reversed())
+              .toList();
+    } while (files.size() < 2);
+    last = cluster.save(W).token();
+    cluster.awaitHealthy();
+    cluster.runFor(A_WHILE);
+    listings = p.store().stats().listings();
+    assertThat(p.disk().list()).contains(files.getFirst().name(), files.getLast().name());
+  }
+
+  private void force(Machine through, Set<String> mayGiveUp) {
+    cluster.runFor(ofSeconds(2));
+    var answer = through.call(service -> service.forceRecovery(mayGiveUp));
+    cluster.runFor(ofSeconds(30));
+    cluster.await(answer);
+  }
+
+  private void assertRefused(Machine through, Set<String> mayGiveUp, String advice) {
+    cluster.runFor(ofSeconds(2));
+    assertThatExceptionOfType(Refusal.class)
+        .isThrownBy(() -> cluster.await(through.call(service -> service.forceRecovery(mayGiveUp))))
+        .withMessageContaining(advice);
+  }
+
+  private void assertListings(long expected) {
+    cluster.awaitHealthy();
+    assertThat(cluster.running())
+        .allSatisfy(each -> assertThat(each.store().stats().listings()).isEqualTo(expected));
+  }
+}

@@ -1,0 +1,58 @@
+package tessera.store.upkeep;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import tessera.store.Blob;
+import tessera.store.file.Directory;
+import tessera.store.file.Extent;
+import tessera.store.log.LogId;
+import tessera.store.part.PartId;
+import tessera.store.part.Piece;
+
+/** What a disk holds, while damage keeps it from being recovered. */
+public final class Wreck implements Holdings {
+  private final Directory directory;
+  private final List<Piece> pieces;
+  private final LogId lastSound;
+  private final Map<Blob, Piece> unmet = new HashMap<>();
+
+  Wreck(Directory directory, List<Piece> pieces, LogId lastSound) {
+    this.directory = directory;
+    this.pieces = pieces;
+    this.lastSound = lastSound;
+  }
+
+  @Override
+  public List<Piece> pieces() {
+    return pieces;
+  }
+
+  /** Recovery stops at the first damage, and a peer may lack a file that comes after it. */
+  @Override
+  public Optional<Piece> offered(Blob blob) {
+    return Holdings.super
+        .offered(blob)
+        .or(() -> Optional.of(blob).filter(this::hasFile).map(this::open));
+  }
+
+  /** The last record with none before it damaged. */
+  public LogId lastSound() {
+    return lastSound;
+  }
+
+  private boolean hasFile(Blob blob) {
+    return PartId.parse(blob.name()).isPresent() && directory.names().contains(blob.name());
+  }
+
+  private Piece open(Blob file) {
+    return unmet.computeIfAbsent(
+        file,
+        blob ->
+            new Piece(
+                blob,
+                new Extent(
+                    directory.open(blob.name()), 0, blob.lengthBytes(), (int) blob.checksum())));
+  }
+}
