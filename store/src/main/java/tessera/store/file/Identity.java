@@ -14,7 +14,7 @@ import tessera.store.log.Epoch;
 public final class Identity {
   private static final String NAME = "identity";
   private static final Stamp SLOT = new Stamp(0x44495354, 1, 3); // "TSID"
-  private static final int SPARE_BYTE = 3072;
+  private static final int SPARE_BYTE = 192;
   private static final int SECOND_SLOT = 4096;
 
   private final Disk.File file;

@@ -10,7 +10,9 @@ import tessera.store.env.Disk;
  */
 public final class LogNote {
   private static final Stamp SLOT = new Stamp(0x4e4c5354, 1, 3); // "TSLN"
-  private static final List<Integer> OFFSETS = List.of(1024, 2048);
+
+  /** In the block of the identity's first slot, so that writing them needs no room. */
+  private static final List<Integer> OFFSETS = List.of(64, 128);
 
   private final Disk.File file;
   private volatile long diskId;
