@@ -1,5 +1,7 @@
 # One flipped bit in a frame made a node give up its log
 
+**Only partly fixed:** flipped bits are mended, but a whole sector lost on each of two nodes still needs `recover`.
+
 **Found by** the stress tester, a model. One bit in a frame on each of two nodes made both start empty, and the cluster waited though the third was whole.
 
 **Cause.** A frame holds its record's length, and belongs to no piece that a peer could supply. Without it, recovery could not find the record.

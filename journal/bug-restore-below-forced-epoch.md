@@ -1,5 +1,7 @@
 # A restore began below the abandoned cluster, whose node then overwrote it
 
+**Only partly fixed:** nothing is lost, but seq can still go back.
+
 **Found by** a second tester of the operator's tools, a model. A restored cluster had a forced recovery, and the backup was restored again on a machine whose clock was five minutes behind. Seq went back, an
 old token got `too_stale`, and one old node took over the new cluster.
 

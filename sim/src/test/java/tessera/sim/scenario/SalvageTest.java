@@ -151,7 +151,7 @@ class SalvageTest extends Scenario {
       files =
           p.store().inventory().segments().stream()
               .filter(segment -> p.disk().list().contains(segment.name()))
-              .sorted(Comparator.comparing(Inventory.Segment::bytes).reversed())
+              .sorted(Comparator.comparingLong(Inventory.Segment::bytes).reversed())
               .toList();
     } while (files.size() < 2);
     last = cluster.save(W).token();
