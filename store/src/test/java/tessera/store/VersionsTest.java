@@ -125,6 +125,14 @@ class VersionsTest {
   }
 
   @Test
+  void anEarlyPatchWithAPreconditionIsNotHeld() {
+    save("{'patch':{'id':'a','price':5},'version':2,'if':{'$not':{'tags':'locked'}}}");
+    save(op("put", 1, "'price':100,'tags':'locked'"));
+
+    assertThat(get()).contains("'price':100");
+  }
+
+  @Test
   void earlyPatchesHoldNoMoreThanAListingMay() {
     String half = "'%s':'" + "x".repeat(600_000) + "'";
     save(op("patch", 2, half.formatted("one")));

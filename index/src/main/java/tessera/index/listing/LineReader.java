@@ -37,6 +37,9 @@ final class LineReader implements AutoCloseable {
   /** A listing with room for its wrapping. A longer line is refused unread. */
   private static final int MAX_LINE_BYTES = Operations.MAX_LISTING_BYTES + 1024;
 
+  /** An exponent needs ten digits to be out of range. */
+  private static final int MIN_VAST_CHARS = 12;
+
   private static final int USUAL_MEMBERS = 16;
 
   private final BytesRef text;
@@ -258,6 +261,9 @@ final class LineReader implements AutoCloseable {
       checkUnindexed(name);
     } else if (first != JsonToken.VALUE_NULL) {
       check(known.get());
+      if (first == JsonToken.VALUE_NUMBER_FLOAT) {
+        requireExponentInRange(name);
+      }
     }
     BytesRef value =
         first == JsonToken.VALUE_NULL
@@ -360,6 +366,9 @@ final class LineReader implements AutoCloseable {
 
   /** A client that reads numbers exactly could read no page that held this one. */
   private void requireExponentInRange(String name) {
+    if (parser.getStringLength() < MIN_VAST_CHARS) {
+      return;
+    }
     try {
       var _ = parser.getDecimalValue();
     } catch (NumberFormatException | JacksonException e) {

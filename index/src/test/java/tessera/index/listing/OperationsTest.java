@@ -73,6 +73,7 @@ class OperationsTest {
           {"put": {"id": "a", "price": 1e9999999999}} | field "price": "1e9999999999" is out of range
           {"patch": {"id": "a", "price": 0.001}}    | field "price": "0.001" has more than 2
           {"delete": {"id": "a", "price": 1}}       | field "price": a delete takes only
+          {"put": {"id": "a", "popularity": 1e-9999999999}} | a number's exponent
           {"put": {"id": "a", "x": [1234e56789012345]}} | field "x": a number's exponent
           {"put": {"id": "\\ud83d"}}                | surrogate
           {"put": {"id": "a", "title": "\\ude00"}}  | field "title"

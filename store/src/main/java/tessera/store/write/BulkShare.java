@@ -192,8 +192,7 @@ final class BulkShare {
               : sent;
       Operation operation = line.operation();
       Operation admitted =
-          versions.admit(
-              line, sent.operation(), now.exists() ? () -> updater.listingOf(now) : null);
+          versions.admit(line, sent, now.exists() ? () -> updater.listingOf(now) : null);
       if (admitted == null && isNamed) {
         stale.put(operation.line(), new String(operation.id(), UTF_8));
       }

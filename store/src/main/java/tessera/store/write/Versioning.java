@@ -153,11 +153,11 @@ final class Versioning {
     /**
      * What the operation comes to, or null if it is newer in no field.
      *
-     * @param sent the line's operation before any sums were put into it
+     * @param sent the line before its rule was resolved
      * @param listing gives the listing as it is, or is null if there is none
      */
     @Nullable Operation admit(
-        Batch.Line line, Operation sent, @Nullable Supplier<Listing> listing) {
+        Batch.Line line, Batch.Line sent, @Nullable Supplier<Listing> listing) {
       Operation operation = line.operation();
       Entry now = needsEntry(line) ? entryOf(line.id()) : Entry.NONE;
       if (operation.version() == UNVERSIONED) {
@@ -170,10 +170,10 @@ final class Versioning {
         Optional<Operation.Patch> admitted = now.versions().admitted(patch, schema);
         if (admitted.isPresent() && listing != null) {
           write(line, now.with(now.versions().after(admitted.get(), schema), NOT_DELETED));
-        } else if (listing == null) {
-          // Not the sums, which lack the values that they should have started from.
+        } else if (listing == null && (sent.rule() == null || sent.rule().precondition() == null)) {
+          // Neither an "if" nor the sums have seen the listing that the patch is meant for.
           now.versions()
-              .admitted((Operation.Patch) sent, schema)
+              .admitted((Operation.Patch) sent.operation(), schema)
               .ifPresent(early -> hold(line, now, early));
         }
         return admitted.orElse(null);

@@ -55,14 +55,15 @@ public final class Oracle {
   /**
    * If it is {@code dependent}, the other components are those of its plain form.
    *
-   * @param added those of its names whose values are sums
+   * @param unheld those of its names that are not held for an absent listing: its sums, or all if
+   *     it had an {@code if}
    */
   private record Line(
       String verb,
       List<String> names,
       Item members,
       OptionalLong version,
-      Set<String> added,
+      Set<String> unheld,
       @Nullable DependentLine dependent) {}
 
   /** The last schema, for which every listing is analysed when it is written. */
@@ -222,7 +223,9 @@ public final class Oracle {
       isRefused |=
           listing != null && newer.stream().anyMatch(under(schemaAt(seq), listing)::onlyStores);
       Line line = line(plain);
-      return new Line(line.verb, line.names, line.members, line.version, dependent.added(), null);
+      Set<String> unheld =
+          dependent.json().hasNonNull("if") ? Set.copyOf(line.names) : dependent.added();
+      return new Line(line.verb, line.names, line.members, line.version, unheld, null);
     }
 
     /** Returns false if it is stale. */
@@ -258,7 +261,7 @@ public final class Oracle {
     if (line.verb().equals("patch")) {
       List<String> newer = stamps.olderThan(version, line.names());
       if (current == null) {
-        List<String> set = newer.stream().filter(name -> !line.added().contains(name)).toList();
+        List<String> set = newer.stream().filter(name -> !line.unheld().contains(name)).toList();
         Item early = members.only(set);
         stamps.stamp(set, version);
         stamps.held = stamps.held == null ? early : stamps.held.patched(set, early);
