@@ -16,8 +16,8 @@ unknown for ever, and one failed `if` stopped a `Writer`.
 
 **Not taken.** Keeping refusals under the key and the body together would let a corrected batch reuse its key. But a key would then have two outcomes, and every look-up would be two.
 
-**Tests.** `DependentWritesTest.aRefusalIsTheAnswerToEveryTryOfItsKey` covers each place but the large record, through merges and a restart. `aRefusalUnderAKeyIsSentOnlyOnceItIsCommitted`, and the client's
+**Tests.** `DependentWritesTest.aRefusalIsTheAnswerToEveryTryOfItsKey` covers each place but the large record, which `LargeRecordTest` has, through merges and a restart. `aRefusalUnderAKeyIsSentOnlyOnceItIsCommitted`, and the client's
 `WritesTest.aRefusalThatIsRememberedSettlesAnOpenOutcome`. The history checker reports any other outcome beside a remembered refusal, so the simulator's random runs check it under faults.
-`WriterTest.aBatchThatFailsIsRefusedAloneAndTakesNoSeq` used a refused key again with another body. It expects `key_reused` for that, and makes its last write under another key.
+`WriterTest.aBatchThatFailsIsRefusedAloneAndTakesNoSeq` used a refused key again with another body. It expects `key_reused` for that, and makes its last write under another key. So does `LargeRecordTest`, which first repeats the refused batch.
 
 **Cost.** Log format 3. An invalid batch with a key waits for a commit, and gets 503 if there can be none. A program that sends a corrected batch, or retries a 412, must take a new key. Speed was not measured.

@@ -51,7 +51,8 @@ class LargeRecordTest {
                 assertThat(refused.code()).isEqualTo(TOO_LARGE);
                 assertThat(refused.detail()).contains("a log record holds 255 MiB");
               });
-      assertThat(primary.write(put("c", 1), "key")).isInstanceOf(WriteOutcome.Saved.class);
+      assertThat(primary.write(patches, "key")).isEqualTo(outcomes.get(2).resultNow());
+      assertThat(primary.write(put("c", 1), "another")).isInstanceOf(WriteOutcome.Saved.class);
     }
   }
 

@@ -136,7 +136,12 @@ public final class Batch {
     long buildBytes = 0;
     int filterValues = 0;
     int selectingLines = 0;
+    Effort effort = new Effort();
     for (Operation operation : operations) {
+      if ((operation instanceof Operation.Dependent dependent ? dependent.plain() : operation)
+          instanceof Operation.Put put) {
+        effort.analyse(put.listing(), schema);
+      }
       Line line = line(operation, schema);
       Document document = line.document;
       buildBytes += document == null ? 0 : document.buildBytes();

@@ -11,6 +11,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import tessera.index.listing.Listing;
 import tessera.index.listing.Operation;
+import tessera.index.schema.Schema;
 import tessera.index.search.request.ListingFilter;
 import tessera.index.segment.IdFinder;
 import tessera.index.segment.LiveSegment;
@@ -28,6 +29,10 @@ import tessera.store.write.Targets.Target;
 final class BulkShare {
   /** The overlays of one commit. Where each listing's would pass its share, it is indexed again. */
   private static final int OVERLAY_BYTES = 32 << 20;
+
+  // So much for each listing is no Effort, since the number of listings has a limit of its own.
+  private static final int FREE_LINES = 8;
+  private static final int FREE_CONDITIONS = 32;
 
   /** Takes each listing that has to be indexed again. */
   @FunctionalInterface
@@ -60,6 +65,7 @@ final class BulkShare {
   private final int stepSize;
   private final long servedMillis;
   private final long maxRowBytes;
+  private final Effort effort = new Effort();
   private long rowBytes;
 
   private BulkShare(Targets targets, int index, int count, int stepSize, long servedMillis) {
@@ -108,6 +114,9 @@ final class BulkShare {
     private final Updater updater;
     private final Versioning versioning;
     private final Versioning.Pending versions;
+
+    /** How many lines have been put to the present listing. */
+    private int linesRun;
 
     Step(int first, List<LiveSegment> readers) {
       own =
@@ -163,6 +172,7 @@ final class BulkShare {
     private Change apply(Target target) {
       Change now = target.original();
       int filter = -1;
+      linesRun = 0;
       for (Batch.Line line : target.lines()) {
         ListingFilter where = line.where();
         if (where == null) {
@@ -177,22 +187,31 @@ final class BulkShare {
 
     /** The index has the answer for a listing that no line has changed. */
     private boolean selects(int filter, ListingFilter where, Target target, Change now) {
-      return now.exists()
-          && (now.equals(target.original())
-              ? targets.selects(filter, now)
-              : where.holdsFor(updater.listingOf(now)));
+      if (!now.exists() || now.equals(target.original())) {
+        return now.exists() && targets.selects(filter, now);
+      }
+      effort.test(Math.max(0, where.conditionCount() - FREE_CONDITIONS));
+      return where.holdsFor(effortOfNextLine().read(updater.listingOf(now)));
+    }
+
+    private Effort effortOfNextLine() {
+      return ++linesRun > FREE_LINES ? effort : new Effort();
     }
 
     private Change apply(Batch.Line sent, Change now, boolean isNamed) {
+      Effort own = effortOfNextLine();
+      own.spend(Effort.ofApplying(sent, now, readers));
       Rule rule = sent.rule();
-      Batch.Line line =
-          rule != null && rule.readsListing()
-              ? rule.resolve(
-                  sent, now.exists() ? updater.listingOf(now) : null, versions, base.schema())
-              : sent;
+      Batch.Line line = sent;
+      if (rule != null && rule.readsListing()) {
+        effort.test(Math.max(0, rule.conditionCount() - FREE_CONDITIONS));
+        Listing listing = now.exists() ? own.read(updater.listingOf(now)) : null;
+        line = rule.resolve(sent, listing, versions, base.schema());
+      }
       Operation operation = line.operation();
       Operation admitted =
           versions.admit(line, sent, now.exists() ? () -> updater.listingOf(now) : null);
+      own.handleVersions(versions.takeRowBytes());
       if (admitted == null && isNamed) {
         stale.put(operation.line(), new String(operation.id(), UTF_8));
       }
@@ -203,8 +222,11 @@ final class BulkShare {
       if (admitted == null) {
         return now;
       }
-      return updater.apply(
-          admitted.equals(operation) ? line : Batch.line(admitted, base.schema()), now);
+      if (admitted.equals(operation)) {
+        return updater.apply(line, now);
+      }
+      effort.amend(operation, admitted, base.schema());
+      return updater.apply(Batch.line(admitted, base.schema()), now);
     }
 
     private void keep(Change change, Indexer indexer) {
@@ -216,7 +238,13 @@ final class BulkShare {
         removals.add(change.segment(), change.doc());
       }
       if (change.exists()) {
-        indexer.add(updater.listingOf(change));
+        Listing listing = updater.listingOf(change);
+        effort.analyse(listing, base.schema());
+        Schema next = base.nextSchema();
+        if (next != null) {
+          effort.analyse(listing.under(next), next);
+        }
+        indexer.add(listing);
       }
     }
   }

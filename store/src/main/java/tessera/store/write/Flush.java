@@ -59,7 +59,7 @@ final class Flush {
   }
 
   /** What one job found in the base: a share of the lines' versions, or of the keys' receipts. */
-  record Found(Map<Id, VersionTable.Entry> versions, Map<RequestKey, Receipt> receipts) {
+  record Found(Map<Id, VersionTable.Found> versions, Map<RequestKey, Receipt> receipts) {
     /** Of a job that has given its results to {@link ListingChanges}. */
     static final Found NOTHING = new Found(Map.of(), Map.of());
   }
@@ -88,6 +88,7 @@ final class Flush {
   private final List<Verdict> verdicts = new ArrayList<>();
   private List<Change> live = List.of();
   private long seq;
+  private long effortSpent;
 
   Flush(Manifest base, List<Batch> batches, Versioning versioning) {
     this.versioning = versioning;
@@ -149,7 +150,9 @@ final class Flush {
   }
 
   private boolean isFull() {
-    return listings.sizeBytes() + versioning.sizeBytes() >= FULL_BYTES || listings.isFull();
+    return listings.sizeBytes() + versioning.sizeBytes() >= FULL_BYTES
+        || listings.isFull()
+        || effortSpent > Effort.LIMIT / 4;
   }
 
   List<Verdict> verdicts() {
@@ -261,6 +264,8 @@ final class Flush {
       draft.changes.accept();
     } catch (Refusal refusal) {
       return refuse(batch, refusal);
+    } finally {
+      effortSpent += draft.effort.spent();
     }
     draft.versions.accept();
     Receipt receipt =
@@ -286,7 +291,8 @@ final class Flush {
 
   /** One batch as it is applied: its pending changes, and what its answer will list. */
   private final class Draft {
-    final ListingChanges.Pending changes = listings.new Pending();
+    final Effort effort = new Effort();
+    final ListingChanges.Pending changes = listings.new Pending(effort);
     final List<String> missing = new ArrayList<>();
     final List<String> stale = new ArrayList<>();
     final Versioning.Pending versions = versioning.new Pending();
@@ -297,16 +303,19 @@ final class Flush {
       Change now = changes.find(index);
       Rule rule = line.rule();
       if (rule != null) {
+        effort.test(rule.conditionCount());
         line =
             rule.resolve(
-                line, now.exists() ? listings.listingOf(now) : null, versions, base.schema());
+                line,
+                now.exists() ? effort.read(listings.listingOf(now)) : null,
+                versions,
+                base.schema());
       }
       Operation sent = line.operation();
       Operation admitted =
           versions.admit(
-              line,
-              lines.get(index).operation(),
-              now.exists() ? () -> listings.listingOf(now) : null);
+              line, lines.get(index), now.exists() ? () -> listings.listingOf(now) : null);
+      effort.handleVersions(versions.takeRowBytes());
       hasVersions |= sent.version() != Operation.UNVERSIONED;
       if (admitted == null) {
         stale.add(new String(sent.id(), UTF_8));

@@ -45,13 +45,14 @@ final class FlushMemory {
    * Counts one batch's pending changes, analysing those that it must, or throws {@code too_large}.
    * With a {@code next} schema each is indexed twice.
    */
-  void take(List<Slot> changes, Schema schema, @Nullable Schema next) {
+  void take(List<Slot> changes, Schema schema, @Nullable Schema next, Effort effort) {
     long buildBytes = 0;
     long unseen = unseenBytes;
     for (Slot slot : changes) {
       Listing listing = slot.pending.listing();
       Document document = slot.pending.document();
       if (listing != null && document == null) {
+        effort.analyse(listing, schema);
         if (unseen + listing.stored().length <= UNSEEN_BYTES) {
           unseen += listing.stored().length;
         } else {
@@ -61,10 +62,12 @@ final class FlushMemory {
       }
       buildBytes += document == null ? 0 : document.buildBytes();
       if (listing != null && next != null) {
+        Listing again = listing.under(next);
+        effort.analyse(again, next);
         if (unseen + listing.stored().length <= UNSEEN_BYTES) {
           unseen += listing.stored().length;
         } else {
-          buildBytes += Document.of(listing.under(next), next).buildBytes();
+          buildBytes += Document.of(again, next).buildBytes();
         }
       }
       require(buildBytes);

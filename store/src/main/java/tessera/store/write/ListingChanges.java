@@ -37,6 +37,7 @@ final class ListingChanges {
   private final List<Slot> changed = new ArrayList<>();
 
   private final FlushMemory memory = new FlushMemory();
+  private List<LiveSegment> readers = List.of();
   private Updater updater;
   private long sizeBytes;
 
@@ -71,6 +72,7 @@ final class ListingChanges {
     return Reading.briefly(
         liveSegments(),
         readers -> {
+          this.readers = readers;
           updater = new Updater(base, readers);
           return action.get();
         });
@@ -156,7 +158,12 @@ final class ListingChanges {
   /** One batch's changes, kept apart until all its lines have succeeded. */
   final class Pending {
     private final List<Slot> own = new ArrayList<>();
+    private final Effort effort;
     private long ownBytes;
+
+    Pending(Effort effort) {
+      this.effort = effort;
+    }
 
     /** What a line's id has come to, after the lines so far. Lines are numbered in the flush. */
     Change find(int line) {
@@ -169,7 +176,9 @@ final class ListingChanges {
       Forecast forecast = forecasts[line];
       Change now = find(line);
       Change next = forecast.outcome();
+      effort.spend(Effort.ofApplying(lines.get(line), now, readers));
       if (!admitted.equals(lines.get(line).operation())) {
+        effort.amend(lines.get(line).operation(), admitted, base.schema());
         next = updater.apply(Batch.line(admitted, base.schema()), now);
       } else if (next == null || !now.equals(forecast.assumed())) {
         next = updater.apply(lines.get(line), now);
@@ -191,7 +200,7 @@ final class ListingChanges {
 
     /** Throws {@code too_large}, and accepts nothing, if indexing them would not fit the heap. */
     void accept() {
-      memory.take(own, base.schema(), base.nextSchema());
+      memory.take(own, base.schema(), base.nextSchema(), effort);
       for (Slot slot : own) {
         slot.accepted = slot.pending;
         if (!slot.changed) {

@@ -13,6 +13,7 @@ import tessera.index.segment.IdFinder;
 import tessera.index.segment.ListingReader;
 import tessera.index.segment.LiveSegment;
 import tessera.index.write.Document;
+import tessera.index.write.Rescans;
 import tessera.store.manifest.Manifest;
 
 /**
@@ -30,6 +31,8 @@ final class LookUp {
 
   /** It works out no more outcomes than this, since the flush may not take them all. */
   private static final long MAX_OUTCOME_BYTES = 4 << 20;
+
+  private static final long MAX_EFFORT = Effort.LIMIT / Flush.MAX_JOBS;
 
   private final Manifest base;
   private final List<Batch.Line> lines;
@@ -58,10 +61,12 @@ final class LookUp {
     Forecast[] forecasts = new Forecast[lines.size()];
     int group = ListingReader.groupFor(segments);
     long outcomeBytes = 0;
+    long effort = 0;
     for (int i = 0; i < forecasts.length; i++) {
       Change assumed = expected[idOfLine[i]];
       Change outcome = null;
-      if (outcomeBytes < MAX_OUTCOME_BYTES) {
+      if (outcomeBytes < MAX_OUTCOME_BYTES && effort < MAX_EFFORT) {
+        effort += Effort.ofApplying(lines.get(i), assumed, segments);
         if (i % group == 0) {
           fetchGroup(i, Math.min(i + group, lines.size()), expected);
         }
@@ -127,7 +132,10 @@ final class LookUp {
       Forecast last = forecasts[lastLineOfId[id]];
       Change outcome = last.outcome;
       Listing listing = outcome == null || outcome.document() != null ? null : outcome.listing();
-      if (outcome != null && listing != null && !listing.isLarge()) {
+      if (outcome != null
+          && listing != null
+          && !listing.isLarge()
+          && Rescans.of(listing, base.schema()) == 0) {
         Document document = Document.of(listing, base.schema());
         buildBytes += document.buildBytes();
         forecasts[lastLineOfId[id]] =

@@ -43,6 +43,10 @@ final class Precondition {
     return filter.valueCount();
   }
 
+  int conditionCount() {
+    return filter.conditionCount();
+  }
+
   boolean holdsFor(@Nullable Listing listing, Schema schema) {
     if (!filter.holdsFor(listing)) {
       return false;

@@ -44,6 +44,11 @@ record Rule(
         + (precondition == null ? 0 : precondition.valueCount());
   }
 
+  /** Those of its {@code if}. */
+  int conditionCount() {
+    return precondition == null ? 0 : precondition.conditionCount();
+  }
+
   boolean readsListing() {
     return precondition != null || increments != null;
   }

@@ -26,6 +26,9 @@ final class VersionTable {
   /** The rank of a row whose listing exists. Served time is never negative. */
   static final long NOT_DELETED = -1;
 
+  /** A look-up holds no larger row, since one batch may name 10,000 of a MiB each. */
+  private static final int MAX_HELD_ROW_BYTES = 1024;
+
   /** An id's versions, and where the manifest has its row. */
   record Entry(int segment, int position, FieldVersions versions, long deletedMillis) {
     static final Entry NONE = new Entry(IdFinder.NOWHERE, 0, FieldVersions.NONE, NOT_DELETED);
@@ -39,6 +42,14 @@ final class VersionTable {
       return new Entry(segment, position, next, nextDeletedMillis);
     }
   }
+
+  /**
+   * What a look-up found.
+   *
+   * @param unreadBytes if not 0, the size of a row whose versions the entry lacks; see {@link
+   *     #read}
+   */
+  record Found(Entry entry, int unreadBytes) {}
 
   /** The rows of one moment's deletes, which have expired. */
   record Expired(long deletedMillis, List<Entry> entries) {}
@@ -59,8 +70,24 @@ final class VersionTable {
   }
 
   /** The entries of those ids that have a row. */
-  Map<Id, Entry> find(List<Id> ids) {
+  Map<Id, Found> find(List<Id> ids) {
     return Reading.briefly(segments, readers -> find(ids, readers));
+  }
+
+  /** The whole entry. */
+  Entry read(Found found) {
+    Entry entry = found.entry;
+    if (found.unreadBytes == 0) {
+      return entry;
+    }
+    return Reading.briefly(
+        List.of(segments.get(entry.segment)),
+        readers -> {
+          BytesRefBuilder row = new BytesRefBuilder();
+          readers.getFirst().segment().expectStored(entry.position);
+          readers.getFirst().segment().stored(entry.position, row);
+          return entry.with(FieldVersions.decode(row.get(), schema), entry.deletedMillis);
+        });
   }
 
   /**
@@ -71,21 +98,26 @@ final class VersionTable {
     return Reading.of(segments, readers -> nextExpired(sweptMillis, readers));
   }
 
-  private Map<Id, Entry> find(List<Id> ids, List<LiveSegment> readers) {
+  private Map<Id, Found> find(List<Id> ids, List<LiveSegment> readers) {
     IdFinder found = new IdFinder(readers, ids.stream().map(Id::bytes).toList());
-    Map<Id, Entry> entries = HashMap.newHashMap(ids.size());
+    Map<Id, Found> entries = HashMap.newHashMap(ids.size());
     BytesRefBuilder row = new BytesRefBuilder();
     for (int i = 0; i < ids.size(); i++) {
-      if (found.segment(i) != IdFinder.NOWHERE) {
+      if (found.segment(i) != IdFinder.NOWHERE && !entries.containsKey(ids.get(i))) {
         Segment segment = readers.get(found.segment(i)).segment();
         Entry entry = forgotten(found.segment(i), found.doc(i));
         long deletedMillis = segment.rank(found.doc(i));
+        int unreadBytes = 0;
         if (deletedMillis == NOT_DELETED || deletedMillis >= keptFromMillis) {
           segment.expectStored(found.doc(i));
           segment.stored(found.doc(i), row);
-          entry = entry.with(FieldVersions.decode(row.get(), schema), deletedMillis);
+          unreadBytes = row.length() > MAX_HELD_ROW_BYTES ? row.length() : 0;
+          entry =
+              entry.with(
+                  unreadBytes > 0 ? FieldVersions.NONE : FieldVersions.decode(row.get(), schema),
+                  deletedMillis);
         }
-        entries.put(ids.get(i), entry);
+        entries.put(ids.get(i), new Found(entry, unreadBytes));
       }
     }
     return entries;

@@ -10,7 +10,6 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
@@ -30,6 +29,7 @@ import tessera.index.write.Rows;
 import tessera.store.manifest.Manifest;
 import tessera.store.part.StoredSegment;
 import tessera.store.write.VersionTable.Entry;
+import tessera.store.write.VersionTable.Found;
 
 /**
  * The versions of one flush: what each line may still change, and the rows that result. A line
@@ -47,7 +47,7 @@ final class Versioning {
   /** The time that its deletes get. */
   private final long deletedMillis;
 
-  private final Map<Id, Entry> inBase = new HashMap<>();
+  private final Map<Id, Found> inBase = new HashMap<>();
   private final Map<Id, Written> changes = new LinkedHashMap<>();
   private VersionTable.Expired expired;
   private long acceptedBytes;
@@ -71,16 +71,16 @@ final class Versioning {
   }
 
   /** What the base has for those of the lines that need it. Calls may overlap. */
-  Map<Id, Entry> lookUp(List<Batch.Line> lines) {
+  Map<Id, Found> lookUp(List<Batch.Line> lines) {
     return lookUpAll(lines.stream().filter(Versioning::needsEntry).map(Batch.Line::id).toList());
   }
 
-  Map<Id, Entry> lookUpAll(List<Id> ids) {
+  Map<Id, Found> lookUpAll(List<Id> ids) {
     return table.find(ids);
   }
 
   /** Takes in what {@link #lookUp} gave, and chooses the expired rows that this flush removes. */
-  void begin(Stream<Map<Id, Entry>> found) {
+  void begin(Stream<Map<Id, Found>> found) {
     found.forEach(inBase::putAll);
     expired = table.nextExpired(expired.deletedMillis());
   }
@@ -149,6 +149,7 @@ final class Versioning {
   final class Pending {
     private final Map<Id, Written> own = new LinkedHashMap<>();
     private long sizeBytes;
+    private long rowBytes;
 
     /**
      * What the operation comes to, or null if it is newer in no field.
@@ -200,6 +201,13 @@ final class Versioning {
       return sizeBytes;
     }
 
+    /** How many bytes of rows it has read or made since the last call. */
+    long takeRowBytes() {
+      long taken = rowBytes;
+      rowBytes = 0;
+      return taken;
+    }
+
     void accept() {
       changes.putAll(own);
       acceptedBytes += sizeBytes;
@@ -237,13 +245,17 @@ final class Versioning {
         return Entry.NONE;
       }
       Written written = own.getOrDefault(id, changes.get(id));
-      return written != null
-          ? written.entry
-          : Objects.requireNonNullElse(inBase.get(id), Entry.NONE);
+      if (written != null) {
+        return written.entry;
+      }
+      Found found = inBase.get(id);
+      rowBytes += found == null ? 0 : found.unreadBytes();
+      return found == null ? Entry.NONE : table.read(found);
     }
 
     private void write(Batch.Line line, Entry entry) {
       byte[] bytes = entry.versions().encode(schema);
+      rowBytes += bytes.length;
       // A delete is never refused: all that it adds is values, and a listing's are bounded.
       if (bytes.length > Operations.MAX_VERSIONS_BYTES
           && !(line.operation() instanceof Operation.Delete)

@@ -1,6 +1,12 @@
 package tessera.index.search.request;
 
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.function.ToIntFunction;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 import tessera.index.Json;
@@ -17,10 +23,12 @@ import tools.jackson.databind.JsonNode;
 public final class ListingFilter {
   private final Query query;
   private final boolean asksNothing;
+  private final int conditionCount;
 
   private ListingFilter(Query query, boolean asksNothing) {
     this.query = query;
     this.asksNothing = asksNothing;
+    conditionCount = count(query.filter(), _ -> 1) + count(query.exclude(), _ -> 1);
   }
 
   /** Reads what a search's {@code filter} may hold, or throws a {@link tessera.index.Refusal}. */
@@ -40,37 +48,81 @@ public final class ListingFilter {
     return query;
   }
 
+  /** Its values, and one for each condition that has none. */
   public int valueCount() {
-    return query.valueCount();
+    return count(query.filter(), Condition::valueCount)
+        + count(query.exclude(), Condition::valueCount);
+  }
+
+  public int conditionCount() {
+    return conditionCount;
   }
 
   /** Where there is no listing, no field has a value, not even the id. */
   public boolean holdsFor(@Nullable Listing listing) {
-    return every(query.filter(), true, listing) && every(query.exclude(), false, listing);
+    Trial trial = new Trial(listing);
+    return trial.every(query.filter(), true) && trial.every(query.exclude(), false);
   }
 
-  private static boolean every(List<Condition> parts, boolean holds, @Nullable Listing listing) {
-    for (Condition part : parts) {
-      if (holds(part, listing) != holds) {
-        return false;
-      }
+  private static int count(List<Condition> conditions, ToIntFunction<Condition> ofLeaf) {
+    int count = 0;
+    for (Condition each : conditions) {
+      count +=
+          each.parts().isEmpty()
+              ? Math.max(1, ofLeaf.applyAsInt(each))
+              : count(each.parts(), ofLeaf);
     }
-    return true;
+    return count;
   }
 
-  private static boolean holds(Condition condition, @Nullable Listing listing) {
-    return switch (condition) {
-      case Condition.All all -> every(all.parts(), true, listing);
-      case Condition.Any any -> !every(any.parts(), false, listing);
-      case Condition.Not not -> !holds(not.part(), listing);
-      case Condition.Ids ids -> listing != null && ids.ids().contains(new BytesRef(listing.id()));
-      case Condition.Keywords keywords ->
-          listing != null
-              && listing.keywords(keywords.field()).stream().anyMatch(keywords.values()::contains);
-      case Condition.Ranges ranges ->
-          listing != null && listing.number(ranges.field()).stream().anyMatch(ranges::contains);
-      case Condition.Exists(Field field) ->
-          listing != null && (field.type() == FieldType.ID || !listing.keywords(field).isEmpty());
-    };
+  /** Puts conditions to one listing, and decodes each of its fields once. */
+  private static final class Trial {
+    private final @Nullable Listing listing;
+    private final Map<Integer, Set<BytesRef>> keywords = new HashMap<>();
+    private final Map<Integer, OptionalLong> numbers = new HashMap<>();
+
+    Trial(@Nullable Listing listing) {
+      this.listing = listing;
+    }
+
+    boolean every(List<Condition> parts, boolean holds) {
+      for (Condition part : parts) {
+        if (holds(part) != holds) {
+          return false;
+        }
+      }
+      return true;
+    }
+
+    private boolean holds(Condition condition) {
+      return switch (condition) {
+        case Condition.All all -> every(all.parts(), true);
+        case Condition.Any any -> !every(any.parts(), false);
+        case Condition.Not not -> !holds(not.part());
+        case Condition.Ids ids -> listing != null && ids.ids().contains(new BytesRef(listing.id()));
+        case Condition.Keywords wanted -> meet(wanted.values(), keywordsOf(wanted.field()));
+        case Condition.Ranges ranges ->
+            numberOf(ranges.field()).stream().anyMatch(ranges::contains);
+        case Condition.Exists(Field field) ->
+            listing != null && (field.type() == FieldType.ID || !keywordsOf(field).isEmpty());
+      };
+    }
+
+    private static boolean meet(Set<BytesRef> some, Set<BytesRef> others) {
+      return some.size() > others.size()
+          ? meet(others, some)
+          : some.stream().anyMatch(others::contains);
+    }
+
+    private Set<BytesRef> keywordsOf(Field field) {
+      return keywords.computeIfAbsent(
+          field.ordinal(),
+          _ -> listing == null ? Set.of() : new HashSet<>(listing.keywords(field)));
+    }
+
+    private OptionalLong numberOf(Field field) {
+      return numbers.computeIfAbsent(
+          field.ordinal(), _ -> listing == null ? OptionalLong.empty() : listing.number(field));
+    }
   }
 }
