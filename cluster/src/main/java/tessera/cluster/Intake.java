@@ -20,6 +20,7 @@ import tessera.index.Refusal.Code;
 import tessera.index.schema.Schema;
 import tessera.store.read.Snapshot;
 import tessera.store.write.Batch;
+import tessera.store.write.Requester;
 import tessera.store.write.WriteOutcome;
 import tessera.store.write.Writer;
 
@@ -77,7 +78,7 @@ final class Intake {
           if (batch.isBulk()) {
             // Its wait says nothing of how far behind the other writes are.
             backlog.remove(entry, self.now());
-            submitBulk(write.id(), batch, finish, reply);
+            submitBulk(write, batch, finish, reply);
           } else {
             submit(write.id(), batch, finish);
           }
@@ -132,15 +133,30 @@ final class Intake {
   }
 
   /** It may take longer than a sender waits in silence. */
-  private void submitBulk(long id, Batch batch, Consumer<Message> finish, Consumer<Message> reply) {
+  private void submitBulk(
+      Forward write, Batch batch, Consumer<Message> finish, Consumer<Message> reply) {
+    long id = write.id();
+    Message.Stamp wantedAt = write.wantedAt() == null ? null : timeliness.now();
     CompletableFuture<Message> answer = new CompletableFuture<>();
-    submit(
-        id,
-        batch,
+    Consumer<Message> end =
         message -> {
           answer.complete(message);
           finish.accept(wasGivenUp(message) ? new Bounced(id) : message);
-        });
+        };
+    Requester requester =
+        new Requester() {
+          @Override
+          public void accept(WriteOutcome outcome) {
+            end.accept(answer(id, outcome));
+          }
+
+          @Override
+          public void confirm(Runnable waiting, Runnable gone) {
+            timeliness.admit(id, wantedAt, reply, waiting, gone);
+          }
+        };
+    writer()
+        .ifPresentOrElse(open -> open.submit(batch, requester), () -> end.accept(new Bounced(id)));
     remind(new Working(id), answer, reply, self.now());
   }
 

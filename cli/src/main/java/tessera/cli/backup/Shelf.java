@@ -7,6 +7,7 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -47,6 +48,8 @@ public record Shelf(Path directory) {
 
   /** Sets apart even the restores under a clock that has stopped. */
   private static final int CHANCE_MILLIS = 1_000;
+
+  private static final Duration MOST_SKEW = Duration.ofDays(1);
 
   /** A backup, and the name of its description. */
   public record Entry(String name, Description backup) {}
@@ -137,7 +140,10 @@ public record Shelf(Path directory) {
       // Another restore may have been made from a copy of this directory, which looked the same.
       millis += ThreadLocalRandom.current().nextInt(CHANCE_MILLIS);
     }
-    return Jump.restoredAfter(new Epoch(known), Jump.notBefore(takenMillis, millis));
+    // Of two clocks that nearly agree either may be right, and a jump would pass later restores.
+    boolean isAbsurd = millis + MOST_SKEW.toMillis() < takenMillis;
+    return Jump.restoredAfter(
+        new Epoch(known), isAbsurd ? Jump.notBefore(takenMillis, millis) : millis);
   }
 
   /** Durably tells later restores of this one, before its cluster can issue a seq. */

@@ -54,6 +54,14 @@ class ShelfTest {
   }
 
   @Test
+  void aBackupWhoseClockWasFastPutsNoRestoreAboveALaterOne() throws IOException {
+    Shelf shelf = withBackup(3);
+
+    assertThat(shelf.epochOfRestore(TAKEN.minusSeconds(300)).value())
+        .isLessThan(shelf.epochOfRestore(LATER).value());
+  }
+
+  @Test
   void restoresUnderAStoppedClockKeepRising() throws IOException {
     Shelf shelf = withBackup(3);
     Epoch last = shelf.epochOfRestore(LATER);

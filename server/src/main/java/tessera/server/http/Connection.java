@@ -182,6 +182,11 @@ final class Connection extends ChannelInboundHandlerAdapter {
     owesAnswer = true;
   }
 
+  /** See {@link Silences#trailOn}. */
+  Duration trail() {
+    return Silences.trailOn(channel);
+  }
+
   int pauses() {
     return pauses.count();
   }

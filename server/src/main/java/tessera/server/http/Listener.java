@@ -78,6 +78,7 @@ public final class Listener implements AutoCloseable {
       HttpLimits limits,
       LongSupplier elapsedNanos)
       throws IOException {
+    RoundTrips.load();
     this.pauses = new Pauses(elapsedNanos);
     this.encryption = encryption;
     this.application = application;
@@ -231,7 +232,9 @@ public final class Listener implements AutoCloseable {
     // A request that outlives its connection keeps its place, or nothing would bound such requests.
     var _ = channel.closeFuture().addListener(_ -> connection.afterLastAnswer(giveBack));
     encryption.addTo(channel);
-    channel.pipeline().addLast(new RequestDecoder(connection::wantsMore, heads), connection);
+    channel
+        .pipeline()
+        .addLast(new Silences(), new RequestDecoder(connection::wantsMore, heads), connection);
     channels.add(channel);
   }
 

@@ -38,7 +38,7 @@ final class WaitingClient implements Caller {
     connection.answerDespiteHalfClose();
     this.pausesBefore = pausesBefore;
     this.deadlineMillis = deadlineOf(exchange.headers(DEADLINE));
-    this.notBeforeNanos = System.nanoTime() + settling.toNanos();
+    this.notBeforeNanos = System.nanoTime() + settling.plus(connection.trail()).toNanos();
   }
 
   private static long deadlineOf(List<String> values) {

@@ -6,12 +6,14 @@ import static tessera.index.Refusal.Code.UNAVAILABLE;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tessera.index.Refusal;
 import tessera.index.segment.Derived;
@@ -23,6 +25,7 @@ import tessera.store.file.DataFile;
 import tessera.store.file.Host;
 import tessera.store.file.Lease;
 import tessera.store.keys.Receipt;
+import tessera.store.keys.RequestKey;
 import tessera.store.log.Position;
 import tessera.store.log.RecordTooLargeException;
 import tessera.store.manifest.Manifest;
@@ -47,6 +50,7 @@ final class BulkWriter {
   /** A request, with what has been built for it and the lease that keeps that. */
   private static final class Task {
     final Request request;
+    final long number;
     int builds;
     @Nullable Prebuilt prebuilt;
     @Nullable Lease lease;
@@ -54,10 +58,14 @@ final class BulkWriter {
     /** A build waits until the state in which the flush was given up is committed. */
     Position givenUpAt = Position.START;
 
+    /** Its client has just been seen waiting. That is good for one flush. */
+    boolean confirmed;
+
     /** Its jobs stop, and what they bring is ignored. */
     volatile boolean ended;
 
-    Task(Request request) {
+    Task(Request request, long number) {
+      this.number = number;
       this.request = request;
     }
   }
@@ -81,9 +89,13 @@ final class BulkWriter {
   private final Deque<Task> queue = new ArrayDeque<>();
   private @Nullable Task flushing;
 
+  /** Whether a client is being asked. The queue waits for that, and other writes do not. */
+  private boolean asking;
+
   /** The one task that has the right to build, and those that wait for it. */
   private @Nullable Task builder;
 
+  private long added;
   private Stage stage = Stage.DUE;
   private final List<Task> awaitingBuild = new ArrayList<>();
 
@@ -107,7 +119,7 @@ final class BulkWriter {
 
   void add(Request request) {
     if (queue.size() < MAX_QUEUED) {
-      queue.addLast(new Task(request));
+      queue.addLast(new Task(request, ++added));
     } else {
       answers.refuse(request, OVERLOADED, "too many batches with filters are queued");
     }
@@ -152,13 +164,54 @@ final class BulkWriter {
         && !builder.givenUpAt.isAfter(tail.committed().position())) {
       build(builder);
     }
-    while (flushing == null && !queue.isEmpty() && !tail.isFull()) {
+    while (flushing == null && !asking && !queue.isEmpty() && !tail.isFull()) {
+      if (!queue.getFirst().confirmed) {
+        confirm(queue.getFirst());
+        continue;
+      }
       Task task = queue.removeFirst();
+      task.confirmed = false;
       if (isCurrent(task, tail.staged())) {
         flushing = task;
         new Run(task).start();
       }
     }
+  }
+
+  /**
+   * A later try under its key speaks for it, or a batch that outlasts each try would never commit.
+   */
+  private void confirm(Task task) {
+    RequestKey key = task.request.batch().key;
+    Task voice =
+        Stream.concat(queue.stream(), awaitingBuild.stream())
+            .filter(other -> key != null && key.equals(other.request.batch().key))
+            .max(Comparator.comparingLong(other -> other.number))
+            .orElse(task);
+    if (!(voice.request.done() instanceof Requester requester)) {
+      task.confirmed = true;
+      return;
+    }
+    asking = true;
+    requester.confirm(
+        () -> {
+          if (queue.remove(task)) {
+            task.confirmed = true;
+            queue.addFirst(task);
+          }
+          answered();
+        },
+        () -> {
+          if (queue.remove(voice) || awaitingBuild.remove(voice)) {
+            refuse(voice, UNAVAILABLE.because("the batch's client has stopped waiting for it"));
+          }
+          answered();
+        });
+  }
+
+  private void answered() {
+    asking = false;
+    host.jobs().later(onGap);
   }
 
   /** Refuses all that is queued for a flush. */

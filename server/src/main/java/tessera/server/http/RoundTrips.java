@@ -1,0 +1,65 @@
+package tessera.server.http;
+
+import static java.lang.foreign.ValueLayout.ADDRESS;
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.invoke.MethodType.methodType;
+import static java.time.temporal.ChronoUnit.MICROS;
+
+import io.netty.channel.Channel;
+import io.netty.channel.nio.AbstractNioChannel;
+import java.lang.foreign.Arena;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.foreign.MemorySegment;
+import java.lang.invoke.MethodHandle;
+import java.lang.invoke.MethodHandles;
+import java.nio.channels.SelectableChannel;
+import java.time.Duration;
+
+/** Asks Linux for a connection's round trip, which the JDK has no call for. */
+final class RoundTrips {
+  private static final boolean IS_LINUX = System.getProperty("os.name").equals("Linux");
+  private static final int IPPROTO_TCP = 6;
+  private static final int TCP_INFO = 11;
+
+  /** Of {@code tcpi_rtt}, in microseconds, in {@code struct tcp_info}. */
+  private static final int RTT_OFFSET = 68;
+
+  private static final MethodHandle DESCRIPTOR = findDescriptor();
+  private static final MethodHandle GET_OPTION =
+      Linker.nativeLinker()
+          .downcallHandle(
+              Linker.nativeLinker().defaultLookup().findOrThrow("getsockopt"),
+              FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, JAVA_INT, ADDRESS, ADDRESS));
+
+  private RoundTrips() {}
+
+  /** Links now what a first request would otherwise wait for. */
+  static void load() {}
+
+  /** Zero if it is not known. Call it on the channel's loop. */
+  static Duration of(Channel channel) {
+    if (!IS_LINUX || !channel.isOpen()) {
+      return Duration.ZERO;
+    }
+    try (Arena arena = Arena.ofConfined()) {
+      int descriptor = (int) DESCRIPTOR.invokeExact(((AbstractNioChannel) channel).unsafe().ch());
+      MemorySegment info = arena.allocate(RTT_OFFSET + Integer.BYTES, Integer.BYTES);
+      MemorySegment length = arena.allocateFrom(JAVA_INT, (int) info.byteSize());
+      int failed = (int) GET_OPTION.invokeExact(descriptor, IPPROTO_TCP, TCP_INFO, info, length);
+      return Duration.of(failed == 0 ? info.get(JAVA_INT, RTT_OFFSET) : 0, MICROS);
+    } catch (Throwable impossible) {
+      throw new IllegalStateException(impossible);
+    }
+  }
+
+  private static MethodHandle findDescriptor() {
+    try {
+      return MethodHandles.lookup()
+          .findVirtual(Class.forName("sun.nio.ch.SelChImpl"), "getFDVal", methodType(int.class))
+          .asType(methodType(int.class, SelectableChannel.class));
+    } catch (ReflectiveOperationException e) {
+      throw new IllegalStateException("the JVM needs the options of bin/jvm.options", e);
+    }
+  }
+}

@@ -1,0 +1,42 @@
+package tessera.server.http;
+
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import java.time.Duration;
+
+/**
+ * Notices when what a connection delivers may have been lost and sent again. TCP then sends one
+ * packet, and the rest a round trip later, so a request can come that far ahead of its connection's
+ * end.
+ */
+final class Silences extends ChannelInboundHandlerAdapter {
+  /** Just under the least that Linux waits before it sends again. */
+  private static final Duration SHORTEST = Duration.ofMillis(150);
+
+  private static final Duration LONGEST_WAIT = Duration.ofSeconds(1);
+
+  /** A connection's first packet may have been lost too. */
+  private boolean wasSilent = true;
+
+  private long heardNanos;
+
+  /** How long the news that the client has left may trail the request in hand. On its loop. */
+  static Duration trailOn(Channel channel) {
+    Silences silences = channel.pipeline().get(Silences.class);
+    if (silences == null || !silences.wasSilent) {
+      return Duration.ZERO;
+    }
+    silences.wasSilent = false;
+    Duration trail = RoundTrips.of(channel).multipliedBy(3).dividedBy(2);
+    return trail.compareTo(LONGEST_WAIT) < 0 ? trail : LONGEST_WAIT;
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object bytes) {
+    long nowNanos = System.nanoTime();
+    wasSilent |= nowNanos - heardNanos > SHORTEST.toNanos();
+    heardNanos = nowNanos;
+    context.fireChannelRead(bytes);
+  }
+}

@@ -1,0 +1,71 @@
+package tessera.sim.scenario;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import tessera.cluster.Caller;
+import tessera.index.Refusal.Code;
+import tessera.sim.cluster.Machine;
+import tessera.store.env.Loop.Lane;
+import tessera.store.write.WriteOutcome;
+import tessera.store.write.WriteOutcome.Saved;
+
+/** Other writes overtake a batch with a filter, so it commits only while a client waits for it. */
+class LateBulkTest extends Scenario {
+  private static final String RENAME =
+      "{'patch_where':{'id':{'exists':true}},'set':{'title':'renamed'},'add':{'stock':1}}";
+
+  @Test
+  void aSlowBatchWhoseClientHasLeftIsNotApplied() {
+    CompletableFuture<WriteOutcome> outcome = abandonARename();
+    p.loop().unstall(Lane.MERGE);
+
+    assertThat(cluster.await(outcome)).isNotInstanceOf(Saved.class);
+    assertThat(renamedOnce()).isZero();
+  }
+
+  @Test
+  void aRepeatKeepsTheWorkOfATryWhoseClientHasLeft() {
+    CompletableFuture<WriteOutcome> first = abandonARename();
+    CompletableFuture<WriteOutcome> repeat = write(s1, RENAME, "key", Caller.PATIENT);
+    cluster.runFor(ofSeconds(2));
+    p.loop().unstall(Lane.MERGE);
+
+    assertThat(cluster.await(repeat)).isInstanceOf(Saved.class).isEqualTo(cluster.await(first));
+    assertThat(renamedOnce()).isEqualTo(1_001);
+  }
+
+  private CompletableFuture<WriteOutcome> abandonARename() {
+    start(4);
+    for (int i = 0; i < 10; i++) {
+      saveBatch();
+    }
+    cluster.runFor(ofSeconds(5));
+    p.loop().stall(Lane.MERGE);
+    long leavesAt = world.nanos() + ofSeconds(1).toNanos();
+    Caller client =
+        (waiting, gone) -> {
+          if (world.nanos() < leavesAt) {
+            waiting.run();
+          } else {
+            gone.accept(Code.UNAVAILABLE.because("the client has left"));
+          }
+        };
+    CompletableFuture<WriteOutcome> outcome = write(r, RENAME, "key", client);
+    cluster.runFor(ofSeconds(2));
+    return outcome;
+  }
+
+  private long renamedOnce() {
+    var deleted = write(r, "{'delete_where':{'stock':1}}", "count", Caller.PATIENT);
+    return ((Saved) cluster.await(deleted)).matched().getFirst();
+  }
+
+  private static CompletableFuture<WriteOutcome> write(
+      Machine through, String line, String key, Caller caller) {
+    return through.call(node -> node.write(line.replace('\'', '"').getBytes(UTF_8), key, caller));
+  }
+}

@@ -1,0 +1,12 @@
+package tessera.store.write;
+
+import java.util.function.Consumer;
+
+/**
+ * Takes a batch's outcome, and can be asked whether anyone still waits for it. Other writes
+ * overtake a batch with a filter, so that is asked before each of its flushes.
+ */
+public interface Requester extends Consumer<WriteOutcome> {
+  /** Runs one of the two on the loop, now or within seconds. */
+  void confirm(Runnable waiting, Runnable gone);
+}
