@@ -30,6 +30,9 @@ primary, and inside the primary. Every clock that timed it started when it was r
 would see of a new request. A batch waits 2 ms for that end, and an operator's request 100 ms, which covers a relay that wakes and a TCP connection that heals nearby. Only the
 client can say more, and the Java client and the commands do, with the deadline. A client that gives up on an unkeyed write within 250 ms can also still be overtaken, as by any queue.
 
+A tester of this fix found three misses: [a longer link](bug-late-on-far-link.md), [writes by filter](bug-queued-filter-write-runs-late.md), and HAProxy without `option abortonclose`.
+That one adds no header and passes on no close, so a node cannot tell; with the option all six of the tester's cases held.
+
 **Tests.** `LateRequestTest` (simulator) and `WaitingClientTest`. With the checks taken out, 7 of 9 and 5 of 5 fail; the other two show that a slow link is served and a steady writer is never asked.
 Half of the simulated sellers' batches have a client that leaves. All three scripts hold, one with a real pause of 11.1 minutes.
 

@@ -15,4 +15,4 @@ Refusing a slow clock would have stopped a restore in a disaster over a few seco
 
 **Tests.** `ShelfTest.restoresFromCopiesOfOneDirectoryDifferThoughTheClockIsBehind` and two cases of `DownloadTest`; all fail without the fix. Two tests had asserted the constants, and assert the new values. Both cases of the script hold.
 
-**Cost.** Every backup has the node read and hash all its files, where it read only the new ones. A node of an earlier release sends them all. Not timed. A restore under a slow clock may start up to a day ahead.
+**Cost.** Every backup has the node read and hash all its files, where it read only the new ones. A node of an earlier release sends them all. Not timed. A restore under a slow clock may start up to a day ahead, which [a tester found too eager](bug-skewed-restore-outranks-later.md).
