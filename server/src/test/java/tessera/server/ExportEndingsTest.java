@@ -10,7 +10,9 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import tessera.cluster.net.Encryption;
@@ -110,6 +112,20 @@ class ExportEndingsTest extends ServerFixture {
           .contains("\"status\":401", "revoked")
           .doesNotContain("\"done\"")
           .doesNotEndWith("\r\n0\r\n\r\n");
+    }
+  }
+
+  @Test
+  void aLongOneIsParsedOffTheLoop() throws IOException {
+    stock(3, 0);
+    Set<String> parsers = ConcurrentHashMap.newKeySet();
+    service.onRevocationCheck = () -> parsers.add(Thread.currentThread().getName());
+    String text = "{\"q\":\"" + "kettle ".repeat(1_000) + "\"";
+    assertInvalid(call("POST /v1/export", text + ",\"part\":7}"), "part");
+    assertThat(parsers).anyMatch(name -> name.startsWith("long-export"));
+    try (Wire wire = connect()) {
+      wire.send(Wire.request("POST /v1/export", text + "}", "Connection: close"));
+      assertThat(wire.rest()).contains("\"done\":true,\"count\":3");
     }
   }
 

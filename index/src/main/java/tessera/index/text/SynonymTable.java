@@ -6,6 +6,7 @@ import static tessera.index.Refusal.Code.TOO_LARGE;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -67,38 +68,49 @@ final class SynonymTable {
     return keys.isEmpty();
   }
 
-  /** The synonyms of some words of a query, each once. */
-  Set<List<String>> of(List<TypedWord> words) {
-    Set<List<String>> synonyms = new LinkedHashSet<>();
-    if (analysis.isExtended()) {
-      Phrase.ofQuery(words, false)
-          .forEach(phrase -> addOfKeys(phrase, (char) (Phrase.SEPARATOR + 1), synonyms));
-    } else {
-      addOfKeys(new Phrase(spaced(words), ""), (char) (Phrase.SEPARATOR + 1), synonyms);
-      synonyms.remove(wordsOf(spaced(words)));
-    }
-    return synonyms;
+  Reader reader() {
+    return new Reader();
   }
 
-  /** The synonyms of all phrases that start so, each once. The oldest analysis has none. */
-  Set<List<String>> ofStart(Phrase start) {
-    Set<List<String>> synonyms = new LinkedHashSet<>();
-    if (analysis.isExtended()) {
-      addOfKeys(start, Character.MAX_VALUE, synonyms);
-    }
-    return synonyms;
-  }
+  /** Looks up the phrases of one query, and makes the words of each synonym just once. */
+  final class Reader {
+    private final Map<Integer, List<String>> made = new HashMap<>();
 
-  /** Takes the keys that start with a phrase's text, and whose next char is below a bound. */
-  private void addOfKeys(Phrase phrase, char bound, Set<List<String>> synonyms) {
-    int from = placeOf(phrase.text());
-    if (from < keys.size() && keys.get(from).startsWith(phrase.text())) {
-      IntStream.range(from, placeOf(phrase.text() + bound))
-          .filter(key -> phrase.fits(keys.get(key)))
-          .flatMap(key -> IntStream.of(rulesOfKeys[key]))
-          .distinct()
-          .flatMap(rule -> IntStream.of(targets[rule]))
-          .forEach(number -> synonyms.add(wordsOf(phrases.get(number))));
+    /** The synonyms of some words of a query, each once. */
+    Set<List<String>> of(List<TypedWord> words) {
+      Set<List<String>> synonyms = new LinkedHashSet<>();
+      if (analysis.isExtended()) {
+        Phrase.ofQuery(words, false)
+            .forEach(phrase -> addOfKeys(phrase, (char) (Phrase.SEPARATOR + 1), synonyms));
+      } else {
+        addOfKeys(new Phrase(spaced(words), ""), (char) (Phrase.SEPARATOR + 1), synonyms);
+        synonyms.remove(wordsOf(spaced(words)));
+      }
+      return synonyms;
+    }
+
+    /** The synonyms of all phrases that start so, each once. The oldest analysis has none. */
+    Set<List<String>> ofStart(Phrase start) {
+      Set<List<String>> synonyms = new LinkedHashSet<>();
+      if (analysis.isExtended()) {
+        addOfKeys(start, Character.MAX_VALUE, synonyms);
+      }
+      return synonyms;
+    }
+
+    /** Takes the keys that start with a phrase's text, and whose next char is below a bound. */
+    private void addOfKeys(Phrase phrase, char bound, Set<List<String>> synonyms) {
+      int from = placeOf(phrase.text());
+      if (from < keys.size() && keys.get(from).startsWith(phrase.text())) {
+        IntStream.range(from, placeOf(phrase.text() + bound))
+            .filter(key -> phrase.fits(keys.get(key)))
+            .flatMap(key -> IntStream.of(rulesOfKeys[key]))
+            .distinct()
+            .flatMap(rule -> IntStream.of(targets[rule]))
+            .forEach(
+                number ->
+                    synonyms.add(made.computeIfAbsent(number, _ -> wordsOf(phrases.get(number)))));
+      }
     }
   }
 

@@ -27,6 +27,8 @@ public final class Synonyms {
   /** Fewer letters are the start of too many phrases to say which is meant. */
   private static final int MIN_START_LETTERS = 4;
 
+  private static final int QUICKLY_READ_CHARS = 10_000;
+
   public static final Synonyms NONE = of("[]", Analysis.OLDEST);
 
   private final String json;
@@ -56,17 +58,28 @@ public final class Synonyms {
     return new Synonyms(json, analysis);
   }
 
+  /** False if the next query that needs them will take long to read the rules. */
+  public boolean areReady() {
+    return table != null || json.length() <= QUICKLY_READ_CHARS;
+  }
+
   /** The synonyms of a query's phrases. Rules are not chained. */
   public List<Alternative> of(ParsedQuery query) {
-    if (query.words().isEmpty() || table().isEmpty()) {
-      return List.of();
-    }
     List<Alternative> found = new ArrayList<>(0);
-    forEachRun(query.typed(), run -> add(table().of(run), run, found));
+    forEachOf(query, found::add);
+    return found;
+  }
+
+  /** The same, one at a time, since a long query may have millions. They share their words. */
+  public void forEachOf(ParsedQuery query, Consumer<Alternative> found) {
+    if (query.words().isEmpty() || table().isEmpty()) {
+      return;
+    }
+    SynonymTable.Reader rules = table().reader();
+    forEachRun(query.typed(), run -> add(rules.of(run), run, found));
     if (query.unfinished() != null) {
       addCompletions(query.typed(), found);
     }
-    return found;
   }
 
   /**
@@ -81,13 +94,14 @@ public final class Synonyms {
     int edits = Math.max(1, word.maxTypos());
     var near =
         new CharacterRunAutomaton(new LevenshteinAutomata(word.typed(), true).toAutomaton(edits));
+    SynonymTable.Reader rules = table().reader();
     for (String meant : table().spellings) {
       if (near.run(meant)) {
         forEachRun(
             with(query.typed(), index, Plurals.fold(meant)),
             run -> {
               if (run.getFirst().place() <= index && index < endOf(run)) {
-                add(table().of(run), run, found);
+                add(rules.of(run), run, found::add);
               }
             });
       }
@@ -95,7 +109,7 @@ public final class Synonyms {
     return found;
   }
 
-  private void addCompletions(List<TypedWord> words, List<Alternative> found) {
+  private void addCompletions(List<TypedWord> words, Consumer<Alternative> found) {
     TypedWord last = words.getLast();
     addOfStarts(words, last.word().typed().length(), false, found);
     for (String form : Plurals.hiddenCompletions(last.word().typed())) {
@@ -107,7 +121,7 @@ public final class Synonyms {
    * @param letters how many of the last word's were typed
    */
   private void addOfStarts(
-      List<TypedWord> words, int letters, boolean isWhole, List<Alternative> found) {
+      List<TypedWord> words, int letters, boolean isWhole, Consumer<Alternative> found) {
     int untyped = words.getLast().word().typed().length() - letters;
     forEachRun(
         words,
@@ -115,7 +129,7 @@ public final class Synonyms {
           if (endOf(run) == endOf(words)) {
             for (Phrase start : Phrase.ofQuery(run, true)) {
               if (start.text().length() - untyped >= MIN_START_LETTERS) {
-                add(table().ofStart(isWhole ? start.closed() : start), run, found);
+                add(table().reader().ofStart(isWhole ? start.closed() : start), run, found);
               }
             }
           }
@@ -152,10 +166,10 @@ public final class Synonyms {
   }
 
   private static void add(
-      Set<List<String>> synonyms, List<TypedWord> run, List<Alternative> found) {
+      Set<List<String>> synonyms, List<TypedWord> run, Consumer<Alternative> found) {
     int from = run.getFirst().place();
     if (from < endOf(run)) {
-      synonyms.forEach(synonym -> found.add(new Alternative(from, endOf(run), synonym)));
+      synonyms.forEach(synonym -> found.accept(new Alternative(from, endOf(run), synonym)));
     }
   }
 

@@ -17,6 +17,7 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.lucene.util.BytesRefBuilder;
@@ -25,8 +26,11 @@ import tessera.index.Json;
 import tessera.index.listing.Projection;
 import tessera.index.schema.Schema;
 import tessera.index.search.request.GetsRequest;
+import tessera.index.search.request.SearchRequest;
 import tessera.index.segment.IndexView;
 import tessera.index.segment.LiveSegment;
+import tessera.index.text.Alternative;
+import tessera.index.text.Synonyms;
 import tools.jackson.databind.JsonNode;
 
 /** One search cannot spoil or stop another, nor one of its own steps the next. */
@@ -125,6 +129,33 @@ class IsolationTest {
     assertThat(total(searcher, view, body, checkpoints::incrementAndGet)).isEqualTo(4);
     assertThat(threads.getCurrentThreadAllocatedBytes() - before).isLessThan(30 << 20);
     assertThat(checkpoints).hasValueGreaterThanOrEqualTo(4 * 500);
+  }
+
+  @Test
+  void aPhraseThatIsRepeatedSharesItsSynonymsAndCanBeCancelled() {
+    String phrases =
+        IntStream.range(0, 100)
+            .mapToObj(n -> "\"red big old tin mug jug pot w%d\"".formatted(n))
+            .collect(Collectors.joining(","));
+    Synonyms synonyms =
+        Synonyms.of("[{\"from\":\"x\",\"to\":[" + phrases + "]}]", SCHEMA.analysis());
+    var view =
+        new IndexView(SCHEMA, loaded(Stream.of("{\"id\":1,\"title\":\"x\"}")).segments(), synonyms);
+    String body = "{\"q\":\"" + "x ".repeat(5_000) + "\"}";
+    assertThat(total(searcher, view, body, () -> {})).isEqualTo(1);
+
+    var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    SearchRequest request = search(body);
+    long[] last = {threads.getCurrentThreadAllocatedBytes()};
+    Runnable checkpoint =
+        () -> {
+          long now = threads.getCurrentThreadAllocatedBytes();
+          assertThat(now - last[0]).as("bytes between checkpoints").isLessThan(30 << 20);
+          last[0] = now;
+        };
+    var _ = searcher.search(view, request, null, checkpoint, new BytesRefBuilder());
+    List<Alternative> found = synonyms.of(request.query.parsed());
+    assertThat(found.getLast().words()).isSameAs(found.get(found.size() / 5_000 - 1).words());
   }
 
   private static void countUpToFirstBuild(IndexView view, String body) {

@@ -5,6 +5,7 @@ import static tessera.index.Refusal.Code.OVERLOADED;
 
 import java.util.Objects;
 import java.util.concurrent.Semaphore;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tessera.cluster.ReadTerms;
 import tessera.cluster.Service;
@@ -24,6 +25,7 @@ public final class Exports implements AutoCloseable {
   private final int maxExports;
   private final Semaphore slots;
   private final Pool pool;
+  private final Pool parsers;
   private final HeavyShare share;
   private final SearchMemory memory;
 
@@ -35,6 +37,7 @@ public final class Exports implements AutoCloseable {
     this.slots = new Semaphore(maxExports);
     // An export runs one slice at a time. None waits for a thread behind another's slow one.
     this.pool = new Pool("exports");
+    this.parsers = new Pool("long export requests", limits.threads(), maxExports);
   }
 
   public int count() {
@@ -54,10 +57,24 @@ public final class Exports implements AutoCloseable {
         service,
         exchange,
         terms,
-        read -> admit(read, arguments.rest(), extras, misfits, cursor, parsing.bytes()));
+        read -> {
+          Supplier<ExportStream> parser =
+              () -> parse(read, arguments.rest(), extras, misfits, cursor, parsing.bytes());
+          if (Parsing.mayBeSlow(arguments.rest(), read.index())) {
+            parsers.execute(() -> read.run(_ -> admitOnLoop(read, parser.get())));
+          } else {
+            admit(parser.get());
+          }
+        });
   }
 
-  private void admit(
+  private void admitOnLoop(Read read, ExportStream stream) {
+    if (!read.exchange().onLoop(() -> read.run(_ -> admit(stream)))) {
+      read.release();
+    }
+  }
+
+  private ExportStream parse(
       Read read,
       JsonNode members,
       ExportLines.Extras extras,
@@ -68,12 +85,16 @@ public final class Exports implements AutoCloseable {
     Schema schema = read.index().schema();
     ExportRequest request = ExportRequest.parse(members, schema);
     MisfitFinder finder = misfits == null ? null : finderOf(misfits, schema);
+    parsing.stop();
     Config config = read.config();
     long meaning =
         request.meaningIn(read.index(), config.synonyms().since(), Objects.toString(misfits, ""));
     var cursors = new Cursors(read.token(), config, () -> meaning);
     var lines = new ExportLines(request, extras, finder, cursor, cursors, share);
-    var stream = new ExportStream(read, lines, pool, memory.open(), membersBytes + parsing.bytes());
+    return new ExportStream(read, lines, pool, memory.open(), membersBytes + parsing.bytes());
+  }
+
+  private void admit(ExportStream stream) {
     if (!slots.tryAcquire()) {
       throw OVERLOADED.because("this node is running its limit of " + maxExports + " exports");
     }
@@ -93,6 +114,7 @@ public final class Exports implements AutoCloseable {
 
   @Override
   public void close() {
+    parsers.close();
     pool.close();
   }
 }

@@ -9,7 +9,6 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tessera.index.Refusal;
 import tessera.index.memory.HeapBudget;
-import tessera.index.schema.Schema;
 import tessera.index.search.request.GetsRequest;
 import tessera.index.search.request.SearchAfter;
 import tessera.index.search.request.SearchRequest;
@@ -81,11 +80,7 @@ final class Pages {
   }
 
   /** A search as it was sent. */
-  private record Source(JsonNode members, Supplier<Page> parser) {}
-
-  // A search past either is heavy, and may be slow to parse.
-  private static final int LIGHT_TEXT_CHARS = 1_000;
-  private static final int LIGHT_JSON_VALUES = 2_000;
+  private record Source(JsonNode members, boolean mayBeSlow, Supplier<Page> parser) {}
 
   private final List<Source> sources;
   private final boolean asList;
@@ -113,13 +108,20 @@ final class Pages {
   }
 
   static Pages gets(JsonNode members, Read read) {
-    Schema schema = read.index().schema();
-    var source = new Source(members, () -> new Listings(GetsRequest.parse(members, schema)));
+    IndexView view = read.index();
+    var source =
+        new Source(
+            members,
+            Parsing.mayBeSlow(members, view),
+            () -> new Listings(GetsRequest.parse(members, view.schema())));
     return new Pages(List.of(source), /* asList= */ false);
   }
 
   private static Source sourceOf(Search search, IndexView view, Read read) {
-    return new Source(search.members(), () -> Hits.of(search, view, read));
+    return new Source(
+        search.members(),
+        Parsing.mayBeSlow(search.members(), view),
+        () -> Hits.of(search, view, read));
   }
 
   static String placeOf(int index) {
@@ -193,7 +195,7 @@ final class Pages {
 
   /** Returns whether all are light. */
   private boolean parseWhileLight() {
-    while (validCount < count() && !isLong(sources.get(validCount).members())) {
+    while (validCount < count() && !sources.get(validCount).mayBeSlow()) {
       parsed.add(parse(validCount++));
       if (parsed.getLast().isHeavy()) {
         return false;
@@ -216,19 +218,5 @@ final class Pages {
     } catch (Refusal refusal) {
       throw asList ? refusal.at(placeOf(index)) : refusal;
     }
-  }
-
-  private static boolean isLong(JsonNode members) {
-    JsonNode text = members.path("q");
-    return (text.isString() && text.stringValue().length() > LIGHT_TEXT_CHARS)
-        || valueCount(members) > LIGHT_JSON_VALUES;
-  }
-
-  private static int valueCount(JsonNode json) {
-    int count = 1;
-    for (JsonNode part : json) {
-      count += valueCount(part);
-    }
-    return count;
   }
 }

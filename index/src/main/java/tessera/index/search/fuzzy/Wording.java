@@ -28,6 +28,7 @@ import tessera.index.text.Synonyms;
  */
 final class Wording {
   private static final int HOLDERS_TRIED = 4;
+  private static final int ALTERNATIVES_PER_CHECKPOINT = 256;
 
   private final IndexView view;
   private final List<Term> literalWords;
@@ -36,7 +37,7 @@ final class Wording {
   private final Synonyms synonyms;
   private final DocBatch batch;
   private final Runnable checkpoint;
-  private final List<Alternative> ofSynonyms;
+  private final boolean hasSynonyms;
   private final List<Forms.Listing> named = new ArrayList<>(0);
 
   // These are filled together, on first use.
@@ -45,6 +46,7 @@ final class Wording {
   private final List<SegmentTerms> segments = new ArrayList<>();
 
   private @Nullable Boolean guessed;
+  private int alternativeCount;
 
   Wording(IndexView view, Query query, DocBatch batch, Runnable checkpoint) {
     this.view = view;
@@ -54,7 +56,9 @@ final class Wording {
     this.checkpoint = checkpoint;
     leniency = query.leniency();
     synonyms = leniency.synonyms() ? view.synonyms() : Synonyms.NONE;
-    ofSynonyms = synonyms.of(this.query);
+    // They are not kept, since a long query that repeats a phrase may have millions.
+    synonyms.forEachOf(this.query, _ -> countAlternative());
+    hasSynonyms = alternativeCount > 0;
     this.query.ids().forEach(this::findListing);
   }
 
@@ -64,7 +68,7 @@ final class Wording {
         || (!leniency.prefix()
             && !leniency.admitsNear()
             && query.alternatives().isEmpty()
-            && ofSynonyms.isEmpty()
+            && !hasSynonyms
             && named.isEmpty());
   }
 
@@ -181,15 +185,25 @@ final class Wording {
     }
     distinct.addAll(byWord.values());
     distinct.forEach(term -> term.exact.name(named));
-    for (List<Alternative> alternatives : List.of(query.alternatives(), ofSynonyms)) {
-      for (Alternative other : alternatives) {
-        byPlace.subList(other.from(), other.to()).forEach(term -> term.exact.add(other.words()));
-      }
+    query.alternatives().forEach(this::addExact);
+    if (hasSynonyms) {
+      synonyms.forEachOf(query, this::addExact);
     }
     for (Alternative start : query.completions()) {
       byPlace
           .subList(start.from(), start.to())
           .forEach(term -> term.exact.addStart(start.words().getFirst()));
+    }
+  }
+
+  private void addExact(Alternative other) {
+    countAlternative();
+    byPlace.subList(other.from(), other.to()).forEach(term -> term.exact.add(other.words()));
+  }
+
+  private void countAlternative() {
+    if (++alternativeCount % ALTERNATIVES_PER_CHECKPOINT == 0) {
+      checkpoint.run();
     }
   }
 

@@ -171,10 +171,18 @@ public final class Query {
       }
     }
     if (leniency.synonyms()) {
-      meaning.add(
-          view.synonyms().of(parsed).stream()
-              .map(other -> new BytesRef(other.from() + " " + other.to() + " " + other.words()))
-              .toList());
+      long[] inAnyOrder = {0};
+      view.synonyms()
+          .forEachOf(
+              parsed,
+              other -> {
+                Fingerprint one = new Fingerprint();
+                one.add(other.from());
+                one.add(other.to());
+                other.words().forEach(word -> one.add(word.hashCode()));
+                inAnyOrder[0] += one.value();
+              });
+      meaning.add(inAnyOrder[0]);
       // Any rule may apply despite a typo.
       meaning.add(leniency.typos() ? synonymsSince : 0);
     }
