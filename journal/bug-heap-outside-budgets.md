@@ -1,5 +1,7 @@
 # Requests held heap that no budget counted
 
+**Partly fixed.** All that requests and caches hold adds up to less than the heap. A primary's indexing comes on top, and does not fit; see the end.
+
 **Found by** the stress tester, a model. The six floods were known at 512 MiB, from [the limits](limits.md).
 
 **How it showed.** Some 22,000 searches that waited for a snapshot, and whose clients had gone, ended a node. Six floods at once, each within its limit, ended a primary with 1 GiB.
@@ -11,9 +13,10 @@ Running searches and exports had no budget.
 
 - A closed connection withdraws its read's wait, or takes it out of its queue. A request that goes on, as a write does, keeps its connection's place until it is answered.
 - A head of over 2 KiB is counted from its first line, against a budget of its own. There is one connection for each 256 KiB of heap.
+- The text of a read's arguments counts, as its values do.
 - Searches and exports have [a budget](bug-one-search-fills-heap.md), and the threads for the disk follow the heap.
 
-**Tests.** In `BudgetsTest`: long heads, a write that outlives its connection, and the sum of all that requests, caches and old snapshots may hold, which is under the heap from 512 MiB up. Each failed with
+**Tests.** In `BudgetsTest`: long heads, long text, a write that outlives its connection, and the sum of all that requests, caches and old snapshots may hold, which is under the heap from 512 MiB up. Each failed with
 its part of the fix taken out. It and `FreshnessTest` also cover the withdrawal. Every test that uses `ServerFixture` ends by waiting for all budgets to be back at zero.
 45,000 abandoned searches left the nodes up. The six floods held twice at 1 GiB, and twice at 512 MiB.
 

@@ -1,5 +1,7 @@
 # Two releases answered one search differently
 
+**Fixed for `most` with a filter.** Later mends to how a query is read or scored differ between releases too; see the end.
+
 **Found** as a caveat in the manual, and shown by the operator tester, a model.
 
 **How it showed.** During the upgrade from 0.1.0, `most` with a filter found 4 listings on an old node and none on a new one, at one snapshot. The old node's cursor got an empty page.

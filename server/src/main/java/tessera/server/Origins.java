@@ -3,6 +3,7 @@ package tessera.server;
 import io.netty.util.NetUtil;
 import java.net.InetSocketAddress;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tessera.cluster.secrets.Access;
 import tessera.server.http.Exchange;
@@ -22,6 +23,9 @@ public final class Origins implements Gate {
       forbidden("Origin: a web page may not change this cluster");
   private static final Response FOREIGN_HOST =
       forbidden("Host: without secrets, a node on loopback must be called localhost or by address");
+
+  /** A balancer asks these under a name of its own. */
+  private static final Set<String> HEALTH_CHECKS = Set.of("live", "ready");
 
   private final InetSocketAddress listening;
 
@@ -46,7 +50,7 @@ public final class Origins implements Gate {
       }
     }
     // Elsewhere than on loopback, a node goes by names that it cannot know.
-    if (needed != Access.PUBLIC && listening.getAddress().isLoopbackAddress()) {
+    if (!HEALTH_CHECKS.contains(exchange.route()) && listening.getAddress().isLoopbackAddress()) {
       for (String host : hosts) {
         if (!isOwn(host)) {
           return FOREIGN_HOST;

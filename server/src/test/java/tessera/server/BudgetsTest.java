@@ -110,6 +110,19 @@ class BudgetsTest extends ServerFixture {
   }
 
   @Test
+  void theTextOfWaitingReadsIsCounted() throws IOException {
+    restart(new HttpLimits(20, 32 << 20, AMPLE, AMPLE, AMPLE), ReadLimits.DEFAULT);
+    String waiting =
+        "{\"at\": 1, \"wait_ms\": 20000, \"fields\": [\"" + "x".repeat(900_000) + "\"]}";
+    try (Wire wire = connect().send(Wire.request("POST /v1/search", waiting))) {
+      await("the read to wait", () -> !service.reads.isEmpty());
+      assertThat(server.held().get("argument bytes")).isGreaterThan(900_000);
+      stock(1, 0);
+      ok(wire.reply());
+    }
+  }
+
+  @Test
   void aWaitForASnapshotIsWithdrawnWhenItsClientLeaves() throws IOException {
     var never = new CompletableFuture<Snapshot>();
     service.onRead = _ -> never;

@@ -8,6 +8,8 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import tessera.store.write.WriteOutcome;
 
 /** Requests that are valid HTTP, but that few clients send. */
@@ -19,6 +21,20 @@ class OddClientsTest extends ServerFixture {
     try (Wire wire = connect().send(odd + Wire.request("GET /v1/search", ""))) {
       ok(wire.reply());
       ok(wire.reply());
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "GET /, 403",
+    "GET /openapi.yaml, 403",
+    "GET /health/live, 200",
+    "GET /health/ready, 200",
+    "OPTIONS /, 200"
+  })
+  void onlyHealthChecksMayNameAForeignHost(String line, int status) throws IOException {
+    try (Wire wire = connect().send(line + " HTTP/1.1\r\nHost: shop.example\r\n\r\n")) {
+      assertThat(wire.head().status()).isEqualTo(status);
     }
   }
 

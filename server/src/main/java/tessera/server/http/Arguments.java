@@ -80,8 +80,10 @@ public final class Arguments {
     if (values > MAX_VALUES) {
       throw TOO_LARGE.because("a request may have at most " + MAX_VALUES + " commas and brackets");
     }
-    if (values > UNCOUNTED_VALUES) {
-      exchange.reserveArguments(values * VALUE_BYTES);
+    // One character outside Latin-1 doubles the size of its string.
+    int treeBytes = Math.max(values * VALUE_BYTES, 2 * exchange.body().length);
+    if (treeBytes > UNCOUNTED_VALUES * VALUE_BYTES) {
+      exchange.reserveArguments(treeBytes);
     }
   }
 

@@ -48,6 +48,11 @@ public final class Exchange {
     this.answer = new Allowance(budgets.answerBytes());
   }
 
+  /** The name under which it is counted. */
+  public String route() {
+    return endpoint.route();
+  }
+
   public Target target() {
     return target;
   }
