@@ -69,6 +69,11 @@ public record Formats(int wire, int log, int segment, int analysis) {
     return log > SECOND_LOG;
   }
 
+  /** Whether every primary goes on offering a file until its record is committed. */
+  public boolean hasLastingOffers() {
+    return log > SECOND_LOG;
+  }
+
   /** Whether the cluster may still have a node of the first release. */
   public boolean hasFirstRelease() {
     return log == FIRST_LOG || wire == FIRST_WIRE;

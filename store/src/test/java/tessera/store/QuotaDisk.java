@@ -16,6 +16,9 @@ final class QuotaDisk implements Disk {
   private long capacityBytes = 1L << 40;
   private boolean hidden;
 
+  /** What a store is next opened with. */
+  long mostOpenFiles = Long.MAX_VALUE;
+
   QuotaDisk(Disk disk) {
     this.disk = disk;
   }
@@ -32,6 +35,11 @@ final class QuotaDisk implements Disk {
   @Override
   public long freeBytes() {
     return hidden ? 1L << 40 : leftBytes();
+  }
+
+  @Override
+  public long mostOpenFiles() {
+    return mostOpenFiles;
   }
 
   private long leftBytes() {

@@ -34,15 +34,18 @@ final class MergeGate {
   private static final long SLOW_BYTES_PER_SECOND = 8 << 20;
 
   /**
-   * A round of a merge's late changes gets its time at this rate. No recipe makes it smaller, and
-   * it has only the part of a slow link that the log leaves.
+   * A round of a merge's late changes waits for replicas for this share of the time that the file
+   * before it took. What changes meanwhile is the next round, so they must get shorter.
    */
-  private static final long ROUND_BYTES_PER_MILLI = 2 << 10;
+  private static final double ROUND_SHARE = 0.8;
 
   /**
-   * Waiting makes the next round. Once one is over this share of the last, replicas get no grace.
+   * A replica that changes its parent is in nobody's report for a moment. So an offer that has
+   * waited for long must be settled for a while.
    */
-  private static final double SHRUNK = 0.6;
+  private static final Duration LONG_WAIT = Duration.ofSeconds(10);
+
+  private static final Duration STEADY = Duration.ofSeconds(1);
 
   private static final Duration STANDBY_GRACE = Duration.ofSeconds(1);
   private static final Duration BUSY = Duration.ofSeconds(2);
@@ -51,6 +54,7 @@ final class MergeGate {
   private final Children children;
   private final Standbys standbys;
   private final Map<Blob, Long> firstHeldAt = new HashMap<>();
+  private final Map<Blob, Long> unsettledAt = new HashMap<>();
   private boolean waitsOvertime;
 
   MergeGate(Self self, Children children, Standbys standbys) {
@@ -69,10 +73,11 @@ final class MergeGate {
   List<Blob> passing(List<Blob> offers, boolean mindsStandbys, boolean patient) {
     waitsOvertime = false;
     firstHeldAt.keySet().retainAll(offers);
+    unsettledAt.keySet().retainAll(offers);
     return offers.stream()
         .filter(this::isOnAStandby)
         .filter(offer -> !(mindsStandbys && isAwaitedByStandby(offer, patient)))
-        .filter(offer -> children.haveSettled(offer) || isGraceOver(offer, offers))
+        .filter(offer -> isSettled(offer) || isGraceOver(offer, offers))
         .toList();
   }
 
@@ -100,31 +105,38 @@ final class MergeGate {
     return overtime && patient;
   }
 
+  private boolean isSettled(Blob offer) {
+    if (!children.haveSettled(offer)) {
+      if (self.passed(LONG_WAIT, children.offeredAt(offer))) {
+        unsettledAt.put(offer, self.now());
+      }
+      return false;
+    }
+    Long since = unsettledAt.get(offer);
+    return since == null || self.passed(STEADY, since);
+  }
+
   private boolean isGraceOver(Blob offer, List<Blob> offers) {
-    if (Round.is(offer) && hasLostGround(offers.subList(0, offers.indexOf(offer) + 1))) {
-      return true;
+    if (Round.is(offer)) {
+      return isGraceOfRoundOver(offers.subList(0, offers.indexOf(offer) + 1).reversed());
     }
     long offeredAt = children.offeredAt(offer);
     long heldAt = firstHeldAt(offer);
     boolean largest = offers.stream().allMatch(other -> other.lengthBytes() <= offer.lengthBytes());
     Duration slowly = Duration.ofSeconds(offer.lengthBytes() / SLOW_BYTES_PER_SECOND);
-    if (Round.is(offer)) {
-      slowly = Duration.ofMillis(offer.lengthBytes() / ROUND_BYTES_PER_MILLI);
-    } else if (!largest) {
+    if (!largest) {
       slowly = offer.lengthBytes() < Children.LARGE_BYTES ? Duration.ZERO : slowly.dividedBy(2);
     }
     return self.passed(Duration.ofNanos(GRACE_FACTOR * (heldAt - offeredAt)), heldAt)
         && self.passed(slowly, offeredAt);
   }
 
-  /** Whether any of the rounds with which these offers end has failed to shrink. */
-  private static boolean hasLostGround(List<Blob> offers) {
-    for (int i = offers.size() - 1; i > 0 && Round.is(offers.get(i - 1)); i--) {
-      if (offers.get(i).lengthBytes() > SHRUNK * offers.get(i - 1).lengthBytes()) {
-        return true;
-      }
-    }
-    return false;
+  /** Takes a round and the offers before it, newest first. A replica two files behind is left. */
+  private boolean isGraceOfRoundOver(List<Blob> files) {
+    long offeredAt = children.offeredAt(files.getFirst());
+    double graceNanos = ROUND_SHARE * (offeredAt - children.offeredAt(files.get(1)));
+    return self.passed(Duration.ofNanos((long) graceNanos), offeredAt)
+        || (Round.is(files.get(1)) && !children.haveSettled(files.get(2)));
   }
 
   private long firstHeldAt(Blob offer) {

@@ -41,6 +41,7 @@ final class Uplink {
   private final Member parent;
   private final Pace resubscribing;
   private final Pace complaints;
+  private final Spares spares;
   private Subscription subscription;
   private @Nullable Copy copy;
   private List<Blob> offers = List.of();
@@ -55,6 +56,7 @@ final class Uplink {
     this.parent = parent;
     this.resubscribing = new Pace(self, Duration.ofMillis(50));
     this.complaints = new Pace(self, Duration.ofSeconds(10));
+    this.spares = new Spares(self);
     this.wellAt = self.now();
     this.answeredAt = wellAt;
     this.subscription = subscribe();
@@ -92,7 +94,7 @@ final class Uplink {
   /** Whether the parent answers probes, but its records or its files have stopped coming. */
   boolean isStuck() {
     if (copy != null) {
-      return parts.fetcher().isStalledFor(COPY_SILENT);
+      return copy.isUnansweredFor(COPY_SILENT) || parts.fetcher().isStalledFor(COPY_SILENT);
     }
     return parts.fetcher().isStalledFor(STREAM_SILENT)
         || (subscription.isOpen() && self.passed(STREAM_SILENT, subscription.heardAt()));
@@ -116,6 +118,10 @@ final class Uplink {
     if (!ParentSearch.isStale(pulse.lagNanos(), path)) {
       wellAt = Math.max(wellAt, self.now() - vouchAgeNanos);
     }
+    if (copy == null && subscription.isAccepted()) {
+      boolean waits = subscription.upcoming().findAny().isPresent();
+      spares.review(ahead(), waits ? Long.MAX_VALUE : parts.freshness().lagNanos());
+    }
     // Ids rise, so this probe went out after the subscription, and the parent has lost that.
     if (pulse.id() > subscription.session() && pulse.session() != subscription.session()) {
       subscription.close();
@@ -130,6 +136,13 @@ final class Uplink {
       }
       case Decline decline when decline.session() == subscription.session() && copy == null ->
           declined(decline.reason());
+      case Decline decline when copy != null -> {
+        if (copy.onDecline(decline) && complaints.isDue()) {
+          LOG.warn(
+              "{} cannot make a copy, as when its disk is full; looking for another parent",
+              parent.name());
+        }
+      }
       case Message.Listing listing when copy != null -> copy.onListing(listing);
       case Imaged imaged when copy != null -> copy.onImaged(imaged);
       default -> {}
@@ -164,13 +177,16 @@ final class Uplink {
       subscription = subscribe();
     }
     subscription.retry();
-    List<Blob> ahead = Stream.concat(subscription.upcoming(), offers.stream()).toList();
-    parts.fetcher().wantMerged(parent, subscription.awaited().stream().toList(), ahead);
+    parts.fetcher().wantMerged(parent, subscription.awaited().stream().toList(), ahead());
   }
 
   void close() {
     subscription.close();
     parts.fetcher().wantNothing();
+  }
+
+  private List<Blob> ahead() {
+    return Stream.concat(subscription.upcoming(), offers.stream()).toList();
   }
 
   private Subscription subscribe() {

@@ -7,6 +7,7 @@ import java.util.Optional;
 import tessera.cluster.env.Message;
 import tessera.cluster.env.Message.AskImage;
 import tessera.cluster.env.Message.AskListing;
+import tessera.cluster.env.Message.Decline;
 import tessera.cluster.env.Message.Imaged;
 import tessera.cluster.env.Pace;
 import tessera.cluster.env.Self;
@@ -29,9 +30,12 @@ public final class Copy {
   private static final int MOST_UNPINNED_ROUNDS = 8;
   private static final Duration REPEAT = Duration.ofSeconds(1);
 
+  /** Making an image takes longer with the index. A peer gets a second more for so much of it. */
+  private static final long IMAGED_BYTES_PER_SECOND = 256 << 20;
+
   private sealed interface Stage {}
 
-  private record Asking(long id, boolean forImage, Pace pace) implements Stage {}
+  private record Asking(long id, boolean forImage, long since, Pace pace) implements Stage {}
 
   private record Unpinned(List<Blob> blobs) implements Stage {}
 
@@ -41,6 +45,8 @@ public final class Copy {
   private final Member peer;
   private Stage stage;
   private int rounds;
+  private long listedBytes;
+  private boolean refused;
 
   public Copy(Self self, Member peer) {
     this.self = self;
@@ -85,7 +91,8 @@ public final class Copy {
         && asking.id() == listing.id()
         && self.canRead(listing.formats())) {
       // Whatever the peer has retired would otherwise fill the disk for as long as the copy lasts.
-      self.store().dropSparesOtherThan(listing.blobs());
+      self.store().dropSpares(blob -> !listing.blobs().contains(blob));
+      listedBytes = bytesOf(listing.blobs());
       long lackingBytes = bytesOf(lacking(listing.blobs()));
       boolean last =
           lackingBytes <= LAST_ROUND_LOG_FILES * self.tuning().logFileBytes()
@@ -94,11 +101,27 @@ public final class Copy {
     }
   }
 
+  /** Whether the peer has refused an image, or has let a question wait for about this long. */
+  public boolean isUnansweredFor(Duration time) {
+    return stage instanceof Asking asking
+        && (refused
+            || self.passed(
+                time.plusSeconds(listedBytes / IMAGED_BYTES_PER_SECOND), asking.since()));
+  }
+
+  /** Says whether this refuses the image. It goes on asking, for want of a better peer. */
+  public boolean onDecline(Decline decline) {
+    boolean isAnswer = stage instanceof Asking asking && asking.id() == decline.session();
+    refused |= isAnswer;
+    return isAnswer;
+  }
+
   public void onImaged(Imaged imaged) {
     if (stage instanceof Asking asking
         && asking.id() == imaged.id()
         && self.canRead(imaged.formats())) {
       stage = new Pinned(imaged.image());
+      refused = false;
     }
   }
 
@@ -128,7 +151,7 @@ public final class Copy {
   }
 
   private Stage asking(boolean forImage) {
-    return new Asking(self.nextId(), forImage, new Pace(self, REPEAT));
+    return new Asking(self.nextId(), forImage, self.now(), new Pace(self, REPEAT));
   }
 
   private List<Blob> lacking(List<Blob> blobs) {

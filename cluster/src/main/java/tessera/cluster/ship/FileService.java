@@ -1,23 +1,32 @@
 package tessera.cluster.ship;
 
+import java.util.HashSet;
 import java.util.Optional;
+import java.util.Set;
 import tessera.cluster.env.Message;
 import tessera.cluster.env.Message.AskChunk;
 import tessera.cluster.env.Message.AskImage;
 import tessera.cluster.env.Message.AskListing;
 import tessera.cluster.env.Message.Chunk;
+import tessera.cluster.env.Message.Decline;
 import tessera.cluster.env.Message.Imaged;
 import tessera.cluster.env.Self;
 import tessera.cluster.group.Member;
 import tessera.store.Blobs;
 import tessera.store.Config;
 import tessera.store.Formats;
+import tessera.store.Image;
 import tessera.store.Recipe;
 import tessera.store.blob.Recipes;
 
-/** Answers peers that copy files or a whole image from this node. It keeps nothing for them. */
+/** Answers peers that copy files or a whole image from this node. */
 public final class FileService {
+  private record Asker(Member node, long id) {}
+
   private final Self self;
+
+  /** Those whose image is being made. They ask each second, and one image is enough. */
+  private final Set<Asker> awaitingImages = new HashSet<>();
 
   public FileService(Self self) {
     this.self = self;
@@ -48,10 +57,19 @@ public final class FileService {
   }
 
   public void onAskImage(Member from, AskImage ask) {
-    self.store()
-        .image(
-            made ->
-                made.ifPresent(image -> self.send(from, new Imaged(ask.id(), image, formats()))));
+    Asker asker = new Asker(from, ask.id());
+    if (awaitingImages.add(asker)) {
+      self.store().image(made -> answer(asker, made));
+    }
+  }
+
+  private void answer(Asker asker, Optional<Image> made) {
+    awaitingImages.remove(asker);
+    self.send(
+        asker.node,
+        made.isPresent()
+            ? new Imaged(asker.id, made.get(), formats())
+            : new Decline(asker.id, Decline.Reason.RECLAIMED));
   }
 
   private void sendWhole(Member to, AskChunk ask) {

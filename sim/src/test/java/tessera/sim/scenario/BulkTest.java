@@ -7,6 +7,7 @@ import static tessera.sim.cluster.Cluster.carrying;
 import static tessera.sim.cluster.Cluster.sentBy;
 import static tessera.sim.cluster.Cluster.sentTo;
 
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -16,6 +17,7 @@ import tessera.cluster.env.Message.AskChunk;
 import tessera.cluster.env.Message.Chunk;
 import tessera.index.Refusal.Code;
 import tessera.sim.cluster.Machine;
+import tessera.sim.world.SimulatedNetwork.Packet;
 import tessera.store.env.Loop.Lane;
 import tessera.store.log.Edit;
 import tessera.store.log.LogRecord;
@@ -109,6 +111,42 @@ class BulkTest extends Scenario {
     assertThat(refusalOf(cluster.await(outcome)))
         .as("the refusal of a primary that no standby follows")
         .isNotEqualTo(Code.PRECONDITION_FAILED);
+  }
+
+  @Test
+  void theFileOfOneThatIsRefusedAfterItsCopyLeavesEveryNode() {
+    load();
+    var chunks = hold(carrying(Chunk.class));
+    List<Packet> asked = watch(carrying(AskChunk.class));
+    CompletableFuture<WriteOutcome> outcome =
+        write(r, RENAME.replace("'add'", "'if':{'brand':{'exists':false}},'add'"), null);
+    cluster.await("its file is asked for", () -> !asked.isEmpty());
+    String file = ((AskChunk) asked.getFirst().message()).blob().name();
+    cluster.await(write(r, "{'put':{'id':'branded','brand':'b'}}", null));
+    chunks.lift();
+    assertThat(refusalOf(cluster.await(outcome))).isEqualTo(Code.PRECONDITION_FAILED);
+    assertThat(r.disk().list()).contains(file);
+
+    cluster.runFor(ofSeconds(5));
+
+    assertThat(cluster.machines()).noneMatch(each -> each.disk().list().contains(file));
+  }
+
+  @Test
+  void theFileOfOneThatIsSlowToCommitIsCopiedOnce() {
+    load();
+    CompletableFuture<WriteOutcome> outcome = write(p, RENAME, null);
+    awaitSent("its file is asked for", carrying(AskChunk.class));
+    p.loop().stall(Lane.FLUSH);
+    cluster.runFor(ofSeconds(1));
+    List<Packet> again = watch(carrying(AskChunk.class));
+    cluster.runFor(ofSeconds(3));
+    p.loop().stall(Lane.MERGE);
+    p.loop().unstall(Lane.FLUSH);
+
+    assertThat(cluster.await(outcome)).isInstanceOf(Saved.class);
+    cluster.awaitHealthy();
+    assertThat(again).isEmpty();
   }
 
   private void load() {

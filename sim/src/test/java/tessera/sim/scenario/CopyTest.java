@@ -11,15 +11,44 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import tessera.cluster.Service;
+import tessera.cluster.env.Message.AskImage;
 import tessera.cluster.env.Message.Chunk;
 import tessera.sim.cluster.Machine;
 import tessera.sim.world.SimulatedNetwork.Packet;
 import tessera.store.Inventory;
+import tessera.store.env.Loop.Lane;
 
 /** A copy shares its source's link with all else that the source sends, such as its answers. */
 class CopyTest extends Scenario {
   private static final long LINK_BYTES_PER_SECOND = 40_000_000;
+
+  @ParameterizedTest
+  @CsvSource({"full, 10", "hung, 45"})
+  void aNodeLeavesAParentThatCannotMakeAnImage(String trouble, int seconds) {
+    start(4);
+    r.wipe();
+    writeFor(ofSeconds(6));
+    cluster.runFor(ofSeconds(6));
+    List<Packet> asked = watch(carrying(AskImage.class));
+    var question = hold(carrying(AskImage.class));
+    r.start();
+    cluster.await("an image is asked for", () -> !asked.isEmpty());
+    Machine parent = cluster.machine(asked.getFirst().to());
+    if (trouble.equals("full")) {
+      parent.disk().fill(0);
+    } else {
+      parent.loop().stall(Lane.UPKEEP);
+    }
+    question.lift();
+
+    cluster.runFor(ofSeconds(seconds));
+
+    assertThat(asked).anyMatch(packet -> !packet.to().equals(parent.name()));
+    assertThat(r.isServing()).isTrue();
+  }
 
   @Test
   void aCopyFillsItsSourcesLinkButKeepsTheQueueShort() {

@@ -20,6 +20,7 @@ import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import tessera.cluster.env.Message;
 import tessera.cluster.env.Message.Append;
@@ -194,17 +195,20 @@ class FilesTest extends Scenario {
   @Test
   void aNewPrimaryReusesNoFileName() {
     start(3);
-    List<Packet> log = watch(logTo(s2));
+    Map<LogId, LogRecord> records = new HashMap<>();
+    cluster
+        .network()
+        .observe(
+            packet -> {
+              if (logTo(s2).test(packet)) {
+                recordsIn(packet).forEach(record -> records.put(record.id(), record));
+              }
+            });
     writeUntilAFileIsLogged();
     takeOver(s1);
     cluster.awaitHealthy();
     writeFor(ofSeconds(1));
 
-    Map<LogId, LogRecord> records = new HashMap<>();
-    log.stream()
-        .flatMap(packet -> ((Append) packet.message()).records().stream())
-        .map(LogRecord::decode)
-        .forEach(record -> records.put(record.id(), record));
     assertThat(records.keySet().stream().map(LogId::epoch).distinct()).hasSize(2);
     assertThat(records.values().stream().flatMap(record -> record.edit().parts().stream()))
         .extracting(part -> part.blob().name())
@@ -289,6 +293,15 @@ class FilesTest extends Scenario {
 
     assertThat(retired).isNotEmpty().noneMatch(r.store().blobs()::holds);
     assertRecoversWith("batch1-0");
+  }
+
+  /** The records that an append carries, or a piece of, as it is being sent. */
+  private Stream<LogRecord> recordsIn(Packet packet) {
+    Append append = (Append) packet.message();
+    return append.piece() == null
+        ? append.records().stream().map(LogRecord::decode)
+        : Stream.of(
+            cluster.machine(packet.from()).store().read(append.piece().record().position()));
   }
 
   private LogRecord writeUntilAFileIsLogged() {

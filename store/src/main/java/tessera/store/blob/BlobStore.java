@@ -6,12 +6,15 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,6 +27,7 @@ import tessera.store.file.DataFile;
 import tessera.store.file.Extent;
 import tessera.store.file.Host;
 import tessera.store.log.LogId;
+import tessera.store.log.Position;
 import tessera.store.part.Changes;
 import tessera.store.part.Journals;
 import tessera.store.part.PartId;
@@ -48,6 +52,9 @@ public final class BlobStore implements Blobs {
 
   /** Files that are being checked, with the writes that wait for the verdict. */
   private final Map<String, List<Runnable>> surveying = new HashMap<>();
+
+  /** What the records need that are not yet committed. */
+  private final NavigableMap<Position, List<Blob>> uncommitted = new TreeMap<>();
 
   private Map<Blob, Extent> lent = Map.of();
   private LogId committed = LogId.START;
@@ -153,6 +160,23 @@ public final class BlobStore implements Blobs {
     require(blob).claimed = true;
   }
 
+  /** Notes which blobs are needed by a record that has just been appended. */
+  public void expectCommit(Position record, List<Blob> needs) {
+    if (!needs.isEmpty()) {
+      uncommitted.put(record, needs);
+    }
+  }
+
+  /** On a primary: the files that it has made, and that may yet be brought into use. */
+  public List<Blob> pending() {
+    return Stream.concat(
+            uncommitted.values().stream().flatMap(List::stream),
+            held.values().stream()
+                .filter(own -> !own.claimed && own.extent.file().isLeased())
+                .map(own -> own.blob))
+        .toList();
+  }
+
   /** Holds and claims a blob that recovery found named. Its content is checked as it is used. */
   public Extent recover(Blob blob) {
     DataFile file = host.directory().open(blob.name());
@@ -204,22 +228,27 @@ public final class BlobStore implements Blobs {
 
   /** Stops holding a blob, unless a record or checkpoint has named it. */
   public void dropIfSpare(Blob blob) {
-    held.values().removeIf(own -> !own.claimed && own.blob.equals(blob));
+    dropSpares(blob::equals);
   }
 
-  /** Stops holding every other blob that no record or checkpoint has named. */
-  public void dropSparesOtherThan(Collection<Blob> wanted) {
-    held.values().removeIf(own -> !own.claimed && !wanted.contains(own.blob));
+  /** Stops holding or receiving the chosen blobs that no record or checkpoint has named. */
+  public void dropSpares(Predicate<Blob> chosen) {
+    held.values().removeIf(own -> !own.claimed && chosen.test(own.blob));
+    arriving
+        .values()
+        .removeIf(copy -> !copy.arrival.isWriting() && chosen.test(copy.arrival.blob()));
   }
 
   /** Tells it how far the log has been applied, by which it judges spare blobs. */
   public void advanceTo(LogId newlyCommitted) {
     committed = newlyCommitted;
+    uncommitted.headMap(newlyCommitted.position(), true).clear();
   }
 
   /** Stops holding anything. The files stay for {@link #recover} or {@link #survey}. */
   public void forgetAll() {
     held.clear();
+    uncommitted.clear();
     lent = Map.of();
   }
 

@@ -36,6 +36,11 @@ public interface Disk {
 
   long freeBytes();
 
+  /** How many files should be open at most. Not far beyond that, opening one ends the process. */
+  default long mostOpenFiles() {
+    return Long.MAX_VALUE;
+  }
+
   /** An open file. */
   interface File extends DiskRead.File, AutoCloseable {
     long length();

@@ -158,6 +158,11 @@ public final class FileDisk implements Disk, AutoCloseable {
   }
 
   @Override
+  public long mostOpenFiles() {
+    return FileHandles.forStore();
+  }
+
+  @Override
   public long freeBytes() {
     return FileCalls.get(directory, volume::getUsableSpace);
   }

@@ -20,6 +20,11 @@ public final class FileHandles {
     return limit() / 16;
   }
 
+  /** The most files of the store, each of which takes two. */
+  static long forStore() {
+    return limit() / 8;
+  }
+
   private static long limit() {
     long limit =
         ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean unix

@@ -24,6 +24,7 @@ public final class Directory {
       Pattern.compile("(log|checkpoint|segment|versions|keys|changes|image|scratch)(-[0-9a-f]+)+");
 
   private final Disk disk;
+  private final long mostOpenFiles;
   private final Jobs jobs;
   private final MemoryBudget memoryBudget;
   private final Disposal disposal;
@@ -37,6 +38,7 @@ public final class Directory {
   /** Opens every file that is there, so that the first sweep removes the ones that nobody wants. */
   public Directory(Disk disk, Jobs jobs) {
     this.disk = disk;
+    this.mostOpenFiles = disk.mostOpenFiles();
     this.jobs = jobs;
     this.disposal = new Disposal(jobs);
     this.memoryBudget = new MemoryBudget(jobs.indexMemoryBytes());
@@ -148,6 +150,14 @@ public final class Directory {
     Set<DataFile> others = new HashSet<>(open);
     others.remove(scratchFile);
     sweep(others);
+  }
+
+  /**
+   * What share is taken of the open files that may be kept beside so many. Those get a quarter of
+   * the allowance, however many the others are.
+   */
+  public double crowdingBeside(int neededFiles) {
+    return (open.size() - neededFiles) / Math.max(mostOpenFiles / 4.0, mostOpenFiles - neededFiles);
   }
 
   /** Whether room that a sweep was to free at once has yet to come back. */

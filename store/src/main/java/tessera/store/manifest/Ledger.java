@@ -96,6 +96,7 @@ public final class Ledger {
     }
     host.room().took(record.bytes().length);
     record.needs().forEach(blobs::claim);
+    blobs.expectCommit(record.id().position(), record.needs());
   }
 
   public void truncateAfter(Position position) {

@@ -417,6 +417,7 @@ public final class Merges {
 
   private void end(Merge merge) {
     merges.remove(merge);
+    merge.files().forEach(blobs::dropIfSpare);
     merge.release();
   }
 

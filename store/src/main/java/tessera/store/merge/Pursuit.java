@@ -4,12 +4,11 @@ package tessera.store.merge;
  * Sees to it that a merge's rounds come to an end. Each holds what changed while the last was
  * copied, so they shrink only if they are copied faster than the changes come.
  *
- * <p>A round may fail to shrink because it waited for a slow replica, which it then does no more.
- * After a second such round, the link to the standbys is itself too slow, and writes are held to
- * half of the pace at which rounds cross it. Each further one halves that again.
+ * <p>One that fails to shrink may be chance. After a second, the link to the standbys is too slow,
+ * and writes are held to half of the pace at which rounds cross it. Each further one halves that.
  */
 final class Pursuit {
-  private static final double SHRUNK = 0.75;
+  private static final double SHRUNK = 0.9;
 
   private int setbacks;
   private long roundBytes;

@@ -18,13 +18,13 @@ import tessera.store.part.StoredSegment;
  * Gives a merge its inputs as indexed for the next schema. One with no such edition is analysed
  * anew.
  */
-final class Reindexing {
+public final class Reindexing {
   private final Schema from;
   private final Schema to;
   private final DataFile spill;
   private final SpilledRuns runs;
 
-  Reindexing(Schema from, Schema to, int format, DataFile spill, BooleanSupplier cancelled) {
+  public Reindexing(Schema from, Schema to, int format, DataFile spill, BooleanSupplier cancelled) {
     this.from = from;
     this.to = to;
     this.spill = spill;
@@ -51,6 +51,12 @@ final class Reindexing {
     }
     editions.addAll(runs.finish(scratch));
     return editions;
+  }
+
+  /** The same, for segments that have one edition and no file of their own. */
+  public List<LiveSegment> ofRuns(List<LiveSegment> inputs, Arena scratch) {
+    inputs.forEach(this::analyse);
+    return runs.finish(scratch);
   }
 
   private Reindexing analyse(LiveSegment input) {

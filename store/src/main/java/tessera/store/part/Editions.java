@@ -50,7 +50,7 @@ public record Editions(
         .orElse(null);
   }
 
-  boolean secondIsFor(Schema schema) {
+  public boolean secondIsFor(Schema schema) {
     return secondSchema == schema.fingerprint();
   }
 }

@@ -1,12 +1,21 @@
 package tessera.store.part;
 
+import java.io.BufferedInputStream;
+import java.io.BufferedOutputStream;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.zip.Deflater;
+import java.util.zip.DeflaterOutputStream;
+import java.util.zip.InflaterInputStream;
 import org.apache.lucene.store.DataOutput;
+import org.apache.lucene.store.InputStreamDataInput;
 import org.apache.lucene.store.OutputStreamDataOutput;
+import tessera.index.Prefixed;
 import tessera.index.io.CorruptDataException;
 import tessera.index.updates.PatchSet;
 import tessera.store.Blob;
@@ -19,8 +28,12 @@ import tessera.store.log.EditCodec;
  * A file of {@link Changes} to a merge's output, which is copied ahead as the output was. It says
  * where it belongs, so that a node can apply it before the merge's record comes.
  *
+ * <p>It is compressed, since a node catches up with the rounds only if they cross its link faster
+ * than the changes come, beside a log that carries the same changes.
+ *
  * <pre>
- * round = (positions patches)... stamp(output, ordinal)         with no count in front
+ * round = piece... stamp(output, ordinal)         with no count in front
+ * piece = the bytes of zlib(positions patches)
  * </pre>
  *
  * @param output the number of the output's part, which is of the same epoch
@@ -45,8 +58,9 @@ public record Round(long output, long ordinal) {
   public void write(OutputStream file, Supplier<Changes> pieces) throws IOException {
     DataOutput out = new OutputStreamDataOutput(file);
     for (Changes piece = pieces.get(); piece.sizeBytes() > 0; piece = pieces.get()) {
-      EditCodec.writePositions(out, piece.deleted());
-      piece.patches().write(out);
+      byte[] bytes = deflate(piece);
+      out.writeVInt(bytes.length);
+      out.writeBytes(bytes, bytes.length);
     }
     file.write(FOOTER.encode(output, ordinal));
   }
@@ -56,11 +70,30 @@ public record Round(long output, long ordinal) {
     try {
       ExtentInput in = new ExtentInput(file);
       while (in.remainingBytes() > FOOTER.sizeBytes()) {
-        pieces.accept(new Changes(EditCodec.readPositions(in), PatchSet.read(in)));
+        pieces.accept(inflate(Prefixed.bytes(in)));
       }
       in.skipBytes(in.remainingBytes());
     } catch (IOException malformed) {
       throw new UncheckedIOException(malformed);
+    }
+  }
+
+  private static byte[] deflate(Changes piece) throws IOException {
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    try (Deflater deflater = new Deflater(Deflater.BEST_SPEED);
+        OutputStream stream = new BufferedOutputStream(new DeflaterOutputStream(bytes, deflater))) {
+      DataOutput out = new OutputStreamDataOutput(stream);
+      EditCodec.writePositions(out, piece.deleted());
+      piece.patches().write(out);
+    }
+    return bytes.toByteArray();
+  }
+
+  private static Changes inflate(byte[] bytes) throws IOException {
+    try (InputStreamDataInput in =
+        new InputStreamDataInput(
+            new BufferedInputStream(new InflaterInputStream(new ByteArrayInputStream(bytes))))) {
+      return new Changes(EditCodec.readPositions(in), PatchSet.read(in));
     }
   }
 }

@@ -1,8 +1,12 @@
 package tessera.store.upkeep;
 
+import static java.util.stream.Collectors.toSet;
+
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.Set;
+import tessera.store.Limits;
 import tessera.store.env.DiskFullException;
 import tessera.store.env.Loop.Lane;
 import tessera.store.file.DataFile;
@@ -11,6 +15,8 @@ import tessera.store.file.Host;
 import tessera.store.log.Log;
 import tessera.store.manifest.CheckpointCodec;
 import tessera.store.manifest.Manifest;
+import tessera.store.part.PartId;
+import tessera.store.part.StoredSegment;
 
 /** Moves the checkpoint up to the oldest kept state, which is what lets files go. */
 final class Checkpointer {
@@ -60,16 +66,25 @@ final class Checkpointer {
     if (writing || garbageBytes == 0) {
       return;
     }
-    long pinnedLimit = oldest.config().limits().maxPinnedBytes();
-    long enoughBytes =
-        Math.min(
-            host.tuning().checkpointBytes(), pinnedLimit > 0 ? pinnedLimit / 4 : Long.MAX_VALUE);
     long intervalNanos = MIN_INTERVAL.toNanos() + durable.sizeBytes() * NANOS_PER_BYTE;
     if (urgent
-        || garbageBytes >= Math.max(enoughBytes, MIN_YIELD * durable.sizeBytes())
+        || garbageBytes >= enoughBytes(oldest.config().limits())
         || host.jobs().nanos() - lastNanos >= intervalNanos) {
       force(oldest);
     }
+  }
+
+  /**
+   * Whether segments that only the last checkpoint needs have journals that are worth a new one.
+   */
+  boolean holdsMemory(Manifest oldest) {
+    Set<PartId> inUse = oldest.segments().stream().map(StoredSegment::id).collect(toSet());
+    long journalBytes =
+        durable.manifest().segments().stream()
+            .filter(segment -> !inUse.contains(segment.id()))
+            .mapToLong(segment -> segment.live().journalBytes())
+            .sum();
+    return journalBytes >= Math.max(host.tuning().checkpointBytes(), durable.sizeBytes() / 2);
   }
 
   /** Writes a checkpoint of the oldest kept state, unless one is being written. */
@@ -83,6 +98,19 @@ final class Checkpointer {
 
   void stop() {
     stopped = true;
+  }
+
+  /**
+   * What only the checkpoint keeps comes on top of what is pinned, so it is held to a quarter of
+   * that limit. But a checkpoint that frees less than its own size gains no room.
+   */
+  private long enoughBytes(Limits limits) {
+    long pinnedLimit =
+        limits.maxPinnedBytes() > 0
+            ? limits.maxPinnedBytes()
+            : host.room().freeBytes() / Math.max(1, limits.nodesPerDisk()) / 2;
+    long thrifty = Math.max(host.tuning().checkpointBytes(), MIN_YIELD * durable.sizeBytes());
+    return Math.min(thrifty, Math.max(pinnedLimit / 4, durable.sizeBytes()));
   }
 
   private void write(Manifest manifest, boolean firstTry) {

@@ -11,6 +11,8 @@ import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import tessera.store.Blob;
 import tessera.store.Image;
 import tessera.store.blob.BlobStore;
@@ -33,8 +35,12 @@ import tessera.store.read.State;
  * covers the kept states too, and only readers of revoked states need anything more.
  */
 public final class Upkeep implements Holdings {
+  private static final Logger LOG = LoggerFactory.getLogger(Upkeep.class);
   private static final Duration TICK = Duration.ofMillis(250);
   private static final int TICKS_PER_SWEEP = 4;
+
+  /** With this share of the open files taken, those that no snapshot needs go at once. */
+  private static final double CROWDED = 0.75;
 
   private final Host host;
   private final Ledger ledger;
@@ -161,7 +167,9 @@ public final class Upkeep implements Holdings {
     }
     host.jobs().after(TICK, () -> tick(leads));
     residence.review();
-    host.directory().setHurried(host.room().isWanted());
+    double crowding =
+        host.directory().crowdingBeside(Set.copyOf(ledger.committed().files()).size());
+    host.directory().setHurried(host.room().isWanted() || crowding > CROWDED);
     boolean settled = !checkpointer.isWriting() && !host.directory().isSweeping();
     // Or the ballast could take back the room that it gave to the checkpoint.
     diskWatch.measure(!checkpointer.isWriting());
@@ -169,18 +177,23 @@ public final class Upkeep implements Holdings {
     if (wanted || ++ticks % TICKS_PER_SWEEP == 0) {
       sweep();
     }
-    if (wanted && !leads.getAsBoolean()) {
+    // The record that would free room may lie behind ones that need it, so replay makes its own.
+    if (wanted
+        && !leads.getAsBoolean()
+        && kept.oldest().map(checkpointer::garbageBytes).orElse(1L) == 0) {
+      dropOlderHalf();
+    } else if (settled && crowding > 1 && kept.pinnedBytes() > 0) {
+      LOG.warn("Giving up old snapshots, which keep too many files open; raise `ulimit -Hn`");
       dropOlderHalf();
     }
-    boolean urgent = wanted || (settled && host.room().isCramped());
+    boolean urgent =
+        wanted
+            || (settled && (host.room().isCramped() || crowding > CROWDED))
+            || kept.oldest().filter(checkpointer::holdsMemory).isPresent();
     kept.oldest().ifPresent(oldest -> checkpointer.consider(oldest, urgent));
   }
 
-  /** The record that would free room may lie behind ones that need it, so replay makes its own. */
   private void dropOlderHalf() {
-    if (kept.oldest().map(checkpointer::garbageBytes).orElse(1L) > 0) {
-      return;
-    }
     long keptBytes = kept.pinnedBytes() / 2;
     long newestBytes = ledger.committed().turnoverBytes();
     kept.states().stream()

@@ -131,9 +131,7 @@ final class BulkFlush {
           }
         };
     Prebuilt.Reuse reuse =
-        prebuilt == null
-            ? null
-            : new Prebuilt.Reuse(prebuilt, ahead.getFirst(), base.schema(), inline);
+        prebuilt == null ? null : new Prebuilt.Reuse(prebuilt, ahead.getFirst(), base, inline);
     share.run(reuse == null ? inline : reuse);
     Map<Part, byte[]> parts = new LinkedHashMap<>();
     if (!documents.isEmpty()) {

@@ -13,6 +13,7 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tessera.index.Refusal;
+import tessera.index.schema.Schema;
 import tessera.index.segment.Derived;
 import tessera.index.segment.LiveSegment;
 import tessera.index.segment.Segment;
@@ -29,7 +30,9 @@ import tessera.store.file.Host;
 import tessera.store.file.Lease;
 import tessera.store.file.Room;
 import tessera.store.manifest.Manifest;
+import tessera.store.merge.Reindexing;
 import tessera.store.merge.SpilledRuns;
+import tessera.store.part.Editions;
 import tessera.store.part.Journals;
 import tessera.store.part.Part;
 import tessera.store.part.PartId;
@@ -37,7 +40,8 @@ import tessera.store.part.StoredSegment;
 
 /**
  * Makes a bulk batch's {@link Prebuilt} from a committed state, beside the flushes and as a merge
- * would. Belongs to the loop.
+ * would. While a schema waits it makes both editions, or each such batch would put that off again.
+ * Belongs to the loop.
  */
 final class Prebuild {
   /** It takes no more cores than this from other writes. */
@@ -54,6 +58,9 @@ final class Prebuild {
     /** The failure may be a {@link Refusal} of the batch. */
     void failed(Exception failure);
   }
+
+  /** What one job has indexed, for the schema in force and for the next. */
+  private record Runs(List<LiveSegment> first, List<LiveSegment> second) {}
 
   private final Host host;
   private final Manifest base;
@@ -86,19 +93,29 @@ final class Prebuild {
   }
 
   private void index(Targets targets, long roomBytes) {
-    Optional<Room.Reservation> room = host.room().reserve(roomBytes);
+    Schema next = base.nextSchema();
+    Optional<Room.Reservation> room = host.room().reserve(roomBytes * (next == null ? 1 : 2));
     if (room.isEmpty()) {
       fail(Refusal.Code.UNAVAILABLE.because("the primary lacks the disk space for this batch"));
       return;
     }
     cleanups.add(room.get()::release);
-    List<Callable<List<LiveSegment>>> jobs = new ArrayList<>();
+    List<Callable<Runs>> jobs = new ArrayList<>();
     DataFile output;
     try {
       output = leased(host.directory().create(outputId.name()));
       for (BulkShare share : BulkShare.of(targets, MAX_JOBS, host.tuning(), base.servedMillis())) {
         DataFile spill = leased(host.directory().createScratch());
-        jobs.add(() -> spill(share, spill));
+        Reindexing again =
+            next == null
+                ? null
+                : new Reindexing(
+                    base.schema(),
+                    next,
+                    format(),
+                    leased(host.directory().createScratch()),
+                    cancelled);
+        jobs.add(() -> spill(share, spill, again));
       }
     } catch (DiskFullException full) {
       fail(full);
@@ -108,24 +125,34 @@ final class Prebuild {
     host.jobs().runAll(Lane.MERGE, List.of(), jobs, runs -> join(runs, output), this::fail);
   }
 
-  private List<LiveSegment> spill(BulkShare share, DataFile spill) {
+  private Runs spill(BulkShare share, DataFile spill, @Nullable Reindexing again) {
     SpilledRuns runs = new SpilledRuns(base.schema(), format(), spill, cancelled);
     share.run(listing -> runs.add(Document.of(listing, base.schema())));
-    return runs.finish(scratch);
+    List<LiveSegment> first = runs.finish(scratch);
+    return new Runs(first, again == null ? List.of() : again.ofRuns(first, scratch));
   }
 
-  private void join(List<List<LiveSegment>> ofShares, DataFile output) {
-    List<LiveSegment> runs = ofShares.stream().flatMap(List::stream).toList();
-    if (runs.isEmpty()) {
+  private void join(List<Runs> ofShares, DataFile output) {
+    Runs runs =
+        new Runs(
+            ofShares.stream().flatMap(each -> each.first.stream()).toList(),
+            ofShares.stream().flatMap(each -> each.second.stream()).toList());
+    if (runs.first.isEmpty()) {
       finish(null);
     } else {
       host.jobs().run(Lane.MERGE, List.of(), () -> write(runs, output), this::finish, this::fail);
     }
   }
 
-  private Prebuilt write(List<LiveSegment> runs, DataFile output) throws IOException {
+  private Prebuilt write(Runs runs, DataFile output) throws IOException {
     FileOutput out = new FileOutput(output, cancelled);
-    int size = SegmentMerger.merge(runs, base.schema(), format(), out, scratch).size();
+    int size = SegmentMerger.merge(runs.first, base.schema(), format(), out, scratch).size();
+    Schema next = base.nextSchema();
+    if (next != null) {
+      long firstBytes = out.written().lengthBytes();
+      SegmentMerger.merge(runs.second, next, format(), out, scratch);
+      Editions.finish(out, firstBytes, base.schema(), next);
+    }
     StoredSegment.writeTrailer(out, size, IntStream.empty(), PatchSet.EMPTY);
     Blob written = Part.filling(outputId, out.written()).blob();
     SealedFile file = SealedFile.seal(output, host.directory()).expect(written);

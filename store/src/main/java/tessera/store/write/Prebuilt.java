@@ -4,18 +4,21 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.lucene.util.BytesRefBuilder;
+import org.jspecify.annotations.Nullable;
 import tessera.index.listing.Listing;
 import tessera.index.listing.Overlay;
-import tessera.index.schema.Schema;
 import tessera.index.segment.LiveSegment;
 import tessera.index.segment.PatchPolicy;
 import tessera.index.updates.PatchSet;
 import tessera.index.updates.Patches;
 import tessera.store.blob.SealedFile;
 import tessera.store.log.Edit;
+import tessera.store.manifest.Manifest;
+import tessera.store.part.Editions;
 
 /**
  * A segment with what a bulk batch made of its listings in an earlier state. Other writes have gone
@@ -31,16 +34,18 @@ record Prebuilt(SealedFile file, LiveSegment live, Map<Patches, Integer> seenSta
     private final Map<Patches, Integer> seenStamps;
     private final BulkShare.Indexer otherwise;
     private final LiveSegment reader;
-    private final Schema schema;
+    private final Manifest base;
+    private final @Nullable Editions editions;
     private final BytesRefBuilder stored = new BytesRefBuilder();
     private final IntStream.Builder kept = IntStream.builder();
     private final PatchSet.Builder patches = new PatchSet.Builder();
 
-    Reuse(Prebuilt of, LiveSegment reader, Schema schema, BulkShare.Indexer otherwise) {
+    Reuse(Prebuilt of, LiveSegment reader, Manifest base, BulkShare.Indexer otherwise) {
       this.seenStamps = of.seenStamps;
       this.otherwise = otherwise;
       this.reader = reader;
-      this.schema = schema;
+      this.base = base;
+      this.editions = Objects.requireNonNull(of.file.journals()).editions();
     }
 
     @Override
@@ -64,23 +69,25 @@ record Prebuilt(SealedFile file, LiveSegment live, Map<Patches, Integer> seenSta
       return own >= 0;
     }
 
-    /**
-     * Keeps the doc that can stand for this listing, and returns false if there is none. The file
-     * has no edition for a next schema, so an overlay can outdate none.
-     */
+    /** Keeps the doc that can stand for this listing, and returns false if there is none. */
     private boolean keep(Listing listing) {
       int doc = reader.find(listing.id());
       if (doc < 0) {
         return false;
       }
       reader.segment().stored(doc, stored);
-      Overlay overlay = Overlay.between(stored.get(), listing.packed(), schema);
-      if (overlay == null || !(overlay.isEmpty() || PatchPolicy.allows(reader, doc, overlay))) {
+      Overlay overlay = Overlay.between(stored.get(), listing.packed(), base.schema());
+      if (overlay == null || !(overlay.isEmpty() || allows(doc, overlay))) {
         return false;
       }
       kept.add(doc);
       patches.add(doc, overlay);
       return true;
+    }
+
+    private boolean allows(int doc, Overlay overlay) {
+      return PatchPolicy.allows(reader, doc, overlay)
+          && (editions == null || !Updater.isOfNextSchema(overlay, base, editions));
     }
   }
 

@@ -14,8 +14,8 @@ import tessera.index.segment.LiveSegment;
 import tessera.index.segment.PatchPolicy;
 import tessera.index.write.Document;
 import tessera.store.manifest.Manifest;
+import tessera.store.part.Editions;
 import tessera.store.part.Retyped;
-import tessera.store.part.StoredSegment;
 
 /**
  * Works out what an operation makes of a listing, at the least cost. What counts is what it
@@ -97,7 +97,7 @@ final class Updater {
     Overlay whole = now.overlay().then(overlay);
     boolean allowed =
         base.config().formats().hasOverlays()
-            && !isOfNextSchema(overlay, base.segments().get(now.segment()))
+            && !isOfNextSchema(overlay, base, base.segments().get(now.segment()).editions())
             && PatchPolicy.allows(segments.get(now.segment()), now.doc(), whole);
     return allowed ? now.under(whole) : null;
   }
@@ -106,15 +106,16 @@ final class Updater {
    * Whether it may change a member that a second edition of the segment indexes otherwise, or will.
    * An edition of a schema that was given up counts too, since that schema may be asked for again.
    */
-  private boolean isOfNextSchema(Overlay overlay, StoredSegment segment) {
+  static boolean isOfNextSchema(Overlay overlay, Manifest base, @Nullable Editions editions) {
+    Schema schema = base.schema();
     Schema next = base.nextSchema();
-    if ((segment.editions() != null && segment.editions().retyped().isChangedBy(overlay))
+    if ((editions != null && editions.retyped().isChangedBy(overlay))
         || (next != null && Retyped.between(schema, next).isChangedBy(overlay))) {
       return true;
     }
-    if (segment.editions() != null
-        && !segment.hasEdition(schema)
-        && (next == null || !segment.hasEdition(next))) {
+    if (editions != null
+        && !editions.secondIsFor(schema)
+        && (next == null || !editions.secondIsFor(next))) {
       return overlay.changesUnindexed(_ -> true);
     }
     return next != null && overlay.changesUnindexed(name -> next.field(name).isPresent());

@@ -1,0 +1,97 @@
+package tessera.sim.scenario;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+import static tessera.sim.cluster.Cluster.carrying;
+import static tessera.sim.cluster.Cluster.sentTo;
+
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import tessera.cluster.env.Message.Chunk;
+import tessera.sim.world.SimulatedNetwork.Rule;
+import tessera.store.Blob;
+import tessera.store.log.Edit;
+import tessera.store.log.LogRecord;
+import tessera.store.log.Position;
+import tessera.store.part.Round;
+import tessera.store.write.WriteOutcome;
+import tessera.store.write.WriteOutcome.Saved;
+
+/** Patches pile up while a merge's output is held back, and follow it in rounds. */
+class RoundsTest extends Scenario {
+  private final Random random = new Random(1);
+  private Position before;
+
+  @Test
+  void aRoundWaitsForAReplicaThatIsSlowWithIt() {
+    Rule output = pileUpPatches();
+    Rule round =
+        hold(
+            sentTo(r)
+                .and(packet -> packet.message() instanceof Chunk chunk && Round.is(chunk.blob())));
+    output.lift();
+    cluster.runFor(ofSeconds(1));
+    assertThat(round.caught()).isPositive();
+    assertThat(mergesWithRounds()).isEmpty();
+
+    round.lift();
+    cluster.await("the merge", () -> !mergesWithRounds().isEmpty());
+
+    assertThat(mergesWithRounds().getFirst().needs()).allMatch(r.store().blobs()::holds);
+    assertRecoversWith("batch1-0");
+  }
+
+  @Test
+  void aClaimantFetchesTheRoundsOfTheRecordThatItAdopts() {
+    Rule output = pileUpPatches();
+    cutFromCoordinator(p);
+    drop(sentTo(s2).and(carrying(Chunk.class)));
+    output.lift();
+    cluster.await("the merge", () -> !mergesWithRounds().isEmpty());
+    List<Blob> files = mergesWithRounds().getFirst().needs();
+    cluster.save(W);
+    assertThat(files).noneMatch(s2.store().blobs()::holds);
+
+    p.cutPower();
+    cluster.heal();
+    takeOver(s2);
+
+    assertThat(files).allMatch(s2.store().blobs()::holds);
+    assertRecoversWith(W);
+  }
+
+  private Rule pileUpPatches() {
+    start(4);
+    Rule output = hold(carrying(Chunk.class));
+    while (output.caught() == 0) {
+      writeFor(ofMillis(200));
+    }
+    for (int i = 0; i < 9; i++) {
+      byte[] body =
+          IntStream.range(0, 100)
+              .mapToObj(
+                  n ->
+                      "{\"patch\":{\"id\":\"batch1-%d\",\"note\":\"%s\"}}"
+                          .formatted(n, HexFormat.of().toHexDigits(random.nextLong()).repeat(3)))
+              .collect(Collectors.joining("\n"))
+              .getBytes(UTF_8);
+      WriteOutcome outcome = cluster.await(p.call(node -> node.write(body, null)));
+      assertThat(outcome).isInstanceOf(Saved.class);
+      cluster.runFor(ofMillis(170));
+    }
+    before = p.store().last().position();
+    return output;
+  }
+
+  private List<LogRecord> mergesWithRounds() {
+    return recordsAfter(p, before.max(p.store().retainedAfter()))
+        .filter(record -> record.edit() instanceof Edit.Merge merge && !merge.rounds().isEmpty())
+        .toList();
+  }
+}

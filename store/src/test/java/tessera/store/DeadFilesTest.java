@@ -1,0 +1,61 @@
+package tessera.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tessera.store.Rig.puts;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HexFormat;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tessera.store.read.Snapshot;
+
+/** What the newest state does not need stays within its limits. */
+class DeadFilesTest {
+  @Test
+  void aPinThatKeepsTooManyFilesOpenIsCut(@TempDir Path home) {
+    try (Rig rig = new Rig(home)) {
+      rig.quota.mostOpenFiles = 40;
+      rig.restart();
+      rig.lead().save(puts(0, 100, 0));
+      try (Snapshot pinned = rig.store.snapshots().newest()) {
+        for (int stock = 1; stock < 200; stock++) {
+          rig.save(puts(0, 100, stock));
+          rig.loop.pass(Duration.ofMillis(100));
+          assertThat(rig.files("")).hasSizeLessThan(60);
+        }
+        assertThat(pinned.isRevoked()).isTrue();
+      }
+    }
+  }
+
+  @Test
+  void aLargeCheckpointDoesNotKeepFilesFarPastTheLimitOnPinnedBytes(@TempDir Path home) {
+    long limitBytes = 256 << 10;
+    Limits usual = Limits.DEFAULT;
+    try (Rig rig = new Rig(home)) {
+      rig.lead(
+          new Limits(usual.maxLag(), usual.pinLease(), usual.maxPinAge(), limitBytes, 1), false);
+      rig.save(puts(1_000, 4_000, 0));
+      Random random = new Random(1);
+      StringBuilder patches = new StringBuilder();
+      for (int n = 1_000; n < 5_000; n++) {
+        patches.append(
+            "{\"patch\":{\"id\":\"k%d\",\"note\":\"%s\"}}\n"
+                .formatted(n, HexFormat.of().toHexDigits(random.nextLong()).repeat(2)));
+      }
+      rig.save(patches.toString());
+      rig.rest();
+      long restingBytes = rig.store.stats().diskBytes();
+      assertThat(rig.path.resolve(rig.files("checkpoint").getLast()).toFile().length())
+          .isGreaterThan(limitBytes / 2);
+
+      for (int stock = 1; stock < 100; stock++) {
+        rig.save(puts(0, 200, stock));
+        rig.writer.reclaim(rig.store.committed().position());
+        assertThat(rig.store.stats().diskBytes() - restingBytes).isLessThan(2 * limitBytes);
+      }
+    }
+  }
+}
