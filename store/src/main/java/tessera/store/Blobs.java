@@ -32,4 +32,7 @@ public interface Blobs {
    * blob that no record or image comes to name is deleted in time.
    */
   void write(Blob blob, byte[] bytes, Runnable done);
+
+  /** Stops holding or receiving a blob that was fetched ahead, unless something has named it. */
+  default void dropIfSpare(Blob blob) {}
 }

@@ -8,7 +8,9 @@ import static tessera.store.Rig.puts;
 
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HexFormat;
 import java.util.Map;
+import java.util.Random;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -106,6 +108,44 @@ class FullDiskTest {
     primary.loop.pass(Duration.ofMinutes(1));
     primary.save(puts(listings, 100, 1));
     assertThat(primary.stock()).hasSize(listings + 99);
+  }
+
+  @Test
+  void deletingAFewLargeListingsFreesTheirRoom() {
+    Random random = new Random(1);
+    StringBuilder large = new StringBuilder();
+    StringBuilder deletes = new StringBuilder();
+    for (int i = 0; i < 10; i++) {
+      byte[] picture = new byte[50_000];
+      random.nextBytes(picture);
+      large.append(
+          "{\"put\":{\"id\":\"p%d\",\"picture\":\"%s\"}}\n"
+              .formatted(i, HexFormat.of().formatHex(picture)));
+      deletes.append(Rig.delete("p" + i));
+      primary.save(puts(100 * i, 100, 1) + large);
+      large.setLength(0);
+    }
+    primary.rest();
+    long fullBytes = primary.store.stats().diskBytes();
+
+    primary.save(deletes.toString());
+    primary.rest();
+
+    assertThat(primary.store.stats().diskBytes()).isLessThan(fullBytes / 2);
+  }
+
+  @Test
+  void aDiskWithNoInodeIsShortUntilItHasOne() {
+    primary.quota.hasInodes = false;
+    for (int stock = 0; primary.write(puts(0, 100, stock), null) instanceof WriteOutcome.Saved; ) {
+      assertThat(++stock).isLessThan(100);
+    }
+    primary.loop.pass(Duration.ofSeconds(30));
+    assertThat(primary.store.stats().shortOfDisk()).isTrue();
+
+    primary.quota.hasInodes = true;
+    primary.loop.pass(Duration.ofSeconds(1));
+    primary.save(put("a", 1));
   }
 
   @Test

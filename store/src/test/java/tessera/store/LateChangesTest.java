@@ -66,7 +66,7 @@ class LateChangesTest {
       (copied.equals("backwards") ? files.reversed() : files)
           .forEach(file -> replica.fetch(file, primary));
     } else {
-      replica.loop.holdUp(Lane.FLUSH);
+      replica.loop.holdUp(Lane.MERGE);
     }
     primary.logMerges();
     replica.follow(primary);

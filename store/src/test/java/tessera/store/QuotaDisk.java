@@ -16,6 +16,8 @@ final class QuotaDisk implements Disk {
   private long capacityBytes = 1L << 40;
   private boolean hidden;
 
+  boolean hasInodes = true;
+
   /** What a store is next opened with. */
   long mostOpenFiles = Long.MAX_VALUE;
 
@@ -53,6 +55,9 @@ final class QuotaDisk implements Disk {
 
   @Override
   public File create(String name) {
+    if (!hasInodes) {
+      throw new DiskFullException(name);
+    }
     used.remove(name);
     return new Metered(name, disk.create(name));
   }

@@ -52,9 +52,14 @@ public sealed interface Message {
    * @param oldestUsed the oldest position that any of them has needed since the last report
    * @param held the offers that the child holds
    * @param settled the offers for which nobody in its subtree need be waited for
+   * @param diskBytes from a standby: what its store takes and could still take
    */
-  record Report(@Nullable Position oldestUsed, List<Blob> held, List<Blob> settled) {
-    public static final Report EMPTY = new Report(null, List.of(), List.of());
+  record Report(
+      @Nullable Position oldestUsed,
+      List<Blob> held,
+      List<Blob> settled,
+      @Nullable Long diskBytes) {
+    public static final Report EMPTY = new Report(null, List.of(), List.of(), null);
   }
 
   /**

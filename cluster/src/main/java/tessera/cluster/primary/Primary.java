@@ -3,6 +3,7 @@ package tessera.cluster.primary;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.stream.Stream;
@@ -131,7 +132,8 @@ public final class Primary implements Post {
 
   @Override
   public List<Blob> offers() {
-    return writer.offers();
+    // A child takes a file that leaves this list, and that no record names, to be given up.
+    return writer.pendingFiles();
   }
 
   @Override
@@ -201,6 +203,12 @@ public final class Primary implements Post {
       askLatest(self.nextId());
     }
     commit();
+    // A commit needs only one standby. Nothing is assumed of one whose release does not say.
+    writer.fitRoomTo(
+        countedStandbys()
+            .mapToLong(
+                child -> Objects.requireNonNullElse(child.report().diskBytes(), Long.MAX_VALUE))
+            .max());
     stragglers.judge(
         mindsStandbys() ? countedStandbys().toList() : List.of(),
         merges.waitsOvertime() && writer.areMergesBehind());

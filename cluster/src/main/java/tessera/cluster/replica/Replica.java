@@ -30,6 +30,7 @@ import tessera.cluster.group.Member;
 import tessera.cluster.post.Parts;
 import tessera.cluster.post.Post;
 import tessera.store.Blob;
+import tessera.store.StoreStats;
 import tessera.store.log.Position;
 
 /** Follows the log through a parent, probes for freshness, and stands ready to take over. */
@@ -221,7 +222,9 @@ public final class Replica implements Post {
         parts.freshness().isServing()
             ? held.stream().filter(parts.children()::haveSettled).toList()
             : to.offers();
-    return new Report(pin.orElse(null), held, settled);
+    StoreStats own = role() == Role.STANDBY ? self.store().stats() : null;
+    Long diskBytes = own == null ? null : own.diskBytes() + own.freeBytes();
+    return new Report(pin.orElse(null), held, settled, diskBytes);
   }
 
   private void probe(Member node, @Nullable Report report) {

@@ -39,7 +39,7 @@ final class Spares {
     if (self.store().isShortOfDisk()) {
       // The records that would show what is still needed may be waiting for this very room.
       offeredAt.keySet().retainAll(wanted);
-      self.store().dropSpares(blob -> !wanted.contains(blob));
+      self.store().dropSparesOtherThan(wanted);
       return;
     }
     Set<Blob> ended =
@@ -48,6 +48,6 @@ final class Spares {
             .map(Map.Entry::getKey)
             .collect(Collectors.toSet());
     offeredAt.keySet().removeAll(ended);
-    self.store().dropSpares(ended::contains);
+    ended.forEach(self.store().blobs()::dropIfSpare);
   }
 }

@@ -10,7 +10,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tessera.cluster.env.Message.Ack;
 import tessera.cluster.env.Message.Condition;
@@ -163,7 +162,7 @@ public final class Children {
             session,
             room,
             self.store().retainedAfter(),
-            above.leads() ? withPending(above.offers()) : above.offers(),
+            above.offers(),
             standing));
   }
 
@@ -183,11 +182,6 @@ public final class Children {
   /** Ends every stream. The children find out from their next probe, and subscribe again. */
   public void dropAll() {
     children.clear();
-  }
-
-  /** A child takes a file that leaves this list, and that no record names, to be given up. */
-  private List<Blob> withPending(List<Blob> offers) {
-    return Stream.concat(offers.stream(), self.store().pendingBlobs().stream()).distinct().toList();
   }
 
   private void noteLateChildren(Blob offer, long since) {

@@ -91,7 +91,7 @@ public final class Copy {
         && asking.id() == listing.id()
         && self.canRead(listing.formats())) {
       // Whatever the peer has retired would otherwise fill the disk for as long as the copy lasts.
-      self.store().dropSpares(blob -> !listing.blobs().contains(blob));
+      self.store().dropSparesOtherThan(listing.blobs());
       listedBytes = bytesOf(listing.blobs());
       long lackingBytes = bytesOf(lacking(listing.blobs()));
       boolean last =

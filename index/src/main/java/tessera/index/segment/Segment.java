@@ -297,6 +297,12 @@ public final class Segment {
     return ids;
   }
 
+  /** What the stored listings of a range of docs take in the file. */
+  public long storedBytes(int from, int to) {
+    Objects.checkFromToIndex(from, to, size);
+    return stored.offsetOf(to) - stored.offsetOf(from);
+  }
+
   StoredListings listings() {
     return stored;
   }

@@ -61,6 +61,75 @@ class SmallDiskTest extends Scenario {
   }
 
   @Test
+  void soDoesOneWhoseStandbysFillFirst() {
+    startOnSmallDisks();
+    p.disk().fill(4 * DISK_BYTES);
+    WriteOutcome outcome = grow();
+    for (int refusals = 0; refusals < 50; outcome = grow()) {
+      refusals = outcome instanceof Saved ? 0 : refusals + 1;
+      assertThat(outcome instanceof Saved || refusalOf(outcome) == Code.UNAVAILABLE)
+          .as("%s", outcome)
+          .isTrue();
+    }
+    assertThat(segmentBytes()).isGreaterThan(DISK_BYTES * 2 / 3);
+
+    assertDeletesMakeRoom();
+  }
+
+  @Test
+  void deletesThatFreeNothingLeaveTheRoomThatOthersNeed() {
+    startOnSmallDisks();
+    for (int refusals = 0; refusals < 50; ) {
+      refusals = grow() instanceof Saved ? 0 : refusals + 1;
+    }
+    for (int refusals = 0; refusals < 50; ) {
+      WriteOutcome outcome =
+          write(_ -> "{\"delete\":{\"id\":\"%x\"},\"version\":1}".formatted(random.nextLong()));
+      refusals = outcome instanceof Saved ? 0 : refusals + 1;
+    }
+
+    assertDeletesMakeRoom();
+  }
+
+  @Test
+  void aFieldIsNotAddedIfItsIndexWouldFillTheDisk() {
+    startOnSmallDisks();
+    growTo(DISK_BYTES * 6 / 10);
+
+    WriteOutcome outcome =
+        cluster.await(cluster.addFields(p, "{\"colour\":{\"type\":\"keyword\"}}"));
+
+    assertThat(refusalOf(outcome)).isEqualTo(Code.UNAVAILABLE);
+    assertThat(grow()).isInstanceOf(Saved.class);
+  }
+
+  @Test
+  void aFieldWhoseIndexProvesTooLargeIsGivenUp() {
+    startOnSmallDisks();
+    IntFunction<String> noted =
+        id ->
+            "{\"put\":{\"id\":\"k%d\",\"notes\":\"%s\"}}"
+                .formatted(
+                    id,
+                    random
+                        .ints(60, 0, 1 << 24)
+                        .mapToObj(Integer::toHexString)
+                        .collect(Collectors.joining(" ")));
+    for (; segmentBytes() < DISK_BYTES / 5; listings += BATCH) {
+      write(i -> noted.apply(listings + i));
+    }
+    WriteOutcome outcome = cluster.await(cluster.addFields(p, "{\"notes\":{\"type\":\"text\"}}"));
+    assertThat(outcome).isInstanceOf(Saved.class);
+
+    for (int batch = 0; batch < 200; batch++) {
+      outcome = write(_ -> noted.apply(random.nextInt(listings)));
+    }
+
+    assertThat(outcome).isInstanceOf(Saved.class);
+    assertThat(p.store().config().orElseThrow().schemaSince()).isZero();
+  }
+
+  @Test
   void aLowLimitOnPinnedBytesStopsNoMerges() {
     start(Layout.of(3).with(new Limits(ofSeconds(5), ofSeconds(3), ofSeconds(20), 16 << 10, 1)));
     growTo(DISK_BYTES / 2);
@@ -94,6 +163,16 @@ class SmallDiskTest extends Scenario {
     r.wipe();
     r.start();
     cluster.await(r + " catches up", () -> r.isServing() && cluster.holds(r, W));
+  }
+
+  private void assertDeletesMakeRoom() {
+    for (int from = 0; from < listings - 5 * BATCH; from += 5 * BATCH) {
+      int first = from;
+      assertThat(write(i -> "{\"delete\":{\"id\":\"k%d\"}}".formatted(first + 5 * i)))
+          .isInstanceOf(Saved.class);
+    }
+    cluster.runFor(ofSeconds(10));
+    assertThat(grow()).isInstanceOf(Saved.class);
   }
 
   private void startOnSmallDisks() {

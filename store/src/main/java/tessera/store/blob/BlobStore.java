@@ -160,8 +160,9 @@ public final class BlobStore implements Blobs {
     require(blob).claimed = true;
   }
 
-  /** Notes which blobs are needed by a record that has just been appended. */
+  /** Notes which blobs are needed by a record that has just been appended, and so is the last. */
   public void expectCommit(Position record, List<Blob> needs) {
+    uncommitted.tailMap(record, true).clear();
     if (!needs.isEmpty()) {
       uncommitted.put(record, needs);
     }
@@ -226,13 +227,17 @@ public final class BlobStore implements Blobs {
     return held.values().stream().map(own -> new Piece(own.blob, own.extent)).toList();
   }
 
-  /** Stops holding a blob, unless a record or checkpoint has named it. */
+  @Override
   public void dropIfSpare(Blob blob) {
     dropSpares(blob::equals);
   }
 
-  /** Stops holding or receiving the chosen blobs that no record or checkpoint has named. */
-  public void dropSpares(Predicate<Blob> chosen) {
+  /** The same, for every other blob. */
+  public void dropSparesOtherThan(Collection<Blob> wanted) {
+    dropSpares(blob -> !wanted.contains(blob));
+  }
+
+  private void dropSpares(Predicate<Blob> chosen) {
     held.values().removeIf(own -> !own.claimed && chosen.test(own.blob));
     arriving
         .values()

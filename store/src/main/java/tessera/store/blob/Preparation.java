@@ -56,14 +56,14 @@ final class Preparation {
     }
     Optional<Extent> round = rounds.apply(before.rounds());
     if (round.isPresent()) {
-      run(List.of(file, round.get().file()), () -> before.withRound(round.get()));
+      run(Lane.MERGE, List.of(file, round.get().file()), () -> before.withRound(round.get()));
       return;
     }
     Changes changes = ofRecord;
     ofRecord = Changes.NONE;
     if (before.canTake(changes)
         && changes.sizeBytes() > host.tuning().inlineMergeBytes() / SMALL_CHANGES_DIVISOR) {
-      run(List.of(file), () -> before.with(changes));
+      run(Lane.FLUSH, List.of(file), () -> before.with(changes));
     }
   }
 
@@ -77,12 +77,12 @@ final class Preparation {
     return working;
   }
 
-  private void run(List<DataFile> uses, Callable<Journals> job) {
+  private void run(Lane lane, List<DataFile> uses, Callable<Journals> job) {
     journals = null;
     working = true;
     host.jobs()
         .run(
-            Lane.FLUSH,
+            lane,
             uses,
             job,
             this::ended,

@@ -13,6 +13,7 @@ import java.util.stream.Stream;
 import tessera.index.io.CorruptDataException;
 import tessera.store.MemoryUse;
 import tessera.store.env.Disk;
+import tessera.store.env.DiskFullException;
 import tessera.store.env.Loop.Lane;
 
 /**
@@ -34,6 +35,7 @@ public final class Directory {
   private List<DataFile> closing = List.of();
   private List<Arena> closingScratch = List.of();
   private long scratchFiles;
+  private boolean creationFailed;
 
   /** Opens every file that is there, so that the first sweep removes the ones that nobody wants. */
   public Directory(Disk disk, Jobs jobs) {
@@ -60,7 +62,22 @@ public final class Directory {
   /** Creates a file. Whoever has an older one of that name open goes on reading the older. */
   public DataFile create(String name) {
     disk.delete(name);
-    return track(name, disk.create(name));
+    creationFailed = true;
+    DataFile created = track(name, disk.create(name));
+    creationFailed = false;
+    return created;
+  }
+
+  /** Whether files can be created. After a failure it tries, with one that the next sweep takes. */
+  public boolean createsFiles() {
+    try {
+      if (creationFailed) {
+        createScratch();
+      }
+      return true;
+    } catch (DiskFullException still) {
+      return false;
+    }
   }
 
   /** Creates a file that nothing will name, and which so lasts only while it is leased. */

@@ -15,6 +15,9 @@ import tessera.store.env.DiskFullException;
  *
  * <p>A ballast file of zeros holds room for the writes that free a full disk: control records and a
  * checkpoint. Once any of it is spent, no data is written until it can be refilled.
+ *
+ * <p>Whatever a primary writes must fit a standby too, so it uses no more of its disk than that
+ * has.
  */
 public final class Room {
   private static final String BALLAST = "ballast";
@@ -38,6 +41,13 @@ public final class Room {
   /** By how much the quota may be larger than that, since failed writes are not counted. */
   private long quotaErrorBytes;
 
+  /** On a primary: what the store may take in all on the standby that has the most room. */
+  private OptionalLong standbyBytes = OptionalLong.empty();
+
+  /** The part of the free space that such a standby lacks. */
+  private long withheldBytes;
+
+  private boolean createsFiles = true;
   private boolean spent;
   private boolean ranOut;
 
@@ -53,6 +63,8 @@ public final class Room {
     reservations.forEach(Reservation::refresh);
     long underQuotaBytes = quotaBytes.orElse(Long.MAX_VALUE) - filesBytes - ballastBytes;
     freeBytes = Math.clamp(underQuotaBytes, 0, disk.freeBytes());
+    long onStandbyBytes = standbyBytes.orElse(Long.MAX_VALUE) - filesBytes - ballastBytes;
+    withheldBytes = freeBytes - Math.clamp(onStandbyBytes, 0, freeBytes);
     long missingBytes = marginBytes + 2 * checkpointBytes - ballastBytes;
     boolean hasRoom = mayGrow && freeBytes >= missingBytes + leastBytes();
     if (hasRoom && missingBytes > 0) {
@@ -73,6 +85,16 @@ public final class Room {
     this.passingBytes = passingBytes;
   }
 
+  /** See {@link #standbyBytes}. It counts from the next {@link #refresh}. */
+  public void fitTo(OptionalLong standbyBytes) {
+    this.standbyBytes = standbyBytes;
+  }
+
+  /** A disk may have bytes to spare and no inode. */
+  public void setCreatesFiles(boolean creates) {
+    createsFiles = creates;
+  }
+
   /** Counts a write that was made since the last {@link #refresh}. */
   public void took(long sizeBytes) {
     freeBytes = Math.max(0, freeBytes - sizeBytes);
@@ -85,7 +107,7 @@ public final class Room {
 
   /** The free space of which old snapshots may take a share. */
   public long spareBytes() {
-    return Math.max(freeBytes - headroomBytes, Math.min(freeBytes, marginBytes));
+    return Math.max(usableBytes() - headroomBytes, Math.min(usableBytes(), marginBytes));
   }
 
   /** The free space that writes other than deletes must leave. */
@@ -103,13 +125,28 @@ public final class Room {
   }
 
   /** Whether a primary should refuse all writes but deletes. */
+  public boolean takesOnlyDeletes() {
+    return isShort() || usableBytes() < neededBytes();
+  }
+
+  /** Whether that is so whatever the standbys have. */
   public boolean isShort() {
-    return spent || freeBytes < neededBytes();
+    return spent || !createsFiles || freeBytes < neededBytes();
+  }
+
+  /** How much more must be free for the disk not to be short. */
+  public long lackingBytes() {
+    return Math.max(0, neededBytes() - usableBytes());
+  }
+
+  /** Whether so little of the margin is left that even deletes must free more than they take. */
+  public boolean isDownToHeadroom() {
+    return lackingBytes() > marginBytes / 2;
   }
 
   /** Whether the headroom is not all free, so that files which can go should go at once. */
   public boolean isCramped() {
-    return isShort() || freeBytes < unwrittenBytes() + headroomBytes + marginBytes;
+    return takesOnlyDeletes() || usableBytes() < unwrittenBytes() + headroomBytes + marginBytes;
   }
 
   /** Throws unless data may be written. */
@@ -144,8 +181,8 @@ public final class Room {
    * their margin, and as much again for those that come meanwhile, so that it does not stop them.
    */
   public long mergeableBytes() {
-    long leftBytes = isShort() ? leastBytes() : 2L * marginBytes;
-    return spent ? 0 : Math.max(0, freeBytes - unwrittenBytes() - leftBytes);
+    long leftBytes = takesOnlyDeletes() ? leastBytes() : 2L * marginBytes;
+    return spent ? 0 : Math.max(0, usableBytes() - unwrittenBytes() - leftBytes);
   }
 
   /** Sets room aside for a merge's output, if there is enough. */
@@ -198,6 +235,10 @@ public final class Room {
 
   public void close() {
     ballast.close();
+  }
+
+  private long usableBytes() {
+    return Math.max(0, freeBytes - withheldBytes);
   }
 
   private void grow(int stepBytes) {

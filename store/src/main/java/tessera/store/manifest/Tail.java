@@ -20,6 +20,9 @@ import tessera.store.part.Stored;
 public final class Tail {
   private static final long MAX_UNCOMMITTED_RECORDS = 256;
 
+  /** What a commit's parts take however little they hold, until they are merged. */
+  private static final long PARTS_OVERHEAD_BYTES = 1 << 10;
+
   private final Host host;
   private final Ledger ledger;
   private final Epoch epoch;
@@ -82,6 +85,9 @@ public final class Tail {
    * {@link RecordTooLargeException}.
    */
   public void append(Edit edit, List<byte[]> parts) {
+    if (edit instanceof Edit.Commit commit && host.room().isDownToHeadroom() && takesRoom(commit)) {
+      throw new DiskFullException("the log");
+    }
     write(edit, parts);
     if (edit instanceof Edit.Commit commit) {
       flushedBytes += commit.segments().stream().mapToLong(Part::lengthBytes).sum();
@@ -117,6 +123,27 @@ public final class Tail {
   public void close() {
     closed = true;
     ledger.unstage();
+  }
+
+  /**
+   * Whether it leaves more on the disk, in listings, versions and keys, than merges can then free.
+   * Deletes of listings that are not there could otherwise use up the room that any merge needs.
+   */
+  private boolean takesRoom(Edit.Commit commit) {
+    long freedBytes = 0;
+    for (Edit.Removal removal : commit.removals()) {
+      freedBytes +=
+          staged()
+              .segment(removal.segment())
+              .map(
+                  from ->
+                      from.part().lengthBytes()
+                          * removal.positions().length
+                          / from.live().segment().size())
+              .orElse(0L);
+    }
+    long takenBytes = commit.parts().stream().mapToLong(Part::lengthBytes).sum();
+    return takenBytes > (freedBytes == 0 ? 0 : freedBytes + PARTS_OVERHEAD_BYTES);
   }
 
   private void write(Edit edit, List<byte[]> parts) {

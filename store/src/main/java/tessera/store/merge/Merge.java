@@ -151,7 +151,7 @@ final class Merge {
     stage = Stage.CATCHING_UP;
     pursuit.beginRound(lateBytes(committed), host.jobs().nanos());
     run(
-        Lane.FLUSH,
+        Lane.MERGE,
         List.of(file),
         () -> {
           FileOutput out = new FileOutput(file, cancelled);

@@ -72,13 +72,13 @@ record MergePolicy(
     /** A journal of about two patches a listing is worth a rewrite of its segment. */
     private static final long PATCH_BYTES_PER_LISTING = 128;
 
-    static Candidate of(Stored part, boolean busy) {
+    static Candidate of(Stored part, DeadWeights weights, boolean busy) {
       long sizeBytes = part.part().lengthBytes();
       long liveBytes = sizeBytes;
       long excessPatchBytes = 0;
       if (part instanceof StoredSegment segment) {
         LiveSegment live = segment.live();
-        liveBytes = Math.ceilDiv(sizeBytes * live.liveCount(), live.segment().size());
+        liveBytes = weights.liveBytes(segment);
         excessPatchBytes = live.journalBytes() - PATCH_BYTES_PER_LISTING * live.segment().size();
       }
       return new Candidate(part.id(), sizeBytes, liveBytes, excessPatchBytes, busy);

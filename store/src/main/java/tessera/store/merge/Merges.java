@@ -70,6 +70,7 @@ public final class Merges {
   private final Growth growth;
   private final Strain strain = new Strain();
   private final Arrears arrears;
+  private final DeadWeights weights;
   private long resumeNanos;
   private volatile boolean closed;
 
@@ -81,12 +82,14 @@ public final class Merges {
     this.onReady = onReady;
     this.growth = new Growth(tail.staged().listings());
     this.arrears = new Arrears(host.tuning().mergeWidth());
+    this.weights = new DeadWeights(host);
     this.resumeNanos = host.jobs().nanos();
   }
 
   /** Starts the merges that are due, and if the store is idle, those that tidy it. */
   public void plan(long pinnedLimitBytes, boolean idle) {
     Manifest committed = tail.committed();
+    weights.review(committed.segments());
     long floorBytes = Math.max(1, host.tuning().inlineMergeBytes() / 64);
     long allowedBytes = pinnedLimitBytes / 4;
     MergePolicy ofSegments =
@@ -107,7 +110,7 @@ public final class Merges {
             new Arrears.Family(ofKeys, plan(ofKeys, youngKeys, idle))),
         bulk);
     planEditions(inForce, committed);
-    if (host.room().isShort() && host.jobs().nanos() - resumeNanos >= 0) {
+    if (host.room().takesOnlyDeletes() && host.jobs().nanos() - resumeNanos >= 0) {
       freeRoom(ofSegments, committed.segments());
       freeRoom(ofSegments, committed.versions());
       freeRoom(ofKeys, committed.keyRuns());
@@ -251,7 +254,9 @@ public final class Merges {
 
   private List<Candidate> candidates(List<? extends Stored> parts) {
     Set<PartId> free = freeIds();
-    return parts.stream().map(part -> Candidate.of(part, !free.contains(part.id()))).toList();
+    return parts.stream()
+        .map(part -> Candidate.of(part, weights, !free.contains(part.id())))
+        .toList();
   }
 
   private void freeRoom(MergePolicy policy, List<? extends Stored> parts) {
@@ -292,7 +297,7 @@ public final class Merges {
     for (StoredSegment segment : due) {
       if (free.contains(segment.id())
           && merges.stream().filter(Merge::isRunningAlone).count() < MAX_RUNNING_ALONE) {
-        start(policy, List.of(Candidate.of(segment, false)));
+        start(policy, List.of(Candidate.of(segment, weights, false)));
       }
     }
   }
@@ -347,7 +352,7 @@ public final class Merges {
             .sum();
     return sizeBytes > host.tuning().inlineMergeBytes()
         || patchBytes > host.tuning().lateChangesBytes()
-        || host.room().isShort()
+        || host.room().takesOnlyDeletes()
         || (kind == PartId.Kind.KEYS && files > 2);
   }
 

@@ -3,6 +3,7 @@ package tessera.store.merge;
 import static tessera.index.Refusal.Code.UNAVAILABLE;
 
 import java.util.LongSummaryStatistics;
+import tessera.index.schema.Schema;
 import tessera.store.file.Room;
 import tessera.store.manifest.Manifest;
 
@@ -13,7 +14,7 @@ public final class ReindexRoom {
 
   private ReindexRoom() {}
 
-  /** Refuses a re-index that would stall for want of room, having filled the disk. */
+  /** Refuses a change of the schema that would stall for want of room, having filled the disk. */
   public static void require(Manifest staged, Room room) {
     LongSummaryStatistics segments =
         staged.segments().stream()
@@ -25,8 +26,24 @@ public final class ReindexRoom {
             * staged.config().limits().nodesPerDisk();
     if (needed > room.mergeableBytes()) {
       throw UNAVAILABLE.because(
-          "a re-index needs %d MiB of free disk space, and the primary can spare %d"
+          "indexing every listing again needs %d MiB of free disk space, and the primary can spare %d"
               .formatted(Math.ceilDiv(needed, 1 << 20), room.mergeableBytes() >> 20));
     }
+  }
+
+  /**
+   * Whether the disk is short for the sake of the next schema. Its index may prove far larger than
+   * the one in force, by which it was judged.
+   */
+  public static boolean isExhausted(Manifest staged, Room room) {
+    Schema next = staged.nextSchema();
+    return next != null
+        && room.lackingBytes() > 0
+        && room.lackingBytes()
+            <= staged.segments().stream()
+                .filter(segment -> segment.hasEdition(next))
+                .mapToLong(
+                    segment -> segment.part().lengthBytes() - segment.bytes().file().byteSize())
+                .sum();
   }
 }

@@ -42,7 +42,8 @@ final class DiskWatch {
         filesBytes,
         Math.max(0, filesBytes - lastingBytes));
     room.refresh(ballastMayGrow);
-    if (room.isShort()) {
+    room.setCreatesFiles(host.directory().createsFiles());
+    if (room.takesOnlyDeletes()) {
       ledger.log().leaveFileOver(room.marginBytes() / 4);
     }
     quotaProbe.consider();
@@ -51,18 +52,27 @@ final class DiskWatch {
 
   private void report(Room room) {
     long now = host.jobs().nanos();
-    if (room.isShort()) {
+    if (room.takesOnlyDeletes()) {
       lastShortNanos = now;
       if (!warned) {
         LOG.warn(
-            "Short of disk: {} MiB are free, and merges need {} MiB. A primary now takes only deletes; delete listings or add space",
-            room.freeBytes() >> 20,
-            room.neededBytes() >> 20);
+            "Short of disk: {}. A primary now takes only deletes; delete listings or add space",
+            cause(room));
       }
       warned = true;
     } else if (warned && now - lastShortNanos >= OVER_AFTER.toNanos()) {
       LOG.info("No longer short of disk: {} MiB are free", room.freeBytes() >> 20);
       warned = false;
     }
+  }
+
+  private static String cause(Room room) {
+    if (room.lackingBytes() == 0) {
+      return "a write or the creation of a file has found no room, as when no inode is free";
+    }
+    return room.isShort()
+        ? "%d MiB are free, and merges need %d MiB"
+            .formatted(room.freeBytes() >> 20, room.neededBytes() >> 20)
+        : "no standby has the %d MiB free that merges need".formatted(room.neededBytes() >> 20);
   }
 }

@@ -6,6 +6,7 @@ import static tessera.index.Refusal.Code.UNAVAILABLE;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -41,6 +42,7 @@ public final class EpochWriter implements Writer {
   private final Host host;
   private final Tail tail;
   private final KeptStates kept;
+  private final BlobStore blobs;
   private final Answers answers;
   private final Flusher flusher;
   private final BulkWriter bulk;
@@ -60,6 +62,7 @@ public final class EpochWriter implements Writer {
     this.host = host;
     this.tail = tail;
     this.kept = kept;
+    this.blobs = blobs;
     this.servedMillis = tail.staged().servedMillis();
     this.answers = new Answers(host, tail, clusterId);
     this.flusher = new Flusher(host, tail, answers, () -> servedMillis, this::advance);
@@ -96,9 +99,13 @@ public final class EpochWriter implements Writer {
           request, Formats.needsSecondRelease("delete_where, patch_where, add or if"));
     } else if (phase == Phase.WAITING) {
       answers.refuse(request, UNAVAILABLE, "the primary is still taking over");
-    } else if (host.room().isShort() && !batch.onlyDeletes()) {
+    } else if (host.room().takesOnlyDeletes() && !batch.onlyDeletes()) {
       answers.refuse(
-          request, UNAVAILABLE, "the primary's disk is nearly full; it takes only deletes");
+          request,
+          UNAVAILABLE,
+          host.room().isShort()
+              ? "the primary's disk is nearly full; it takes only deletes"
+              : "the standbys' disks are nearly full; only deletes are taken");
     } else if (tail.isFull()) {
       answers.refuse(request, OVERLOADED, "the standbys are behind");
     } else if (merges.isBehind()) {
@@ -164,6 +171,16 @@ public final class EpochWriter implements Writer {
   }
 
   @Override
+  public List<Blob> pendingFiles() {
+    return Stream.concat(offers().stream(), blobs.pending().stream()).distinct().toList();
+  }
+
+  @Override
+  public void fitRoomTo(OptionalLong standbyBytes) {
+    host.room().fitTo(standbyBytes);
+  }
+
+  @Override
   public void logGroup(byte[] group) {
     unloggedGroup = new Edit.Group(group.clone());
     logPendingGroup();
@@ -221,6 +238,7 @@ public final class EpochWriter implements Writer {
       answers.close();
       reconfigurer.close();
       merges.close();
+      fitRoomTo(OptionalLong.empty());
       tail.close();
     }
   }
@@ -279,7 +297,10 @@ public final class EpochWriter implements Writer {
       return;
     }
     boolean takesPuts =
-        phase == Phase.SERVING && reachable && !host.room().isShort() && !merges.isBehind();
+        phase == Phase.SERVING
+            && reachable
+            && !host.room().takesOnlyDeletes()
+            && !merges.isBehind();
     if (takesPuts && (committedSinceTick || tail.isCommitted())) {
       servedMillis += TICK.toMillis();
     }

@@ -4,8 +4,10 @@ import static tessera.index.Refusal.Code.OUTCOME_UNKNOWN;
 import static tessera.index.Refusal.Code.OVERLOADED;
 import static tessera.index.Refusal.Code.UNAVAILABLE;
 
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +31,9 @@ final class Reconfigurer {
   private static final Logger LOG = LoggerFactory.getLogger(Reconfigurer.class);
   private static final int MAX_UNANSWERED = 64;
 
+  /** Longer than merges take to give back room that is only passing. */
+  private static final Duration EXHAUSTED = Duration.ofSeconds(5);
+
   private record Queued(ConfigChange change, Consumer<WriteOutcome> done) {}
 
   private record Logged(
@@ -39,6 +44,7 @@ final class Reconfigurer {
   private final long clusterId;
   private final Queue<Queued> queued = new ArrayDeque<>();
   private final Queue<Logged> logged = new ArrayDeque<>();
+  private OptionalLong exhaustedSince = OptionalLong.empty();
 
   Reconfigurer(Host host, Tail tail, long clusterId) {
     this.host = host;
@@ -56,6 +62,7 @@ final class Reconfigurer {
 
   /** Call it between flushes: one that is under way has chosen its seqs and its schema. */
   void logQueued() {
+    giveUpNextSchemaIfItStopsWrites();
     while (!queued.isEmpty() && tail.isSound()) {
       log(queued.remove());
     }
@@ -116,6 +123,22 @@ final class Reconfigurer {
     host.jobs().later(() -> done.accept(new WriteOutcome.Refused(code, detail)));
   }
 
+  /** It could never be finished, and until it was cancelled only deletes would be taken. */
+  private void giveUpNextSchemaIfItStopsWrites() {
+    if (!ReindexRoom.isExhausted(tail.staged(), host.room())) {
+      exhaustedSince = OptionalLong.empty();
+      return;
+    }
+    long now = host.jobs().nanos();
+    exhaustedSince = OptionalLong.of(exhaustedSince.orElse(now));
+    if (now - exhaustedSince.getAsLong() >= EXHAUSTED.toNanos()) {
+      LOG.error(
+          "Giving up the change of the schema, whose index has filled the disk. Add space, and ask for it again");
+      exhaustedSince = OptionalLong.empty();
+      queued.add(new Queued(new ConfigChange.CancelFields(), _ -> {}));
+    }
+  }
+
   /**
    * A change that changes nothing, or is refused, is logged all the same: only its commit shows
    * that this node is still the primary, and that no later one has set something else.
@@ -125,9 +148,7 @@ final class Reconfigurer {
     Refusal refusal = null;
     try {
       Config changed = next.change.applyTo(config, tail.staged().seq() + 1);
-      if (next.change instanceof ConfigChange.Reindex
-          && changed.nextSchema() != null
-          && !changed.equals(config)) {
+      if (changed.nextSchema() != null && !changed.nextSchema().equals(config.nextSchema())) {
         ReindexRoom.require(tail.staged(), host.room());
       }
       config = changed;

@@ -1,6 +1,7 @@
 package tessera.store.write;
 
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import tessera.store.Blob;
 import tessera.store.ConfigChange;
@@ -58,6 +59,12 @@ public interface Writer {
    * meanwhile, it first makes a further offer of that, and the earlier ones stand. Safe to repeat.
    */
   void logMerge(Blob offer);
+
+  /** The offers, and the files that have been approved and whose records are not yet committed. */
+  List<Blob> pendingFiles();
+
+  /** Uses no more of the disk than a standby has, whose store could take this much in all. */
+  void fitRoomTo(OptionalLong standbyBytes);
 
   /** Logs a new group of standbys, in the cluster's own encoding. */
   void logGroup(byte[] group);
