@@ -86,8 +86,16 @@ public sealed interface Message {
       @Nullable Standing standing)
       implements Message {}
 
-  /** How good a parent a node would be, and the primary's word on which zones are far. */
-  record Standing(Condition condition, int children, List<String> farZones) {}
+  /**
+   * How good a parent a node would be, and the primary's word on which zones are far.
+   *
+   * @param awaitsLargeRecord whether it is in a far zone, into which such a record is crossing
+   */
+  record Standing(
+      Condition condition,
+      int children,
+      List<String> farZones,
+      @Nullable Boolean awaitsLargeRecord) {}
 
   /** Whether a node can take on more work, from the worst to the best. */
   enum Condition {

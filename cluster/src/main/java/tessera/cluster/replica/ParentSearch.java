@@ -44,13 +44,15 @@ final class ParentSearch {
   private static final Duration CROWDED = Duration.ofSeconds(3);
 
   /** What is assumed of a node whose release does not say. */
-  private static final Standing UNSTATED = new Standing(Condition.FIT, RelayTree.DEGREE, List.of());
+  private static final Standing UNSTATED =
+      new Standing(Condition.FIT, RelayTree.DEGREE, List.of(), false);
 
   private final Self self;
   private final Restlessness restlessness;
   private final SlowLinks slowLinks;
   private RelayTree tree;
   private Standing ofParent = UNSTATED;
+  private long heardFromParentAt;
   private long uncrowdedAt;
   private final Pace idleLook;
   private final Pace blindLook;
@@ -88,11 +90,22 @@ final class ParentSearch {
       uncrowdedAt = self.now();
     }
     ofParent = standingIn(pulse);
+    heardFromParentAt = self.now();
     restlessness.heardFromParent(
         !isStale(pulse.lagNanos(), pulse.path()) && ofParent.condition() != Condition.WITHDRAWN);
     if (standing != null) {
       self.setFarZones(standing.farZones());
     }
+  }
+
+  /**
+   * A relay passes a record on only when it is whole, and is behind until then. Any other way into
+   * its zone is over the same link, and a second copy there would only slow the first.
+   */
+  boolean relayAwaitsLargeRecord() {
+    return Boolean.TRUE.equals(ofParent.awaitsLargeRecord())
+        && self.isFar(self.member())
+        && !self.passed(STALE, heardFromParentAt);
   }
 
   /** Whether the node may leave this parent now. If so, it is taken to do so. */
@@ -158,6 +171,7 @@ final class ParentSearch {
             && !pulse.path().contains(self.name());
     boolean continues = !pulse.retainedAfter().isAfter(self.store().committed().position());
     return well
+        && !relayAwaitsLargeRecord()
         && pulse.room()
         && !isShunned(to)
         && mayBeBetter(to, wellParent)

@@ -92,6 +92,11 @@ public final class Replica implements Post {
   }
 
   @Override
+  public boolean awaitsLargeRecord() {
+    return parts.assembly().isBusyWithALargeRecord() || search.relayAwaitsLargeRecord();
+  }
+
+  @Override
   public void tick() {
     if (uplink != null) {
       if (uplink.isStuck()) {

@@ -3,6 +3,7 @@ package tessera.cluster.ship;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Optional;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import tessera.cluster.env.Message.RecordPiece;
 import tessera.cluster.env.Self;
@@ -18,6 +19,10 @@ public final class Assembly {
   private static final Duration KEPT = Duration.ofMinutes(1);
   private static final Duration A_WHILE = Duration.ofMillis(500);
   private static final Duration IN_GOOD_TIME = Duration.ofSeconds(30);
+  private static final Duration LATELY = Duration.ofSeconds(2);
+
+  /** Well over one flush of the busiest stream. */
+  private static final int LARGE_BYTES = 2 << 20;
 
   private final Self self;
   private @Nullable LogId record;
@@ -26,6 +31,7 @@ public final class Assembly {
   private int filledBytes;
   private long fedAt;
   private long begunAt;
+  private OptionalLong largeAt = OptionalLong.empty();
 
   public Assembly(Self self) {
     this.self = self;
@@ -47,6 +53,13 @@ public final class Assembly {
     return record != null && self.passed(A_WHILE, begunAt) && leftNanos < IN_GOOD_TIME.toNanos();
   }
 
+  /**
+   * Whether pieces of one have come lately. That outlasts the last, until it has been passed on.
+   */
+  public boolean isBusyWithALargeRecord() {
+    return largeAt.isPresent() && !self.passed(LATELY, largeAt.getAsLong());
+  }
+
   /** How much it has of this piece's record. */
   int heldBytesOf(RecordPiece piece) {
     return piece.record().equals(record) && piece.recordBytes() == recordBytes ? filledBytes : 0;
@@ -61,6 +74,9 @@ public final class Assembly {
       begunAt = self.now();
     }
     fedAt = self.now();
+    if (recordBytes >= LARGE_BYTES && piece.bytes().length > 0) {
+      largeAt = OptionalLong.of(fedAt);
+    }
     int end = piece.offset() + piece.bytes().length;
     if (end > bytes.length) {
       bytes = Arrays.copyOf(bytes, Math.max(end, Prefixed.nextCapacity(filledBytes, recordBytes)));

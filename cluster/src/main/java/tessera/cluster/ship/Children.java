@@ -150,7 +150,10 @@ public final class Children {
     // However busy the primary is, the top of the tree has nowhere else to go.
     var standing =
         new Standing(
-            above.leads() ? Condition.FIT : condition.get(), children.size(), self.farZones());
+            above.leads() ? Condition.FIT : condition.get(),
+            children.size(),
+            self.farZones(),
+            self.isFar(self.member()) && above.awaitsLargeRecord());
     self.send(
         from,
         new Pulse(

@@ -14,6 +14,11 @@ public interface Source {
     return List.of();
   }
 
+  /** Whether this node is behind because a large record is on its way, here or further up. */
+  default boolean awaitsLargeRecord() {
+    return false;
+  }
+
   /** Whether this node writes the log. */
   default boolean leads() {
     return false;

@@ -20,6 +20,7 @@ import tessera.sim.cluster.Layout;
 import tessera.sim.cluster.Machine;
 import tessera.sim.world.SimulatedNetwork;
 import tessera.sim.world.SimulatedNetwork.Packet;
+import tessera.store.log.Position;
 
 /** One zone of three is 70 ms away. It held a standby until the distance showed. */
 class ZonesTest extends Scenario {
@@ -120,6 +121,27 @@ class ZonesTest extends Scenario {
     loss.lift();
     writeFor(ofMillis(1200));
     assertThat(cluster.holds(gateway, W)).isTrue();
+  }
+
+  @Test
+  void aLargeRecordCrossesOnceThoughItLeavesTheZoneBehind() {
+    startWithAFarZone(10);
+    Predicate<Packet> crossing =
+        carrying(Append.class)
+            .and(packet -> far.contains(packet.to()) && !far.contains(packet.from()));
+    distance.lift();
+    cluster.network().throttle(crossing, 2 << 20);
+    separate();
+    List<Packet> log = watch(crossing);
+
+    saveLongListings(1);
+    Position record = p.store().committed().position();
+    cluster.await(
+        "every node has it",
+        () -> cluster.machines().stream().allMatch(each -> hasLogged(each, record)));
+
+    assertThat(log.stream().filter(packet -> packet.payloadBytes() > 0).map(Packet::to).distinct())
+        .hasSize(1);
   }
 
   private void separate() {

@@ -174,7 +174,8 @@ public final class Directory {
    * the allowance, however many the others are.
    */
   public double crowdingBeside(int neededFiles) {
-    return (open.size() - neededFiles) / Math.max(mostOpenFiles / 4.0, mostOpenFiles - neededFiles);
+    return (open.size() - neededFiles)
+        / Math.max(mostOpenFiles / 4.0, (double) (mostOpenFiles - neededFiles));
   }
 
   /** Whether room that a sweep was to free at once has yet to come back. */
