@@ -1,5 +1,7 @@
 # Behind a path prefix, a request for one listing acted on another
 
+**Partly fixed:** a proxy that leaves no mark is not seen.
+
 **Found by** reading the manual, and shown by the clients tester, a model. Through nginx with a prefix, a GET, PUT or DELETE of `a%2F..%2F1` acted on the listing `1`.
 
 **Cause.** nginx decodes and tidies the path. The node refused only a path that still had a slash, and this one has none left.

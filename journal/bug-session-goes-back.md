@@ -4,10 +4,10 @@
 
 **Cause.** The session ignored the answer of any read that chose its own snapshot (`at`, or a cursor), since that may be older than its token. It may also be newer.
 
-**Fix.** Every answer raises the mark, which never falls. A token from a cookie has no known seq, so it cannot be compared: the session first makes the cheapest read
+**Fix.** Every answer raises the mark, which never falls. A token from a cookie has no known seq, so it cannot be compared: the session [makes the cheapest read](bug-at-hides-lost-write.md)
 with it, as it does before a keyed write. Leaving such a token alone, as first proposed, would have kept the bug for every session that is resumed.
 A query with a `token` of its own also dropped the session's, and could miss the session's writes. The session first reads with that token, and then sends the later of the two.
 
 **Test.** `ReadsTest.aSessionFollowsAReadThatChoseItsSnapshotButNeverBackwards`, and `aReadWithATokenOfItsOwnKeepsTheSessionsToo`.
 
-**Cost.** One more request when a resumed session's first read has `at` or a cursor, and for each read with a token of its own. Not measured.
+**Cost.** One more request when a read with `at` or a cursor is ahead of the session, and two for each read with a token of its own. Not measured.

@@ -6,6 +6,6 @@
 
 **Fix.** Such a number stays a raw value with its digits (`Trees`). The slower reading is used only for an answer that has one. Tables are written from raw numbers, and a cell that holds one is no longer fatal to an import.
 
-**Tests.** `OddValuesTest.aNumberThatJavaCannotHoldKeepsItsDigits`, and `AmbiguitiesTest.aVastExponentInAListSpoilsNothing`.
+**Tests.** `OddValuesTest.aNumberThatJavaCannotHoldKeepsItsDigits`, and `AmbiguitiesTest.aVastExponentInAListSpoilsOnlyItsRow`.
 
 **Cost.** None for other answers. `Listing.number` of that very member still throws.

@@ -6,11 +6,10 @@
 **Cause.** A writer threw each failure once, to whichever thread came first. `flush` also looked at whether the writer had stopped, and `close` did not.
 
 **Fix.** `close` throws whenever the writer has stopped. The failure itself is thrown once and afterwards as a cause, since try-with-resources cannot add an
-exception to itself. The same mistake hid an invalid operation: one thread's `flush` took the refusal, and the thread that had added it heard nothing. Each thread's
-next `flush` or `close` throws it.
+exception to itself. The same mistake hid an invalid operation: one thread's `flush` took the refusal, and the thread that had added it heard nothing. That thread
+hears of it too ([at the second attempt](bug-flush-refuses-for-ever.md)).
 
 **Tests.** `WriterTest.closeThrowsAFailureThatAnotherThreadMetFirst` and `anInvalidOperationIsNotHiddenByAnotherThreadsFlush`. `nothingOvertakesABatchWhoseOutcomeIsUnknown`
 had asserted the bug, by closing a stopped writer quietly, and expects the exception.
 
-**Cost.** A thread may be told of another's invalid operation, long after. Telling only the thread that added it was considered, but then an owner that
-flushes for its pool would hear nothing. `onInvalid` or `submit` give exact outcomes. Speed was not measured; the path of an operation is unchanged.
+**Cost.** A program that closed a stopped writer quietly gets an exception. Speed was not measured.

@@ -27,7 +27,8 @@ final class Backlog {
   private static final Duration SLOW = Duration.ofSeconds(4);
 
   /** An operation, and its place among all that the writer was given. */
-  record Entry(long number, Operation operation, CompletableFuture<Written> outcome) {}
+  record Entry(
+      long number, Operation operation, Thread author, CompletableFuture<Written> outcome) {}
 
   private final Queue<Entry> queued = new ArrayDeque<>();
   // A batch in flight is known by the number of its first entry.
@@ -49,7 +50,7 @@ final class Backlog {
   }
 
   CompletableFuture<Written> add(Operation operation) {
-    var entry = new Entry(added++, operation, new CompletableFuture<>());
+    var entry = new Entry(added++, operation, Thread.currentThread(), new CompletableFuture<>());
     queued.add(entry);
     queuedBytes += operation.sizeBytes();
     return entry.outcome;

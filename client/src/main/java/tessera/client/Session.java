@@ -84,7 +84,12 @@ public sealed class Session permits Tessera {
   /** Starts to stream every match of one snapshot, in rank order. The caller must close it. */
   public ExportStream export(Query query) {
     ExportStream export = carrying(query, carried -> new ExportStream(cluster, carried));
-    saw(export.snapshot(), export.token());
+    try {
+      saw(query, export.snapshot(), export.token());
+    } catch (RuntimeException e) {
+      export.close();
+      throw e;
+    }
     return export;
   }
 
@@ -120,8 +125,11 @@ public sealed class Session permits Tessera {
     if (!idempotencyKey.matches("[!-~]([ -~]*[!-~])?")) {
       throw new IllegalArgumentException("an idempotency key must be printable ASCII, unpadded");
     }
-    // A repeat gives its first answer.
-    placeOutsideToken();
+    // A repeat gives its first answer, which may be older than a token from outside.
+    Mark held = mark.get();
+    if (held != null && held.seq == UNKNOWN_SEQ) {
+      checkMark();
+    }
     return send(idempotencyKey, batch);
   }
 
@@ -143,22 +151,18 @@ public sealed class Session permits Tessera {
 
   private JsonNode read(Query query, Function<Query, JsonNode> sender) {
     JsonNode answer = carrying(query, sender);
-    saw(answer.required("snapshot").asLong(), answer.required("token").asString());
+    saw(query, answer.required("snapshot").asLong(), answer.required("token").asString());
     return answer;
   }
 
   private <T> T carrying(Query query, Function<Query, T> sender) {
-    if (query.hasOwnTerms()) {
-      placeOutsideToken();
-      return sender.apply(query);
-    }
     Mark held = mark.get();
-    if (held == null) {
+    if (held == null || query.hasOwnTerms()) {
       return sender.apply(query);
     }
     if (query.members().has("token")) {
       // A request has one token, so the mark is raised until it stands for both.
-      placeOutsideToken();
+      checkMark();
       Query reach = Query.NOTHING.with("token", query.members().get("token"));
       var reached = new Page(fetch(Request.search(reach.toString())));
       advance(reached.snapshot(), reached.token());
@@ -176,12 +180,9 @@ public sealed class Session permits Tessera {
     }
   }
 
-  /** Gives a token from outside a seq, before an answer that may be older is compared with it. */
-  private void placeOutsideToken() {
-    Mark held = mark.get();
-    if (held != null && held.seq == UNKNOWN_SEQ) {
-      snapshot();
-    }
+  /** Reads with the mark, which reports a lost write and gives a token from outside a seq. */
+  private void checkMark() {
+    snapshot();
   }
 
   private JsonNode fetch(Request request) {
@@ -213,8 +214,12 @@ public sealed class Session permits Tessera {
     return value.isString() ? value.asString() : value.toString();
   }
 
-  private void saw(long snapshot, String token) {
+  private void saw(Query query, long snapshot, String token) {
     if (followsReads) {
+      Mark held = mark.get();
+      if (query.hasOwnTerms() && held != null && held.seq < snapshot) {
+        checkMark();
+      }
       advance(snapshot, token);
     }
   }

@@ -1,10 +1,7 @@
 package tessera.client;
 
 import java.time.Duration;
-import java.util.Collections;
 import java.util.List;
-import java.util.Set;
-import java.util.WeakHashMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.locks.Condition;
@@ -48,32 +45,30 @@ public final class Writer implements AutoCloseable {
       return new Options(batches, onInvalid);
     }
 
-    /** Hears of each invalid operation. Without it, each thread's next flush throws a refusal. */
+    /**
+     * Hears of each invalid operation. Without it, the next flush throws the refusal, and so does
+     * that of the thread that added it.
+     */
     public Options onInvalid(BiConsumer<Operation, RefusedException> listener) {
       return new Options(batchesInFlight, listener);
     }
   }
 
   private final Function<List<Operation>, Written> cluster;
-  private final BiConsumer<Operation, RefusedException> onInvalid;
+  private final @Nullable BiConsumer<Operation, RefusedException> onInvalid;
   private final ReentrantLock lock = new ReentrantLock();
   private final Condition work = lock.newCondition();
   private final Condition progress = lock.newCondition();
   private final Backlog backlog;
   private volatile @Nullable RuntimeException stoppedBy;
   private boolean stopWasThrown;
-
-  /** The first invalid operation since a flush last threw one, and the threads that know of it. */
-  private @Nullable RefusedException invalid;
-
-  private final Set<Thread> told = Collections.newSetFromMap(new WeakHashMap<>());
+  private final Rejections rejections = new Rejections();
   private boolean closed;
 
   Writer(Function<List<Operation>, Written> cluster, Options options) {
     this.cluster = cluster;
     this.backlog = new Backlog(options.batchesInFlight);
-    this.onInvalid =
-        options.onInvalid != null ? options.onInvalid : (operation, refusal) -> report(refusal);
+    this.onInvalid = options.onInvalid;
     ThreadFactory threads = Cluster.daemons("tessera-writer");
     for (int i = 0; i < options.batchesInFlight; i++) {
       threads.newThread(this::sendUntilClosed).start();
@@ -147,9 +142,7 @@ public final class Writer implements AutoCloseable {
     long goal = backlog.added();
     await(progress, () -> backlog.settled() >= goal);
     requireUnstopped();
-    if (invalid != null && told.add(Thread.currentThread())) {
-      throw invalid;
-    }
+    rejections.throwToThisThread(closed);
   }
 
   private void requireRunning() {
@@ -234,7 +227,11 @@ public final class Writer implements AutoCloseable {
         Operation alone = batch.get(0).operation();
         var own = new RefusedException(alone, refusal);
         fail(batch, own);
-        onInvalid.accept(alone, own);
+        if (onInvalid != null) {
+          onInvalid.accept(alone, own);
+        } else {
+          locked(() -> rejections.add(batch.get(0).author(), own));
+        }
       }
     }
   }
@@ -244,16 +241,6 @@ public final class Writer implements AutoCloseable {
     if (stoppedBy == null || failure instanceof OutcomeUnknownException) {
       stoppedBy = failure;
     }
-  }
-
-  private void report(RefusedException refusal) {
-    locked(
-        () -> {
-          if (invalid == null || !told.isEmpty()) {
-            invalid = refusal;
-            told.clear();
-          }
-        });
   }
 
   private static void fail(List<Entry> batch, RuntimeException failure) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -47,6 +48,15 @@ class OddValuesTest {
   @Test
   void changesThatJacksonCannotSeeAreRefused() {
     assertThatIllegalArgumentException().isThrownBy(() -> Operation.patch("a", new Hidden()));
+  }
+
+  @Test
+  void everyStepOfARestoredDeleteHasAVersion() {
+    var versions =
+        Versions.parse("{\"deleted\":true,\"whole\":0,\"fields\":{\"n\":1},\"held\":{\"n\":2}}");
+    assertThat(Operation.restore(Map.of("id", "a"), versions).toString().lines())
+        .hasSize(2)
+        .allMatch(step -> step.contains("\"version\":"));
   }
 
   private static final class Hidden {

@@ -188,6 +188,18 @@ class ReadsTest {
   }
 
   @Test
+  void aReadThatChoosesItsSnapshotDoesNotHideALostWrite() {
+    for (Query query : List.of(Query.all().at(9), Query.all().with("token", "t9"))) {
+      Session session = tessera.session();
+      cluster.script = request -> written(5);
+      session.delete("a");
+      cluster.script =
+          request -> request.body().contains("t5") ? problem(410, "write_lost") : page(9);
+      assertThatThrownBy(() -> session.search(query)).hasMessageContaining("write_lost");
+    }
+  }
+
+  @Test
   void aQueryIsTheApisJson() {
     Query query =
         Query.of("red kettle")

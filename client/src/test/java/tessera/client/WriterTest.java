@@ -138,6 +138,15 @@ class WriterTest {
     assertThatThrownBy(writer::close).hasMessage("listing bad: no");
   }
 
+  @Test
+  void anInvalidOperationIsNotThrownToEveryLaterThread() {
+    var writer = new Writer(this::applySlowly, Options.DEFAULT);
+    writer.delete("bad");
+    assertThatThrownBy(writer::flush).hasMessage("listing bad: no");
+    CompletableFuture.runAsync(writer::flush, task -> new Thread(task).start()).join();
+    assertThatThrownBy(CompletableFuture.runAsync(writer::close)::join).hasMessageContaining("bad");
+  }
+
   private Written applySlowly(List<Operation> batch) {
     LockSupport.parkNanos(ThreadLocalRandom.current().nextInt(2_000_000));
     if (batch.stream().anyMatch(operation -> operation.id().equals("bad"))) {

@@ -68,6 +68,13 @@ final class Proxies {
           "a proxy may end an export that was cut as if it were whole; every hop needs HTTP/1.1"
               + " (nginx's proxy_http_version), or the client must require the done line");
 
+  private static final Hazard BODIES =
+      new Hazard(
+          "bodies",
+          exchange ->
+              exchange.target().query().isEmpty() && !exchange.headers("X-Varnish").isEmpty(),
+          "this search asks nothing, and Varnish drops a GET's body; use parameters, or POST");
+
   private Proxies() {}
 
   /** The route's guard, followed by the checks for its hazards. */
@@ -102,6 +109,9 @@ final class Proxies {
     }
     if (path.equals("/v1/export")) {
       hazards.add(EXPORTS);
+    }
+    if (method.equals("GET") && path.equals("/v1/search")) {
+      hazards.add(BODIES);
     }
     return hazards;
   }

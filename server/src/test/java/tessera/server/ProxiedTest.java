@@ -60,6 +60,12 @@ class ProxiedTest extends ServerFixture {
   }
 
   @Test
+  void aSearchThatVarnishMayHaveEmptiedIsRefused() throws IOException {
+    assertInvalid(call("GET /v1/search", "", "X-Varnish: 2"), "POST");
+    ok(call("GET /v1/search?q=", "", "X-Varnish: 2"));
+  }
+
+  @Test
   void anEncodedCommaAmongIdsIsRefused() throws IOException {
     assertInvalid(call("GET /v1/search?pinned=red%2CL", ""), "JSON");
     ok(call("GET /v1/search?pinned=%5B%22red%2CL%22%5D", ""));

@@ -52,7 +52,8 @@ record Header(long line, char separator, List<String> columns, boolean padded, L
           "this is not text: save it as CSV, or name an --encoding like UTF-16LE");
     }
     throw new IOException(
-        "no column is called id: name one with --map COLUMN=id. The file starts with "
+        "no column is called id: name one with --map COLUMN=id, or remove any line above the"
+            + " header that is as wide as it. The file starts with "
             + Json.excerpt(start.strip().lines().findFirst().orElseThrow()));
   }
 
@@ -119,7 +120,14 @@ record Header(long line, char separator, List<String> columns, boolean padded, L
 
   /** Otherwise the line above may be the header, and this a row with a cell such as Idaho's ID. */
   private boolean outranks(Header above, Names names) {
-    return namedWidth() > above.namedWidth() || fields(names) > Math.max(1, above.fields(names));
+    return namedWidth() > above.namedWidth()
+        || above.columns.stream().anyMatch(Header::isFigure)
+        || fields(names) > Math.max(1, above.fields(names));
+  }
+
+  /** Whether it starts as a number or a date does, which few names do. */
+  static boolean isFigure(String cell) {
+    return !cell.isEmpty() && Character.isDigit(cell.charAt(0));
   }
 
   private long fields(Names names) {

@@ -15,6 +15,7 @@ final class Joins {
   private final Header header;
   private final int idColumn;
   private final List<String> columns;
+  private final Set<String> fields;
   private final Set<String> known;
   private final int longest;
 
@@ -23,8 +24,9 @@ final class Joins {
     this.idColumn = idColumn;
     this.columns = named(header.columns());
     this.known = new HashSet<>(columns);
-    known.addAll(names.known());
-    known.remove("");
+    this.fields = names.known();
+    known.addAll(fields);
+    known.removeIf(name -> name.isEmpty() || Header.isFigure(name));
     this.longest = known.stream().mapToInt(String::length).max().orElse(0) + SLACK_CHARS;
   }
 
@@ -47,22 +49,30 @@ final class Joins {
   }
 
   private boolean isHeader(List<String> cells) {
-    if (cells.getFirst().startsWith(BYTE_ORDER_MARK)
-        || (idColumn < cells.size()
-            && cells.get(idColumn).strip().equals(header.columns().get(idColumn)))) {
+    if (cells.getFirst().startsWith(BYTE_ORDER_MARK) || hasIdsName(cells)) {
       return true;
     }
-    long names =
-        cells.stream()
-            .filter(cell -> cell.length() <= longest)
-            .map(Joins::nameIn)
-            .filter(known::contains)
-            .distinct()
-            .count();
+    Set<String> found = new HashSet<>();
+    for (int i = 0; i < cells.size(); i++) {
+      String name = cells.get(i).length() <= longest ? nameIn(cells.get(i)) : "";
+      // A flag may well hold its own column's name.
+      boolean isOwn = i < columns.size() && name.equals(columns.get(i));
+      if (fields.contains(name) || (!isOwn && known.contains(name))) {
+        found.add(name);
+      }
+    }
+    long names = found.size();
     // A file that lacks its last line break joins the next one's header to its last row.
     return names >= 2
         && (2 * names > cells.stream().filter(cell -> !cell.isBlank()).count()
             || cells.size() >= header.columns().size() + names);
+  }
+
+  private boolean hasIdsName(List<String> cells) {
+    String id = idColumn < cells.size() ? cells.get(idColumn).strip() : "";
+    String name = header.columns().get(idColumn);
+    return id.equals(name)
+        || (id.equalsIgnoreCase(name) && cells.stream().noneMatch(Header::isFigure));
   }
 
   private static List<String> named(List<String> cells) {

@@ -44,6 +44,7 @@ class AmbiguitiesTest {
         "\uFEFF\"ID\",\"Brand\",\"Title\"",
         "sku,brand,title",
         "id,colour,size",
+        "ID,Name,Maker",
         "b,Cup,Acmeid,brand,title"
       })
   void aSecondHeaderWithOtherColumnsRefusesTheFile(String header) {
@@ -66,6 +67,18 @@ class AmbiguitiesTest {
   void aRowWithTheCellIdIsNoHeader(String header) {
     assertThatThrownBy(() -> run.of("a.csv", header + "\nA1,Sarong,ID\nA2,Mug,DE\n"))
         .hasMessageContaining("no column is called id");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "id,title,sale,new,gift\na,Boot,sale,new,gift\n",
+        "id,1,2,3,4,5\na,2,1,3,0,4\n",
+        "Exported,2027-01-06\nid,colour\na,red\n"
+      })
+  void aTableThatOnlyResemblesThoseIsRead(String table) throws IOException {
+    run.of("a.csv", table);
+    assertThat(run.operations).extracting(Operation::id).containsExactly("a");
   }
 
   @Test
@@ -143,9 +156,10 @@ class AmbiguitiesTest {
   }
 
   @Test
-  void aVastExponentInAListSpoilsNothing() throws IOException {
-    run.of("a.csv", "id;tags;more\na;['x',1e99999999999];[\"x\",1e99999999999]\n");
-    assertThat(run.operations).hasSize(1);
+  void aVastExponentInAListSpoilsOnlyItsRow() throws IOException {
+    run.of("a.csv", "id;tags;more\na;['x',1e99999999999];[\"x\",1e99999999999]\nb;x;y\n");
+    assertThat(run.operations).extracting(Operation::id).containsExactly("b");
+    assertThat(run.said()).contains("line 2");
   }
 
   @Test
