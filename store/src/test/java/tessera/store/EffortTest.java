@@ -28,7 +28,10 @@ class EffortTest {
 
   @BeforeEach
   void lead() {
-    rig = new Rig(directory.resolve("primary")).lead();
+    rig = new Rig(directory.resolve("primary"));
+    // Only this analysis reads HTML again.
+    rig.schema = Rig.SCHEMA.changedBy("{\"analysis\":2}");
+    rig.lead();
   }
 
   @AfterEach

@@ -153,15 +153,20 @@ class PatchesTest {
   @Test
   void theIndexListsEverySnapshotsPatchesByValue() {
     List<State> states = new ArrayList<>(List.of(fresh(400)));
-    for (int step = 0; step < 10_000; step++) {
+    int unready = 0;
+    for (int step = 0; step < 30_000; step++) {
       if (random.nextInt(10) == 0) {
         next(next(states.getLast()));
         states.getLast().live.truncate();
       }
       states.add(next(states.getLast()));
-      // The first look-up has several turns to catch up with, and patches go on arriving.
-      if (step > 6_000 && random.nextInt(20) == 0) {
+      // The first look-ups have several turns to catch up with, and patches go on arriving.
+      if (step > 20_000 && random.nextInt(20) == 0) {
         for (State state : List.of(states.getLast(), states.get(random.nextInt(states.size())))) {
+          if (!indexOf(state).catchUp(state.live.patched(), 8_192, () -> {})) {
+            unready++;
+            continue;
+          }
           for (int doc = 0; doc < state.listings.length; doc += 7) {
             OptionalLong stock = state.listings[doc].number(STOCK);
             if (stock.isPresent() && !stock.equals(states.getFirst().listings[doc].number(STOCK))) {
@@ -171,6 +176,7 @@ class PatchesTest {
         }
       }
     }
+    assertThat(unready).isBetween(1, 20);
   }
 
   @Test
@@ -243,10 +249,14 @@ class PatchesTest {
     assertThat(LegacyPatches.downgrade(live.newest()).bytes()).isEqualTo(both);
   }
 
-  /** The docs that the index of patches lists under this stock. */
+  private static PatchIndex indexOf(State state) {
+    return Objects.requireNonNull(state.live.patches().column(STOCK.ordinal())).index();
+  }
+
+  /** The docs that the index of patches lists under this stock. It must have caught up. */
   private static List<Integer> indexed(State state, long stock, boolean descending) {
-    PatchIndex index = Objects.requireNonNull(state.live.patches().column(STOCK.ordinal())).index();
-    assertThat(index.catchUp(state.live.patched(), Long.MAX_VALUE, () -> {})).isTrue();
+    PatchIndex index = indexOf(state);
+    assertThat(index.catchUp(state.live.patched(), 0, () -> {})).isTrue();
     List<Integer> listed = new ArrayList<>();
     int[] docs = new int[PatchIndex.LEAF_SIZE];
     var cursor = index.new Cursor(stock, descending);

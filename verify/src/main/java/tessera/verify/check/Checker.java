@@ -68,7 +68,11 @@ public final class Checker {
     Pins pins = new Pins(reads, history.faults(), rules, commits, findings);
     forms.checkWrites(
         writes,
-        batch -> !oracle.alwaysFits(oracle.prepare(batch.body())),
+        write ->
+            !oracle.fitsThroughout(
+                oracle.prepare(write.batch().body()),
+                commits.newestAckedBefore(commits.judgedAfterNanos(write)),
+                commits.newestPossibleAt(write.call().receivedNanos())),
         batch -> oracle.prepare(batch.body()).isDependent());
     forEach(
         reads,

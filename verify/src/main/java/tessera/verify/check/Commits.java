@@ -33,6 +33,7 @@ final class Commits {
   private final NavigableMap<Long, Commit> bySeq = new TreeMap<>();
   private final NavigableMap<Long, Long> newestSeqByAckNanos = new TreeMap<>();
   private final Map<SentBatch, Long> firstAckNanos = new HashMap<>();
+  private final Map<SentBatch, Long> firstSentNanos = new HashMap<>();
   private final List<SentBatch> unresolved = new ArrayList<>();
   private final List<Commit> gapless = new ArrayList<>();
   private final Set<Long> configSeqs;
@@ -72,6 +73,23 @@ final class Commits {
   long newestAckedBefore(long nanos) {
     Map.Entry<Long, Long> entry = newestSeqByAckNanos.lowerEntry(nanos);
     return entry == null ? 0 : entry.getValue();
+  }
+
+  /** The greatest seq that can have been committed by then: none follows a batch not yet sent. */
+  long newestPossibleAt(long nanos) {
+    return bySeq.tailMap(newestAckedBefore(nanos), false).values().stream()
+        .filter(commit -> commit.earliestNanos() > nanos)
+        .mapToLong(commit -> commit.seq() - 1)
+        .findFirst()
+        .orElse(Long.MAX_VALUE);
+  }
+
+  /** When the try was sent that a refusal rests on. One that is remembered may be of any try. */
+  long judgedAfterNanos(Write refused) {
+    long sentNanos = refused.call().sentNanos();
+    return refused.answer().isRemembered()
+        ? firstSentNanos.getOrDefault(refused.batch(), sentNanos)
+        : sentNanos;
   }
 
   boolean wasAckedBefore(SentBatch batch, long nanos) {
@@ -149,6 +167,7 @@ final class Commits {
   }
 
   private void resolve(SentBatch batch, List<Write> tries) {
+    tries.forEach(write -> firstSentNanos.merge(batch, write.call().sentNanos(), Math::min));
     List<Write> acks = tries.stream().filter(write -> write.answer().isOk()).toList();
     List<Write> unrefused =
         tries.stream()

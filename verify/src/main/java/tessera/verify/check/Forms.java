@@ -37,11 +37,11 @@ record Forms(Findings findings) {
   private static final Pattern URL_SAFE = Pattern.compile("[A-Za-z0-9._~-]+");
 
   /**
-   * A batch that is {@code outgrown} was valid at first, and is not under some later schema. The
-   * refusals of one that is {@code dependent} are left to {@link Refusals}.
+   * A try that is {@code outgrown} has a value that a schema refuses which may have been in force
+   * while it was in flight. The refusals of one that is {@code dependent} are left to {@link
+   * Refusals}.
    */
-  void checkWrites(
-      List<Write> writes, Predicate<SentBatch> outgrown, Predicate<SentBatch> dependent) {
+  void checkWrites(List<Write> writes, Predicate<Write> outgrown, Predicate<SentBatch> dependent) {
     Map<String, SentBatch> committedByKey = new HashMap<>();
     Set<@Nullable String> sharedKeys = new HashSet<>();
     Map<String, SentBatch> firstByKey = new HashMap<>();
@@ -65,8 +65,8 @@ record Forms(Findings findings) {
           switch (code) {
             case "" -> valid;
             case "invalid_request" ->
-                !valid || outgrown.test(write.batch()) || dependent.test(write.batch());
-            case "too_large" -> !valid || outgrown.test(write.batch());
+                !valid || outgrown.test(write) || dependent.test(write.batch());
+            case "too_large" -> !valid || outgrown.test(write);
             case "precondition_failed" -> valid && dependent.test(write.batch());
             case "key_reused" -> sharedKeys.contains(write.batch().key());
             default -> ANY_WRITE_MAY_GET.contains(code);

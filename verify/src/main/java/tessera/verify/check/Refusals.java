@@ -1,11 +1,8 @@
 package tessera.verify.check;
 
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
-import tessera.verify.history.SentBatch;
 import tessera.verify.history.Write;
 import tessera.verify.oracle.Oracle;
 
@@ -29,9 +26,6 @@ final class Refusals {
   Refusals(List<Write> writes, Commits commits, Oracle oracle, Findings findings) {
     this.oracle = oracle;
     this.findings = findings;
-    Map<SentBatch, Long> firstSentNanos = new HashMap<>();
-    writes.forEach(
-        write -> firstSentNanos.merge(write.batch(), write.call().sentNanos(), Math::min));
     for (Write write : writes) {
       if (write.batch().isValid() && isForContents(write.answer().code())) {
         Oracle.Prepared batch = oracle.prepare(write.batch().body());
@@ -39,10 +33,7 @@ final class Refusals {
         if (commits.wasAckedBefore(write.batch(), sentNanos)) {
           findings.add(Promise.IDEMPOTENCY, write, "got " + write.answer() + " after it was saved");
         } else if (batch.isDependent() && oracle.alwaysFits(batch)) {
-          long since =
-              write.answer().isRemembered()
-                  ? firstSentNanos.getOrDefault(write.batch(), sentNanos)
-                  : sentNanos;
+          long since = commits.judgedAfterNanos(write);
           open.add(new Open(write, batch, commits.newestAckedBefore(since)));
         }
       }

@@ -115,6 +115,13 @@ public final class Oracle {
     return fits(batch, schemaAt(snapshot));
   }
 
+  /** Whether the schema of every snapshot in a range does, both ends included. */
+  public boolean fitsThroughout(Prepared batch, long first, long last) {
+    return fits(batch, first)
+        && schemas.subMap(first, false, Math.max(first, last), true).values().stream()
+            .allMatch(schema -> fits(batch, schema));
+  }
+
   /** Whether every schema that there has been does. */
   public boolean alwaysFits(Prepared batch) {
     return schemas.values().stream().allMatch(schema -> fits(batch, schema));

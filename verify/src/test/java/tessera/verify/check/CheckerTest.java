@@ -17,6 +17,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.DynamicTest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestFactory;
+import tessera.index.schema.Schema;
 import tessera.verify.history.Answer;
 import tessera.verify.history.History;
 import tessera.verify.history.SentBatch;
@@ -65,6 +66,55 @@ class CheckerTest {
           assertThat(Checker.checkInParallel(script.history, Script.RULES).violationCounts())
               .isEqualTo(script.verdict().violationCounts());
         });
+  }
+
+  @TestFactory
+  Stream<DynamicTest> refusals() {
+    SentBatch odd = batch("odd", "{'put':{'id':'z','grams':'many'}}");
+    SentBatch sale = batch("sale", "{'delete':{'id':'b'},'if':{'id':{'exists':true}}}");
+    Answer remembered =
+        answer(412, "{'code':'precondition_failed','retryable':false,'remembered':true}");
+    Schema strict = Schema.listings().with("{\"grams\":{\"type\":\"integer\"}}");
+    Schema lax = Schema.listings().with("{\"grams\":{\"type\":\"keyword\"}}");
+    return Stream.of(
+        allowed(
+            "a refusal by the schema in force",
+            s -> {
+              s.history.add(new History.SchemaChange(3, strict));
+              s.write(odd, refused(400, "invalid_request"));
+            }),
+        breaks(
+            Promise.WELL_FORMED,
+            "a refusal by a schema that has been replaced",
+            s -> {
+              s.history.add(new History.SchemaChange(3, strict));
+              s.history.add(new History.SchemaChange(4, lax));
+              s.write(deleteC, acked(5, "[]"));
+              s.write(odd, refused(400, "invalid_request"));
+            }),
+        breaks(
+            Promise.WELL_FORMED,
+            "a refusal by a schema that is yet to come",
+            s -> {
+              s.write(odd, refused(400, "invalid_request"));
+              s.write(deleteC, acked(3, "[]"));
+              s.history.add(new History.SchemaChange(4, strict));
+            }),
+        allowed(
+            "a remembered refusal after its cause has gone",
+            s -> {
+              s.write(sale, remembered);
+              s.write(batch("back", "{'put':" + B + "}"), acked(3, "[]"));
+              s.write(sale, remembered);
+            }),
+        breaks(
+            Promise.IDEMPOTENCY,
+            "a batch that is saved after a remembered refusal",
+            s -> {
+              s.write(sale, remembered);
+              s.write(batch("back", "{'put':" + B + "}"), acked(3, "[]"));
+              s.write(sale, acked(4, "[]"));
+            }));
   }
 
   private static Answer page(long snapshot, int total, String more, String... hits) {

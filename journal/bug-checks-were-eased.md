@@ -1,0 +1,17 @@
+# Checks that forgave what they once did not
+
+**Only partly fixed: two of the five checks are as strict again.**
+
+**Found by** a model that read every change to a test between the two releases.
+
+| check | what it forgave | state |
+| --- | --- | --- |
+| The history checker, on refusals | A refusal at any time, if any schema of the run refuses the value. A node that enforced a replaced schema passed. | **Fixed.** Only a schema that may have been in force while the try was in flight excuses it. `CheckerTest.refusals` plants one that is replaced and one that is yet to come. A batch with an `if` or an `add` that does not fit every schema is still not checked. |
+| `PatchesTest.theIndexListsEverySnapshotsPatchesByValue` | A third of the steps, and no bound on catching up | **Fixed.** It has 30,000 steps and a small budget again, and counts the look-ups that are not ready. |
+| The benchmark's `Sample` | Any lenient or empty answer with an unknown word, and a whole answer for one unwatched hit | Open. It needs each unwatched hit to be fetched at its snapshot. |
+| The race with Lucene | It runs under analysis 1 only. | Open |
+| `AnalysisPropertiesTest.shortCutForPlainWordsChangesNothing` | A subset of the rules' words, from analysis 2 on | Open |
+
+The long runs that have not been repeated, and the waivers that the first release already had, are as they were.
+
+**Cost.** `PatchesTest` takes a few seconds more.
