@@ -15,6 +15,6 @@ No format changed, since an older reader never relied on the order within a buck
 
 **Not taken.** A secret seed for each cluster was the tester's proposal. MurmurHash3 has collisions that hold for every seed, so it would take another hash, a new segment format, and a term hashed once for each seed in use.
 
-**Test.** `CollidingKeysTest` writes and finds 125,000 colliding ids and as many keywords. Without the fix it ran into its limit of 90 s.
+**Test.** `CollidingKeysTest` writes and finds 125,000 colliding ids and as many keywords. Without the fix it ran into its limit of 90 s. In the tester's script no batch took over 1 s, and the other seller waited 0.8 s at most.
 
 **Cost.** One more read of a bucket's bounds, from the cache, for an id that is found. Not measured.

@@ -1,5 +1,7 @@
 # A versioned patch that overtook its put was forgotten
 
+**Only partly fixed: patches are held, but a put after `--keep-deletes` and an overtaken `add` have no fix.**
+
 **Found by** reading the manual against its own promise, and shown by the tester of recorded runs, a model.
 
 **How it showed.** A patch of version 2 came before the put of version 1, or before the put that relisted. It was acknowledged as `missing`, and the older put's price stood.
@@ -19,6 +21,6 @@ such a line as its patches, after the delete if there was one: the old way, by a
 
 For the same reason an early patch's amounts are not held: its sum would start from 0 and not from the put's value. Its answer says `missing`.
 
-**Tests.** `VersionsTest.everyOrderOfPutsPatchesAndADeleteEndsTheSame`, `anEarlyPatchOutlivesARestartWithoutItsSumsAndGoesInTime` and `earlyPatchesHoldNoMoreThanAListingMay` failed before. The oracle holds such patches too.
+**Tests.** `VersionsTest.everyOrderOfPutsPatchesAndADeleteEndsTheSame`, `anEarlyPatchOutlivesARestartWithoutItsSumsAndGoesInTime` and `earlyPatchesHoldNoMoreThanAListingMay` failed before. The oracle holds such patches too. In the tester's script two of the four cases are still wrong.
 
 **Cost.** A row for each absent id that a feed patches, for `--keep-deletes`. A patch of a deleted listing starts the delete's time again.

@@ -1,6 +1,8 @@
 # One valid batch held every seller's writes
 
-**Found by** the testers of stress, of guards and of recorded runs, all models. **Two of its three forms are fixed.**
+**Only partly fixed: a write by filter over very many listings still holds other writes for seconds.**
+
+**Found by** the testers of stress, of guards and of recorded runs, all models.
 
 **How it showed.**
 
@@ -23,7 +25,7 @@ Random runs of 33,000 short pieces of markup through the reader found no slow fo
 **Open: form 3.** Its work is in proportion to the listings that it changes, so a lower limit would refuse ordinary requests. It needs deletes, overlays and rows of versions to be made ahead, as text is, and brought up to date in the
 flush. Merges would have to wait meanwhile, since those name positions, and the record of 10 to 40 MB would have to be copied ahead too. That was not attempted.
 
-**Test.** `EffortTest`. Without the fix each of the seven cases that were run failed, one of them after 60 s. It also shows that full batches of ordinary writes are taken.
+**Test.** `EffortTest`. Without the fix each of the seven cases that were run failed, one of them after 60 s. It also shows that full batches of ordinary writes are taken. The scripts of forms 1 and 2 hold: each batch is refused, and other writes waited under a second. That of form 3 showed 4.9 s, on a crowded machine.
 
 **Cost.** A batch of 10,000 lines with an `if` or an `add` on listings of over 26 kB must be split. A listing that was stored with hundreds of unclosed tags before a megabyte of text cannot be indexed again by a patch
 until that text is replaced. Each put is searched once more for `<`. Speed was not measured.

@@ -18,4 +18,6 @@ The byte parser cannot run without a table: it always adds to the one that it is
 
 **Tests.** `OddDataTest.anyNumberOfAttributeNamesOfOneShapeIsTaken` failed before. `JsonTest` holds the two properties. The testers' four scripts hold.
 
+**Healing.** On `7a438ea`, adding the field ended two of three nodes, and one more after a restart. Started on the fixed build they all served, with 5,400 of 5,400 listings, and a filter on the field worked.
+
 **Cost.** Each line is decoded once more, and each name is a new string. Not measured. The limit on a name is 50,000 characters, where it was as many bytes.

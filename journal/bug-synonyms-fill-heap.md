@@ -17,4 +17,7 @@ logged. Old snapshots kept theirs, and were counted at 16 bytes a character.
 
 **Test.** `OddDataTest.synonymsCostTheLoopLittleAndASearchNoMoreThanTheirLength` bounds the bytes allocated, and failed before. The existing tests of matching are unchanged but for one call. Both scripts hold: 25 edits took 3 s.
 
+**Healing.** In three runs such rules ended the primary of two nodes of `7a438ea`. Started on the fixed build, both took writes and had all 1,000 listings. In two runs the record had stayed in the log, and its rules were in force.
+The old node did not end again within 15 s of its restart in these runs, so the loop of restarts itself was not reproduced.
+
 **Cost.** On each node the first search after a change or a start makes the table, and others that need it wait for that. It is linear in the rules; its time was not measured by itself.

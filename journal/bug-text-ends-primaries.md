@@ -22,4 +22,6 @@ Failed syncs, and bugs in replay or in other merges, still end the process.
 **Tests.** In `OddDataTest`: `htmlOfAnyLengthIsPutPatchedAndIndexedAgain`, `aBugInAnyJobOfAFlushCostsOnlyItsBatch`, which throws from each job in turn, and `aReindexThatMeetsABugIsTriedAgain`. Each failed before.
 `MarkupTest` compares with the bare filter around both sizes of its buffer. The three scripts hold.
 
+**Healing.** Three nodes of `7a438ea` were put into the loop by `schema add`: two ended, and two again after a restart. Started on the fixed build they all served, with 1,001 of 1,001 listings, and the added field found the odd one.
+
 **Cost.** None measured. A bug that fails every flush would refuse every batch, where it ended every primary.
