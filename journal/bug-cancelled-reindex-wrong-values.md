@@ -21,6 +21,14 @@ A checkpoint does not need the position: no rewrite begins before its node's che
 
 `CancelledSchemaTest` fails without the fix.
 
+## An index that is spoilt already
+
+Both forms were made with the last release, and the cluster was then upgraded. That alone mends neither.
+
+- Wrong numbers are only in the index, so any re-index that changes something mends them. One more decimal place, and then back, did.
+- An added field is stored twice, and a re-index then finds the listing by both values. `tessera export` stops at the duplicate, and `POST /v1/export` gives it. Putting those listings again with the second value mended them.
+  A re-index cannot choose for itself: after a further patch the first value would be the newer.
+
 ## Cost
 
 None in format or availability, and one comparison in speed.

@@ -1,5 +1,7 @@
 # Merged-away files stayed far past the limit on pinned bytes
 
+Partly fixed: the files are bounded, but `pinned_bytes` still does not show those that wait for a checkpoint.
+
 Found by the model tester that worked at size.
 
 ## How it showed

@@ -27,6 +27,7 @@ The child asks for pieces in its `Follow`, so this does not wait for the formats
 
 `sim.scenario.LargeRecordTest`. Without the fix six of its seven cases fail because the record never arrives or crosses many times; the seventh only checks that pieces resume.
 The three scripts hold: 25 MB crossed to the far zone for a record of 24, and no read was refused.
+A cluster that the last release had left stuck, with or without a restart of all nodes, took writes again within seconds of being upgraded one node at a time.
 
 ## What was wrong at first
 
