@@ -477,6 +477,10 @@ paths:
               required: [accept_data_loss]
               properties:
                 accept_data_loss: {type: boolean, const: true}
+                give_up:
+                  type: array
+                  items: {type: string}
+                  description: Lost pieces to go on without, as a refusal names them.
       responses:
         "200": {$ref: "#/components/responses/Primary"}
         default: {$ref: "#/components/responses/Problem"}
