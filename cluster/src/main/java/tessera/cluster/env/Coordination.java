@@ -215,7 +215,7 @@ public final class Coordination {
         LOG.error(
             "The data directory is at epoch {}, after a restore or a forced recovery of which these"
                 + " coordinators, at epoch {}, know nothing. Give this node that cluster's"
-                + " coordinators, or an empty directory",
+                + " coordinators. Empty its directory only if that history is not wanted",
             promised,
             record.roster().epoch());
       }

@@ -70,6 +70,11 @@ public record Roster(
     return epoch.equals(other.epoch) ? revision > other.revision : epoch.isAfter(other.epoch);
   }
 
+  /** Whether an epoch belongs to a forced recovery that has listed no group. */
+  public boolean isOfUnfinishedRecovery(Epoch other) {
+    return forcedSince != null && !forcedSince.isAfter(other);
+  }
+
   /** Whether its group is that of {@link #LOST}. */
   public boolean isLost() {
     return group != null && group.primary().equals(UNKNOWN);

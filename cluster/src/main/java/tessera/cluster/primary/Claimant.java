@@ -157,7 +157,10 @@ public final class Claimant implements Post {
         && !passedOver.contains(from)) {
       // A node of a restore that was tried elsewhere can join once a forced claim has passed it.
       boolean foreign = !claim.isLost() && fenced.log().last().epoch().leapsFrom(recorded);
-      answers.put(from, foreign ? LogEnd.NONE : fenced.log());
+      // What a failed recovery has salvaged is the latest log, and only an operator may choose it.
+      boolean salvaged = !forced && claim.isOfUnfinishedRecovery(fenced.log().last().epoch());
+      answers.put(
+          salvaged ? from.emptied() : from, foreign || salvaged ? LogEnd.NONE : fenced.log());
       gatherEvidence();
     } else if (stage instanceof Adopting adopting && adopting.holder().equals(from)) {
       if (message instanceof Append append) {
@@ -256,6 +259,10 @@ public final class Claimant implements Post {
     }
     if (self.epoch().isAfter(claim.epoch())) {
       giveUp("it was superseded");
+      return;
+    }
+    if (!forced && claim.isOfUnfinishedRecovery(self.store().committed().epoch())) {
+      giveUp("this log was salvaged by a recovery that failed");
       return;
     }
     answers.put(self.member(), fencedLog(self.store(), claim));

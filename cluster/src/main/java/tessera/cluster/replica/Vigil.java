@@ -216,11 +216,18 @@ final class Vigil {
     sound
         .entrySet()
         .removeIf(
-            entry -> entry.getValue().trouble() != null && !entry.getKey().equals(self.member()));
+            entry ->
+                (entry.getValue().trouble() != null
+                        || self.roster()
+                            .isOfUnfinishedRecovery(entry.getValue().log().last().epoch()))
+                    && !entry.getKey().equals(self.member()));
     return sound;
   }
 
   private boolean isMyTurn(Map<Member, Opinion> opinions) {
+    if (self.roster().isOfUnfinishedRecovery(self.store().committed().epoch())) {
+      return false;
+    }
     Comparator<Map.Entry<Member, Opinion>> fitness =
         Comparator.<Map.Entry<Member, Opinion>, LogId>comparing(
                 entry -> entry.getValue().log().last())

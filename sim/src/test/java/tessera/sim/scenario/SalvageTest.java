@@ -109,6 +109,27 @@ class SalvageTest extends Scenario {
   }
 
   @Test
+  void aSalvageThatFindsNoStandbyCostsTheReturningNodesNothing() {
+    load();
+    String lost = files.getLast().name();
+    cluster.machines().forEach(Machine::kill);
+    s1.disk().delete(lost);
+    s2.wipe();
+    boot(s1, s2);
+    cluster.runFor(ofSeconds(2));
+    var answer = s1.call(service -> service.forceRecovery(Set.of(lost)));
+    cluster.await("the salvage", () -> !s1.store().isWrecked());
+    s2.kill();
+    assertThatExceptionOfType(Refusal.class).isThrownBy(() -> cluster.await(answer));
+
+    boot(p, s2);
+    cluster.await("the others serve", () -> p.isServing() && s2.isServing());
+
+    assertThat(s2.store().stats().listings()).isEqualTo(listings);
+    assertThat(refusalOf(p, after(last))).isEmpty();
+  }
+
+  @Test
   void emptyNodesGoOnOnlyIfTheCatalogueIsGivenUp() {
     load();
     cluster.machines().forEach(Machine::kill);
