@@ -1,9 +1,7 @@
 package tessera.cluster.replica;
 
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.Comparator;
-import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -38,9 +36,6 @@ public final class Replica implements Post {
   private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
   private static final Duration HEARTBEAT = Duration.ofMillis(100);
 
-  /** Enough heartbeats to span the time that it takes to give up on a parent. */
-  private static final int REPEATED_REPORTS = 15;
-
   private final Parts parts;
   private final Self self;
   private final ParentSearch search;
@@ -48,7 +43,7 @@ public final class Replica implements Post {
   private final Vigil vigil;
   private final SentTimes probes;
   private final Pace heartbeat;
-  private final Deque<Optional<Position>> recentPins = new ArrayDeque<>();
+  private final PinReports pins;
   private @Nullable Uplink uplink;
   private long lastAnswered;
   private Report reported = Report.EMPTY;
@@ -60,6 +55,7 @@ public final class Replica implements Post {
     this.search = new ParentSearch(self, slowLinks);
     this.vigil = new Vigil(parts);
     this.probes = new SentTimes(self.loop());
+    this.pins = new PinReports(self);
     this.heartbeat = new Pace(self, HEARTBEAT);
   }
 
@@ -108,7 +104,7 @@ public final class Replica implements Post {
       report();
       for (Member node : search.worthProbing(wellParent())) {
         if (!parent().equals(Optional.of(node))) {
-          probe(node, null);
+          self.send(node, new Probe(probes.stamp(self.nextId()), null));
         }
       }
     }
@@ -198,11 +194,11 @@ public final class Replica implements Post {
     Optional<Position> pin =
         Stream.concat(uplink.takePin().stream(), parts.children().takeOldestReported().stream())
             .min(Comparator.naturalOrder());
-    recentPins.addLast(pin);
-    if (recentPins.size() > REPEATED_REPORTS) {
-      recentPins.removeFirst();
-    }
-    report(uplink, pin);
+    Duration lease =
+        self.store().config().map(config -> config.limits().pinLease()).orElse(Duration.ZERO);
+    pins.note(pin, uplink.isWell(), lease);
+    // A node that is heard but hears nothing stays where it is, and must not hold the others there.
+    report(uplink, /* withPins= */ uplink.isAnswering());
   }
 
   /** A merge waits for this news, so it does not wait for the next heartbeat. */
@@ -211,14 +207,15 @@ public final class Replica implements Post {
       Report now = stateOf(uplink, Optional.empty());
       if (!reported.held().containsAll(now.held())
           || !reported.settled().containsAll(now.settled())) {
-        report(uplink, Optional.empty());
+        report(uplink, /* withPins= */ false);
       }
     }
   }
 
-  private void report(Uplink to, Optional<Position> pin) {
-    reported = stateOf(to, pin);
-    probe(to.parent(), reported);
+  private void report(Uplink to, boolean withPins) {
+    long id = probes.stamp(self.nextId());
+    reported = stateOf(to, withPins ? pins.send(id) : Optional.empty());
+    self.send(to.parent(), new Probe(id, reported));
   }
 
   private Report stateOf(Uplink to, Optional<Position> pin) {
@@ -230,10 +227,6 @@ public final class Replica implements Post {
     StoreStats own = role() == Role.STANDBY ? self.store().stats() : null;
     Long diskBytes = own == null ? null : own.diskBytes() + own.freeBytes();
     return new Report(pin.orElse(null), held, settled, diskBytes);
-  }
-
-  private void probe(Member node, @Nullable Report report) {
-    self.send(node, new Probe(probes.stamp(self.nextId()), report));
   }
 
   private void onPulse(Member from, Pulse pulse) {
@@ -256,6 +249,7 @@ public final class Replica implements Post {
       } else {
         search.heardFromParent(pulse);
         uplink.onPulse(pulse, ageNanos);
+        pins.answered(pulse.id());
         // A parent answers a probe again when it has a new offer, and that says nothing of the
         // link.
         if (pulse.id() > lastAnswered) {
@@ -303,8 +297,8 @@ public final class Replica implements Post {
     LOG.info("Following {} from record {}", parent.name(), self.store().committed());
     uplink = new Uplink(parts, parent);
     slowLinks.moved();
-    // The last parent may have died with the latest reports.
-    report(uplink, recentPins.stream().flatMap(Optional::stream).min(Comparator.naturalOrder()));
+    pins.parentChanged();
+    report(uplink, /* withPins= */ true);
   }
 
   private void leaveParent() {

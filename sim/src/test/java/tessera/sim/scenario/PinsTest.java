@@ -4,6 +4,7 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
+import static tessera.sim.cluster.Cluster.around;
 import static tessera.sim.cluster.Cluster.carrying;
 import static tessera.sim.cluster.Cluster.onChannel;
 import static tessera.sim.cluster.Cluster.sentTo;
@@ -13,6 +14,8 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tessera.cluster.env.Message.Channel;
 import tessera.cluster.env.Message.Imaged;
 import tessera.index.Refusal.Code;
@@ -99,6 +102,35 @@ class PinsTest extends Scenario {
 
     assertThat(parentOf(leaf)).isNotEqualTo(relay);
     assertKept(cursor, leaf);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aPageReadDuringACutKeepsItsSnapshot(boolean isTheRelayCutOffToo) {
+    start(Layout.of(6).with(new Limits(ofSeconds(5), ofSeconds(8), FOR_EVER, 0, 1)));
+    Machine leaf = leaf();
+    Token cursor = saveBatch();
+    writeFor(ofSeconds(4));
+    var cut = drop(isTheRelayCutOffToo ? around(leaf, parentOf(leaf)) : around(leaf));
+    writeFor(ofMillis(200));
+    assertKept(cursor, leaf);
+    writeFor(ofSeconds(3));
+    cut.lift();
+    writeFor(ofMillis(4500));
+
+    cluster.machines().forEach(machine -> assertKept(cursor, machine));
+    writeFor(ofSeconds(12));
+    assertThat(refusalOf(p, at(cursor))).contains(Code.SNAPSHOT_EXPIRED);
+  }
+
+  @Test
+  void aReplicaThatHearsNothingHoldsNothingPastItsLease() {
+    start(4, FOR_EVER, 0);
+    drop(sentTo(r));
+    Token unseen = saveBatch();
+    writeFor(LEASE.plusMillis(2500));
+
+    assertThat(refusalOf(p, at(unseen))).contains(Code.SNAPSHOT_EXPIRED);
   }
 
   @Test
