@@ -29,6 +29,12 @@
       <artifactId>icu4j</artifactId>
       <version>77.1</version>
     </dependency>
+    <!-- What it makes of HTML is part of the stored format too. -->
+    <dependency>
+      <groupId>org.jsoup</groupId>
+      <artifactId>jsoup</artifactId>
+      <version>1.24.1</version>
+    </dependency>
     <dependency>
       <groupId>tools.jackson.core</groupId>
       <artifactId>jackson-databind</artifactId>

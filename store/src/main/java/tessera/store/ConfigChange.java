@@ -65,7 +65,11 @@ public sealed interface ConfigChange {
     public Config applyTo(Config config, long nextSeq) {
       requireFormats(config.formats());
       String base = Objects.requireNonNullElse(config.nextSchema(), config.schema());
-      String next = Schema.parse(base).changedBy(changes).toJson();
+      Schema changed = Schema.parse(base).changedBy(changes);
+      if (changed.analysis().version() > config.formats().analysis()) {
+        throw Formats.needsSecondRelease("analysis " + changed.analysis().version());
+      }
+      String next = changed.toJson();
       return config.withNextSchema(next.equals(config.schema()) ? null : next);
     }
 

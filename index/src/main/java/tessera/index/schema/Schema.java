@@ -33,7 +33,7 @@ public final class Schema {
              "created": {"type": "time"},
              "popularity": {"type": "number"}},
            "rank": "popularity",
-           "analysis": 2}
+           "analysis": 3}
           """);
 
   private final List<Field> fields;

@@ -22,14 +22,16 @@ import tessera.index.Json;
  */
 public record Analysis(int version, List<Language> languages) {
   public static final int OLDEST_VERSION = 1;
-  public static final int VERSION = 2;
+  public static final int VERSION = 3;
 
   public static final Analysis OLDEST = new Analysis(OLDEST_VERSION, List.of());
 
-  /** The characters that both versions know. A later Unicode makes letters of what were breaks. */
+  /** The characters that all versions know. A later Unicode makes letters of what were breaks. */
   private static final VersionInfo UNICODE = VersionInfo.getInstance(16);
 
-  /** Each respelling of a stretch takes it through the rules again, so a vast one gets none. */
+  /**
+   * In version 2 each respelling takes a stretch through the rules again, so a vast one gets none.
+   */
   private static final int MAX_RESPELT_CHARS = 10_000;
 
   private static final AtomicBoolean HAS_FAILED = new AtomicBoolean();
@@ -55,6 +57,16 @@ public record Analysis(int version, List<Language> languages) {
     return version > OLDEST_VERSION;
   }
 
+  /** Whether it has those of version 3. */
+  boolean isRevised() {
+    return version > 2;
+  }
+
+  /** What is left of a text once any HTML is read. Takes and gives UTF-8. */
+  BytesRef shown(BytesRef text) {
+    return isRevised() ? Html.strip(text) : isExtended() ? Markup.strip(text) : text;
+  }
+
   /**
    * Gives every word under which a field's text is found, as UTF-8, repeats included. The ref is
    * reused.
@@ -65,9 +77,11 @@ public record Analysis(int version, List<Language> languages) {
 
   /** As {@link #indexWords(String, Language, Consumer)}, given UTF-8. */
   public void indexWords(BytesRef text, @Nullable Language language, Consumer<BytesRef> sink) {
-    BytesRef shown = isExtended() ? Markup.strip(text) : text;
+    BytesRef shown = shown(text);
     new Stretches(shown, this, sink).run();
-    if (language != null) {
+    if (language != null && isRevised()) {
+      Stems.index(shown.utf8ToString(), language, stem -> sink.accept(new BytesRef(stem)));
+    } else if (language != null) {
       language.indexStems(shown.utf8ToString(), stem -> sink.accept(new BytesRef(stem)));
     }
   }
@@ -118,30 +132,41 @@ public record Analysis(int version, List<Language> languages) {
     addSpellings(text, words);
     Folding.withUmlautsSpeltOut(text).ifPresent(speltOut -> addSpellings(speltOut, words));
     if (isExtended()) {
-      ModelNames.addParts(text, words);
+      ModelNames.addParts(isRevised() ? Folding.keepingCase(text) : text, words);
     }
   }
 
   String fold(String text) {
+    if (isRevised()) {
+      return Scripts.fold(Numbers.withZeroBeforeAnyPoint(Folding.keepingToneMarks(text)));
+    }
     String folded = Folding.fold(text);
     return isExtended() ? Scripts.fold(Numbers.withZeroBeforePoint(folded)) : folded;
   }
 
   /** Cuts folded text into the pieces that a query asks for. */
   List<Piece> queryPieces(String folded) {
+    if (isRevised()) {
+      return Symbols.THIRD.inQuery(Splitter.splitByIcu(folded));
+    }
     List<Piece> pieces = Splitter.split(folded);
-    return isExtended() ? Symbols.inQuery(pieces) : pieces;
+    return isExtended() ? Symbols.SECOND.inQuery(pieces) : pieces;
   }
 
   private void addSpellings(String text, Consumer<String> words) {
     String folded = fold(text);
-    if (isExtended()) {
+    if (isRevised()) {
+      List<Piece> pieces = Symbols.THIRD.inListing(Splitter.splitByIcu(folded), words);
+      Spellings.of(pieces, words);
+      Quantities.read(folded, pieces, quantity -> Spellings.of(quantity, pieces, words));
+      pieces.forEach(piece -> Plurals.hiddenStart(piece.typed()).ifPresent(words));
+    } else if (isExtended()) {
       List<String> others =
           folded.length() > MAX_RESPELT_CHARS ? List.of() : Numbers.respellings(folded);
       Consumer<String> sink = others.isEmpty() ? words : withoutRepeats(words);
-      Spellings.of(Symbols.inListing(Splitter.split(folded), sink), sink);
+      Spellings.of(Symbols.SECOND.inListing(Splitter.split(folded), sink), sink);
       for (String respelt : others) {
-        Spellings.of(Symbols.inListing(Splitter.split(respelt), sink), sink);
+        Spellings.of(Symbols.SECOND.inListing(Splitter.split(respelt), sink), sink);
       }
     } else {
       Spellings.of(Splitter.split(folded), words);

@@ -15,12 +15,21 @@ import org.apache.lucene.analysis.icu.ICUFoldingFilter;
 final class Folding {
   private static final Normalizer2 NFKC = Normalizer2.getNFKCInstance();
   private static final Normalizer2 NFKC_CASEFOLD = Normalizer2.getNFKCCasefoldInstance();
+  private static final Normalizer2 NFKD = Normalizer2.getNFKDInstance();
   private static final Normalizer2 NFD = Normalizer2.getNFDInstance();
 
   /** Lucene's folding takes the voicing marks off kana, which makes バッグ (bag) パック (pack). */
   private static final Normalizer2 FOLD =
       new FilteredNormalizer2(
           ICUFoldingFilter.NORMALIZER, new UnicodeSet("[^\\u3040-\\u30FF]").freeze());
+
+  private static final Normalizer2 FOLD_BUT_TONES =
+      new FilteredNormalizer2(
+          ICUFoldingFilter.NORMALIZER,
+          new UnicodeSet("[^\\u3040-\\u30FF[[:lb=SA:]-[:DI:]]]").freeze());
+
+  private static final UnicodeSet UNSEEN_IN_NAMES =
+      new UnicodeSet("[[:DI:]\\u0300-\\u036F]").freeze();
 
   /** Unicode's stream-safe limit. Putting marks in order takes time quadratic in their number. */
   private static final int MAX_MARKS = 30;
@@ -36,9 +45,35 @@ final class Folding {
   private Folding() {}
 
   static String fold(String text) {
+    return fold(text, FOLD);
+  }
+
+  /** Spares the marks of Thai, Lao, Khmer and Burmese too: ขาว (white) is not ข้าว (rice). */
+  static String keepingToneMarks(String text) {
+    return fold(text, FOLD_BUT_TONES);
+  }
+
+  /**
+   * Folds the form and accents of Latin letters but not their case. Unspaced scripts are spaces.
+   */
+  static String keepingCase(String text) {
+    if (isAscii(text)) {
+      return text;
+    }
+    StringBuilder kept = new StringBuilder(text.length());
+    NFKD.normalize(prepare(text))
+        .codePoints()
+        .filter(c -> !UNSEEN_IN_NAMES.contains(c))
+        .forEach(c -> kept.appendCodePoint(Splitter.isUnspaced(c) ? ' ' : c));
+    return kept.toString();
+  }
+
+  private static String fold(String text, Normalizer2 folding) {
     String folded = prepare(text);
     folded =
-        isAscii(folded) ? folded.toLowerCase(Locale.ROOT) : FOLD.normalize(NFKC.normalize(folded));
+        isAscii(folded)
+            ? folded.toLowerCase(Locale.ROOT)
+            : folding.normalize(NFKC.normalize(folded));
     if (folded.indexOf('×') >= 0) {
       folded = folded.replaceAll("(?<=\\d)×|×(?=\\d)", "x").replace("×", " x ");
     }

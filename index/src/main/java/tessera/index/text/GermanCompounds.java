@@ -1,8 +1,8 @@
 package tessera.index.text;
 
-import java.util.Locale;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Set;
-import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -20,49 +20,74 @@ final class GermanCompounds {
 
   /** Any other three letters would be found in too many words. */
   private static final Set<String> SHORT_WORDS =
-      Set.of("uhr", "hut", "rad", "tür", "bad", "tee", "set", "box", "eis", "gas", "öl");
+      Set.of(
+          "uhr", "hut", "rad", "tür", "tuer", "bad", "tee", "set", "box", "eis", "gas", "öl",
+          "oel");
 
+  /**
+   * Most cuts before a vowel are inside a word ("Bettd-ecke"). So one is made only before the
+   * starts listed here, or after letters that seldom start a syllable.
+   */
   private static final Pattern START =
       Pattern.compile(
-          "(?:sch[lmnrw]?|s[pt]r?|pf[lr]?|[bfgk][lr]|[dpt]r|pl|kn|zw|ch|qu|[b-df-hj-np-tvwz])"
-              + "[aeiouyäöü]");
-
-  /** Most cuts before a vowel are inside a word, so only these starts are tried. */
-  private static final Pattern VOWEL_START =
-      Pattern.compile("a[bnu]|arm|ei[mns]|[oö][fl]|ord|uhr|un?ter|um");
+          "(?:sch[lmnrw]?|s[ptkc]r?|pf[lr]?|[bcfgk][lr]|[dptw]r|pl|kn|[zst]w|[cprst]h|s[lmn]|qu"
+              + "|[b-df-hj-np-tvwz])[aeiouyäöü]"
+              + "|a[bnu]|a[gkp][gkp]|adap|al(?:arm|b|u)|ampel|aqua|ar(?:beit|m|ti)|achse|atla"
+              + "|ei[mns]|ele[km]|energ|ersatz|et(?:ag|ik|ui)|ex[pt]"
+              + "|in(?:du|fo|halt|nen|se[lk]|st[ar])|iso|(?:[oö]|oe)[fl]|ob[ejs]|opti|or(?:d|ga|ig)"
+              + "|uhr|un?ter|um|(?:ü|ue)b(?:er|ung)"
+              + "|(?<=tz|ck|ng|pf)[aeiouäöü]|(?<=[ao])[aoäöü]");
 
   private static final Pattern END =
-      Pattern.compile("[aeiouyäöü](?:[lmnrh]?(?:sch|ch|ck|pf|tz|ss|ff|tt|[b-z])?t?s?)$");
+      Pattern.compile(
+          "[aeiouyäöü]h?[lmnr]{0,2}(?:sch|ch|ck|pf|tz|ss|ff|tt|[pts]h|gd|[b-z])?s?[tz]?s?$");
 
-  /** These end adjectives, as in "praktisch", which has no "Tisch". */
-  private static final Pattern ADJECTIVE =
-      Pattern.compile("\\p{Ll}.*(?:isch|lich|ig)(?:e[mnrs]?)?");
+  /** An s may only link two words, as in "Arbeitsschuh". */
+  private static final Pattern LINK = Pattern.compile("(?<=ung|heit|keit|ion|beit|tag|icht)s$");
+
+  /** These end adjectives: "praktisch" has no "Tisch", nor "grafisch" a "Fisch". */
+  private static final Pattern SUFFIX =
+      Pattern.compile(
+          "(?:lich|(?<=gra|zi|so)fisch"
+              + "|(?<=[aeu]k|[ep]las|[tr]as|[^e]is|kus|[mitrpb]a|[nhgml]e|[oy]p|[lr]i|an|uthen|iden"
+              + "|[xiae]o|ero|ly)tisch)(?:e[mnrs]?)?");
 
   private GermanCompounds() {}
 
-  static void addParts(String written, Consumer<String> parts) {
-    String word = written.toLowerCase(Locale.ROOT);
-    if (word.length() > MAX_LETTERS || ADJECTIVE.matcher(written).matches()) {
-      return;
-    }
-    Matcher start = START.matcher(word);
-    Matcher vowelStart = VOWEL_START.matcher(word);
-    for (int cut = MIN_FIRST_LETTERS; cut < word.length() - 1; cut++) {
-      String first = word.substring(0, cut);
-      String last = word.substring(cut);
-      if (isLongEnough(last)
-          && (start.region(cut, word.length()).lookingAt()
-              || vowelStart.region(cut, word.length()).lookingAt()
-              || SHORT_WORDS.contains(last))
-          && END.matcher(first.replace("ß", "ss")).find()) {
-        parts.accept(last);
-        // An s may only link the two, as in "Arbeitsschuh".
-        String unlinked = first.replaceFirst("(?<=ung|heit|keit|ion|beit|tag|icht)s$", "");
-        if (isLongEnough(unlinked)) {
-          parts.accept(unlinked);
+  /** What lies between any two cuts or ends. Takes small letters, with their umlauts. */
+  static List<String> partsOf(String word) {
+    List<Integer> cuts = word.length() > MAX_LETTERS ? List.of() : cutsOf(word);
+    List<String> parts = new ArrayList<>();
+    for (int first = 0; first < cuts.size(); first++) {
+      for (int last = first + 1; last < cuts.size(); last++) {
+        String part = word.substring(cuts.get(first), cuts.get(last));
+        part = last < cuts.size() - 1 ? LINK.matcher(part).replaceFirst("") : part;
+        if (isLongEnough(part) && part.length() < word.length()) {
+          parts.add(part);
         }
       }
     }
+    return parts;
+  }
+
+  /** With both its ends. */
+  private static List<Integer> cutsOf(String word) {
+    List<Integer> cuts = new ArrayList<>(List.of(0));
+    Matcher start = START.matcher(word).useTransparentBounds(true);
+    Matcher suffix = SUFFIX.matcher(word).useTransparentBounds(true);
+    Matcher end = END.matcher(word);
+    for (int cut = 2; cut < word.length() - 1; cut++) {
+      String last = word.substring(cut);
+      if ((cut >= MIN_FIRST_LETTERS || SHORT_WORDS.contains(word.substring(0, cut)))
+          && isLongEnough(last)
+          && (start.region(cut, word.length()).lookingAt() || SHORT_WORDS.contains(last))
+          && !suffix.region(cut, word.length()).matches()
+          && end.region(0, cut).find()) {
+        cuts.add(cut);
+      }
+    }
+    cuts.add(word.length());
+    return cuts;
   }
 
   private static boolean isLongEnough(String part) {

@@ -51,7 +51,9 @@ public enum Language {
     return Set.of(stopWords.split(" ", -1));
   }
 
-  /** Gives the stems under which a listing's text is found. */
+  /**
+   * Gives the stems under which version 2 finds a listing's text. Later ones have {@link Stems}.
+   */
   void indexStems(String text, Consumer<String> stems) {
     StringBuilder parts = new StringBuilder();
     stem(
@@ -59,7 +61,7 @@ public enum Language {
         (word, stem) -> {
           stems.accept(stem);
           if (this == GERMAN) {
-            GermanCompounds.addParts(word, part -> parts.append(part).append(' '));
+            FirstGermanCompounds.addParts(word, part -> parts.append(part).append(' '));
           }
         });
     if (!parts.isEmpty()) {

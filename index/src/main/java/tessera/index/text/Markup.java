@@ -10,7 +10,7 @@ import org.apache.lucene.analysis.charfilter.HTMLStripCharFilter;
 import org.apache.lucene.util.BytesRef;
 import tessera.index.ByteSearch;
 
-/** Leaves of a seller's HTML what a browser would show. */
+/** What version 2 leaves of a seller's HTML. Later ones have {@link Html}. */
 final class Markup {
   /** Text with none of these is taken as it is, so that {@code Shirt <XL>} keeps its size. */
   private static final Pattern SIGN =
@@ -28,7 +28,7 @@ final class Markup {
 
   /** Takes and gives UTF-8. */
   static BytesRef strip(BytesRef text) {
-    if (!has(text, '<') && !has(text, '&')) {
+    if (!mayBeIn(text)) {
       return text;
     }
     String html = text.utf8ToString();
@@ -78,6 +78,10 @@ final class Markup {
 
     @Override
     public void close() {}
+  }
+
+  static boolean mayBeIn(BytesRef text) {
+    return has(text, '<') || has(text, '&');
   }
 
   private static boolean has(BytesRef text, char wanted) {

@@ -17,7 +17,7 @@ final class ModelNames {
 
   private ModelNames() {}
 
-  /** Takes text as it was written. */
+  /** Takes text with its capitals. */
   static void addParts(String text, Consumer<String> words) {
     for (int from = 0, to; from < text.length(); from = to + 1) {
       boolean capital = false;

@@ -25,6 +25,8 @@ final class Numbers {
   private static final String NUMBER = "\\d{1,6}(?:\\.\\d{1,3})?";
 
   private static final Pattern BARE_POINT = Pattern.compile("(?<![^\\s(\\[:=/])\\.(?=\\d)");
+  private static final Pattern ANY_BARE_POINT =
+      Pattern.compile("(?:(?<![^\\s(\\[:=/,;*+~<>#±-])|(?<=\\dx))\\.(?=\\d)");
   private static final Pattern TIMES = Pattern.compile(LENGTH + " ?[x*] ?");
 
   private static final List<Rule> RULES =
@@ -65,6 +67,11 @@ final class Numbers {
   /** A point that starts a number is no punctuation: .5mm is not 5mm. */
   static String withZeroBeforePoint(String folded) {
     return precedesDigit(folded, '.') ? BARE_POINT.matcher(folded).replaceAll("0.") : folded;
+  }
+
+  /** Nor is one after a hyphen, a comma, a sign or the x of a size. */
+  static String withZeroBeforeAnyPoint(String folded) {
+    return precedesDigit(folded, '.') ? ANY_BARE_POINT.matcher(folded).replaceAll("0.") : folded;
   }
 
   /** The whole text, once for each rule that changes it. */

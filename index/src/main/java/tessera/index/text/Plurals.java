@@ -10,6 +10,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
@@ -109,6 +110,16 @@ public final class Plurals {
         .distinct()
         .filter(form -> spellings(form).stream().anyMatch(spelling -> spelling.startsWith(start)))
         .toList();
+  }
+
+  /**
+   * A word by which the first three letters of a plural find it, if its form lacks them: "mic" is
+   * on the way to "mice", and not to "mouse". No query has it whole, nor, for its digit, as a typo.
+   */
+  static Optional<String> hiddenStart(String word) {
+    return word.length() < 3 || fold(word).regionMatches(0, word, 0, 3)
+        ? Optional.empty()
+        : Optional.of(word.substring(0, 3) + "~0");
   }
 
   /**

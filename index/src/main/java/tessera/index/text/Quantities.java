@@ -52,7 +52,7 @@ final class Quantities {
   private static final Pattern POINT_GROUPS = Pattern.compile("[1-9]\\d{0,2}(?:\\.\\d{3}){1,3}");
   private static final Pattern FEET = Pattern.compile("'(?!['a-z])");
   private static final Pattern TIMES =
-      Pattern.compile("(?: ?(?:([a-z]{1,12}?)|\"|''?))?? ?[x*] ?(?=\\d)");
+      Pattern.compile("(?: ?(?:([a-z]{1,12}?)|\"|''?))?? {0,3}[x*] {0,3}(?=\\d)");
 
   private final String text;
   private final List<Piece> pieces;

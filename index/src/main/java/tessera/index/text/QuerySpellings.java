@@ -17,6 +17,9 @@ final class QuerySpellings {
   /** "M&amp;M's" is as often written without its apostrophe. */
   private static final Pattern PLURAL_INITIALS = Pattern.compile("([a-z]{1,2}&[a-z])'?s");
 
+  /** The "in" of "2 in 1" is no unit. That of "55 in 1 250 g" is. */
+  private static final Pattern IN_ONE = Pattern.compile("in[ -]1(?!\\w|[./]\\d| \\d{3})");
+
   private final QueryText query;
   private final List<Piece> pieces;
   private final List<Alternative> alternatives = new ArrayList<>(0);
@@ -66,6 +69,17 @@ final class QuerySpellings {
   }
 
   private void addStems(Language language) {
+    for (int i = 0; i < pieces.size(); i++) {
+      int index = i;
+      Stems.of(pieces.get(i), language, stem -> add(index, index + 1, List.of(stem)));
+    }
+    if (!query.analysis.isRevised()) {
+      addStemsAsWritten(language);
+    }
+  }
+
+  /** Version 2 stores those of the text before it is folded. */
+  private void addStemsAsWritten(Language language) {
     Map<List<String>, String> stems = new HashMap<>();
     language.stem(
         query.written, (word, stem) -> stems.put(query.formsOf(query.analysis.fold(word)), stem));
@@ -121,8 +135,9 @@ final class QuerySpellings {
     }
     if (unit.isEmpty() && end < pieces.size() && pieces.get(end - 1).gap().matches("[ -]")) {
       unit = pieces.get(end++).text();
-      if (unit.equals("in") && end < pieces.size() && pieces.get(end).text().equals("1")) {
-        return; // 2 in 1
+      int start = pieces.get(end - 1).start();
+      if (IN_ONE.matcher(query.folded).region(start, query.folded.length()).lookingAt()) {
+        return;
       }
     }
     for (String name : Units.namesOf(unit)) {

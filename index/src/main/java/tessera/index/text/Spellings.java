@@ -73,6 +73,21 @@ final class Spellings {
     spellings.join();
   }
 
+  /** The words that some pieces would give if a quantity among them were spelt another way. */
+  static void of(Quantities.Spelling quantity, List<Piece> pieces, Consumer<String> words) {
+    Piece last = pieces.get(quantity.to() - 1);
+    if (quantity.isSize() && last.hasInchMark() && quantity.after().isEmpty()) {
+      new Spellings(words).emit(quantity.text() + "inch");
+    }
+    if (!quantity.isWritten()) {
+      List<Piece> around = new ArrayList<>(3);
+      around.addAll(pieces.subList(Math.max(0, quantity.from() - 1), quantity.from()));
+      around.add(new Piece(Piece.Kind.WORD, last.start(), quantity.text(), last.gap()));
+      around.addAll(pieces.subList(quantity.to(), Math.min(pieces.size(), quantity.to() + 1)));
+      of(around, words);
+    }
+  }
+
   private void takeApart(Piece piece) {
     String word = piece.text();
     int digits = countDigits(word);

@@ -27,6 +27,8 @@ final class Splitter {
                   + "&[[:L:][:M:][:N:]]]")
           .freeze();
   private static final UnicodeSet SPACED = new UnicodeSet("[[:L:][:M:][:N:]]").freeze();
+  private static final UnicodeSet MARKS = new UnicodeSet("[:M:]").freeze();
+  private static final UnicodeSet NEWER_MARKS = new UnicodeSet("[[:M:]-[:age=12.1:]]").freeze();
   private static final String EMOJI = StandardTokenizer.TOKEN_TYPES[StandardTokenizer.EMOJI];
 
   private static final ThreadLocal<StandardTokenizer> TOKENIZER =
@@ -50,11 +52,43 @@ final class Splitter {
   }
 
   static List<Piece> split(String folded) {
+    return split(folded, folded);
+  }
+
+  /**
+   * Lucene's tokenizer has tables of its own, which lack some of ICU's letters. So it is shown, for
+   * each letter, one of the same kind and length that it knows.
+   */
+  static List<Piece> splitByIcu(String folded) {
+    if (Folding.isAscii(folded)) {
+      return split(folded);
+    }
+    StringBuilder known = new StringBuilder(folded.length());
+    folded.codePoints().forEach(c -> known.appendCodePoint(standInFor(c)));
+    return split(folded, known.toString());
+  }
+
+  static boolean isUnspaced(int c) {
+    return UNSPACED.contains(c);
+  }
+
+  private static int standInFor(int c) {
+    if (c < 0x80 || !SPACED.contains(c)) {
+      return c;
+    }
+    boolean isShort = Character.isBmpCodePoint(c);
+    if (MARKS.contains(c)) {
+      return !NEWER_MARKS.contains(c) ? c : isShort ? 0x0301 : 0x1D167;
+    }
+    return UNSPACED.contains(c) ? (isShort ? 0x4E00 : 0x20000) : (isShort ? 'a' : 0x10428);
+  }
+
+  private static List<Piece> split(String folded, String shown) {
     Splitter splitter = new Splitter(folded);
     try (StandardTokenizer tokens = TOKENIZER.get()) {
       OffsetAttribute offsets = tokens.getAttribute(OffsetAttribute.class);
       TypeAttribute type = tokens.getAttribute(TypeAttribute.class);
-      tokens.setReader(new StringReader(folded));
+      tokens.setReader(new StringReader(shown));
       tokens.reset();
       while (tokens.incrementToken()) {
         if (type.type().equals(EMOJI)) {

@@ -2,6 +2,7 @@ package tessera.index.text;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.Arrays;
 import java.util.function.Consumer;
 import org.apache.lucene.util.BitUtil;
 import org.apache.lucene.util.BytesRef;
@@ -16,10 +17,12 @@ import org.apache.lucene.util.BytesRefBuilder;
  * punctuation around it, and only the others go through the rules.
  *
  * <p>From version 2 on, rules also reach across the x of a size and a lone ampersand, and a plus or
- * a sharp after a word is more than punctuation.
+ * a sharp after a word is more than punctuation. From version 3 on, they reach back from "plus".
  */
 final class Stretches {
   private static final long EACH_BYTE = 0x0101_0101_0101_0101L;
+
+  private static final byte[] PLUS = Symbols.PLUS.getBytes(UTF_8);
 
   private final BytesRef text;
 
@@ -103,7 +106,9 @@ final class Stretches {
    * letter.
    */
   private void add(int from, int to, int wordFrom, int wordTo, boolean allLetters) {
-    if (closesWithLetter) {
+    if (analysis.isRevised() && isPlus(wordFrom)) {
+      plain = false;
+    } else if (closesWithLetter) {
       emitStretch();
       start = from;
       plain = to - from <= Splitter.MAX_WORD_CHARS && allLetters;
@@ -112,6 +117,10 @@ final class Stretches {
     }
     end = to;
     closesWithLetter = Ascii.isLetter(lowered[wordTo - 1]);
+  }
+
+  private boolean isPlus(int at) {
+    return lowered[at] == 'p' && Arrays.equals(lowered, at, skipLetters(at), PLUS, 0, PLUS.length);
   }
 
   private void extend(int to, boolean withLetter) {
@@ -150,7 +159,11 @@ final class Stretches {
       int from = plainWord.offset;
       int length = Plurals.foldedLength(lowered, from, from + plainWord.length);
       if (length < 0) {
-        emit(Plurals.fold(new String(lowered, from, plainWord.length, UTF_8)));
+        String word = new String(lowered, from, plainWord.length, UTF_8);
+        emit(Plurals.fold(word));
+        if (analysis.isRevised()) {
+          Plurals.hiddenStart(word).ifPresent(this::emit);
+        }
       } else {
         plainWord.length = length;
         sink.accept(plainWord);

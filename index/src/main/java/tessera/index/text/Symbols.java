@@ -13,25 +13,33 @@ import tessera.index.text.Piece.Kind;
  * with its symbol. A listing has it both with and without.
  */
 final class Symbols {
-  private static final String PLUS = "plus";
+  /** By the version of the analysis. */
+  static final Symbols SECOND = new Symbols(false);
+
+  static final Symbols THIRD = new Symbols(true);
+
+  static final String PLUS = "plus";
   private static final int MAX_INITIALS = 2;
   private static final int MAX_PLUSES = 4;
-  private static final Pattern FRACTION = Pattern.compile("(\\d\\d?)/(\\d\\d?)(?![\\d.])(.*)");
+  private static final Pattern FRACTION = Pattern.compile("(\\d\\d?)/(\\d\\d?)(?![\\d.]).*");
 
-  private Symbols() {}
+  /** The sides of a size that come before a fraction, as in 10x1/2. */
+  private static final Pattern SIDES = Pattern.compile("(?:.*\\d[a-z]{0,4})?x(?=\\d\\d?$)");
 
-  static List<Piece> inQuery(List<Piece> pieces) {
+  private final boolean isRevised;
+
+  private Symbols(boolean isRevised) {
+    this.isRevised = isRevised;
+  }
+
+  List<Piece> inQuery(List<Piece> pieces) {
     List<Piece> kept = new ArrayList<>(pieces.size());
     for (int i = 0; i < pieces.size(); i++) {
       Piece piece = pieces.get(i);
-      Piece next = i + 1 < pieces.size() ? pieces.get(i + 1) : null;
-      Piece pair = piece.gap().equals("&") ? initials(piece, next) : fraction(piece, next);
-      if (pair != null) {
-        i++;
-        addWithSigns(pair, i + 1 == pieces.size(), kept);
-      } else {
-        addWithSigns(piece, next == null, kept);
-      }
+      Piece initials = piece.gap().equals("&") ? initials(piece, at(pieces, i + 1)) : null;
+      Piece whole = initials != null ? initials : withFractions(pieces, i);
+      i = indexOfLast(whole, pieces, i);
+      addWithSigns(whole, at(pieces, i + 1), kept);
     }
     return kept;
   }
@@ -41,7 +49,10 @@ final class Symbols {
    * Among those a fraction stays whole if a unit follows: 1/2" is not 2", but 7/8 may be two
    * models.
    */
-  static List<Piece> inListing(List<Piece> pieces, Consumer<String> words) {
+  List<Piece> inListing(List<Piece> pieces, Consumer<String> words) {
+    for (int i = 0; isRevised && i < pieces.size(); i++) {
+      addOtherReadings(pieces.get(i), at(pieces, i + 1), words);
+    }
     if (!hasAny(pieces)) {
       return pieces;
     }
@@ -53,21 +64,71 @@ final class Symbols {
     List<Piece> kept = new ArrayList<>(pieces.size());
     for (int i = 0; i < pieces.size(); i++) {
       Piece piece = pieces.get(i);
-      Piece next = i + 1 < pieces.size() ? pieces.get(i + 1) : null;
-      Piece initials = piece.gap().strip().equals("&") ? initials(piece, next) : null;
+      Piece initials = piece.gap().strip().equals("&") ? initials(piece, at(pieces, i + 1)) : null;
       if (initials != null) {
         initials.queryWords(words);
       }
-      Piece fraction = fraction(piece, next);
-      if (fraction != null
-          && isMeasure(fraction, i + 2 < pieces.size() ? pieces.get(i + 2) : null)) {
-        kept.add(fraction);
-        i++;
+      Piece whole = withFractions(pieces, i);
+      int last = indexOfLast(whole, pieces, i);
+      if (last > i && isMeasure(whole, at(pieces, last + 1))) {
+        kept.add(whole);
+        i = last;
       } else {
         kept.add(piece);
       }
     }
     return kept;
+  }
+
+  /** "S24+" and "S24 Plus" are each other, and 1/3 may be the start of 1/35. */
+  private static void addOtherReadings(Piece piece, @Nullable Piece next, Consumer<String> words) {
+    String text = piece.text();
+    if (piece.kind() != Kind.WORD || text.length() >= Splitter.MAX_WORD_CHARS) {
+      return;
+    }
+    if (piece.gap().startsWith("+") && !piece.gap().startsWith("++")) {
+      plusOf(piece).queryWords(words);
+      if (!links(piece, next) && !isLetter(text)) {
+        words.accept(PLUS);
+      }
+    } else if (next != null && next.text().equals(PLUS) && piece.gap().matches("\\s*+|-")) {
+      plusOf(piece).queryWords(words);
+    }
+    int owner = text.length() - PLUS.length();
+    if (text.endsWith(PLUS) && Ascii.isDigitAt(text, owner - 1)) {
+      plusOf(new Piece(Kind.WORD, 0, text.substring(0, owner), "")).queryWords(words);
+    }
+    if (next != null && piece.gap().equals("/") && next.text().matches("\\d{2,4}")) {
+      if (text.matches("\\d\\d?")) {
+        words.accept(text + "/" + next.text());
+      }
+    }
+  }
+
+  private static @Nullable Piece at(List<Piece> pieces, int index) {
+    return index < pieces.size() ? pieces.get(index) : null;
+  }
+
+  /** Of the pieces from an index on that were joined into one. */
+  private static int indexOfLast(Piece whole, List<Piece> pieces, int first) {
+    int last = first;
+    while (last + 1 < pieces.size() && pieces.get(last + 1).start() < whole.end()) {
+      last++;
+    }
+    return last;
+  }
+
+  /** The piece at an index, joined to those with which it makes fractions. */
+  private Piece withFractions(List<Piece> pieces, int index) {
+    Piece whole = pieces.get(index);
+    for (int next = index + 1; isRevised || next == index + 1; next++) {
+      Piece longer = fraction(whole, at(pieces, next));
+      if (longer == null) {
+        break;
+      }
+      whole = longer;
+    }
+    return whole;
   }
 
   private static boolean hasAny(List<Piece> pieces) {
@@ -79,7 +140,7 @@ final class Symbols {
     return false;
   }
 
-  private static boolean hasSymbol(String text) {
+  static boolean hasSymbol(String text) {
     for (int i = 0; i < text.length(); i++) {
       if ("&+#/".indexOf(text.charAt(i)) >= 0) {
         return true;
@@ -99,12 +160,14 @@ final class Symbols {
   }
 
   /** Only those of the workshop and the kitchen count. 6/8 and 205/55 are sizes. */
-  private static @Nullable Piece fraction(Piece left, @Nullable Piece right) {
+  private @Nullable Piece fraction(Piece left, @Nullable Piece right) {
     if (right == null || !left.gap().equals("/")) {
       return null;
     }
     Piece whole = left.joined("/", right);
-    Matcher parts = FRACTION.matcher(whole.text());
+    Matcher sides = SIDES.matcher(left.text());
+    int start = isRevised && sides.lookingAt() ? sides.end() : 0;
+    Matcher parts = FRACTION.matcher(whole.text().substring(start));
     if (!parts.matches() || whole.text().length() > Splitter.MAX_WORD_CHARS) {
       return null;
     }
@@ -121,30 +184,56 @@ final class Symbols {
         && (below == 3 || (above % 2 == 1 && Integer.bitCount(below) == 1));
   }
 
-  private static boolean isMeasure(Piece fraction, @Nullable Piece next) {
-    return !Ascii.isDigitAt(fraction.text(), fraction.text().length() - 1)
+  private boolean isMeasure(Piece fraction, @Nullable Piece next) {
+    return !fraction.endsWithDigit()
         || fraction.hasInchMark()
-        || (next != null && Units.isUnit(next.text()) && fraction.gap().matches("[ -]"));
+        || (next != null && Units.isUnit(next.text()) && fraction.gap().matches("[ -]"))
+        || (isRevised && (fraction.gap().startsWith("'") || isSide(fraction, next)));
+  }
+
+  private static boolean isSide(Piece fraction, @Nullable Piece next) {
+    return fraction.text().indexOf('x') >= 0
+        || fraction.gap().strip().equals("*")
+        || (next != null && next.text().matches("x(?:\\d.*)?"));
   }
 
   /** One plus between two words only links them, as in Black+Decker. */
-  private static void addWithSigns(Piece piece, boolean isLast, List<Piece> kept) {
+  private static boolean links(Piece piece, @Nullable Piece next) {
+    return piece.gap().equals("+") && next != null && next.kind() == Kind.WORD;
+  }
+
+  private void addWithSigns(Piece piece, @Nullable Piece next, List<Piece> kept) {
     String gap = piece.gap();
-    int signs = gap.startsWith("#") && piece.text().matches("[a-z]") ? 1 : 0;
+    int signs = gap.startsWith("#") && isLetter(piece.text()) ? 1 : 0;
     while (signs < MAX_PLUSES && gap.startsWith("+".repeat(signs + 1))) {
       signs++;
     }
     if (signs == 0
         || piece.kind() != Kind.WORD
-        || (gap.length() == 1 && !isLast)
+        || (isRevised ? links(piece, next) : gap.length() == 1 && next != null)
         || piece.text().length() + signs > Splitter.MAX_WORD_CHARS) {
       kept.add(piece);
-    } else if (signs > 1 || piece.text().matches("[a-z]")) {
+    } else if (signs > 1 || isLetter(piece.text())) {
       String word = piece.text() + gap.substring(0, signs);
       kept.add(new Piece(Kind.WORD, piece.start(), word, gap.substring(signs)));
     } else {
       kept.add(new Piece(Kind.WORD, piece.start(), piece.text(), " "));
-      kept.add(new Piece(Kind.WORD, piece.end(), PLUS, gap.substring(1)));
+      String plus = isRevised ? plusOf(piece).text() : PLUS;
+      kept.add(new Piece(Kind.WORD, piece.end(), plus, gap.substring(1)));
     }
+  }
+
+  /** The plus with the last letters or digits before it, which S24+ and S 24+ have in common. */
+  private static Piece plusOf(Piece owner) {
+    String text = owner.text();
+    int start = text.length() - 1;
+    while (start > 0 && Ascii.isDigitAt(text, start - 1) == owner.endsWithDigit()) {
+      start--;
+    }
+    return new Piece(Kind.WORD, owner.end(), text.substring(start) + "+", "");
+  }
+
+  private static boolean isLetter(String text) {
+    return text.length() == 1 && Ascii.isLetter(text.charAt(0));
   }
 }

@@ -21,7 +21,7 @@ import tessera.index.text.Synonyms;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
-/** What analysis 2 finds, by example. */
+/** What analysis 2 and 3 find, by example. */
 class SpellingTest {
   private static final JsonNode SYNONYMS =
       Json.MAPPER.readTree(
@@ -37,12 +37,25 @@ class SpellingTest {
   @ParameterizedTest
   @CsvFileSource(resources = "spellings.txt", delimiter = '|', quoteCharacter = '`')
   void findsWhatAShopperMeans(ArgumentsAccessor row) {
-    Schema schema = schema(2, row.size() > 4 ? row.getString(4) : null);
+    check(2, row);
+    check(3, row);
+  }
+
+  @ParameterizedTest
+  @CsvFileSource(resources = "spellings-3.txt", delimiter = '|', quoteCharacter = '`')
+  void findsMoreOfItByTheWordsThatAnalysis3Stores(ArgumentsAccessor row) {
+    check(3, row);
+  }
+
+  private static void check(int analysis, ArgumentsAccessor row) {
+    Schema schema = schema(analysis, row.size() > 4 ? row.getString(4) : null);
     String members = row.size() > 3 && row.getString(3) != null ? row.getString(3) : "";
 
     List<String> found = search(schema, List.of(row.getString(0)), row.getString(1), members);
 
-    assertThat(found).hasSize(row.getString(2).equals("+") ? 1 : 0);
+    assertThat(found)
+        .as("%s under analysis %d", row.toList(), analysis)
+        .hasSize(row.getString(2).equals("+") ? 1 : 0);
   }
 
   @Test

@@ -121,7 +121,7 @@ class AnalysisPropertiesTest {
 
     // The later rules also reach across gaps that no document promises, as in "H& M".
     Analysis newest = VERSIONS.getLast();
-    String shown = Markup.strip(new BytesRef(text.replaceAll("\\p{Cs}", " "))).utf8ToString();
+    String shown = newest.shown(new BytesRef(text.replaceAll("\\p{Cs}", " "))).utf8ToString();
     assertThat(indexWords(newest, text)).isSubsetOf(byTheRules(newest, shown));
 
     Set<String> asked = new LinkedHashSet<>();
@@ -212,7 +212,7 @@ class AnalysisPropertiesTest {
     Analysis newest = new Analysis(Analysis.VERSION, List.of(Language.GERMAN));
     Set<String> indexed = new HashSet<>();
     newest.indexWords(text, Language.GERMAN, word -> indexed.add(word.utf8ToString()));
-    String shown = Markup.strip(new BytesRef(text.replaceAll("\\p{Cs}", " "))).utf8ToString();
+    String shown = newest.shown(new BytesRef(text.replaceAll("\\p{Cs}", " "))).utf8ToString();
     List<String> tokens = List.of(shown.split(" ", -1));
 
     for (int from = 0; from < tokens.size(); from++) {

@@ -19,7 +19,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 @FieldSource("VERSIONS")
 class AnalysisTest {
   static final List<Analysis> VERSIONS =
-      List.of(Analysis.OLDEST, new Analysis(Analysis.VERSION, List.of()));
+      List.of(
+          Analysis.OLDEST, new Analysis(2, List.of()), new Analysis(Analysis.VERSION, List.of()));
 
   private final Analysis analysis;
 

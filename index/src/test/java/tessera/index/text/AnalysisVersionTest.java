@@ -20,10 +20,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 class AnalysisVersionTest {
   /** An entry never changes. Other words need a new version, and listings indexed again. */
   private static final Map<Integer, Long> CHECKSUM_BY_VERSION =
-      Map.of(1, 621_676_549_074_940L, 2, 1_059_803_285_879_151L);
+      Map.of(1, 621_676_549_074_940L, 2, 1_059_803_285_879_151L, 3, 1_091_350_241_431_023L);
 
   @ParameterizedTest
-  @ValueSource(ints = {Analysis.OLDEST_VERSION, Analysis.VERSION})
+  @ValueSource(ints = {1, 2, 3})
   void everyCharacterGivesTheWordsThatItDidWhenThisVersionWasReleased(int version) {
     Analysis analysis = new Analysis(version, List.of());
     long checksum =

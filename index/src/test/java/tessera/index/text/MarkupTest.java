@@ -24,6 +24,23 @@ class MarkupTest {
     String html = "<p>kettle</p>" + unit.repeat((1 << 20) / unit.length());
 
     assertThat(strip(html)).contains("kettle");
+    assertThat(shown(html)).contains("kettle");
+  }
+
+  @ParameterizedTest
+  @Timeout(value = 60, threadMode = ThreadMode.SEPARATE_THREAD)
+  @ValueSource(strings = {"<div>a", "<b><p>a", "<table>a<b>", "<a>a<div>", "<b><div>a</b>"})
+  void treesOfAnyDepthKeepAllTheirText(String unit) {
+    String text = shown("<p>kettle</p>" + unit.repeat(20_000));
+
+    assertThat(text.replace(" ", "")).isEqualTo("kettle" + "a".repeat(20_000));
+  }
+
+  @Test
+  void aCommentHidesOnlyItselfHoweverManyTagsComeFirst() {
+    String html = "<br>".repeat(999) + "<!-- <script src=old.js> note --><p>Walnut</p>";
+
+    assertThat(shown(html).strip()).isEqualTo("Walnut");
   }
 
   @Test
@@ -66,6 +83,10 @@ class MarkupTest {
             });
 
     assertThat(words).containsExactlyInAnyOrder("red", Plurals.fold("kettle"));
+  }
+
+  private static String shown(String html) {
+    return Html.strip(new BytesRef(html)).utf8ToString();
   }
 
   private static String strip(String html) {

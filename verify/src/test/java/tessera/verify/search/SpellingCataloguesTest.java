@@ -87,14 +87,14 @@ class SpellingCataloguesTest {
     }
   }
 
-  /** The first analysis, the second, and the second with two languages. */
+  /** The first analysis, the second, and the third with two languages. */
   private static Schema schema(int kind) {
     ObjectNode file = (ObjectNode) Json.parse(Schema.listings().toJson());
     if (kind == 2) {
       file.withObject("/fields/title").put("language", "de");
       file.withObject("/fields/description").put("language", "en");
     }
-    return Schema.parse(file.put("analysis", kind == 0 ? 1 : 2).toString());
+    return Schema.parse(file.put("analysis", kind + 1).toString());
   }
 
   private ObjectNode operation(int idCount) {

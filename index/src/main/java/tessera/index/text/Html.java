@@ -1,0 +1,114 @@
+package tessera.index.text;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Set;
+import java.util.regex.Pattern;
+import org.apache.lucene.util.BytesRef;
+import org.jsoup.nodes.Element;
+import org.jsoup.nodes.Entities;
+import org.jsoup.nodes.Node;
+import org.jsoup.nodes.TextNode;
+import org.jsoup.parser.Parser;
+import org.jsoup.parser.StreamParser;
+import org.jsoup.select.NodeFilter;
+
+/** Leaves of a seller's HTML what a browser would show, by the parser of the HTML standard. */
+final class Html {
+  /** Text with none of these is taken as it is, so that {@code Shirt <XL>} keeps its size. */
+  private static final Pattern SIGN =
+      Pattern.compile(
+          "</[a-z]|<(?:w?br|p|li|[ou]l|h[1-6r]|t[dr]|img|div|span|font|strong)[\\s/>]|<!--"
+              + "|<[a-z]{1,16}\\s{1,8}(?:href|src|class|style|id)="
+              + "|&#x?\\p{XDigit}{1,32};|&(\\w{1,32});",
+          Pattern.CASE_INSENSITIVE);
+
+  private static final Set<String> UNSHOWN =
+      names("script style template title iframe noembed noframes datalist rp");
+  private static final Pattern NOT_DISPLAYED =
+      Pattern.compile("(?:^|;)\\s*+display\\s*+:\\s*+none\\b", Pattern.CASE_INSENSITIVE);
+
+  /** Text does not run on into or out of these. Any other element, known or not, is inline. */
+  private static final Set<String> APART =
+      names(
+          """
+          address article aside audio blockquote br button canvas caption center dd details dialog
+          dir div dl dt embed fieldset figcaption figure footer form h1 h2 h3 h4 h5 h6 header hgroup
+          hr iframe img input legend li listing main marquee menu nav object ol optgroup option p
+          plaintext pre q rt search section select summary svg table tbody td text textarea tfoot th
+          thead tr ul video xmp\
+          """);
+
+  private Html() {}
+
+  /** Takes and gives UTF-8. */
+  static BytesRef strip(BytesRef text) {
+    if (!Markup.mayBeIn(text)) {
+      return text;
+    }
+    String html = text.utf8ToString();
+    boolean isHtml =
+        SIGN.matcher(html)
+            .results()
+            .anyMatch(sign -> sign.group(1) == null || Entities.isNamedEntity(sign.group(1)));
+    // Only a space ends a stretch, and short stretches are the quick ones.
+    return isHtml ? new BytesRef(shown(html).replace('\n', ' ')) : text;
+  }
+
+  /**
+   * The standard opens unclosed tags again in each block, so a tree can be far larger than its
+   * text. Each block is therefore reduced to its text as soon as it is complete.
+   */
+  private static String shown(String html) {
+    try (StreamParser parser = new StreamParser(Parser.htmlParser())) {
+      parser.parseFragment(html, new Element("body"), "").stream()
+          .filter(element -> APART.contains(element.normalName()))
+          .filter(block -> block.firstElementChild() != null)
+          .forEach(
+              block -> {
+                String text = shown(block);
+                block.empty().appendChild(new TextNode(text));
+              });
+      StringBuilder shown = new StringBuilder();
+      parser.completeFragment().forEach(node -> shown.append(shown(node)));
+      return shown.toString();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static String shown(Node root) {
+    StringBuilder shown = new StringBuilder();
+    root.filter(
+        new NodeFilter() {
+          @Override
+          public FilterResult head(Node node, int depth) {
+            if (node instanceof TextNode text) {
+              shown.append(text.getWholeText());
+            }
+            return node instanceof Element element && isHidden(element)
+                ? FilterResult.SKIP_ENTIRELY
+                : tail(node, depth);
+          }
+
+          @Override
+          public FilterResult tail(Node node, int depth) {
+            if (APART.contains(node.normalName())) {
+              shown.append(' ');
+            }
+            return FilterResult.CONTINUE;
+          }
+        });
+    return shown.toString();
+  }
+
+  private static boolean isHidden(Element element) {
+    return UNSHOWN.contains(element.normalName())
+        || element.hasAttr("hidden")
+        || (element.hasAttr("style") && NOT_DISPLAYED.matcher(element.attr("style")).find());
+  }
+
+  private static Set<String> names(String list) {
+    return Set.of(list.split("\\s+", -1));
+  }
+}

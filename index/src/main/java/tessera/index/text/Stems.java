@@ -1,0 +1,112 @@
+package tessera.index.text;
+
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/**
+ * The stems of folded words, so that nothing which folding removes can change them. Some stemmers
+ * know an ending only with its accents, so a word is also stemmed with those put back.
+ */
+final class Stems {
+  private static final UnaryOperator<String> SOFT_G = change("(?<=[aeiou])g(?=[aeiou])", "ğ");
+  private static final UnaryOperator<String> PAST = change("(?<=m[iu])s", "ş");
+
+  private static final List<UnaryOperator<String>> NORDIC =
+      List.of(
+          change("a$", "å"),
+          change("ae", "æ"),
+          change("ar(?=.{0,4}$)", "är"),
+          change("ost$", "øst"),
+          change("ost$", "öst"));
+
+  private static final Map<Language, List<UnaryOperator<String>>> ACCENTS =
+      Map.of(
+          Language.PORTUGUESE, endings("ões ães éis óis"),
+          Language.FRENCH, endings("ère ères ète ètes"),
+          Language.ITALIAN, endings("ità erà erò irà irò"),
+          Language.CZECH,
+              Stream.concat(
+                      endings("atům ého ému ími ách ých ové ými ím ům ám ým ův át").stream(),
+                      Stream.of(
+                          change("st(?=[ei])", "št"),
+                          change("ct(?=[ei])", "čt"),
+                          change("u(?=.$)", "ů")))
+                  .toList(),
+          Language.RUSSIAN,
+              List.of(change("(?<=[аеиоуыэюя])и$", "й"), change("(?<=[аеиоуыэюя])и", "й")),
+          Language.SWEDISH, NORDIC,
+          Language.DANISH, NORDIC,
+          Language.NORWEGIAN, NORDIC,
+          Language.TURKISH,
+              List.of(
+                  word -> consonants(word),
+                  word -> consonants(word).replace('i', 'ı'),
+                  word -> consonants(word).replace('o', 'ö').replace('u', 'ü')));
+
+  private Stems() {}
+
+  /** Those under which a listing's text is found. */
+  static void index(String text, Language language, Consumer<String> stems) {
+    Set<String> spellings = new LinkedHashSet<>();
+    for (Piece piece : Splitter.splitByIcu(Folding.fold(text))) {
+      if (hasStems(piece)) {
+        addSpellings(piece.text(), language, spellings);
+      }
+    }
+    language.stem(String.join(" ", spellings), (_, stem) -> stems.accept(stem));
+    if (language == Language.GERMAN) {
+      // Compounds are cut with their umlauts, since "Tastatur" has no "Tür".
+      Splitter.splitByIcu(Folding.keepingAccents(text)).stream()
+          .filter(Stems::hasStems)
+          .map(Piece::typed)
+          .distinct()
+          .map(word -> Folding.fold(String.join(" ", GermanCompounds.partsOf(word))))
+          .filter(parts -> !parts.isEmpty())
+          .forEach(parts -> language.stem(parts, (_, stem) -> stems.accept(stem)));
+    }
+  }
+
+  /** Those of one piece of a query. */
+  static void of(Piece piece, Language language, Consumer<String> stems) {
+    if (hasStems(piece)) {
+      Set<String> spellings = new LinkedHashSet<>();
+      addSpellings(piece.text(), language, spellings);
+      language.stem(String.join(" ", spellings), (_, stem) -> stems.accept(stem));
+    }
+  }
+
+  /** The languages are written in Latin or Cyrillic letters. */
+  private static boolean hasStems(Piece piece) {
+    return piece.kind() == Piece.Kind.WORD
+        && !Ascii.hasDigit(piece.text())
+        && !Symbols.hasSymbol(piece.text())
+        && piece.text().chars().allMatch(c -> c < 0x530);
+  }
+
+  private static void addSpellings(String word, Language language, Set<String> spellings) {
+    if (spellings.add(word)) {
+      ACCENTS.getOrDefault(language, List.of()).forEach(put -> spellings.add(put.apply(word)));
+    }
+  }
+
+  private static String consonants(String turkish) {
+    return PAST.apply(SOFT_G.apply(turkish));
+  }
+
+  private static List<UnaryOperator<String>> endings(String accented) {
+    return Stream.of(accented.split(" ", -1))
+        .map(ending -> change(Folding.fold(ending) + "$", ending))
+        .toList();
+  }
+
+  private static UnaryOperator<String> change(String regex, String replacement) {
+    Pattern pattern = Pattern.compile(regex);
+    return word -> pattern.matcher(word).replaceAll(replacement);
+  }
+}
