@@ -187,7 +187,7 @@ class History:
         first_sent = {}
         for exchange in requests:
             request = json.loads(exchange.body)
-            for part in [str(request["synonyms"])] if "synonyms" in request else _schema_parts(request, unnamed_analysis=2):
+            for part in [str(request["synonyms"])] if "synonyms" in request else _schema_parts(request, unnamed_analysis=3):
                 first_sent.setdefault(part, exchange.sent)
             if exchange.ok:
                 self._acknowledge(exchange)
