@@ -20,6 +20,7 @@ Making the rewrites wait for room would not have been enough. Every flush and me
 ## Tests
 
 `SmallDiskTest.aFieldIsNotAddedIfItsIndexWouldFillTheDisk` and `aFieldWhoseIndexProvesTooLargeIsGivenUp` fail without the fix.
+The tester's script takes the refusal of `schema add` for "could not run"; the refusal is what it expects. The second case was shown mended only in the simulator.
 
 ## Cost
 

@@ -17,6 +17,7 @@ A far node says in its pulses that pieces of a record of 2 MiB or more are comin
 ## Test
 
 `ZonesTest.aLargeRecordCrossesOnceThoughItLeavesTheZoneBehind` fails without the fix.
+In one run of the script 21 MB crossed for the record of 15, and the zone refused reads for 2.6 s.
 
 ## Cost
 
