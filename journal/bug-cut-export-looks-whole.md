@@ -11,6 +11,6 @@ The command opens its output first, so every failure spoils a pipe, and so does 
 
 **What is left.** A command that is killed outright cannot mark its pipe. Python's lenient `csv` reader takes the mark for a row.
 
-**Tests.** `ProxiedTest`, `ShippedProxiesIT.anExportWhoseNodeIsKilledFails`, and `FilesIT.aPipeIsSpoiltByAFailureBeforeTheFirstListing`. The tests of exports over HTTP/1.0 send the header. The first script takes the refusal for an export that ended cleanly.
+**Tests.** `ProxiedTest`, `ShippedProxiesIT.anExportWhoseNodeIsKilledFails`, and `FilesIT.aPipeIsSpoiltByAFailureBeforeTheFirstListing`. The tests of exports over HTTP/1.0 send the header. The first script takes the refusal for an export that ended cleanly; a copy that looks at the status holds, through a relay and through Varnish.
 
 **Cost.** Other clients' exports through such a proxy need `Tessera-Proxy-Safe: exports`.

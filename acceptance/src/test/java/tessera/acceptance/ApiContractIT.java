@@ -282,7 +282,7 @@ class ApiContractIT {
       assertThat(status(node).propertyNames())
           .containsExactlyInAnyOrderElementsOf(
               List.of(
-                  ("name role epoch serving snapshot oldest_snapshot lag_ms listings segments"
+                  ("cluster_id name role epoch serving snapshot oldest_snapshot lag_ms listings segments"
                           + " merges disk_bytes pinned_bytes free_disk_bytes short_of_disk")
                       .split(" ", -1)));
       Eventually.holds(

@@ -129,6 +129,18 @@ class ShippedProxiesIT {
     }
   }
 
+  @ParameterizedTest
+  @EnumSource(names = {"NGINX", "HAPROXY"})
+  void oneClientsRefusalsTakeNoNodeOut(Kind kind) throws Exception {
+    var _ = standby();
+    try (Proxy proxy = shipped(kind)) {
+      HttpRequest early = request(proxy, "GET", "/v1/search?at=1000000000&wait_ms=0", "");
+      for (int i = 0; i < 6; i++) {
+        assertThat(http.send(early, BodyHandlers.discarding()).statusCode()).isNotEqualTo(502);
+      }
+    }
+  }
+
   /** The pause catches writes between their commit and their answer, and the death drops them. */
   @ParameterizedTest
   @EnumSource(names = {"NGINX", "HAPROXY"})
