@@ -134,15 +134,11 @@ class CursorsTest extends ServerFixture {
         newest.withFormats(
             new Formats(formats.wire(), Formats.SECOND_LOG, formats.segment(), formats.analysis()));
     String after = afterFirstPage(STAND);
-    String most = STAND + ",'match':'most','filter':{'id':[0,1]}";
-    String afterMost = afterFirstPage(most);
-    ok(send(most + afterMost));
     // What 7a438ea gives.
     assertThat(after)
         .contains("QwEAAAAAAAAATQAAAAAAAAADAAAAAAAAAAQBQhmUYG4jBzgAAAAAAAAAAAAAAAAAAAAAADAGN8b4");
 
     service.config = newest;
-    assertInvalid(send(most + afterMost), "after:");
     assertThat(ok(send(STAND + after)).path("hits").findValuesAsString("id"))
         .containsExactly("1", "2", "3");
     ok(send(STAND + after + ",'newest':true"));

@@ -1,6 +1,5 @@
 package tessera.store;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tessera.index.Refusal.Code.INVALID_REQUEST;
 import static tessera.index.Refusal.Code.LAGGING;
@@ -15,16 +14,10 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import org.apache.lucene.util.BytesRefBuilder;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
-import tessera.index.Json;
-import tessera.index.search.Searcher;
-import tessera.index.search.request.SearchRequest;
 import tessera.store.log.Epoch;
 import tessera.store.log.LogId;
 import tessera.store.log.Position;
@@ -45,27 +38,6 @@ class SnapshotsTest {
   void close() {
     assertThat(rig.damage).isEmpty();
     rig.close();
-  }
-
-  @ParameterizedTest
-  @CsvSource({"true, 1", "false, 0"})
-  void mostCountsWithinTheFiltersJustBesideTheFirstRelease(boolean isBeside, int matches) {
-    rig.formats = isBeside ? Formats.Range.THIS_RELEASE.oldest() : rig.formats;
-    rig.schema = Rig.SCHEMA.changedBy("{\"analysis\":1}");
-    rig.lead();
-    var lines = new StringBuilder("{\"put\":{\"id\":\"y\",\"title\":\"blue kettle\"}}\n");
-    for (int n = 0; n < 12; n++) {
-      lines.append("{\"put\":{\"id\":%d,\"title\":\"red kettle\"}}\n".formatted(n));
-    }
-    rig.save(lines.toString());
-
-    String body = "{\"q\":\"red kettle\",\"match\":\"most\",\"filter\":{\"id\":\"y\"}}";
-    var request = SearchRequest.parse(Json.read(body.getBytes(UTF_8)), rig.schema);
-    var json = new BytesRefBuilder();
-    try (Snapshot newest = snapshots.newest()) {
-      var _ = new Searcher().search(newest.index(), request, null, () -> {}, json);
-    }
-    assertThat(json.get().utf8ToString()).contains("\"total\":{\"value\":" + matches + ",");
   }
 
   @Test

@@ -10,20 +10,11 @@ import tessera.index.text.Synonyms;
  * All that a read needs of one snapshot. Each id is live in at most one segment; largest first.
  *
  * @param derived what searches keep about the whole index, which its snapshots share
- * @param isBesideFirstRelease whether nodes of the first release may be answering from it too
  */
 public record IndexView(
-    Schema schema,
-    List<LiveSegment> segments,
-    Synonyms synonyms,
-    Derived derived,
-    boolean isBesideFirstRelease) {
+    Schema schema, List<LiveSegment> segments, Synonyms synonyms, Derived derived) {
   public IndexView(Schema schema, List<LiveSegment> segments, Synonyms synonyms) {
     this(schema, segments, synonyms, new Derived());
-  }
-
-  public IndexView(Schema schema, List<LiveSegment> segments, Synonyms synonyms, Derived derived) {
-    this(schema, segments, synonyms, derived, false);
   }
 
   public IndexView(Schema schema, List<LiveSegment> segments) {
@@ -32,7 +23,7 @@ public record IndexView(
 
   /** The same snapshot, through other readers of its segments. */
   public IndexView with(List<LiveSegment> readers) {
-    return new IndexView(schema, readers, synonyms, derived, isBesideFirstRelease);
+    return new IndexView(schema, readers, synonyms, derived);
   }
 
   /** False if a search may have to wait for the disk before it has found its hits. */

@@ -4,7 +4,6 @@ import static tessera.index.Refusal.Code.INVALID_REQUEST;
 
 import java.util.OptionalLong;
 import java.util.function.LongSupplier;
-import tessera.index.search.request.Query;
 import tessera.store.Config;
 import tessera.store.Formats;
 import tessera.store.Token;
@@ -19,18 +18,19 @@ import tessera.store.Token;
  */
 record Cursors(Token snapshot, Config config, LongSupplier meaning) {
   Cursor at(byte[] place) {
+    boolean allKnowMeanings = config.formats().log() > Formats.SECOND_LOG;
     return new Cursor(
         snapshot,
-        allKnowMeanings() ? OptionalLong.of(meaning.getAsLong()) : OptionalLong.empty(),
+        allKnowMeanings ? OptionalLong.of(meaning.getAsLong()) : OptionalLong.empty(),
         place);
   }
 
   /** Throws {@code invalid_request} unless the request can go on exactly from the cursor. */
-  byte[] placeOf(Cursor cursor, Query query) {
+  byte[] placeOf(Cursor cursor) {
     boolean suits =
         cursor.meaning().isPresent()
             ? cursor.meaning().getAsLong() == meaning.getAsLong()
-            : !mayHaveChangedSince(cursor, query);
+            : cursor.snapshot().seq() >= Math.max(config.schemaSince(), config.synonyms().since());
     if (!suits) {
       throw INVALID_REQUEST.because(
           "after: is the cursor of another request, or a change of the schema or the synonyms has"
@@ -38,15 +38,5 @@ record Cursors(Token snapshot, Config config, LongSupplier meaning) {
               + " the hits, distinct, part and misfits must not change");
     }
     return cursor.place();
-  }
-
-  private boolean allKnowMeanings() {
-    return config.formats().log() > Formats.SECOND_LOG;
-  }
-
-  /** Once the first release has gone, {@code most} counts among all listings. */
-  private boolean mayHaveChangedSince(Cursor older, Query query) {
-    return older.snapshot().seq() < Math.max(config.schemaSince(), config.synonyms().since())
-        || (allKnowMeanings() && query.leniency().most() && query.isFiltered());
   }
 }

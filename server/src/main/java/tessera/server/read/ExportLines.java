@@ -64,7 +64,7 @@ final class ExportLines {
     this.cursors = cursors;
     this.extras = extras;
     this.misfits = misfits;
-    byte[] given = after == null ? null : cursors.placeOf(after, request.query);
+    byte[] given = after == null ? null : cursors.placeOf(after);
     Tombstone reached = given != null && extras.deleted ? Tombstone.decode(given) : null;
     SearchAfter place = given == null || reached != null ? null : request.place(given);
     this.sent = new Progress(place, reached, 0);

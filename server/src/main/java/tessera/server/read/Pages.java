@@ -43,7 +43,7 @@ final class Pages {
       if (cursor == null) {
         return new Hits(request, cursors, null);
       }
-      byte[] place = cursors.placeOf(cursor, request.query);
+      byte[] place = cursors.placeOf(cursor);
       return new Hits(
           request,
           cursors,

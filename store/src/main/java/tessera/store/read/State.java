@@ -27,8 +27,7 @@ public final class State {
             manifest.schema(),
             manifest.segments().stream().map(StoredSegment::live).toList(),
             manifest.synonyms(),
-            derived,
-            manifest.config().formats().hasFirstRelease());
+            derived);
   }
 
   public Manifest manifest() {

@@ -180,8 +180,7 @@ public final class MatchTiers {
    * lack fewer. A search that has enough under its filters has enough without, so it never asks.
    */
   private boolean mayLack(int missing) {
-    // The first release counts within the filters, and all nodes must give one answer.
-    if (!query.isFiltered() || view.isBesideFirstRelease()) {
+    if (!query.isFiltered()) {
       return true;
     }
     MatchTiers all = unfiltered();
