@@ -10,6 +10,6 @@
 
 **Test.** `SalvageTest.aSalvageThatFindsNoStandbyCostsTheReturningNodesNothing`.
 
-**Cost.** The salvaged node then refuses reads until it is emptied.
+It failed before the fix. **Cost.** None known: the salvaged node drops its state, which nobody has read, and copies.
 
 **Left.** A whole node that returns without evidence, or while the recovery is under way, loses to the salvaged log. The salvage should note the record that it ended at, and be ranked by that.

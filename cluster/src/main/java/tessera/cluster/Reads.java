@@ -86,7 +86,7 @@ final class Reads {
 
   /** Call it before the store gives up its snapshots. */
   void rememberFloor() {
-    if (self.store().config().isPresent()) {
+    if (self.store().config().isPresent() && !self.holdsOnlyASalvage()) {
       floorSeq = Math.max(floorSeq, self.store().snapshots().newestSeq());
     }
   }

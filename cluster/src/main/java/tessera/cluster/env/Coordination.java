@@ -215,7 +215,7 @@ public final class Coordination {
         LOG.error(
             "The data directory is at epoch {}, after a restore or a forced recovery of which these"
                 + " coordinators, at epoch {}, know nothing. Give this node that cluster's"
-                + " coordinators. Empty its directory only if that history is not wanted",
+                + " coordinators. If those were lost, stop all nodes, make a new ensemble, and start this node first. Empty its directory only if that history is not wanted",
             promised,
             record.roster().epoch());
       }

@@ -20,6 +20,8 @@ import tessera.store.Store;
 import tessera.store.Tuning;
 import tessera.store.env.Loop;
 import tessera.store.log.Epoch;
+import tessera.store.log.LogId;
+import tessera.store.log.Position;
 
 /** This node as its own parts see it: who it is, what it knows of the others, and its voice. */
 public final class Self {
@@ -113,6 +115,14 @@ public final class Self {
 
   public Store store() {
     return store;
+  }
+
+  /** Whether the store has a salvaged state and nothing after it, so that nobody has read it. */
+  public boolean holdsOnlyASalvage() {
+    LogId last = store.last();
+    return last.epoch().leapsFrom(Epoch.NONE)
+        && last.position().equals(store.retainedAfter())
+        && store.epochAt(Position.START.next()).equals(last.epoch());
   }
 
   public Loop loop() {

@@ -242,7 +242,7 @@ final class Uplink {
 
   private void diverge() {
     LogId committed = self.store().committed();
-    if (self.roster().forcedIn().isAfter(committed.epoch())) {
+    if (self.roster().forcedIn().isAfter(committed.epoch()) || self.holdsOnlyASalvage()) {
       parts.host().startOver("a forced recovery gave up record " + committed);
       return;
     }

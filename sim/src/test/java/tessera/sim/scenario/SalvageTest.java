@@ -123,10 +123,9 @@ class SalvageTest extends Scenario {
     assertThatExceptionOfType(Refusal.class).isThrownBy(() -> cluster.await(answer));
 
     boot(p, s2);
-    cluster.await("the others serve", () -> p.isServing() && s2.isServing());
-
-    assertThat(s2.store().stats().listings()).isEqualTo(listings);
-    assertThat(refusalOf(p, after(last))).isEmpty();
+    assertListings(listings);
+    assertThat(cluster.machines())
+        .allSatisfy(each -> assertThat(refusalOf(each, after(last))).isEmpty());
   }
 
   @Test
