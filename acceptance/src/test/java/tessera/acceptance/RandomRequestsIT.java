@@ -59,8 +59,10 @@ class RandomRequestsIT {
   /** Commits one batch, among tries that must change nothing. */
   private Answer write(Driver driver, String key) throws InterruptedException {
     SentBatch batch = SentBatch.of(key, batches.batch(20));
-    driver.write(anyOf(driver.nodes()), SentBatch.invalid(key, batches.invalidBatch()));
+    byte[] invalid = batches.invalidBatch();
+    driver.write(anyOf(driver.nodes()), SentBatch.invalid("invalid-" + key, invalid));
     driver.commit(batch);
+    driver.write(anyOf(driver.nodes()), SentBatch.invalid(key, invalid));
     driver.write(anyOf(driver.nodes()), SentBatch.of(key, batches.batch(20)));
     return driver.commit(batch);
   }

@@ -22,6 +22,7 @@ import tessera.cluster.post.Aside;
 import tessera.cluster.post.Parts;
 import tessera.cluster.ship.Fetcher;
 import tessera.store.Blob;
+import tessera.store.log.Epoch;
 import tessera.store.upkeep.Repairs;
 
 /**
@@ -63,6 +64,10 @@ public final class Mender implements Aside {
   private final Pace complaints;
   private @Nullable Round round;
   private Duration rest = BETWEEN_ROUNDS;
+
+  /** The epoch in which another node first heard that this one is damaged. */
+  private @Nullable Epoch knownSince;
+
   private boolean polling;
   private boolean closed;
 
@@ -130,6 +135,9 @@ public final class Mender implements Aside {
     if (closed) {
       return;
     }
+    if (knownSince == null && opinions.size() > 1) {
+      knownSince = self.epoch();
+    }
     Round next = new Round(opinions, repairs.wanted());
     List<Member> sound = Opinion.witnesses(opinions);
     // Of the sound ones the primary has the most to do, so it comes last.
@@ -181,9 +189,12 @@ public final class Mender implements Aside {
       return;
     }
     Roster roster = self.roster();
-    // Not at the claim: the recovery has chosen another log only once it has opened its epoch.
+    // Not at the claim: the recovery has chosen another log only once it has opened its epoch. And
+    // only a recovery that began later has weighed this log. An earlier one may have failed.
     boolean forced =
         roster.claimant() != null
+            && knownSince != null
+            && roster.epoch().isAfter(knownSince)
             && roster.forcedIn().equals(roster.epoch())
             && opinions.values().stream()
                 .anyMatch(opinion -> opinion.log().last().epoch().equals(roster.epoch()));

@@ -61,19 +61,26 @@ final class Html {
    */
   private static String shown(String html) {
     try (StreamParser parser = new StreamParser(Parser.htmlParser())) {
-      parser.parseFragment(html, new Element("body"), "").stream()
-          .filter(element -> APART.contains(element.normalName()))
-          .filter(block -> block.firstElementChild() != null)
-          .forEach(
-              block -> {
-                String text = shown(block);
-                block.empty().appendChild(new TextNode(text));
-              });
+      parser.parseFragment(html, new Element("body"), "").stream().forEach(Html::reduce);
       StringBuilder shown = new StringBuilder();
       parser.completeFragment().forEach(node -> shown.append(shown(node)));
       return shown.toString();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
+    }
+  }
+
+  /**
+   * A tag that is opened again is copied with its attributes, so it keeps only the one that counts.
+   */
+  private static void reduce(Element element) {
+    if (element.attributesSize() > 0) {
+      boolean hidden = isHidden(element);
+      element.clearAttributes().attr("hidden", hidden);
+    }
+    if (APART.contains(element.normalName()) && element.firstElementChild() != null) {
+      String text = shown(element);
+      element.empty().appendChild(new TextNode(text));
     }
   }
 

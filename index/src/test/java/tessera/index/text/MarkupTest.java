@@ -1,5 +1,6 @@
 package tessera.index.text;
 
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -8,6 +9,7 @@ import java.io.StringReader;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.apache.lucene.analysis.charfilter.HTMLStripCharFilter;
 import org.apache.lucene.util.BytesRef;
 import org.junit.jupiter.api.Test;
@@ -34,6 +36,17 @@ class MarkupTest {
     String text = shown("<p>kettle</p>" + unit.repeat(20_000));
 
     assertThat(text.replace(" ", "")).isEqualTo("kettle" + "a".repeat(20_000));
+  }
+
+  @Test
+  @Timeout(value = 60, threadMode = ThreadMode.SEPARATE_THREAD)
+  void theAttributesOfATagThatIsOpenedAgainInEachBlockAreReadOnce() {
+    String many = IntStream.range(0, 500).mapToObj(n -> " a" + n + "=1").collect(joining());
+    String open = "<p><b style=\"" + "a;".repeat(200_000) + "\">" + ("<i" + many + ">").repeat(3);
+
+    assertThat(shown(open + "<p>x".repeat(125_000)).replace(" ", "")).hasSize(125_000);
+    assertThat(shown("a<p><b style='display:none'>b<p>c<p>d</b>e").replace(" ", ""))
+        .isEqualTo("ae");
   }
 
   @Test

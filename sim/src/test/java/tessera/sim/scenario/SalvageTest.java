@@ -129,6 +129,29 @@ class SalvageTest extends Scenario {
   }
 
   @Test
+  void aDamagedNodeThatReturnsAfterAFailedRecoveryKeepsItsLog() {
+    load();
+    String lost = files.getLast().name();
+    cluster.machines().forEach(Machine::kill);
+    p.disk().delete(lost);
+    List.of(s1, s2).forEach(Machine::wipe);
+    boot(s1, s2);
+    cluster.runFor(ofSeconds(2));
+    drop(logTo(s2));
+    var answer = s1.call(service -> service.forceRecovery(Set.of("catalogue")));
+    cluster.await(
+        "the forced epoch is opened", () -> s1.store().last().epoch().isAfter(last.epoch()));
+    s2.kill();
+    assertThatExceptionOfType(Refusal.class).isThrownBy(() -> cluster.await(answer));
+    cluster.heal();
+
+    boot(p);
+    cluster.runFor(A_WHILE);
+
+    assertThat(p.store().isWrecked()).as("whether it still has its damaged log").isTrue();
+  }
+
+  @Test
   void emptyNodesGoOnOnlyIfTheCatalogueIsGivenUp() {
     load();
     cluster.machines().forEach(Machine::kill);
