@@ -9,17 +9,20 @@ During an upgrade, a cursor of 0.1.0 for `most` with a filter got an empty page.
 **Cause.** The fingerprint in a cursor hashed the words as a set, and nothing of the schema or the synonyms. The place of a delete had no fingerprint.
 
 **Fix.** Version 2 of the cursor has a further hash, checked in one place for every kind of place. It covers the text of `q` as typed, the analysis, the searched fields with their flags and
-languages, the synonyms that apply, the types of the rank, sort and `distinct` fields, and `misfits`. Listing the cases in which word order matters was tried on paper and given up:
+languages, the types of the rank, sort and `distinct` fields, and `misfits`. Listing the cases in which word order matters was tried on paper and given up:
 it also matters to joined neighbours, which count only when nothing else matches.
 
 Earlier releases cannot read version 2, so it is issued only once the cluster's log format is 3. Version 1 is still taken, so that an export outlasts the upgrade, but not across a change of
-the schema or the synonyms. Where releases may answer differently, the old fingerprint is altered, so that each refuses the other's cursor: `relevance` with words, since
+the schema. Where releases may answer differently, the old fingerprint is altered, so that each refuses the other's cursor: `relevance` with words, since
 [long headlines](bug-long-title-stalls-searches.md) score otherwise, and `most` with a filter under analysis 1.
 
 **Tests.** Six cases of `CursorsTest` got 200 before. It also compares a version 1 cursor with the one that `7a438ea` gives. Its case among deletes was written with the fix, and the
 answers tester's script showed that one. `SearcherTest` has the fingerprints of `7a438ea`. The three scripts hold, and 0.1.0's cursor gets 400.
 
-**Cost.** A cursor is 11 characters longer, and a full page looks up its synonyms once more. Not measured. `q` in another case or spacing is another query. With `typos`, any change of the synonyms ends
-a `newest` cursor. While a cluster has two releases, a page by relevance may be refused.
+**Cost.** A cursor is 11 characters longer. `q` in another case or spacing is another query.
+While a cluster has two releases, a page by relevance may be refused.
+
+**A wrong turn.** The hash first had the synonyms that apply too. `FaultsIT` changes those under load, and failed: a `newest` cursor is promised to go on, and new synonyms only change
+which listings match, as writes do.
 
 **Left.** Until the formats rise, cursors are version 1, and so tied to their requests no more closely than before.

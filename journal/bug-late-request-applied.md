@@ -24,6 +24,7 @@ primary, and inside the primary. Every clock that timed it started when it was r
 - *Bouncing a stale batch.* A batch that takes longer than the window to cross a slow link would bounce for ever. Hence the question, which is small.
 - *Widening the window on a timer, while a question is unanswered.* A "yes" that a link held for 3 s would then be believed. It widens only when an answer comes late, and then a new question is asked.
 - *Extrapolating the primary's clock on the sender,* to save the round trip. A wall clock that steps forward on the sender would make an old request look new.
+- *Accepting the kernel's whole queue in one round,* to know that it was empty. Netty opens them all before any can be turned away, and `FileLimitIT` ran out of files.
 - *`Exchange.isAbandoned`.* It is a flag that the HTTP loop sets, and after a pause the cluster's loop may wake first.
 
 **What cannot be fixed for plain HTTP.** If a proxy or link delivers a request late, and the end of its connection later still or never, the node sees exactly what it

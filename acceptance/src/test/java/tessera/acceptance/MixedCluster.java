@@ -6,10 +6,16 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import tessera.bench.cluster.Address;
 import tessera.bench.cluster.Await;
@@ -29,6 +35,9 @@ final class MixedCluster implements AutoCloseable {
   private final Path directory;
   private final Map<String, JsonNode> entries = new LinkedHashMap<>();
   private final Map<String, LocalProcess> processes = new LinkedHashMap<>();
+
+  /** For each server, the release that wrote its log from each offset on. */
+  private final Map<String, NavigableMap<Integer, Release>> runs = new HashMap<>();
 
   /** Has the release make a cluster with these options of {@code cluster up}, and stop it. */
   MixedCluster(Path directory, Release release, Object... options)
@@ -75,6 +84,7 @@ final class MixedCluster implements AutoCloseable {
             release.command(arguments),
             directory.resolve("logs").resolve(server + ".log"));
     processes.put(server, process);
+    runs.computeIfAbsent(server, _ -> new TreeMap<>()).put(log(server).length(), release);
     process.start(SMALL_JVM);
   }
 
@@ -115,6 +125,20 @@ final class MixedCluster implements AutoCloseable {
     } catch (IOException down) {
       return MissingNode.getInstance();
     }
+  }
+
+  /** The epochs that a node has led since it was started from this release. */
+  Set<Long> epochsLedBy(Release release) {
+    Set<Long> epochs = new HashSet<>();
+    runs.forEach(
+        (server, releases) ->
+            Pattern.compile("Primary of epoch (\\d+)")
+                .matcher(log(server))
+                .results()
+                .filter(line -> line.start() >= releases.firstKey())
+                .filter(line -> releases.floorEntry(line.start()).getValue().equals(release))
+                .forEach(line -> epochs.add(Long.parseLong(line.group(1)))));
+    return epochs;
   }
 
   String log(String server) {

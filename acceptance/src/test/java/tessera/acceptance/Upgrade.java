@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.io.CleanupMode.ON_SUCCESS;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -16,6 +17,7 @@ import tessera.bench.workload.Workload;
 import tessera.client.Written;
 import tessera.index.schema.Schema;
 import tessera.store.Formats;
+import tessera.store.Token;
 import tessera.verify.check.Verdict;
 import tessera.verify.history.History;
 import tessera.verify.oracle.Json;
@@ -122,6 +124,13 @@ abstract class Upgrade {
     for (String node : cluster.nodes) {
       assertThat(shop.driver.search(node, byColour()).json().path("hits")).isNotEmpty();
     }
+    Set<Long> earlier = cluster.epochsLedBy(previous);
+    History history = shop.driver.history();
+    history.writes().stream()
+        .filter(write -> write.answer().isOk())
+        .map(write -> Token.parse(write.answer().token()))
+        .filter(token -> earlier.contains(token.epoch().value()))
+        .forEach(token -> history.add(new History.ByEarlierRelease(token.seq())));
     Verdict verdict = Audit.check(shop.driver, LIMITS, false);
     assertThat(verdict.violations()).isEmpty();
     assertThat(verdict.coverage().endStateCompared()).isTrue();

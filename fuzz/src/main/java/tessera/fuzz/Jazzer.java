@@ -36,6 +36,7 @@ final class Jazzer {
     command.addAll(List.of("-Xmx512m", "-XX:+UseSerialGC", "-XX:ActiveProcessorCount=2"));
     command.addAll(
         List.of("--add-modules=jdk.incubator.vector", "--enable-native-access=ALL-UNNAMED"));
+    command.add("--add-exports=java.base/sun.nio.ch=ALL-UNNAMED");
     command.addAll(List.of("-XX:+EnableDynamicAgentLoading", "-XX:-OmitStackTraceInFastThrow"));
     command.addAll(
         List.of(

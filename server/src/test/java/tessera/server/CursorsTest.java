@@ -119,11 +119,12 @@ class CursorsTest extends ServerFixture {
   }
 
   @ParameterizedTest
-  @CsvSource({"tv stand, 400", "carpet, 200"})
-  void newSynonymsEndItOnlyIfTheyApply(String phrase, int status) throws IOException {
+  @CsvSource({"tv stand", "carpet"})
+  void aNewestCursorOutlivesNewSynonyms(String phrase) throws IOException {
     String after = afterFirstPage(STAND);
     changeTo(Schema.listings(), "[{\"words\":[\"%s\",\"media unit\"]}]".formatted(phrase));
-    assertThat(send(STAND + after + ",'newest':true").status()).isEqualTo(status);
+    assertThat(ok(send(STAND + after + ",'newest':true")).path("hits").findValuesAsString("id"))
+        .containsExactly("1", "2", "3");
   }
 
   @Test

@@ -38,8 +38,8 @@ public final class Listener implements AutoCloseable {
 
   private static final AttributeKey<Integer> PAUSES_BEFORE = AttributeKey.valueOf("pausesBefore");
 
-  /** More than the kernel queues, so that one round of the acceptor leaves none behind. */
-  private static final int ACCEPTS_PER_ROUND = 1 << 16;
+  /** Each is an open file before it can be turned away. */
+  private static final int ACCEPTS_PER_ROUND = 16;
 
   private final Encryption encryption;
   private final Application application;
@@ -59,6 +59,10 @@ public final class Listener implements AutoCloseable {
   // The acceptor's own: the pauses at its last look, and those whose connections it has all taken.
   private int pausesSeen;
   private int pausesBeforeUnaccepted;
+  private int acceptedInRound;
+
+  /** Whether its last round since that look may have left connections in the kernel's queue. */
+  private boolean backlogged;
 
   private final ChannelGroup channels;
   private final Channel socket;
@@ -145,11 +149,12 @@ public final class Listener implements AutoCloseable {
   }
 
   private void watchForPauses() {
-    if (pausesBeforeUnaccepted != pausesSeen) {
+    if (pausesBeforeUnaccepted != pausesSeen && !backlogged) {
       pausesBeforeUnaccepted = pausesSeen;
       tellEach(Connection::outlivePauses);
     }
     pausesSeen = pauses.count();
+    backlogged = false;
   }
 
   private void windDown(boolean hurried) {
@@ -186,9 +191,17 @@ public final class Listener implements AutoCloseable {
             new ChannelInboundHandlerAdapter() {
               @Override
               public void channelRead(ChannelHandlerContext context, Object accepted) {
+                acceptedInRound++;
                 if (admit((Channel) accepted)) {
                   context.fireChannelRead(accepted);
                 }
+              }
+
+              @Override
+              public void channelReadComplete(ChannelHandlerContext context) {
+                backlogged = acceptedInRound >= ACCEPTS_PER_ROUND;
+                acceptedInRound = 0;
+                context.fireChannelReadComplete();
               }
             })
         .childHandler(

@@ -13,8 +13,7 @@ import tessera.store.Token;
  * decides the request's sequence, and is taken only where that is the same.
  *
  * <p>Earlier releases know no such hash, so it is left out while the cluster may have their nodes.
- * A cursor without it is tied to its query less closely, and outlasts no change of the schema or
- * the synonyms.
+ * A cursor without it is tied to its query less closely, and outlasts no change of the schema.
  */
 record Cursors(Token snapshot, Config config, LongSupplier meaning) {
   Cursor at(byte[] place) {
@@ -30,10 +29,10 @@ record Cursors(Token snapshot, Config config, LongSupplier meaning) {
     boolean suits =
         cursor.meaning().isPresent()
             ? cursor.meaning().getAsLong() == meaning.getAsLong()
-            : cursor.snapshot().seq() >= Math.max(config.schemaSince(), config.synonyms().since());
+            : cursor.snapshot().seq() >= config.schemaSince();
     if (!suits) {
       throw INVALID_REQUEST.because(
-          "after: is the cursor of another request, or a change of the schema or the synonyms has"
+          "after: is the cursor of another request, or a change of the schema has"
               + " given this one another meaning; q, how it is matched, filter, exclude, what orders"
               + " the hits, distinct, part and misfits must not change");
     }

@@ -87,8 +87,7 @@ public final class Exports implements AutoCloseable {
     MisfitFinder finder = misfits == null ? null : finderOf(misfits, schema);
     parsing.stop();
     Config config = read.config();
-    long meaning =
-        request.meaningIn(read.index(), config.synonyms().since(), Objects.toString(misfits, ""));
+    long meaning = request.meaningIn(read.index(), Objects.toString(misfits, ""));
     var cursors = new Cursors(read.token(), config, () -> meaning);
     var lines = new ExportLines(request, extras, finder, cursor, cursors, share);
     return new ExportStream(read, lines, pool, memory.open(), membersBytes + parsing.bytes());

@@ -36,9 +36,7 @@ final class Pages {
     static Hits of(Search search, IndexView view, Read read) {
       SearchRequest request = SearchRequest.parse(search.members(), view.schema());
       Config config = read.config();
-      var cursors =
-          new Cursors(
-              read.token(), config, () -> request.meaningIn(view, config.synonyms().since()));
+      var cursors = new Cursors(read.token(), config, () -> request.meaningIn(view));
       Cursor cursor = search.cursor();
       if (cursor == null) {
         return new Hits(request, cursors, null);

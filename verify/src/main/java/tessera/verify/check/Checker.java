@@ -27,6 +27,7 @@ public final class Checker {
     this.rules = rules;
     this.threads = threads;
     this.oracle = new Oracle(rules.schema(), history.schemaChanges());
+    oracle.holdNoPatchesAt(history.seqsOfEarlierReleases());
     history.synonymChanges().forEach(change -> oracle.setSynonyms(change.rules(), change.seq()));
   }
 

@@ -29,6 +29,10 @@ public final class History {
   /** Other synonyms came into force, and took this seq. */
   public record SynonymChange(long seq, JsonNode rules) {}
 
+  /** The batch of this seq was applied by an earlier release, which holds no patch for its put. */
+  public record ByEarlierRelease(long seq) {}
+
+  private final Queue<ByEarlierRelease> byEarlierReleases = new ConcurrentLinkedQueue<>();
   private final Queue<SynonymChange> synonymChanges = new ConcurrentLinkedQueue<>();
   private final Queue<SchemaChange> schemaChanges = new ConcurrentLinkedQueue<>();
   private final Queue<Write> writes = new ConcurrentLinkedQueue<>();
@@ -61,6 +65,14 @@ public final class History {
 
   public void add(SynonymChange change) {
     synonymChanges.add(change);
+  }
+
+  public void add(ByEarlierRelease batch) {
+    byEarlierReleases.add(batch);
+  }
+
+  public Set<Long> seqsOfEarlierReleases() {
+    return byEarlierReleases.stream().map(ByEarlierRelease::seq).collect(Collectors.toSet());
   }
 
   public List<SynonymChange> synonymChanges() {

@@ -78,6 +78,7 @@ public final class Oracle {
   private final Map<String, Stamps> stampsById = new HashMap<>();
   private final List<Versions> byNumber = new ArrayList<>();
   private final NavigableMap<Long, JsonNode> synonymsBySeq = new TreeMap<>();
+  private final Set<Long> seqsThatHoldNoPatch = new HashSet<>();
   private long seq;
 
   public Oracle(Schema schema) {
@@ -104,6 +105,11 @@ public final class Oracle {
     }
     schemas.put(since, schema);
     skipTo(since);
+  }
+
+  /** These batches forget a versioned patch of an absent listing, as earlier releases did. */
+  public void holdNoPatchesAt(Set<Long> seqs) {
+    seqsThatHoldNoPatch.addAll(seqs);
   }
 
   public Schema schemaAt(long snapshot) {
@@ -268,7 +274,9 @@ public final class Oracle {
     if (line.verb().equals("patch")) {
       List<String> newer = stamps.olderThan(version, line.names());
       if (current == null) {
-        List<String> set = newer.stream().filter(name -> !line.unheld().contains(name)).toList();
+        boolean holds = !seqsThatHoldNoPatch.contains(seq);
+        List<String> set =
+            newer.stream().filter(name -> holds && !line.unheld().contains(name)).toList();
         Item early = members.only(set);
         stamps.stamp(set, version);
         stamps.held = stamps.held == null ? early : stamps.held.patched(set, early);

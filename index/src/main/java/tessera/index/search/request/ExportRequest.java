@@ -40,10 +40,10 @@ public final class ExportRequest {
    *
    * @param misfits the field whose misfits are all that is exported, or nothing
    */
-  public long meaningIn(IndexView view, long synonymsSince, String misfits) {
+  public long meaningIn(IndexView view, String misfits) {
     Fingerprint meaning = new Fingerprint();
     meaning.add(fingerprint);
-    query.addMeaningIn(view, synonymsSince, meaning);
+    query.addMeaningIn(view, meaning);
     meaning.add(misfits);
     return meaning.value();
   }

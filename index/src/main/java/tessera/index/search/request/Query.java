@@ -151,11 +151,10 @@ public final class Query {
 
   /**
    * Adds all that decides its matches and their order but for its {@link #fingerprint}: the text as
-   * typed, and what a snapshot's schema and synonyms make of it.
-   *
-   * @param synonymsSince the first snapshot that had the view's synonyms
+   * typed, and what a snapshot's schema makes of it. Synonyms, like listings, may change between
+   * pages.
    */
-  void addMeaningIn(IndexView view, long synonymsSince, Fingerprint meaning) {
+  void addMeaningIn(IndexView view, Fingerprint meaning) {
     Schema schema = view.schema();
     meaning.addTypeOf(schema.rank());
     if (words.isEmpty()) {
@@ -169,22 +168,6 @@ public final class Query {
         meaning.add(field.headline() ? 1 : 0);
         meaning.add(field.language() == null ? "" : field.language().name());
       }
-    }
-    if (leniency.synonyms()) {
-      long[] inAnyOrder = {0};
-      view.synonyms()
-          .forEachOf(
-              parsed,
-              other -> {
-                Fingerprint one = new Fingerprint();
-                one.add(other.from());
-                one.add(other.to());
-                other.words().forEach(word -> one.add(word.hashCode()));
-                inAnyOrder[0] += one.value();
-              });
-      meaning.add(inAnyOrder[0]);
-      // Any rule may apply despite a typo.
-      meaning.add(leniency.typos() ? synonymsSince : 0);
     }
   }
 

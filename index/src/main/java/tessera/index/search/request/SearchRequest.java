@@ -191,13 +191,11 @@ public final class SearchRequest {
   /**
    * Identifies the sequence of its hits in a snapshot. In two that give the same, listings that
    * have not changed come in the same order, relevance's window aside.
-   *
-   * @param synonymsSince the first snapshot that had the view's synonyms
    */
-  public long meaningIn(IndexView view, long synonymsSince) {
+  public long meaningIn(IndexView view) {
     Fingerprint meaning = new Fingerprint();
     meaning.add(fingerprint(0));
-    query.addMeaningIn(view, synonymsSince, meaning);
+    query.addMeaningIn(view, meaning);
     meaning.add(keyTypesOf(sort));
     distinct.ifPresent(meaning::addTypeOf);
     return meaning.value();
