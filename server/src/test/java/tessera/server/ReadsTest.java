@@ -99,7 +99,9 @@ class ReadsTest extends ServerFixture {
   void aBadRequestIsToldItsFault(String query, String body, String named) throws IOException {
     for (String line : List.of("GET /v1/listings/k1", "POST /v1/search", "POST /v1/export")) {
       boolean isGetWithBody = body != null && line.startsWith("GET");
-      assertInvalid(call(line + query, body == null ? "" : body), isGetWithBody ? "body" : named);
+      assertInvalid(
+          call(line + query, body == null ? "" : body),
+          isGetWithBody ? "body: a proxy may drop a GET's" : named);
     }
   }
 

@@ -120,9 +120,10 @@ class AnalysisPropertiesTest {
     assertThat(indexWords(Analysis.OLDEST, text)).isEqualTo(byTheRules(Analysis.OLDEST, text));
 
     // The later rules also reach across gaps that no document promises, as in "H& M".
-    Analysis newest = VERSIONS.getLast();
-    String shown = newest.shown(new BytesRef(text.replaceAll("\\p{Cs}", " "))).utf8ToString();
-    assertThat(indexWords(newest, text)).isSubsetOf(byTheRules(newest, shown));
+    for (Analysis later : VERSIONS.subList(1, VERSIONS.size())) {
+      String shown = later.shown(new BytesRef(text.replaceAll("\\p{Cs}", " "))).utf8ToString();
+      assertThat(indexWords(later, text)).isSubsetOf(byTheRules(later, shown));
+    }
 
     Set<String> asked = new LinkedHashSet<>();
     Splitter.split(Folding.fold(text)).forEach(piece -> piece.queryWords(asked::add));
@@ -208,16 +209,21 @@ class AnalysisPropertiesTest {
   }
 
   @Property(seed = SEED, tries = 30_000)
-  void wordsCopiedFromAListingFindItUnderTheNewestVersion(@ForAll("anyText") String text) {
-    Analysis newest = new Analysis(Analysis.VERSION, List.of(Language.GERMAN));
+  void wordsCopiedFromAListingFindItFromVersion2On(@ForAll("anyText") String text) {
+    for (int version = 2; version <= Analysis.VERSION; version++) {
+      assertCopiedWordsFind(text, new Analysis(version, List.of(Language.GERMAN)));
+    }
+  }
+
+  private static void assertCopiedWordsFind(String text, Analysis analysis) {
     Set<String> indexed = new HashSet<>();
-    newest.indexWords(text, Language.GERMAN, word -> indexed.add(word.utf8ToString()));
-    String shown = newest.shown(new BytesRef(text.replaceAll("\\p{Cs}", " "))).utf8ToString();
+    analysis.indexWords(text, Language.GERMAN, word -> indexed.add(word.utf8ToString()));
+    String shown = analysis.shown(new BytesRef(text.replaceAll("\\p{Cs}", " "))).utf8ToString();
     List<String> tokens = List.of(shown.split(" ", -1));
 
     for (int from = 0; from < tokens.size(); from++) {
       for (int to = from + 1; to <= tokens.size(); to++) {
-        ParsedQuery query = newest.parse(String.join(" ", tokens.subList(from, to)), true);
+        ParsedQuery query = analysis.parse(String.join(" ", tokens.subList(from, to)), true);
         assertThat(indexed).containsAll(query.forms());
         assertThat(query.alternatives())
             .allMatch(other -> other.from() < other.to() && other.to() <= query.words().size());
@@ -230,9 +236,11 @@ class AnalysisPropertiesTest {
   @Property(seed = SEED)
   void shortCutForPlainQueriesChangesNothing(
       @ForAll("plainQueries") String text, @ForAll boolean prefix) {
-    QueryParser parser = new QueryParser(new Analysis(Analysis.VERSION, List.of()), text, prefix);
+    for (Analysis later : VERSIONS.subList(1, VERSIONS.size())) {
+      QueryParser parser = new QueryParser(later, text, prefix);
 
-    assertThat(parser.parse()).isEqualTo(parser.parseByTheRules());
+      assertThat(parser.parse()).isEqualTo(parser.parseByTheRules());
+    }
   }
 
   @Provide

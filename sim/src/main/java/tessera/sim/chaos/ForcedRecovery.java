@@ -69,7 +69,7 @@ record ForcedRecovery(Cluster cluster) {
             .max(Comparator.naturalOrder())
             .orElse(LogId.START);
     cluster.running().stream()
-        .filter(each -> !each.takesPart())
+        .filter(each -> !each.takesPart() && each.wasEverDamaged())
         .filter(
             each ->
                 each.store().lastSound().compareTo(best) > 0
@@ -84,7 +84,10 @@ record ForcedRecovery(Cluster cluster) {
 
   private void forceThrough(Machine machine) {
     cluster.world().note(() -> "*** an operator forces a recovery through " + machine);
-    cluster.await(machine.call(service -> service.forceRecovery(Set.of("catalogue"))));
+    boolean allAreEmpty =
+        cluster.running().stream().allMatch(each -> each.store().lastSound().equals(LogId.START));
+    Set<String> consent = allAreEmpty ? Set.of("catalogue") : Set.of();
+    cluster.await(machine.call(service -> service.forceRecovery(consent)));
   }
 
   private boolean isHonoured(Machine machine, Token token) {

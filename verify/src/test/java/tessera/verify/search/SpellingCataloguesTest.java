@@ -44,14 +44,14 @@ class SpellingCataloguesTest {
   private SplittableRandom random = new SplittableRandom();
 
   static LongStream seeds() {
-    return LongStream.range(0, Long.getLong("seeds", 18));
+    return LongStream.range(0, Long.getLong("seeds", 24));
   }
 
   @ParameterizedTest(name = "seed {0}")
   @MethodSource("seeds")
   void answersAsTheOracleDoes(long seed, @TempDir Path directory) {
     random = new SplittableRandom(seed);
-    Schema schema = schema((int) (seed % 3));
+    Schema schema = schema((int) (seed % 4));
     int idCount = 6 << (seed % 7);
     try (Catalogue catalogue = new Catalogue(directory, schema, schema, Long.MAX_VALUE)) {
       List<Snapshot> history = new ArrayList<>();
@@ -87,14 +87,14 @@ class SpellingCataloguesTest {
     }
   }
 
-  /** The first analysis, the second, and the third with two languages. */
+  /** The first analysis, the second, and the second and third with two languages. */
   private static Schema schema(int kind) {
     ObjectNode file = (ObjectNode) Json.parse(Schema.listings().toJson());
-    if (kind == 2) {
+    if (kind >= 2) {
       file.withObject("/fields/title").put("language", "de");
       file.withObject("/fields/description").put("language", "en");
     }
-    return Schema.parse(file.put("analysis", kind + 1).toString());
+    return Schema.parse(file.put("analysis", kind < 2 ? kind + 1 : kind).toString());
   }
 
   private ObjectNode operation(int idCount) {
