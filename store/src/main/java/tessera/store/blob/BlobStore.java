@@ -269,7 +269,7 @@ public final class BlobStore implements Blobs {
             .run(
                 Lane.COPY,
                 List.of(file),
-                () -> SealedFile.seal(file, host.directory()),
+                () -> SealedFile.sealUnnamed(file, host.directory()),
                 finished -> {
                   adopt(finished);
                   surveyed(name);

@@ -28,6 +28,16 @@ public record SealedFile(
     return seal(Extent.allOf(file), directory);
   }
 
+  /** The same, for a file whose checksum nobody knows, since no record names it. */
+  static SealedFile sealUnnamed(DataFile file, Directory directory) {
+    SealedFile sealed = seal(file, directory);
+    // A round is put to use before a record has said which checksum it should have.
+    if (sealed.round != null) {
+      Round.check(sealed.extent);
+    }
+    return sealed;
+  }
+
   /** The same, for all of a file whose checksum was taken as it was written. */
   static SealedFile seal(Extent extent, Directory directory) {
     DataFile file = extent.file();

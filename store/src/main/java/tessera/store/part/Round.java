@@ -1,17 +1,17 @@
 package tessera.store.part;
 
-import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.OutputStream;
-import java.io.UncheckedIOException;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.zip.Deflater;
 import java.util.zip.DeflaterOutputStream;
 import java.util.zip.InflaterInputStream;
+import org.apache.lucene.store.DataInput;
 import org.apache.lucene.store.DataOutput;
 import org.apache.lucene.store.InputStreamDataInput;
 import org.apache.lucene.store.OutputStreamDataOutput;
@@ -74,8 +74,13 @@ public record Round(long output, long ordinal) {
       }
       in.skipBytes(in.remainingBytes());
     } catch (IOException malformed) {
-      throw new UncheckedIOException(malformed);
+      throw new CorruptDataException(file.file().name(), "bad piece: " + malformed);
     }
+  }
+
+  /** Checks a file by the checksums of its pieces, or throws {@link CorruptDataException}. */
+  public static void check(Extent file) {
+    read(file, _ -> {});
   }
 
   private static byte[] deflate(Changes piece) throws IOException {
@@ -90,9 +95,9 @@ public record Round(long output, long ordinal) {
   }
 
   private static Changes inflate(byte[] bytes) throws IOException {
-    try (InputStreamDataInput in =
-        new InputStreamDataInput(
-            new BufferedInputStream(new InflaterInputStream(new ByteArrayInputStream(bytes))))) {
+    // zlib's checksum comes last, so nothing is decoded until all is inflated.
+    try (InputStream stream = new InflaterInputStream(new ByteArrayInputStream(bytes))) {
+      DataInput in = new InputStreamDataInput(new ByteArrayInputStream(stream.readAllBytes()));
       return new Changes(EditCodec.readPositions(in), PatchSet.read(in));
     }
   }
