@@ -103,7 +103,14 @@ public sealed interface Edit {
   /** Names the oldest state that stays readable. A primary that lacks it gives an earlier seq. */
   record Reclaim(Position position, long seq) implements Edit {}
 
-  record Configure(Config config) implements Edit {}
+  record Configure(Config config) implements Edit {
+    /** Later records may have parts that an earlier release would misread, so it must stop here. */
+    @Override
+    public int logFormat() {
+      int log = config.formats().log();
+      return log > Formats.SECOND_LOG ? log : Formats.FIRST_LOG;
+    }
+  }
 
   /** Opens an epoch. If seq jumps, committed writes may have been given up. */
   record Lead(Jump jump) implements Edit {

@@ -10,6 +10,7 @@ import org.junit.jupiter.api.Test;
 import tessera.index.io.CorruptDataException;
 import tessera.index.updates.PatchSet;
 import tessera.store.Config;
+import tessera.store.Formats;
 import tessera.store.Limits;
 import tessera.store.part.Part;
 import tessera.store.part.PartId;
@@ -54,6 +55,16 @@ class LogRecordTest {
   void aRecordHasTheFirstVersionThatCanExpressIt() {
     assertThat(encode(new Edit.Lead(Jump.NONE), List.of()).bytes()).startsWith(1);
     assertThat(encode(new Edit.Lead(Jump.BY_EPOCH), List.of()).bytes()).startsWith(2);
+  }
+
+  @Test
+  void anEarlierReleaseStopsAtTheRecordThatRaisesTheLogBeyondIt() {
+    Config config = new Config("{}", Limits.DEFAULT);
+    Edit second = new Edit.Configure(config.withFormats(new Formats(2, 2, 5, 2)));
+    Edit third = new Edit.Configure(config.withFormats(new Formats(2, 3, 5, 3)));
+
+    assertThat(encode(second, List.of()).bytes()).startsWith(1);
+    assertThat(encode(third, List.of()).bytes()).startsWith(3);
   }
 
   @Test
