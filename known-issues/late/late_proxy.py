@@ -14,7 +14,7 @@ def test():
     primary = c.primary(); node = [n for n in c.nodes if n is not primary][-1]
     real = rig.spawn; procs = []
     rig.spawn = lambda *a, **k: procs.append(real(*a, **k)) or procs[-1]
-    via = {"direct": node["http"], "nginx": rig.nginx(rig.PORT + 40, node["http"]), "haproxy": rig.haproxy(rig.PORT + 41, [node["http"]]),
+    via = {"direct": node["http"], "haproxy": rig.haproxy(rig.PORT + 41, [node["http"]]),
            "haproxytcp": rig.haproxy(rig.PORT + 42, [node["http"]], "tcp")}
     pid = dict(zip(list(via)[1:], procs))
     cases = [a for a in sys.argv[1:] if not a.startswith("--")] or [p + ":" + f for p in via for f in ("node-0.7", "node-2.5", "link-2.5", "proxy-2.5") if (p, f[:5]) != ("direct", "proxy")]

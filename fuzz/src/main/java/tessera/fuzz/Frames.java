@@ -28,6 +28,8 @@ final class Frames implements Target {
           7,
           Integer.class,
           7,
+          Long.class,
+          300L,
           boolean.class,
           true,
           Boolean.class,
