@@ -24,13 +24,23 @@ class CellsTest {
           })
           @StringLength(max = 6)
           String text) {
+    assertThat(readBack(text, Header.Look.EXPORT)).isEqualTo(text);
+    try {
+      assertThat(readBack(text, Header.Look.QUOTED)).isEqualTo(text);
+    } catch (BadRow doubt) {
+      assertThat(doubt).hasMessageContaining("--apostrophes");
+      assertThat(Cells.write(StringNode.valueOf(text))).startsWith("'");
+    }
+  }
+
+  private static String readBack(String text, Header.Look look) {
     String cell = Cells.write(StringNode.valueOf(text));
     assertThat(cell).isNotBlank();
-    var header = new Header(1, ',', List.of("id", "title"), false, Header.Look.EXPORT);
+    var header = new Header(1, ',', List.of("id", "title"), false, look);
     ObjectNode row = Json.MAPPER.createObjectNode();
-    new CellReader(header, /* isExport= */ true, new Dialect(), Schema.listings(), Set.of())
+    new CellReader(header, look == Header.Look.EXPORT, new Dialect(), Schema.listings(), Set.of())
         .read(cell, /* quoted= */ true, "title", row);
-    assertThat(row.path("title").stringValue()).isEqualTo(text);
+    return row.path("title").stringValue();
   }
 
   @ParameterizedTest
