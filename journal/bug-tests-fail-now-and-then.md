@@ -15,3 +15,6 @@ One was the product's fault: a stopping primary gave up its handover after one l
 Not changed: an upgrade test repeats its first key at the end, so one that takes over 11 minutes fails with a misleading message. A lower timeout would only fail it sooner.
 
 **Cost.** A node that stops while another is frozen may take 6 s longer. Isolation let the acceptance tests go from three forks to five on 32 cores.
+
+**A weakening that was not always caught.** `BLOCKED_EXPORT_KEEPS_ITS_PIN` went unnoticed once, with a load of 90 on 32 cores. Its test took an export for blocked after 300 ms. A cold JVM can still be making slices then, and a slice finds the
+revocation without the watch. The test now waits until no slice has been made for a second. That cause was read from the code, and not seen.

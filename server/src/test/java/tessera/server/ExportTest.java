@@ -77,6 +77,7 @@ class ExportTest extends ServerFixture {
   void aBlockedExportGivesUpARevokedPinAndSaysWhy() throws IOException {
     stock(5000, 2000);
     try (Wire blocked = blockedExport()) {
+      awaitStandstill();
       long startNanos = System.nanoTime();
       service.reclaimBefore(2);
       awaitNoPins();
@@ -303,6 +304,23 @@ class ExportTest extends ServerFixture {
     pause(BRIEF);
     assertThat(service.pins).hasSize(1);
     return wire;
+  }
+
+  /**
+   * A cold JVM takes long to fill the buffers, and until then a slice would find the revocation.
+   */
+  private void awaitStandstill() {
+    var slices = new AtomicInteger();
+    service.onIndexUse = slices::incrementAndGet;
+    boolean moved;
+    do {
+      boolean wasSlicing =
+          Thread.getAllStackTraces().keySet().stream()
+              .filter(thread -> thread.getName().startsWith("exports"))
+              .anyMatch(thread -> thread.getState() == Thread.State.RUNNABLE);
+      pause(Duration.ofSeconds(1));
+      moved = slices.getAndSet(0) > 0 || wasSlicing;
+    } while (moved);
   }
 
   private List<JsonNode> exportWhole(String request) throws IOException {
