@@ -53,7 +53,7 @@ final class Intake {
    * Replies exactly once with {@link Forwarded} or {@link Bounced}, and before that perhaps with
    * {@link Message.AskWanted} and {@link Working}.
    */
-  void take(Forward write, Consumer<Message> reply) {
+  void take(String sender, Forward write, Consumer<Message> reply) {
     if (writer().isEmpty()) {
       reply.accept(new Bounced(write.id()));
       return;
@@ -78,7 +78,7 @@ final class Intake {
           if (batch.isBulk()) {
             // Its wait says nothing of how far behind the other writes are.
             backlog.remove(entry, self.now());
-            submitBulk(write, batch, finish, reply);
+            submitBulk(sender, write, batch, finish, reply);
           } else {
             submit(write.id(), batch, finish);
           }
@@ -134,7 +134,11 @@ final class Intake {
 
   /** It may take longer than a sender waits in silence. */
   private void submitBulk(
-      Forward write, Batch batch, Consumer<Message> finish, Consumer<Message> reply) {
+      String sender,
+      Forward write,
+      Batch batch,
+      Consumer<Message> finish,
+      Consumer<Message> reply) {
     long id = write.id();
     Message.Stamp wantedAt = write.wantedAt() == null ? null : timeliness.now();
     CompletableFuture<Message> answer = new CompletableFuture<>();
@@ -152,7 +156,7 @@ final class Intake {
 
           @Override
           public void confirm(Runnable waiting, Runnable gone) {
-            timeliness.admit(id, wantedAt, reply, waiting, gone);
+            timeliness.readmit(sender, id, wantedAt, reply, waiting, gone);
           }
         };
     writer()

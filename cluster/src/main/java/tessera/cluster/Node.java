@@ -193,7 +193,7 @@ public final class Node implements Network.Listener, AutoCloseable {
       case Counted counted -> census.onCounted(from, counted);
       case AskLatest ask ->
           parts.latest().find(token -> self.send(from, new Latest(ask.id(), token)));
-      case Forward write -> intake.take(write, reply -> self.send(from, reply));
+      case Forward write -> intake.take(from.name(), write, reply -> self.send(from, reply));
       case Reconfigure request -> intake.take(request, reply -> self.send(from, reply));
       case Message.Wanted answer -> intake.onWanted(answer);
       case Forwarded _, Bounced _, Message.Working _, Message.AskWanted _ ->

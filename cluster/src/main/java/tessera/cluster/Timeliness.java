@@ -31,6 +31,9 @@ final class Timeliness {
   private final Self self;
   private final Map<Long, Question> questions = new HashMap<>();
 
+  /** By the name of a sender, when it last left a question about a queued request unanswered. */
+  private final Map<String, Long> silentAtNanos = new HashMap<>();
+
   Timeliness(Self self) {
     this.self = self;
   }
@@ -51,6 +54,33 @@ final class Timeliness {
     } else {
       ask(new Held(id, reply, start, drop), RECENT.toNanos());
     }
+  }
+
+  /**
+   * The same, for a request that has queued here since {@code queuedAt}. Others wait behind it, so
+   * one unanswered question drops all that its sender had queued by then.
+   */
+  void readmit(
+      String sender,
+      long id,
+      @Nullable Stamp queuedAt,
+      Consumer<Message> reply,
+      Runnable start,
+      Runnable drop) {
+    Long silentAt = silentAtNanos.get(sender);
+    if (queuedAt != null && silentAt != null && queuedAt.nanos() < silentAt) {
+      drop.run();
+      return;
+    }
+    Stamp asked = now();
+    Runnable noteAndDrop =
+        () -> {
+          if (ageNanos(asked) >= PATIENCE.toNanos()) {
+            silentAtNanos.put(sender, now().nanos());
+          }
+          drop.run();
+        };
+    admit(id, queuedAt, reply, start, noteAndDrop);
   }
 
   void onWanted(Wanted answer) {

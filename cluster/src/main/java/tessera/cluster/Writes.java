@@ -264,7 +264,7 @@ final class Writes {
     if (!primary.name().equals(self.name())) {
       self.send(primary, message);
     } else if (message instanceof Forward batch) {
-      intake.take(batch, reply -> onReply(primary, reply));
+      intake.take(self.name(), batch, reply -> onReply(primary, reply));
     } else if (message instanceof Wanted answer) {
       intake.onWanted(answer);
     } else {

@@ -2,8 +2,13 @@ package tessera.index.text;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.IdentityHashMap;
+import java.util.Objects;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.apache.lucene.util.BytesRef;
 import org.jsoup.nodes.Element;
 import org.jsoup.nodes.Entities;
@@ -39,6 +44,14 @@ final class Html {
           thead tr ul video xmp\
           """);
 
+  /** The parser also reports misnested blocks that it goes on to fill, so the latest stay whole. */
+  private static final int RECENT_BLOCKS = 1_000;
+
+  private final Deque<Element> recentBlocks = new ArrayDeque<>();
+
+  /** The copies of a tag share the string of its style, which may be long. */
+  private final IdentityHashMap<String, Boolean> hidingStyles = new IdentityHashMap<>();
+
   private Html() {}
 
   /** Takes and gives UTF-8. */
@@ -52,16 +65,16 @@ final class Html {
             .results()
             .anyMatch(sign -> sign.group(1) == null || Entities.isNamedEntity(sign.group(1)));
     // Only a space ends a stretch, and short stretches are the quick ones.
-    return isHtml ? new BytesRef(shown(html).replace('\n', ' ')) : text;
+    return isHtml ? new BytesRef(new Html().shown(html).replace('\n', ' ')) : text;
   }
 
   /**
    * The standard opens unclosed tags again in each block, so a tree can be far larger than its
-   * text. Each block is therefore reduced to its text as soon as it is complete.
+   * text. Each block is therefore reduced to its text soon after it is complete.
    */
-  private static String shown(String html) {
+  private String shown(String html) {
     try (StreamParser parser = new StreamParser(Parser.htmlParser())) {
-      parser.parseFragment(html, new Element("body"), "").stream().forEach(Html::reduce);
+      parser.parseFragment(html, new Element("body"), "").stream().forEach(this::reduce);
       StringBuilder shown = new StringBuilder();
       parser.completeFragment().forEach(node -> shown.append(shown(node)));
       return shown.toString();
@@ -73,18 +86,28 @@ final class Html {
   /**
    * A tag that is opened again is copied with its attributes, so it keeps only the one that counts.
    */
-  private static void reduce(Element element) {
+  private void reduce(Element element) {
     if (element.attributesSize() > 0) {
       boolean hidden = isHidden(element);
       element.clearAttributes().attr("hidden", hidden);
     }
     if (APART.contains(element.normalName()) && element.firstElementChild() != null) {
-      String text = shown(element);
-      element.empty().appendChild(new TextNode(text));
+      recentBlocks.addLast(element);
+    }
+    if (recentBlocks.size() > RECENT_BLOCKS) {
+      Element block = recentBlocks.removeFirst();
+      if (!isWithin(element, block)) {
+        String text = shown(block);
+        block.empty().appendChild(new TextNode(text));
+      }
     }
   }
 
-  private static String shown(Node root) {
+  private static boolean isWithin(Element element, Element block) {
+    return Stream.iterate(element, Objects::nonNull, Element::parent).anyMatch(block::equals);
+  }
+
+  private String shown(Node root) {
     StringBuilder shown = new StringBuilder();
     root.filter(
         new NodeFilter() {
@@ -109,10 +132,12 @@ final class Html {
     return shown.toString();
   }
 
-  private static boolean isHidden(Element element) {
+  private boolean isHidden(Element element) {
     return UNSHOWN.contains(element.normalName())
         || element.hasAttr("hidden")
-        || (element.hasAttr("style") && NOT_DISPLAYED.matcher(element.attr("style")).find());
+        || (element.hasAttr("style")
+            && hidingStyles.computeIfAbsent(
+                element.attr("style"), style -> NOT_DISPLAYED.matcher(style).find()));
   }
 
   private static Set<String> names(String list) {

@@ -50,6 +50,30 @@ class MarkupTest {
   }
 
   @Test
+  @Timeout(value = 60, threadMode = ThreadMode.SEPARATE_THREAD)
+  void soAreThoseOfATagThatIsClosedInsideManyBlocks() {
+    String open = "<b style='" + "; ".repeat(10_000_000) + "'>";
+
+    assertThat(shown(open + "<div>".repeat(480) + "</b>".repeat(60) + "oak")).contains("oak");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "<font size=4><span><ul><li>Oak desk</font> walnut",
+        "<a name=top><span><p>Oak desk <a href=/s>walnut</a>",
+        "<form><p><b>Oak desk</form> walnut",
+        "<b><span><p>wal</b>nut"
+      })
+  void misnestedTagsLoseNoText(String html) {
+    String more = "<div><i>x</i></div>".repeat(3_000);
+
+    assertThat(shown(html)).contains("walnut");
+    assertThat(shown(more + html + more + "teak").replace(" ", ""))
+        .endsWith("walnut" + "x".repeat(3_000) + "teak");
+  }
+
+  @Test
   void aCommentHidesOnlyItselfHoweverManyTagsComeFirst() {
     String html = "<br>".repeat(999) + "<!-- <script src=old.js> note --><p>Walnut</p>";
 

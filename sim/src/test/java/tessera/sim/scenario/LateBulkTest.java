@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import tessera.cluster.Caller;
@@ -36,6 +37,26 @@ class LateBulkTest extends Scenario {
 
     assertThat(cluster.await(repeat)).isInstanceOf(Saved.class).isEqualTo(cluster.await(first));
     assertThat(renamedOnce()).isEqualTo(1_001);
+  }
+
+  @Test
+  void theQueueWaitsOnceForANodeThatHasDiedAndNotOnceForEachOfItsBatches() {
+    start(4);
+    saveBatch();
+    cluster.runFor(ofSeconds(5));
+    p.loop().stall(Lane.FLUSH);
+    for (int i = 0; i < 20; i++) {
+      var _ = write(r, RENAME, "key" + i, Caller.PATIENT);
+    }
+    cluster.runFor(Duration.ofMillis(400));
+    r.kill();
+    p.loop().unstall(Lane.FLUSH);
+    long startNanos = world.nanos();
+
+    var deleted = write(p, "{'delete_where':{'stock':99}}", "mine", Caller.PATIENT);
+
+    assertThat(cluster.await(deleted)).isInstanceOf(Saved.class);
+    assertThat(Duration.ofNanos(world.nanos() - startNanos)).isLessThan(ofSeconds(6));
   }
 
   private CompletableFuture<WriteOutcome> abandonARename() {
