@@ -22,7 +22,7 @@ answers tester's script showed that one. `SearcherTest` has the fingerprints of 
 **Cost.** A cursor is 11 characters longer. `q` in another case or spacing is another query.
 While a cluster has two releases, a page by relevance may be refused.
 
-**A wrong turn.** The hash first had the synonyms that apply too. `FaultsIT` changes those under load, and failed: a `newest` cursor is promised to go on, and new synonyms only change
-which listings match, as writes do.
+**A wrong turn.** The hash first had the synonyms that apply too. `FaultsIT` changes those under load, and failed: a `newest` cursor is promised to go on. Leaving them out altogether
+[was wrong too](bug-synonyms-spoil-newest-cursor.md).
 
 **Left.** Until the formats rise, cursors are version 1, and so tied to their requests no more closely than before.

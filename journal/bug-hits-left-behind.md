@@ -12,7 +12,7 @@ to clean up, on each path by which that could end.
 
 **Tests.** `IsolationTest.anAnswerThatIsCutShortAtAnyByteLeavesNoHitForTheNext` cuts a search and a get of many at every byte; before, a get of the kettle gave a knife.
 `RankedWordsTest` cuts searches at random checkpoints and bytes between those that it checks, and the fuzzer cuts each search halfway and asks it again.
-The tester's script gives 0 of 5.
+The tester's script gives 0 of 5. On its heap of 1 GB, its repeated answers of 75 MB were given in two early runs, and got a retryable 429 in two later ones, on a busy machine. With 2 GB it ran.
 
 **Cost.** A search that outlasts its slice on the event loop also ends by a throw, so the loop's next search allocates up to about 1 MiB, and more for facets
 of very many values. Not measured.

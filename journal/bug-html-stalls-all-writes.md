@@ -11,3 +11,6 @@
 **Test.** `MarkupTest.theAttributesOfATagThatIsOpenedAgainInEachBlockAreReadOnce`.
 
 **Cost.** None: the words are the same.
+
+**A second way.** Another tester, a model, closed a `<b>` with a long style inside 480 blocks. The parser copies the tag for each block before it is complete, and another client's put got 504 after 10 s. Each style is now searched once,
+by the identity of its string. `MarkupTest.soAreThoseOfATagThatIsClosedInsideManyBlocks` ran out of time before, and the script's put takes 0.3 s.
