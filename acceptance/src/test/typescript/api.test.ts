@@ -80,7 +80,7 @@ test("a search pages, counts and facets", async () => {
     facet_limit: 5,
     facets: [
       { field: "brand", ignore_own_filter: true },
-      { field: "price", ranges: [{ lt: 100 }] },
+      { field: "price", ranges: [{ lt: 100 }, 200] },
       "seller",
     ],
     ...fresh,
@@ -88,12 +88,17 @@ test("a search pages, counts and facets", async () => {
   const page = await ok(api.POST("/v1/search", { body }));
   assert.deepEqual(page.hits, [{ id: "498", price: 498 }]);
   assert.deepEqual(page.total, { value: 489, exact: true });
-  assert.deepEqual(page.facets?.price, [{ value: { lt: 100 }, count: 90 }]);
+  assert.deepEqual(page.facets?.price, [
+    { value: { lt: 100 }, count: 90 },
+    { value: 200, count: 1 },
+  ]);
   const next = await ok(api.POST("/v1/search", { body: { ...body, after: page.next, newest: true } }));
   assert.equal(next.hits[0]?.id, "497");
 
   const query = { q: "kett", prefix: true, limit: 2, facets: ["brand"], at: page.snapshot };
   assert.equal((await ok(api.GET("/v1/search", { params: { query } }))).hits.length, 2);
+  const cheap = { filter: JSON.stringify({ price: { lt: 10 } }), count_up_to: "all" as const, at: page.snapshot };
+  assert.equal((await ok(api.GET("/v1/search", { params: { query: cheap } }))).total.value, 10);
   const refused = await api.POST("/v1/search", { body: { sort: "title:asc" } });
   assert.equal(refused.error?.code, "invalid_request");
 });
@@ -167,6 +172,7 @@ test("a backup's files are read", async () => {
 test("an operator watches the cluster and moves its primary", async () => {
   assert((await ok(api.GET("/health/live"))).live);
   assert((await ok(api.GET("/health/ready"))).ready);
+  assert((await ok(api.OPTIONS("/"))).ready);
   assert.equal((await ok(api.GET("/v1/status"))).listings, 1500);
   assert((await ok(api.GET("/v1/storage"))).segments.length > 0);
   assert.match(await ok(api.GET("/metrics", { parseAs: "text" })), /tessera_listings/);

@@ -6,7 +6,7 @@ import { parse } from "yaml";
 
 type Json = Record<string, any>;
 
-const METHODS = ["get", "put", "patch", "post", "delete"];
+const METHODS = ["get", "put", "patch", "post", "delete", "options"];
 
 export class Contract {
   private readonly file: Json;

@@ -12,6 +12,7 @@ import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 import tessera.client.NodeClient;
 import tessera.index.schema.Schema;
+import tessera.index.text.Analysis;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.JsonNodeFactory;
 import tools.jackson.databind.node.ObjectNode;
@@ -32,11 +33,18 @@ final class SchemaCommand {
     @Override
     public Integer call() throws IOException {
       JsonNode config = target.ask(NodeClient::config);
-      spec.commandLine().getOut().println(config.path("schema").toPrettyString());
+      spec.commandLine().getOut().println(asFile(config.path("schema")));
       if (SchemaChange.isUnderWay(config)) {
         spec.commandLine().getErr().println(SchemaChange.progress(config));
       }
       return 0;
+    }
+
+    /** An answer leaves out the oldest analysis, and a file that does so asks for the newest. */
+    static String asFile(JsonNode schema) {
+      ObjectNode file = schema.deepCopy().asObject();
+      file.putIfAbsent("analysis", file.numberNode(Analysis.OLDEST_VERSION));
+      return file.toPrettyString();
     }
   }
 

@@ -33,17 +33,21 @@ paths:
     get:
       operationId: simpleSearch
       tags: [reads]
-      summary: Search, with the simple members as parameters
+      summary: Search, with the members as parameters
       parameters:
         - {name: q, in: query, schema: {type: string}}
         - {name: prefix, in: query, schema: {type: boolean}}
         - {name: typos, in: query, schema: {type: boolean}}
         - {name: match, in: query, schema: {type: string, enum: [all, most]}}
         - {name: synonyms, in: query, schema: {type: boolean}}
+        - {name: filter, in: query, description: As JSON., schema: {type: string}}
+        - {name: exclude, in: query, description: As JSON., schema: {type: string}}
         - {name: sort, in: query, description: One key or several with commas between them., schema: {type: string}}
         - {name: distinct, in: query, schema: {type: string}}
         - {name: count_distinct, in: query, schema: {type: boolean}}
         - {name: window, in: query, schema: {type: integer, minimum: 1, maximum: 1000}}
+        - {name: weights, in: query, description: As JSON., schema: {type: string}}
+        - {name: boosts, in: query, description: As JSON., schema: {type: string}}
         - {name: scores, in: query, schema: {type: boolean}}
         - {name: pinned, in: query, explode: false, schema: {type: array, items: {type: string}}}
         - {name: highlight, in: query, explode: false, schema: {type: array, items: {type: string}}}
@@ -51,7 +55,10 @@ paths:
         - {name: offset, in: query, schema: {type: integer, minimum: 0, maximum: 10000}}
         - {name: limit, in: query, schema: {type: integer, minimum: 0, maximum: 1000}}
         - {name: after, in: query, schema: {type: string}}
+        - {name: newest, in: query, schema: {type: boolean}}
+        - {name: count_up_to, in: query, schema: {oneOf: [{type: integer, format: int64, minimum: 0}, {type: string, const: all}]}}
         - {name: facets, in: query, explode: false, schema: {type: array, items: {type: string}}}
+        - {name: facet_limit, in: query, schema: {type: integer, minimum: 0, maximum: 1000}}
         - $ref: "#/components/parameters/fields"
         - $ref: "#/components/parameters/token"
         - $ref: "#/components/parameters/at"
@@ -572,6 +579,20 @@ paths:
               schema: {type: object, required: [ready], properties: {ready: {type: boolean}}}
         default: {$ref: "#/components/responses/Problem"}
 
+  /:
+    options:
+      operationId: isReadyByOptions
+      tags: [operations]
+      summary: The same as /health/ready, which is what HAProxy asks by default
+      security: []
+      responses:
+        "200":
+          description: The node serves reads.
+          content:
+            application/json:
+              schema: {type: object, required: [ready], properties: {ready: {type: boolean}}}
+        default: {$ref: "#/components/responses/Problem"}
+
   /metrics:
     get:
       operationId: getMetrics
@@ -753,7 +774,10 @@ components:
             set: {type: object, description: The fields to set. A null removes one., additionalProperties: true}
         - {type: object, required: [put], properties: {put: {$ref: "#/components/schemas/Change"}}}
         - {type: object, required: [patch], properties: {patch: {$ref: "#/components/schemas/Change"}}}
-        - {type: object, required: [delete], properties: {delete: {$ref: "#/components/schemas/Change"}}}
+        - type: object
+          required: [delete]
+          properties:
+            delete: {type: object, required: [id], additionalProperties: false, properties: {id: {type: [string, integer]}}}
     Written:
       type: object
       required: [seq, token, missing]
@@ -954,8 +978,9 @@ components:
             field: {type: string}
             ranges:
               type: array
-              items: {$ref: "#/components/schemas/Range"}
-              description: What to count in a numeric field.
+              maxItems: 100
+              items: {$ref: "#/components/schemas/Condition"}
+              description: The ranges or values to count in a numeric or time field.
             ignore_own_filter:
               type: boolean
               description: Count as if `filter` did not name this field.
@@ -1002,10 +1027,7 @@ components:
       type: object
       required: [value, count]
       properties:
-        value:
-          oneOf:
-            - {type: string}
-            - $ref: "#/components/schemas/Range"
+        value: {$ref: "#/components/schemas/Condition"}
         count: {type: integer, format: int64}
     ExportRequest:
       allOf:
@@ -1098,7 +1120,7 @@ components:
         max_lag_ms: {type: integer, format: int64}
         pin_lease_ms: {type: integer, format: int64}
         max_pin_age_ms: {type: integer, format: int64}
-        max_pinned_bytes: {type: integer, format: int64, description: 0 is half of the free space.}
+        max_pinned_bytes: {type: integer, format: int64, description: 0 is half of the space that live data and the headroom leave free.}
         keep_deletes_ms: {type: integer, format: int64}
     Field:
       type: object
@@ -1115,7 +1137,7 @@ components:
       properties:
         fields: {type: object, additionalProperties: {$ref: "#/components/schemas/Field"}}
         rank: {type: string}
-        analysis: {type: integer, description: The version of the rules for text. It is 1 if absent.}
+        analysis: {type: integer, description: "The version of the rules for text. An answer leaves it out if it is 1, though in a file that means the newest."}
     Config:
       type: object
       required: [snapshot, token, limits, schema, schema_since, adding]

@@ -25,7 +25,6 @@ class OpenApiTest extends ServerFixture {
           .forEach(described::add);
     }
     Dashboard.filesByPath().keySet().forEach(page -> described.add("GET " + page));
-    described.add("OPTIONS /");
     assertThat(described).containsExactlyInAnyOrderElementsOf(server.routes.all());
   }
 
@@ -34,6 +33,28 @@ class OpenApiTest extends ServerFixture {
     JsonNode codes = file().requiredAt("/components/schemas/Problem/properties/code/enum");
     assertThat(codes.valueStream().map(JsonNode::asString))
         .containsAll(Stream.of(Refusal.Code.values()).map(Refusal.Code::wireName).toList());
+  }
+
+  @Test
+  void everyMemberOfASearchIsAParameterToo() throws IOException {
+    JsonNode file = file();
+    JsonNode search = file.requiredAt("/paths/~1v1~1search");
+    assertThat(search.requiredAt("/get/parameters").valueStream())
+        .map(parameter -> resolved(file, parameter).path("name").asString())
+        .containsExactlyInAnyOrderElementsOf(
+            members(file, search.requiredAt("/post/requestBody/content/application~1json/schema"))
+                .toList());
+  }
+
+  private static Stream<String> members(JsonNode file, JsonNode reference) {
+    JsonNode schema = resolved(file, reference);
+    return Stream.concat(
+        schema.path("properties").propertyNames().stream(),
+        schema.path("allOf").valueStream().flatMap(part -> members(file, part)));
+  }
+
+  private static JsonNode resolved(JsonNode file, JsonNode node) {
+    return node.has("$ref") ? file.requiredAt(node.get("$ref").asString().substring(1)) : node;
   }
 
   private JsonNode file() throws IOException {
