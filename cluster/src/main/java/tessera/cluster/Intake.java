@@ -155,6 +155,11 @@ final class Intake {
           }
 
           @Override
+          public String sender() {
+            return sender;
+          }
+
+          @Override
           public void confirm(Runnable waiting, Runnable gone) {
             timeliness.readmit(sender, id, wantedAt, reply, waiting, gone);
           }

@@ -57,8 +57,8 @@ final class Timeliness {
   }
 
   /**
-   * The same, for a request that has queued here since {@code queuedAt}. Others wait behind it, so
-   * one unanswered question drops all that its sender had queued by then.
+   * The same, for a request that has queued here since {@code queuedAt}. Its sender's later ones
+   * wait behind it, so one unanswered question drops all that were queued by then.
    */
   void readmit(
       String sender,

@@ -40,7 +40,7 @@ class LateBulkTest extends Scenario {
   }
 
   @Test
-  void theQueueWaitsOnceForANodeThatHasDiedAndNotOnceForEachOfItsBatches() {
+  void theBatchesOfANodeThatHasDiedLetOthersPass() {
     start(4);
     saveBatch();
     cluster.runFor(ofSeconds(5));
@@ -56,7 +56,26 @@ class LateBulkTest extends Scenario {
     var deleted = write(p, "{'delete_where':{'stock':99}}", "mine", Caller.PATIENT);
 
     assertThat(cluster.await(deleted)).isInstanceOf(Saved.class);
-    assertThat(Duration.ofNanos(world.nanos() - startNanos)).isLessThan(ofSeconds(6));
+    assertThat(Duration.ofNanos(world.nanos() - startNanos)).isLessThan(ofSeconds(1));
+  }
+
+  @Test
+  void aSenderThatAnswersSlowlyIsNotShutOutByOthers() {
+    start(4);
+    saveBatch();
+    cluster.runFor(ofSeconds(5));
+    p.loop().stall(Lane.FLUSH);
+    var _ = write(p, RENAME, "first", Caller.PATIENT);
+    Caller slow = (waiting, _) -> r.loop().schedule(Duration.ofMillis(400), waiting);
+    var outcome = write(r, RENAME, "slow", slow);
+    cluster.runFor(ofSeconds(2));
+    p.loop().unstall(Lane.FLUSH);
+
+    for (int i = 0; !outcome.isDone(); i++) {
+      assertThat(i).as("batches that passed it").isLessThan(2_000);
+      cluster.await(write(p, "{'delete_where':{'stock':99}}", "other" + i, Caller.PATIENT));
+    }
+    assertThat(outcome.join()).isInstanceOf(Saved.class);
   }
 
   private CompletableFuture<WriteOutcome> abandonARename() {

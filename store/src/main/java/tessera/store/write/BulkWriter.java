@@ -4,11 +4,13 @@ import static tessera.index.Refusal.Code.OVERLOADED;
 import static tessera.index.Refusal.Code.TOO_LARGE;
 import static tessera.index.Refusal.Code.UNAVAILABLE;
 
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
@@ -47,6 +49,8 @@ final class BulkWriter {
   /** A batch whose listings keep changing while it is built is refused after so many builds. */
   private static final int MAX_BUILDS = 3;
 
+  private static final Duration FIRST_GRACE = Duration.ofMillis(250);
+
   /** A request, with what has been built for it and the lease that keeps that. */
   private static final class Task {
     final Request request;
@@ -60,6 +64,9 @@ final class BulkWriter {
 
     /** Its client has just been seen waiting. That is good for one flush. */
     boolean confirmed;
+
+    /** For how long the batches of other senders wait while its client is asked. */
+    Duration grace = FIRST_GRACE;
 
     /** Its jobs stop, and what they bring is ignored. */
     volatile boolean ended;
@@ -89,8 +96,8 @@ final class BulkWriter {
   private final Deque<Task> queue = new ArrayDeque<>();
   private @Nullable Task flushing;
 
-  /** Whether a client is being asked. The queue waits for that, and other writes do not. */
-  private boolean asking;
+  /** The senders that are being asked about a client, and until when the queue waits for each. */
+  private final Map<String, Long> askedUntilNanos = new HashMap<>();
 
   /** The one task that has the right to build, and those that wait for it. */
   private @Nullable Task builder;
@@ -164,53 +171,94 @@ final class BulkWriter {
         && !builder.givenUpAt.isAfter(tail.committed().position())) {
       build(builder);
     }
-    while (flushing == null && !asking && !queue.isEmpty() && !tail.isFull()) {
-      if (!queue.getFirst().confirmed) {
-        confirm(queue.getFirst());
-        continue;
-      }
-      Task task = queue.removeFirst();
-      task.confirmed = false;
-      if (isCurrent(task, tail.staged())) {
-        flushing = task;
-        new Run(task).start();
+    while (flushing == null && !tail.isFull()) {
+      Task task = nextInTurn();
+      if (task == null) {
+        return;
+      } else if (task.confirmed) {
+        flush(task);
+      } else {
+        confirm(task);
       }
     }
   }
 
+  private @Nullable Task nextInTurn() {
+    var voices = voices();
+    for (Task task : queue) {
+      Long untilNanos =
+          !task.confirmed
+                  && voices.getOrDefault(task.request.batch().key, task).request.done()
+                      instanceof Requester requester
+              ? askedUntilNanos.get(requester.sender())
+              : null;
+      if (untilNanos == null) {
+        return task;
+      } else if (host.jobs().nanos() - untilNanos < 0) {
+        return null;
+      }
+    }
+    return null;
+  }
+
+  private void flush(Task task) {
+    queue.remove(task);
+    task.confirmed = false;
+    queue.forEach(passed -> passed.confirmed = false);
+    if (isCurrent(task, tail.staged())) {
+      flushing = task;
+      new Run(task).start();
+    }
+  }
+
   /**
-   * A later try under its key speaks for it, or a batch that outlasts each try would never commit.
+   * The latest try under each key. It speaks for the others, or a batch that outlasts each try
+   * would never commit.
    */
+  private Map<@Nullable RequestKey, Task> voices() {
+    Map<@Nullable RequestKey, Task> voices = new HashMap<>();
+    Stream.concat(queue.stream(), awaitingBuild.stream())
+        .filter(task -> task.request.batch().key != null)
+        .forEach(
+            task ->
+                voices.merge(
+                    task.request.batch().key, task, (a, b) -> a.number > b.number ? a : b));
+    return voices;
+  }
+
   private void confirm(Task task) {
-    RequestKey key = task.request.batch().key;
-    Task voice =
-        Stream.concat(queue.stream(), awaitingBuild.stream())
-            .filter(other -> key != null && key.equals(other.request.batch().key))
-            .max(Comparator.comparingLong(other -> other.number))
-            .orElse(task);
+    Task voice = voices().getOrDefault(task.request.batch().key, task);
     if (!(voice.request.done() instanceof Requester requester)) {
       task.confirmed = true;
       return;
     }
-    asking = true;
+    long askedNanos = host.jobs().nanos();
+    askedUntilNanos.put(requester.sender(), askedNanos + task.grace.toNanos());
     requester.confirm(
         () -> {
+          if (flushing != null) {
+            // It was passed, and the answer will be old by its turn.
+            task.grace = FIRST_GRACE.plusNanos(2 * (host.jobs().nanos() - askedNanos));
+          }
           if (queue.remove(task)) {
-            task.confirmed = true;
+            task.confirmed = flushing == null;
             queue.addFirst(task);
           }
-          answered();
+          answered(requester);
         },
         () -> {
           if (queue.remove(voice) || awaitingBuild.remove(voice)) {
             refuse(voice, UNAVAILABLE.because("the batch's client has stopped waiting for it"));
           }
-          answered();
+          answered(requester);
         });
+    if (askedUntilNanos.containsKey(requester.sender())) {
+      host.jobs().after(task.grace, onGap);
+    }
   }
 
-  private void answered() {
-    asking = false;
+  private void answered(Requester requester) {
+    askedUntilNanos.remove(requester.sender());
     host.jobs().later(onGap);
   }
 

@@ -7,6 +7,9 @@ import java.util.function.Consumer;
  * overtake a batch with a filter, so that is asked before each of its flushes.
  */
 public interface Requester extends Consumer<WriteOutcome> {
+  /** Who is asked. While one is slow to answer, the batches of others pass its own. */
+  String sender();
+
   /** Runs one of the two on the loop, now or within seconds. */
   void confirm(Runnable waiting, Runnable gone);
 }
