@@ -24,6 +24,9 @@ final class Reads {
   /** The longest that a timer is set for, so that few which have been overtaken are pending. */
   private static final long LONGEST_TIMER_NANOS = Duration.ofMillis(100).toNanos();
 
+  /** Within this time a snapshot that is closing has been reclaimed, or is open again. */
+  private static final Duration CLOSING_PATIENCE = Duration.ofSeconds(2);
+
   private static final long NO_TIMER = Long.MAX_VALUE;
 
   private final Self self;
@@ -57,7 +60,7 @@ final class Reads {
   CompletableFuture<Snapshot> read(ReadTerms terms) {
     try {
       requireServing(terms);
-      if (!terms.fresh() && hasReached(terms)) {
+      if (!terms.fresh() && hasReached(terms) && !isClosing(terms)) {
         return CompletableFuture.completedFuture(pin(terms));
       }
     } catch (Refusal refusal) {
@@ -139,6 +142,10 @@ final class Reads {
     return terms.at().isEmpty() || terms.at().getAsLong() <= snapshots.newestSeq();
   }
 
+  private boolean isClosing(ReadTerms terms) {
+    return terms.at().isPresent() && self.store().snapshots().isClosing(terms.at().getAsLong());
+  }
+
   private Snapshot pin(ReadTerms terms) {
     Snapshots snapshots = self.store().snapshots();
     if (terms.at().isPresent()) {
@@ -174,6 +181,9 @@ final class Reads {
         return;
       }
       dueNanos = nowNanos() + terms.patience().toNanos();
+      if (isClosing(terms)) {
+        dueNanos = Math.max(dueNanos, nowNanos() + CLOSING_PATIENCE.toNanos());
+      }
       number = ++entered;
       waiters.add(this);
       setTimer();
@@ -205,7 +215,7 @@ final class Reads {
 
     void attempt() {
       try {
-        if (!terms.fresh() && waiters.contains(this) && hasReached(terms)) {
+        if (!terms.fresh() && waiters.contains(this) && hasReached(terms) && !isClosing(terms)) {
           requireServing(terms);
           Snapshot snapshot = pin(terms);
           waiters.remove(this);
@@ -219,6 +229,12 @@ final class Reads {
     }
 
     private void timeOut() {
+      if (isClosing(terms)) {
+        refuse(
+            Code.TOO_STALE.because(
+                "node " + self.name() + " cannot tell whether the snapshot's lease has ended"));
+        return;
+      }
       refuse(
           Code.TOO_STALE.because(
               "node "

@@ -50,16 +50,18 @@ public sealed interface Message {
    * The state of a child and of all below it.
    *
    * @param oldestUsed the oldest position that any of them has needed since the last report
+   * @param read the snapshots that they have read since then; absent from an earlier release
    * @param held the offers that the child holds
    * @param settled the offers for which nobody in its subtree need be waited for
    * @param diskBytes from a standby: what its store takes and could still take
    */
   record Report(
       @Nullable Position oldestUsed,
+      @Nullable List<Long> read,
       List<Blob> held,
       List<Blob> settled,
       @Nullable Long diskBytes) {
-    public static final Report EMPTY = new Report(null, List.of(), List.of(), null);
+    public static final Report EMPTY = new Report(null, null, List.of(), List.of(), null);
   }
 
   /**
@@ -72,6 +74,7 @@ public sealed interface Message {
    * @param retainedAfter a child that is behind this must be copied
    * @param offers merge outputs to copy ahead
    * @param standing absent in wire format 1
+   * @param pins absent from an earlier release
    */
   record Pulse(
       long id,
@@ -83,8 +86,17 @@ public sealed interface Message {
       boolean room,
       Position retainedAfter,
       List<Blob> offers,
-      @Nullable Standing standing)
+      @Nullable Standing standing,
+      @Nullable Pins pins)
       implements Message {}
+
+  /**
+   * What the rest of the cluster does with old snapshots.
+   *
+   * @param closingBefore the states before this one are about to be reclaimed
+   * @param read the snapshots that some node has just read
+   */
+  record Pins(Position closingBefore, List<Long> read) {}
 
   /**
    * How good a parent a node would be, and the primary's word on which zones are far.

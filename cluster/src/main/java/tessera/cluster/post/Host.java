@@ -16,7 +16,7 @@ public interface Host {
   /** Becomes a replica. */
   void stepDown(String reason);
 
-  /** The store's commit point has moved. */
+  /** The store's commit point has moved, or states that were closing are open again. */
   void committed();
 
   /** Replaces the store's log with an image, as a new incarnation. */

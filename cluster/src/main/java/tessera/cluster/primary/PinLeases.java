@@ -7,18 +7,20 @@ import tessera.cluster.env.Self;
 import tessera.store.log.Position;
 
 /**
- * The oldest position that any node has reported within one lease: all before it may be reclaimed.
+ * Ends the leases of old states in two steps. What no node has reported within one lease is
+ * <i>closing</i>, and nodes begin no further read of it. It may be reclaimed once the reads that
+ * they began before they knew have had time to be reported.
  */
 final class PinLeases {
-  /** Allows for a report's way up the tree, one heartbeat a level. */
-  private static final Duration REPORT_DELAY = Duration.ofSeconds(1);
+  /** Allows for the news to go down the tree and a report to come up, one heartbeat a level. */
+  private static final Duration ROUND_TRIP = Duration.ofSeconds(1);
 
   private record Lease(Position position, long heardAt) {}
 
   private final Self self;
-
-  /** Rising in position and time: a lease is dropped once a later one holds at least as much. */
-  private final Deque<Lease> leases = new ArrayDeque<>();
+  private final Window used = new Window();
+  private final Window open = new Window();
+  private Position closingBefore = Position.START;
 
   /** A new primary has not heard what is in use, so it begins with a lease on everything. */
   PinLeases(Self self) {
@@ -27,17 +29,37 @@ final class PinLeases {
   }
 
   void report(Position oldestUsed) {
-    while (!leases.isEmpty() && !oldestUsed.isAfter(leases.getLast().position())) {
-      leases.removeLast();
-    }
-    leases.addLast(new Lease(oldestUsed, self.now()));
+    used.add(oldestUsed);
   }
 
-  Position oldestHeld(Duration lease) {
-    while (leases.size() > 1
-        && self.passed(lease.plus(REPORT_DELAY), leases.getFirst().heardAt())) {
-      leases.removeFirst();
+  /** Gives the oldest position that must be kept, and moves {@link #closingBefore}. */
+  Position advance(Duration lease) {
+    // It has been in force until now, even if this node has stood still.
+    open.add(closingBefore);
+    closingBefore = used.oldestWithin(lease);
+    return open.oldestWithin(ROUND_TRIP).min(closingBefore);
+  }
+
+  Position closingBefore() {
+    return closingBefore;
+  }
+
+  private final class Window {
+    /** Rising in position and time: a lease is dropped once a later one holds at least as much. */
+    private final Deque<Lease> leases = new ArrayDeque<>();
+
+    void add(Position position) {
+      while (!leases.isEmpty() && !position.isAfter(leases.getLast().position())) {
+        leases.removeLast();
+      }
+      leases.addLast(new Lease(position, self.now()));
     }
-    return leases.getFirst().position();
+
+    Position oldestWithin(Duration time) {
+      while (leases.size() > 1 && self.passed(time, leases.getFirst().heardAt())) {
+        leases.removeFirst();
+      }
+      return leases.getFirst().position();
+    }
   }
 }

@@ -29,6 +29,7 @@ import tessera.cluster.group.RosterCodec;
 import tessera.cluster.post.Parts;
 import tessera.cluster.post.Post;
 import tessera.cluster.ship.Child;
+import tessera.cluster.ship.PinNews;
 import tessera.store.Blob;
 import tessera.store.Config;
 import tessera.store.Store;
@@ -216,7 +217,8 @@ public final class Primary implements Post {
     if (reclaiming.isDue()) {
       pins.report(store.snapshots().takeOldestUsed());
       parts.children().takeOldestReported().ifPresent(pins::report);
-      writer.reclaim(pins.oldestHeld(store.config().orElseThrow().limits().pinLease()));
+      writer.reclaim(pins.advance(store.config().orElseThrow().limits().pinLease()));
+      announcePins();
     }
     if (handover != null) {
       advance(handover);
@@ -259,6 +261,13 @@ public final class Primary implements Post {
     fatigue.close();
     endProbation();
     writer.close();
+  }
+
+  private void announcePins() {
+    PinNews news = parts.children().pinNews();
+    if (news.hear(new Message.Pins(pins.closingBefore(), news.takeRead()))) {
+      parts.host().committed();
+    }
   }
 
   private void endProbation() {

@@ -4,8 +4,10 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.Deque;
+import java.util.List;
 import java.util.Optional;
 import tessera.cluster.env.Self;
+import tessera.cluster.ship.PinNews;
 import tessera.store.log.Position;
 
 /**
@@ -20,6 +22,7 @@ final class PinReports {
 
   private static final class Use {
     final Position position;
+    final List<Long> read;
     final long notedAt;
 
     /** The latest probes that have carried it are those from this one on. */
@@ -27,7 +30,8 @@ final class PinReports {
 
     boolean isAnswered;
 
-    Use(Position position, long notedAt) {
+    Use(Position position, List<Long> read, long notedAt) {
+      this.read = read;
       this.position = position;
       this.notedAt = notedAt;
     }
@@ -50,8 +54,8 @@ final class PinReports {
    *
    * @param parentIsWell whether the parent is in touch with the primary
    */
-  void note(Optional<Position> used, boolean parentIsWell, Duration lease) {
-    used.ifPresent(position -> uses.addLast(new Use(position, self.now())));
+  void note(Optional<Position> used, List<Long> read, boolean parentIsWell, Duration lease) {
+    used.ifPresent(position -> uses.addLast(new Use(position, read, self.now())));
     while (!uses.isEmpty() && mayForget(uses.getFirst(), parentIsWell, lease)) {
       uses.removeFirst();
     }
@@ -68,6 +72,17 @@ final class PinReports {
         .filter(use -> !use.isAnswered)
         .map(use -> use.position)
         .min(Comparator.naturalOrder());
+  }
+
+  /** The snapshots that were read, which go with that. */
+  List<Long> unansweredReads() {
+    return uses.stream()
+        .filter(use -> !use.isAnswered)
+        .flatMap(use -> use.read.stream())
+        .distinct()
+        .sorted()
+        .limit(PinNews.MOST_READ)
+        .toList();
   }
 
   /** Hears that the parent has answered a probe. */

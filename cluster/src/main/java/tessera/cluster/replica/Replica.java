@@ -196,7 +196,7 @@ public final class Replica implements Post {
             .min(Comparator.naturalOrder());
     Duration lease =
         self.store().config().map(config -> config.limits().pinLease()).orElse(Duration.ZERO);
-    pins.note(pin, uplink.isWell(), lease);
+    pins.note(pin, parts.children().pinNews().takeRead(), uplink.isWell(), lease);
     // A node that is heard but hears nothing stays where it is, and must not hold the others there.
     report(uplink, /* withPins= */ uplink.isAnswering());
   }
@@ -226,7 +226,8 @@ public final class Replica implements Post {
             : to.offers();
     StoreStats own = role() == Role.STANDBY ? self.store().stats() : null;
     Long diskBytes = own == null ? null : own.diskBytes() + own.freeBytes();
-    return new Report(pin.orElse(null), held, settled, diskBytes);
+    List<Long> read = pin.isPresent() ? pins.unansweredReads() : null;
+    return new Report(pin.orElse(null), read, held, settled, diskBytes);
   }
 
   private void onPulse(Member from, Pulse pulse) {
@@ -250,6 +251,9 @@ public final class Replica implements Post {
         search.heardFromParent(pulse);
         uplink.onPulse(pulse, ageNanos);
         pins.answered(pulse.id());
+        if (parts.children().pinNews().hear(pulse.pins())) {
+          parts.host().committed();
+        }
         // A parent answers a probe again when it has a new offer, and that says nothing of the
         // link.
         if (pulse.id() > lastAnswered) {

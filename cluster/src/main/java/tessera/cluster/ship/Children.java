@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -49,6 +50,7 @@ public final class Children {
   private final Consumer<CorruptDataException> onDamage;
   private final Map<Member, Child> children = new LinkedHashMap<>();
   private @Nullable Position oldestReported;
+  private final PinNews pinNews;
   private final Map<Blob, Long> offeredAt = new HashMap<>();
 
   public Children(
@@ -62,6 +64,11 @@ public final class Children {
     this.source = source;
     this.condition = condition;
     this.onDamage = onDamage;
+    this.pinNews = new PinNews(self);
+  }
+
+  public PinNews pinNews() {
+    return pinNews;
   }
 
   public Collection<Child> all() {
@@ -121,6 +128,7 @@ public final class Children {
       if (used != null) {
         oldestReported = oldestReported == null ? used : oldestReported.min(used);
       }
+      pinNews.onReport(Objects.requireNonNullElse(report.read(), List.of()));
       if (child != null) {
         child.onReport(probe.id(), report);
         feed(child, true);
@@ -166,7 +174,8 @@ public final class Children {
             room,
             self.store().retainedAfter(),
             above.offers(),
-            standing));
+            standing,
+            pinNews.forChild()));
   }
 
   /** Call it when the log or its commit point has moved. */

@@ -11,7 +11,10 @@ import static tessera.sim.cluster.Cluster.sentTo;
 
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -69,6 +72,54 @@ class PinsTest extends Scenario {
     for (int page = 0; page < 5; page++) {
       writeFor(LEASE.minusSeconds(1));
       assertKept(cursor, r);
+    }
+  }
+
+  @Test
+  void aPageReadAsTheLeaseEndsEitherRenewsItOrIsToldThatItHasExpired() {
+    start(6, FOR_EVER, 0);
+    Machine leaf = leaf();
+    Set<Optional<Code>> outcomes = new HashSet<>();
+    for (int lateMillis = -100; lateMillis < 1800; lateMillis += 50) {
+      Token cursor = cluster.save("paged" + lateMillis).token();
+      cluster.save("later" + lateMillis);
+      cluster.runFor(LEASE.plusMillis(lateMillis));
+      Optional<Code> refusal = refusalOf(leaf, at(cursor));
+      outcomes.add(refusal);
+      if (refusal.isEmpty()) {
+        assertKept(cursor, s2);
+        cluster.runFor(LEASE.minusSeconds(1));
+        cluster.machines().forEach(machine -> assertKept(cursor, machine));
+      }
+      cluster.runFor(TWO_LEASES);
+    }
+    assertThat(outcomes).containsOnly(Optional.empty(), Optional.of(Code.SNAPSHOT_EXPIRED));
+  }
+
+  @Test
+  void nodesThatAreShortOfHeapKeepWhatAnotherNodeHasReadWithinTheLease() {
+    Layout layout = Layout.of(6).with(new Limits(ofSeconds(5), ofSeconds(15), FOR_EVER, 0, 1));
+    start(layout.with(layout.tuning().withSnapshotHeapBytes(1 << 20)));
+    Machine leaf = leaf();
+    // The oldest state is kept in any case.
+    try (Snapshot _ = cluster.read(p, after(saveBatch()))) {
+      saveSingly(300);
+      Token unused = cluster.save("unused").token();
+      Snapshot scan = cluster.read(leaf, after(cluster.save("scanned").token()));
+      saveSingly(700);
+      Token cursor = cluster.save("paged").token();
+      cluster.read(leaf, after(cursor)).close();
+      cluster.runFor(ofMillis(200));
+      leaf.kill();
+      saveSingly(300);
+
+      assertThat(refusalOf(p, at(unused))).as("an evicted snapshot").contains(Code.TOO_STALE);
+      for (Machine machine : cluster.machines()) {
+        if (machine.isUp()) {
+          assertKept(scan.token(), machine);
+          assertKept(cursor, machine);
+        }
+      }
     }
   }
 
@@ -464,6 +515,13 @@ class PinsTest extends Scenario {
           assertThat(listingsOf(moved)).isEqualTo(listings);
         }
       }
+    }
+  }
+
+  private void saveSingly(int listings) {
+    for (int n = 0; n < listings; n++) {
+      cluster.save("single" + n);
+      cluster.runFor(ofMillis(20));
     }
   }
 

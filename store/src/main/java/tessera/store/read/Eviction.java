@@ -1,5 +1,6 @@
 package tessera.store.read;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -11,13 +12,14 @@ final class Eviction {
   /** At least this many evenly spaced states go last, so that reclaiming has points to stop at. */
   private static final int SPACED_STATES = 16;
 
-  private record Candidate(State state, boolean spaced, long idleNanos) {}
+  private record Candidate(State state, boolean spaced, State.Demand demand, long idleNanos) {}
 
   private Eviction() {}
 
   /**
-   * Least recently used first. It leaves out those that are being read, the newest, and the oldest,
-   * from which the checkpoint is written.
+   * Those that no node has read within the lease first, and then the least recently used. It leaves
+   * out those that are being read, the newest, and the oldest, from which the checkpoint is
+   * written.
    */
   static List<State> order(NavigableMap<Position, State> kept, long nowNanos) {
     Position oldest = kept.firstKey();
@@ -25,15 +27,20 @@ final class Eviction {
     // A power of two, so that all nodes, and successive calls, spare much the same states.
     long spacing =
         Long.highestOneBit(Math.max(1, (newest.value() - oldest.value()) / SPACED_STATES));
+    Duration lease = kept.lastEntry().getValue().manifest().config().limits().pinLease();
     List<Candidate> candidates = new ArrayList<>();
     for (State state : kept.subMap(oldest, false, newest, false).values()) {
       if (!state.isPinned()) {
         boolean spaced = state.manifest().position().value() % spacing == 0;
-        candidates.add(new Candidate(state, spaced, nowNanos - state.usedNanos()));
+        candidates.add(
+            new Candidate(
+                state, spaced, state.demand(nowNanos, lease), nowNanos - state.usedNanos()));
       }
     }
     candidates.sort(
-        Comparator.comparing(Candidate::spaced).thenComparingLong(each -> -each.idleNanos()));
+        Comparator.comparing(Candidate::spaced)
+            .thenComparing(Candidate::demand)
+            .thenComparingLong(each -> -each.idleNanos()));
     return candidates.stream().map(Candidate::state).toList();
   }
 }

@@ -12,7 +12,10 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentNavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -54,9 +57,12 @@ public final class KeptStates implements Snapshots {
   private final ConcurrentNavigableMap<Long, State> newestBySeq = new ConcurrentSkipListMap<>();
   private final List<State> revokedButRead = new ArrayList<>();
   private final AtomicLong oldestUsed = new AtomicLong(Long.MAX_VALUE);
+  private final Set<State> readLately = ConcurrentHashMap.newKeySet();
   private final KeptParts parts = new KeptParts();
   private final long maxHeapBytes;
   private volatile @Nullable State newest;
+
+  private volatile Position closingBefore = Position.START;
 
   /** A seq up to this one that has no state may have had one that was evicted. */
   private volatile long evictedSeq = -1;
@@ -87,6 +93,9 @@ public final class KeptStates implements Snapshots {
     State replaced = newest;
     if (replaced != null) {
       replaced.markUsed(state.publishedNanos());
+      if (replaced.manifest().seq() == manifest.seq()) {
+        state.inheritDemand(replaced);
+      }
     }
     newest = state;
     noteUse(state);
@@ -127,6 +136,7 @@ public final class KeptStates implements Snapshots {
     revokeBefore(new Position(Long.MAX_VALUE));
     evictedSeq = -1;
     expiredBeforeSeq = 0;
+    closingBefore = Position.START;
   }
 
   private long heapBytes() {
@@ -170,6 +180,7 @@ public final class KeptStates implements Snapshots {
 
   private void revoke(State state) {
     parts.remove(state.manifest());
+    readLately.remove(state);
     if (state.revoke()) {
       LOG.info(
           "Revoking snapshot {} under {} readers: its pin has expired, or this node is dropping it",
@@ -329,6 +340,46 @@ public final class KeptStates implements Snapshots {
     return used;
   }
 
+  @Override
+  public List<Long> takeRead() {
+    List<State> read = List.copyOf(readLately);
+    for (State state : read) {
+      // In this order, so that a reader who comes meanwhile is not forgotten.
+      readLately.remove(state);
+      if (state.isPinned() && !state.isRevoked()) {
+        readLately.add(state);
+      }
+    }
+    return read.stream().map(state -> state.manifest().seq()).distinct().sorted().toList();
+  }
+
+  @Override
+  public void noteRead(Collection<Long> seqs) {
+    long nowNanos = nanos.getAsLong();
+    seqs.stream()
+        .map(newestBySeq::get)
+        .filter(Objects::nonNull)
+        .forEach(state -> state.markRead(nowNanos));
+  }
+
+  @Override
+  public Position closingBefore() {
+    return closingBefore;
+  }
+
+  @Override
+  public void setClosingBefore(Position position) {
+    closingBefore = position;
+  }
+
+  @Override
+  public boolean isClosing(long seq) {
+    State state = newestBySeq.get(seq);
+    return state != null
+        && !state.equals(newest)
+        && closingBefore.isAfter(state.manifest().position());
+  }
+
   private Refusal whyAbsent(long seq) {
     // In this order: a state that was revoked is then sure to be behind one of the two.
     Map.Entry<Long, State> oldest = newestBySeq.firstEntry();
@@ -357,6 +408,9 @@ public final class KeptStates implements Snapshots {
 
     Pin(State state) {
       this.state = state;
+      if (!readLately.contains(state)) {
+        readLately.add(state);
+      }
     }
 
     @Override

@@ -1,5 +1,7 @@
 package tessera.store.read;
 
+import java.util.Collection;
+import java.util.List;
 import tessera.store.Token;
 import tessera.store.log.Position;
 
@@ -32,4 +34,18 @@ public interface Snapshots {
 
   /** The oldest position that is pinned now, or was pinned or the newest since the last call. */
   Position takeOldestUsed();
+
+  /** The numbers of the snapshots that are pinned now, or were since the last call. */
+  List<Long> takeRead();
+
+  /** Spares these snapshots for a lease, if some must be given up. On the loop. */
+  void noteRead(Collection<Long> seqs);
+
+  /** The lease of the states before this one has ended, unless news of a use is on its way. */
+  Position closingBefore();
+
+  void setClosingBefore(Position position);
+
+  /** Whether a snapshot is one of those. A read that began now might not renew it in time. */
+  boolean isClosing(long seq);
 }

@@ -1,5 +1,6 @@
 package tessera.store.read;
 
+import java.time.Duration;
 import java.util.concurrent.atomic.AtomicInteger;
 import tessera.index.segment.Derived;
 import tessera.index.segment.IndexView;
@@ -11,17 +12,33 @@ import tessera.store.part.StoredSegment;
  * loop sets the flag and then looks at the count. So one of them always sees the other.
  */
 public final class State {
+  /** What reads on any node have shown of the need for a state, from the least to the most. */
+  enum Demand {
+    NONE,
+    /** It was read as the newest, and may have given a cursor. */
+    FIRST_PAGE,
+    /** It was read later, by an export or from a cursor. */
+    FURTHER_PAGE
+  }
+
+  /** News of a read of the newest state may take so long to come. */
+  private static final Duration NEWS_DELAY = Duration.ofSeconds(1);
+
   private final Manifest manifest;
   private final IndexView index;
   private final AtomicInteger readers = new AtomicInteger();
   private long publishedNanos;
   private volatile long usedNanos;
   private volatile boolean revoked;
+  private Demand demand = Demand.NONE;
+  private long readNanos;
+  private final long madeNanos;
 
   State(Manifest manifest, long publishedNanos, Derived derived) {
     this.manifest = manifest;
     this.publishedNanos = publishedNanos;
     this.usedNanos = publishedNanos;
+    this.madeNanos = publishedNanos;
     this.index =
         new IndexView(
             manifest.schema(),
@@ -51,6 +68,23 @@ public final class State {
 
   void markUsed(long nowNanos) {
     usedNanos = nowNanos;
+  }
+
+  /** Hears that some node has read it. On the loop. */
+  void markRead(long nowNanos) {
+    demand = nowNanos - madeNanos > NEWS_DELAY.toNanos() ? Demand.FURTHER_PAGE : Demand.FIRST_PAGE;
+    readNanos = nowNanos;
+    usedNanos = nowNanos;
+  }
+
+  /** Takes over from an earlier state of the same snapshot. */
+  void inheritDemand(State earlier) {
+    demand = earlier.demand;
+    readNanos = earlier.readNanos;
+  }
+
+  Demand demand(long nowNanos, Duration lease) {
+    return nowNanos - readNanos > lease.toNanos() ? Demand.NONE : demand;
   }
 
   IndexView index() {
