@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -127,6 +129,69 @@ class CursorsTest extends ServerFixture {
         .containsExactly("1", "2", "3");
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          'q':'sofa' | false
+          'q':'sofa' | true
+          'q':'sofa','sort':['stock:asc','best_match'] | false
+          'q':'sofa','sort':'stock:asc','distinct':'seller' | true
+          'q':'sofaa','typos':true | true
+          """)
+  void aNewestCursorKeepsTheSynonymsOfItsFirstPage(String search, boolean hasRuleAtFirst)
+      throws IOException {
+    String rule = "[{\"words\":[\"sofa\",\"couch\"]}]";
+    for (int n = 0; n < 9; n++) {
+      String text =
+          List.of("'title':'couch'", "'title':'sofa'", "'title':'couch','description':'sofa'")
+              .get(n % 3);
+      service.commit(
+          "{'put':{'id':'s%d','seller':'%d',%s}}".formatted(n, n / 2, text).replace('\'', '"'));
+    }
+    changeSynonymsTo(hasRuleAtFirst ? rule : "[]");
+    List<String> all = ok(send(search)).path("hits").findValuesAsString("id");
+    JsonNode page = ok(send(search + ",'limit':2"));
+    changeSynonymsTo(hasRuleAtFirst ? "[]" : rule);
+    assertThat(ok(send(search)).path("hits").findValuesAsString("id")).isNotEqualTo(all);
+
+    List<String> paged = new ArrayList<>(page.path("hits").findValuesAsString("id"));
+    while (page.has("next")) {
+      String after = page.get("next").stringValue();
+      page = ok(send(search + ",'limit':2,'newest':true,'after':'" + after + "'"));
+      paged.addAll(page.path("hits").findValuesAsString("id"));
+    }
+    assertThat(paged).isEqualTo(all);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true", "false"})
+  void aCursorThatCannotKeepItsSynonymsIsRefusedWhereTheyOrderTheHits(boolean hasTooMany)
+      throws IOException {
+    String byPrice = STAND + ",'sort':'price:asc'";
+    Formats formats = service.config.formats();
+    if (hasTooMany) {
+      List<String> many =
+          IntStream.range(0, 99).mapToObj(n -> "\"sideboardwithdrawers" + n + "\"").toList();
+      changeSynonymsTo("[{\"from\":\"stand\",\"to\":" + many + "}]");
+    } else {
+      service.config =
+          service.config.withFormats(
+              new Formats(
+                  formats.wire(), Formats.SECOND_LOG, formats.segment(), formats.analysis()));
+    }
+    String after = afterFirstPage(STAND) + ",'newest':true";
+    String afterByPrice = afterFirstPage(byPrice) + ",'newest':true";
+    assertThat(after).hasSizeLessThan(200);
+    ok(send(STAND + after));
+
+    changeSynonymsTo("[{\"words\":[\"tv\",\"telly\"]}]");
+    assertInvalid(send(STAND + after), "synonyms have changed");
+    ok(send(byPrice + afterByPrice));
+  }
+
   @Test
   void besideOlderReleasesItHasTheirFormatAndOutlivesThemButNoReindex() throws IOException {
     Config newest = service.config;
@@ -197,6 +262,17 @@ class CursorsTest extends ServerFixture {
             .withNextSchema(schema.toJson())
             .underNextSchema(seq)
             .withSynonyms(new SynonymRules(synonyms, seq));
+    readAs(schema, config);
+  }
+
+  private void changeSynonymsTo(String synonyms) {
+    service.commit("{\"delete\":{\"id\":\"nobody\"}}");
+    readAs(
+        Schema.listings(),
+        service.config.withSynonyms(new SynonymRules(synonyms, service.newestSeq())));
+  }
+
+  private void readAs(Schema schema, Config config) {
     var usual = service.onRead;
     service.onRead = terms -> usual.apply(terms).thenApply(pin -> new Changed(pin, schema, config));
   }

@@ -25,6 +25,7 @@ import tessera.index.search.page.Pager;
 import tessera.index.search.plan.DocBatch;
 import tessera.index.search.plan.FrequentRanges;
 import tessera.index.search.request.GetsRequest;
+import tessera.index.search.request.KeptSynonyms;
 import tessera.index.search.request.SearchAfter;
 import tessera.index.search.request.SearchRequest;
 import tessera.index.segment.IdFinder;
@@ -125,7 +126,8 @@ public final class Searcher {
       BytesRefBuilder json) {
     DocBatch batch = scratch.batch;
     FrequentRanges.of(view).note(request.query);
-    MatchTiers strata = MatchTiers.of(view, request.query, batch, checkpoint);
+    KeptSynonyms synonyms = after == null ? null : after.synonyms();
+    MatchTiers strata = MatchTiers.of(view, request.query, synonyms, batch, checkpoint);
     RankOrder ranked = new RankOrder(view, batch);
     Sidebar sidebar = new Sidebar(view, request, ranked, scratch.facets, checkpoint);
     long count = sidebar.count(request.facets.orElse(List.of()), strata);
@@ -157,7 +159,8 @@ public final class Searcher {
     }
     return hits.isEmpty() || hits.size() < request.limit
         ? Optional.empty()
-        : Optional.of(hits.getLast().place(request.fingerprint()));
+        : Optional.of(
+            new SearchAfter(hits.getLast().place(request.fingerprint()), strata.usedSynonyms()));
   }
 
   private static boolean find(

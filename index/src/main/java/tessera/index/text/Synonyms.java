@@ -7,6 +7,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.StringHelper;
 import org.apache.lucene.util.automaton.CharacterRunAutomaton;
 import org.apache.lucene.util.automaton.LevenshteinAutomata;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +37,9 @@ public final class Synonyms {
   private final Analysis analysis;
   private volatile @Nullable SynonymTable table;
 
+  /** 0 until it is first needed. */
+  private volatile long fingerprint;
+
   private Synonyms(String json, Analysis analysis) {
     this.json = json;
     this.analysis = analysis;
@@ -61,6 +66,14 @@ public final class Synonyms {
   /** False if the next query that needs them will take long to read the rules. */
   public boolean areReady() {
     return table != null || json.length() <= QUICKLY_READ_CHARS;
+  }
+
+  /** Tells these rules from others, on any node. */
+  public long fingerprint() {
+    if (fingerprint == 0) {
+      fingerprint = StringHelper.murmurhash3_x64_128(new BytesRef(json))[0] | 1;
+    }
+    return fingerprint;
   }
 
   /** The synonyms of a query's phrases. Rules are not chained. */

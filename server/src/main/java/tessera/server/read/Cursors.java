@@ -4,6 +4,9 @@ import static tessera.index.Refusal.Code.INVALID_REQUEST;
 
 import java.util.OptionalLong;
 import java.util.function.LongSupplier;
+import tessera.index.search.request.SearchAfter;
+import tessera.index.search.request.SearchRequest;
+import tessera.index.segment.IndexView;
 import tessera.store.Config;
 import tessera.store.Formats;
 import tessera.store.Token;
@@ -13,15 +16,31 @@ import tessera.store.Token;
  * decides the request's sequence, and is taken only where that is the same.
  *
  * <p>Earlier releases know no such hash, so it is left out while the cluster may have their nodes.
- * A cursor without it is tied to its query less closely, and outlasts no change of the schema.
+ * So are a page's synonyms. A cursor without them is tied to its query less closely, and outlasts
+ * no change of the schema.
  */
 record Cursors(Token snapshot, Config config, LongSupplier meaning) {
   Cursor at(byte[] place) {
-    boolean allKnowMeanings = config.formats().log() > Formats.SECOND_LOG;
     return new Cursor(
         snapshot,
-        allKnowMeanings ? OptionalLong.of(meaning.getAsLong()) : OptionalLong.empty(),
+        allKnowMeanings() ? OptionalLong.of(meaning.getAsLong()) : OptionalLong.empty(),
         place);
+  }
+
+  Cursor ofPage(SearchAfter last) {
+    return at(allKnowMeanings() ? last.encodeWithSynonyms() : last.encode());
+  }
+
+  /** As {@link #placeOf(Cursor)}, for what {@link #ofPage} gave. */
+  SearchAfter placeOf(Cursor cursor, SearchRequest request, IndexView view) {
+    byte[] place = placeOf(cursor);
+    if (cursor.meaning().isPresent()) {
+      return request.placeWithSynonyms(place, view.synonyms());
+    }
+    if (cursor.snapshot().seq() < config.synonyms().since()) {
+      request.requireOrderIgnoresSynonyms();
+    }
+    return request.place(place);
   }
 
   /** Throws {@code invalid_request} unless the request can go on exactly from the cursor. */
@@ -37,5 +56,9 @@ record Cursors(Token snapshot, Config config, LongSupplier meaning) {
               + " the hits, distinct, part and misfits must not change");
     }
     return cursor.place();
+  }
+
+  private boolean allKnowMeanings() {
+    return config.formats().log() > Formats.SECOND_LOG;
   }
 }

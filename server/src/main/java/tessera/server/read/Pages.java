@@ -38,14 +38,8 @@ final class Pages {
       Config config = read.config();
       var cursors = new Cursors(read.token(), config, () -> request.meaningIn(view));
       Cursor cursor = search.cursor();
-      if (cursor == null) {
-        return new Hits(request, cursors, null);
-      }
-      byte[] place = cursors.placeOf(cursor);
       return new Hits(
-          request,
-          cursors,
-          cursor.meaning().isPresent() ? request.placeOfSameMeaning(place) : request.place(place));
+          request, cursors, cursor == null ? null : cursors.placeOf(cursor, request, view));
     }
 
     @Override
@@ -59,7 +53,7 @@ final class Pages {
       Optional<SearchAfter> next =
           workspace.searcher().search(read.index(), request, after, checkpoint, answer.json());
       if (next.isPresent()) {
-        byte[] cursor = cursors.at(next.get().encode()).encodeAsAscii();
+        byte[] cursor = cursors.ofPage(next.get()).encodeAsAscii();
         answer.append(",\"next\":\"").append(cursor).append("\"");
       }
     }

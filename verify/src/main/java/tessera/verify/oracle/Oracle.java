@@ -220,7 +220,7 @@ public final class Oracle {
         return;
       }
       JsonNode request = Json.object().set("filter", dependent.where().orElseThrow());
-      List<Match> selected = matches(seq, selection(seq, request));
+      List<Match> selected = matches(seq, selection(seq, seq, request));
       selected.forEach(match -> runPlain(resolve(dependent, match.item().id())));
       matched.add(selected.size());
     }
@@ -328,17 +328,18 @@ public final class Oracle {
 
   /** The page after a place, which may come from an older snapshot, as with {@code newest}. */
   public Page search(long snapshot, JsonNode request, @Nullable Place after) {
-    return pages(snapshot, request).after(after);
+    return pages(snapshot, after == null ? snapshot : after.began, request).after(after);
   }
 
-  public Pages pages(long snapshot, JsonNode request) {
-    Search search = prepareSearch(snapshot, request);
+  /** Those of a search whose first page was in the snapshot {@code began}. */
+  public Pages pages(long snapshot, long began, JsonNode request) {
+    Search search = prepareSearch(snapshot, began, request);
     return search.pages(matches(snapshot, search.selection()));
   }
 
   /** Every match in rank order. It ignores {@code part}: slices are checked by their union. */
   public Stream<ObjectNode> export(long snapshot, JsonNode request) {
-    Search search = prepareSearch(snapshot, request);
+    Search search = prepareSearch(snapshot, snapshot, request);
     return matches(snapshot, search.selection()).stream()
         .sorted(Match.RANK_ORDER)
         .map(search::project);
@@ -349,21 +350,22 @@ public final class Oracle {
    * only a sample of the listings may be wrong about that.
    */
   public List<String> unknownWords(long snapshot, JsonNode request) {
-    return selection(snapshot, request).unknownWords();
+    return selection(snapshot, snapshot, request).unknownWords();
   }
 
-  private Search prepareSearch(long snapshot, JsonNode request) {
+  private Search prepareSearch(long snapshot, long began, JsonNode request) {
     Schema schema = schemaAt(snapshot);
     return new Search(
         request,
+        began,
         schema,
-        selection(snapshot, request),
-        other -> matches(snapshot, selection(snapshot, other)));
+        selection(snapshot, began, request),
+        other -> matches(snapshot, selection(snapshot, began, other)));
   }
 
-  private Selection selection(long snapshot, JsonNode request) {
+  private Selection selection(long snapshot, long began, JsonNode request) {
     Schema schema = schemaAt(snapshot);
-    Map.Entry<Long, JsonNode> rules = synonymsBySeq.floorEntry(snapshot);
+    Map.Entry<Long, JsonNode> rules = synonymsBySeq.floorEntry(began);
     return new Selection(
         request,
         rules == null ? MissingNode.getInstance() : rules.getValue(),

@@ -4,7 +4,11 @@ package tessera.verify.oracle;
 public final class Place {
   final Placed lastHit;
 
-  Place(Placed lastHit) {
+  /** The snapshot of the first page, whose synonyms hold for all. */
+  final long began;
+
+  Place(Placed lastHit, long began) {
+    this.began = began;
     this.lastHit = lastHit;
   }
 }

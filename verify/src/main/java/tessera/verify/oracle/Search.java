@@ -19,10 +19,15 @@ import tools.jackson.databind.node.ObjectNode;
 /**
  * Turns all of a request's matches into its answer: order, page, total and facets.
  *
+ * @param began the snapshot of its first page
  * @param matcher gives the matches of another request, in the same snapshot
  */
 record Search(
-    JsonNode request, Schema schema, Selection selection, Function<JsonNode, List<Match>> matcher) {
+    JsonNode request,
+    long began,
+    Schema schema,
+    Selection selection,
+    Function<JsonNode, List<Match>> matcher) {
   private static final int DEFAULT_LIMIT = 20;
   private static final int DEFAULT_COUNT_UP_TO = 1000;
   private static final int MAX_DISTINCT_TOTAL = 10_000;
@@ -56,7 +61,7 @@ record Search(
     Highlights highlights = new Highlights(request, schema, selection, items);
     boolean full = limit > 0 && hits.size() == limit;
     return new Page(
-        answer.setAll(counts), full ? new Place(hits.getLast()) : null, highlights::faultIn);
+        answer.setAll(counts), full ? new Place(hits.getLast(), began) : null, highlights::faultIn);
   }
 
   /** The members that every page shares. */

@@ -144,7 +144,7 @@ final class Comparison {
       long seq = search.seqs().get(page);
       expected =
           bySeq
-              .computeIfAbsent(seq, _ -> oracle.pages(seq, search.body()))
+              .computeIfAbsent(seq, _ -> oracle.pages(seq, search.seqs().getFirst(), search.body()))
               .after(page == 0 ? null : expected.next());
       JsonNode found = Json.parse(pages.get(page));
       assertThat(expected.differenceFrom(found)).as("page %d", page).isEmpty();

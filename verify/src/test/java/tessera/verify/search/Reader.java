@@ -39,14 +39,15 @@ final class Reader {
     BytesRefBuilder json = new BytesRefBuilder();
     Optional<SearchAfter> next;
     try {
-      SearchAfter place = after == null ? null : request.place(after);
+      SearchAfter place =
+          after == null ? null : request.placeWithSynonyms(after, snapshot.index().synonyms());
       next = searcher.search(snapshot.index(), request, place, () -> {}, json);
     } catch (RuntimeException failure) {
       throw new AssertionError(body + " at " + snapshot.token().seq(), failure);
     }
     return new Page(
         "{" + json.get().utf8ToString() + (next.isPresent() ? ",\"next\":1}" : "}"),
-        next.map(SearchAfter::encode).orElse(null));
+        next.map(SearchAfter::encodeWithSynonyms).orElse(null));
   }
 
   /**

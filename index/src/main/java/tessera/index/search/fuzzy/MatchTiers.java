@@ -10,6 +10,7 @@ import tessera.index.search.plan.Matches;
 import tessera.index.search.plan.Plan;
 import tessera.index.search.plan.Planner;
 import tessera.index.search.plan.UnionPostings;
+import tessera.index.search.request.KeptSynonyms;
 import tessera.index.search.request.Leniency;
 import tessera.index.search.request.Query;
 import tessera.index.segment.IndexView;
@@ -55,7 +56,17 @@ public final class MatchTiers {
   private @Nullable MatchTiers unfiltered;
 
   public static MatchTiers of(IndexView view, Query query, DocBatch batch, Runnable checkpoint) {
-    Wording wording = new Wording(view, query, batch, checkpoint);
+    return of(view, query, null, batch, checkpoint);
+  }
+
+  /** For a later page, whose cursor may have kept the synonyms of earlier rules. */
+  public static MatchTiers of(
+      IndexView view,
+      Query query,
+      @Nullable KeptSynonyms ofCursor,
+      DocBatch batch,
+      Runnable checkpoint) {
+    Wording wording = new Wording(view, query, ofCursor, batch, checkpoint);
     return new MatchTiers(view, query, wording, batch, checkpoint);
   }
 
@@ -140,6 +151,11 @@ public final class MatchTiers {
   /** Whether some match lacks a word. */
   public boolean fellBack() {
     return !hasExact(ENOUGH) && !near().isEmpty() && fellBack;
+  }
+
+  /** Those that have counted so far. */
+  public KeptSynonyms usedSynonyms() {
+    return wording.usedSynonyms();
   }
 
   public SoughtWords soughtWords() {

@@ -10,6 +10,7 @@ import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import tessera.index.postings.Postings;
 import tessera.index.search.plan.DocBatch;
+import tessera.index.search.request.KeptSynonyms;
 import tessera.index.search.request.Leniency;
 import tessera.index.search.request.Query;
 import tessera.index.segment.IndexView;
@@ -34,7 +35,7 @@ final class Wording {
   private final List<Term> literalWords;
   private final ParsedQuery query;
   private final Leniency leniency;
-  private final Synonyms synonyms;
+  private final QuerySynonyms synonyms;
   private final DocBatch batch;
   private final Runnable checkpoint;
   private final boolean hasSynonyms;
@@ -48,16 +49,22 @@ final class Wording {
   private @Nullable Boolean guessed;
   private int alternativeCount;
 
-  Wording(IndexView view, Query query, DocBatch batch, Runnable checkpoint) {
+  Wording(
+      IndexView view,
+      Query query,
+      @Nullable KeptSynonyms ofCursor,
+      DocBatch batch,
+      Runnable checkpoint) {
     this.view = view;
     this.query = query.parsed();
     literalWords = query.words();
     this.batch = batch;
     this.checkpoint = checkpoint;
     leniency = query.leniency();
-    synonyms = leniency.synonyms() ? view.synonyms() : Synonyms.NONE;
-    // They are not kept, since a long query that repeats a phrase may have millions.
-    synonyms.forEachOf(this.query, _ -> countAlternative());
+    Synonyms rules = leniency.synonyms() ? view.synonyms() : Synonyms.NONE;
+    synonyms = new QuerySynonyms(this.query, rules, ofCursor);
+    // They are not listed, since a long query that repeats a phrase may have millions.
+    synonyms.forEach(_ -> countAlternative());
     hasSynonyms = alternativeCount > 0;
     this.query.ids().forEach(this::findListing);
   }
@@ -70,6 +77,10 @@ final class Wording {
             && query.alternatives().isEmpty()
             && !hasSynonyms
             && named.isEmpty());
+  }
+
+  KeptSynonyms usedSynonyms() {
+    return synonyms.kept;
   }
 
   /** One for each segment. */
@@ -128,7 +139,7 @@ final class Wording {
       Guesses.of(term.word).forEach(term.guessed::add);
       if (leniency.typos()) {
         term.allowTyposOfUnknown(batch);
-        synonyms.despiteTypo(query, byPlace.indexOf(term)).forEach(this::addGuess);
+        synonyms.despiteTypo(byPlace.indexOf(term)).forEach(this::addGuess);
       }
     }
     return true;
@@ -187,7 +198,7 @@ final class Wording {
     distinct.forEach(term -> term.exact.name(named));
     query.alternatives().forEach(this::addExact);
     if (hasSynonyms) {
-      synonyms.forEachOf(query, this::addExact);
+      synonyms.forEach(this::addExact);
     }
     for (Alternative start : query.completions()) {
       byPlace

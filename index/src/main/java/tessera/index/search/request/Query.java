@@ -151,8 +151,8 @@ public final class Query {
 
   /**
    * Adds all that decides its matches and their order but for its {@link #fingerprint}: the text as
-   * typed, and what a snapshot's schema makes of it. Synonyms, like listings, may change between
-   * pages.
+   * typed, and what a snapshot's schema makes of it. A cursor {@linkplain KeptSynonyms keeps} its
+   * synonyms.
    */
   void addMeaningIn(IndexView view, Fingerprint meaning) {
     Schema schema = view.schema();

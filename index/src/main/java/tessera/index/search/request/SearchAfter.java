@@ -4,6 +4,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 import tessera.index.segment.Segment;
@@ -23,6 +24,8 @@ import tessera.index.segment.Segment;
  * </pre>
  */
 public final class SearchAfter implements Comparable<SearchAfter> {
+  static final String NO_CURSOR = "after: is not a cursor";
+
   private static final int FIXED_BYTES = 1 + 2 * Long.BYTES;
   private static final int KEY_BYTES = Long.BYTES + 1;
 
@@ -30,6 +33,7 @@ public final class SearchAfter implements Comparable<SearchAfter> {
   private final List<SortKey> keys;
   private final long rank;
   private final BytesRef id;
+  private final @Nullable KeptSynonyms synonyms;
 
   public SearchAfter(long fingerprint, long key, boolean lowerTier, long rank, BytesRef id) {
     this(fingerprint, List.of(new SortKey(key, lowerTier)), rank, id);
@@ -40,6 +44,26 @@ public final class SearchAfter implements Comparable<SearchAfter> {
     this.keys = keys;
     this.rank = rank;
     this.id = id;
+    synonyms = null;
+  }
+
+  /** The same place, among the hits that some synonyms gave. */
+  public SearchAfter(SearchAfter place, KeptSynonyms synonyms) {
+    fingerprint = place.fingerprint;
+    keys = place.keys;
+    rank = place.rank;
+    id = place.id;
+    this.synonyms = synonyms;
+  }
+
+  /** Null for an export's place, and for one that was read back from {@link #encode}. */
+  public @Nullable KeptSynonyms synonyms() {
+    return synonyms;
+  }
+
+  /** For {@link SearchRequest#placeWithSynonyms}. Earlier releases cannot read it. */
+  public byte[] encodeWithSynonyms() {
+    return Objects.requireNonNull(synonyms).encodeBefore(encode());
   }
 
   /** At most 400 bytes, for the request's {@code place} method. The caller adds a checksum. */
@@ -61,8 +85,7 @@ public final class SearchAfter implements Comparable<SearchAfter> {
     ByteBuffer in = ByteBuffer.wrap(encoded);
     int givenCount = encoded.length == 0 ? 0 : in.get();
     RequestBody.require(
-        givenCount > 0 && encoded.length > FIXED_BYTES + KEY_BYTES * givenCount,
-        "after: is not a cursor");
+        givenCount > 0 && encoded.length > FIXED_BYTES + KEY_BYTES * givenCount, NO_CURSOR);
     RequestBody.require(
         in.getLong() == fingerprint && givenCount == keyCount,
         "after: is the cursor of another request; q, how it is matched, filter, exclude,"

@@ -1,5 +1,7 @@
 package tessera.index.search.request;
 
+import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
@@ -10,6 +12,7 @@ import tessera.index.schema.Field;
 import tessera.index.schema.FieldType;
 import tessera.index.schema.Schema;
 import tessera.index.segment.IndexView;
+import tessera.index.text.Synonyms;
 import tools.jackson.databind.JsonNode;
 
 /** A valid search. Immutable. */
@@ -154,9 +157,31 @@ public final class SearchRequest {
     return SearchAfter.decode(encoded, fingerprint(), keyCount());
   }
 
-  /** The same, for a place that is known to be of a request with this one's {@link #meaningIn}. */
-  public SearchAfter placeOfSameMeaning(byte[] encoded) {
-    return SearchAfter.decode(encoded, SearchAfter.fingerprintIn(encoded), keyCount());
+  /**
+   * Reads back what {@link SearchAfter#encodeWithSynonyms} gave, for a request that is known to
+   * have had this one's {@link #meaningIn}.
+   *
+   * @param rules those of the snapshot in which it is to go on
+   */
+  public SearchAfter placeWithSynonyms(byte[] encoded, Synonyms rules) {
+    ByteBuffer in = ByteBuffer.wrap(encoded);
+    KeptSynonyms kept = KeptSynonyms.decode(in, query.parsed().words().size());
+    if (!kept.areAll() && !kept.areOf(rules.fingerprint())) {
+      requireOrderIgnoresSynonyms();
+    }
+    byte[] place = Arrays.copyOfRange(encoded, in.position(), encoded.length);
+    return new SearchAfter(
+        SearchAfter.decode(place, SearchAfter.fingerprintIn(place), keyCount()), kept);
+  }
+
+  /** Throws unless it can go on under new rules from a cursor that has kept none of the old. */
+  public void requireOrderIgnoresSynonyms() {
+    RequestBody.require(
+        query.words().isEmpty()
+            || !query.leniency().synonyms()
+            || !(sort.getLast() instanceof Order.BestMatch || distinct.isPresent()),
+        "after: the synonyms have changed, and this cursor does not hold those that ordered its"
+            + " hits; go on without newest, or start again from the first page");
   }
 
   /** Whether the hits are just the matches in order of one key. */
