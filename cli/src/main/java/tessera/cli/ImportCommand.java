@@ -3,10 +3,13 @@ package tessera.cli;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -21,7 +24,6 @@ import tessera.cli.feed.Ledger;
 import tessera.cli.feed.Mode;
 import tessera.cli.feed.Progress;
 import tessera.client.Operation;
-import tessera.client.TesseraException;
 import tessera.client.Writer;
 import tessera.client.Written;
 
@@ -33,6 +35,9 @@ final class ImportCommand implements Callable<Integer> {
   /** The ledger reports invalid rows, with their lines. */
   private static final Writer.Options WRITING =
       Writer.Options.DEFAULT.batchesInFlight(16).onInvalid((_, _) -> {});
+
+  /** For the batches in flight when it is stopped. In an outage they would take a minute. */
+  private static final Duration STOP_PATIENCE = Duration.ofSeconds(5);
 
   @Parameters(paramLabel = "FILE", description = "Or - for standard input.")
   Path file;
@@ -54,33 +59,50 @@ final class ImportCommand implements Callable<Integer> {
   @Spec CommandSpec spec;
 
   @Override
-  public Integer call() throws IOException, InterruptedException {
+  public Integer call() throws Exception {
     if (!Format.isStandardStream(file) && !Files.exists(file)) {
       throw new Failure(file + " does not exist");
     }
     Format layout = format.of(file);
     var progress = new Progress(spec.commandLine().getErr());
     var ledger = new Ledger(progress, fromLine);
-    try (var cluster = Connection.to(target);
-        var importer = new Importer(file, layout, dialect, mode, cluster.schema(), progress);
-        Writer writer = cluster.tessera().writer(WRITING)) {
-      Catalogue catalogue = Catalogue.of(cluster.tessera());
-      importer.run(fromLine, catalogue, dryRun ? ImportCommand::pretend : writer::submit, ledger);
-    } catch (IOException | TesseraException e) {
-      if (!dryRun && ledger.resumeLine() > fromLine) {
-        progress.say(
-            "Stopped after %s. Run it again, with --from-line %d to skip what is done."
-                .formatted(progress.tally(ledger.imported()), ledger.resumeLine()));
-      }
-      if (Thread.interrupted()) {
-        throw new InterruptedException();
-      }
-      throw e;
+    var work = new FutureTask<>(() -> importAll(layout, progress, ledger));
+    Thread worker = Thread.ofPlatform().name("import").daemon().start(work);
+    try {
+      work.get();
+    } catch (InterruptedException stopped) {
+      worker.interrupt();
+      worker.join(STOP_PATIENCE);
+      sayWhereToGoOn(ledger, progress);
+      throw stopped;
+    } catch (ExecutionException failed) {
+      sayWhereToGoOn(ledger, progress);
+      throw failed.getCause() instanceof Exception cause ? cause : failed;
     } finally {
       progress.clear();
     }
     spec.commandLine().getOut().println(summary(ledger, progress));
     return ledger.rejected() == 0 ? 0 : 1;
+  }
+
+  /** No interrupt ends a read of a pipe or a writer's last wait, so this has its own thread. */
+  private Ledger importAll(Format layout, Progress progress, Ledger ledger) throws IOException {
+    try (var cluster = Connection.to(target);
+        var importer = new Importer(file, layout, dialect, mode, cluster.schema(), progress);
+        Writer writer = cluster.tessera().writer(WRITING)) {
+      Catalogue catalogue = Catalogue.of(cluster.tessera());
+      importer.run(fromLine, catalogue, dryRun ? ImportCommand::pretend : writer::submit, ledger);
+    }
+    return ledger;
+  }
+
+  private void sayWhereToGoOn(Ledger ledger, Progress progress) {
+    long line = ledger.resumeLine();
+    if (!dryRun && line > fromLine) {
+      progress.say(
+          "Stopped after %s. Run it again, with --from-line %d to skip what is done."
+              .formatted(progress.tally(ledger.imported()), line));
+    }
   }
 
   private static CompletableFuture<Written> pretend(Operation operation) {

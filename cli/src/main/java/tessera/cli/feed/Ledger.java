@@ -1,8 +1,10 @@
 package tessera.cli.feed;
 
+import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
@@ -17,7 +19,10 @@ public final class Ledger {
   private static final ThreadLocal<Map.Entry<List<String>, Set<String>>> LAST_LIST =
       ThreadLocal.withInitial(() -> Map.entry(List.of(), Set.of()));
 
+  private record Sent(long line, CompletableFuture<?> settling) {}
+
   private final Progress progress;
+  private final Queue<Sent> unsettled = new ArrayDeque<>();
   private final AtomicLong imported = new AtomicLong();
   private final AtomicLong rejected = new AtomicLong();
   private final LongAccumulator firstUnwritten = new LongAccumulator(Math::min, Long.MAX_VALUE);
@@ -49,9 +54,17 @@ public final class Ledger {
     return stale.get();
   }
 
-  /** Once the writer is closed: every row before this line is imported, or was reported. */
-  public long resumeLine() {
-    return Math.min(nextLine, firstUnwritten.get());
+  /** Every row before this line is imported, or was reported. Any thread may ask, at any time. */
+  public synchronized long resumeLine() {
+    dropSettled();
+    long firstOpen = unsettled.isEmpty() ? nextLine : unsettled.element().line;
+    return Math.min(firstOpen, firstUnwritten.get());
+  }
+
+  private void dropSettled() {
+    while (!unsettled.isEmpty() && unsettled.element().settling.isDone()) {
+      unsettled.remove();
+    }
   }
 
   void reject(long line, String cause) {
@@ -64,11 +77,12 @@ public final class Ledger {
     return !hasSent && rejected.get() == 0;
   }
 
-  void sent(long line, String id, boolean isPatch, CompletableFuture<Written> outcome) {
+  synchronized void sent(
+      long line, String id, boolean isPatch, CompletableFuture<Written> outcome) {
     hasSent = true;
     // The next row may share this line, so the line itself is read again.
     nextLine = line;
-    var _ =
+    CompletableFuture<?> settling =
         outcome.whenComplete(
             (written, failure) -> {
               if (failure == null) {
@@ -83,6 +97,8 @@ public final class Ledger {
                 firstUnwritten.accumulate(line);
               }
             });
+    dropSettled();
+    unsettled.add(new Sent(line, settling));
   }
 
   void repeat(long line, long earlierLine, String id) {
