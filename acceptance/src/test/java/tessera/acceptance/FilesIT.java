@@ -5,6 +5,10 @@ import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.io.OutputStream;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -144,6 +148,98 @@ class FilesIT {
   }
 
   @Test
+  void aPipeIsSpoiltByAKillBeforeTheFirstListing() throws Exception {
+    try (var silent = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      Process export =
+          new ProcessBuilder(
+                  "sh",
+                  "-c",
+                  "\"$0\" export --to 127.0.0.1:$1 | cat",
+                  TESSERA,
+                  "" + silent.getLocalPort())
+              .start();
+      try (Socket _ = silent.accept()) {
+        export
+            .children()
+            .filter(child -> child.info().command().orElse("").endsWith("java"))
+            .forEach(ProcessHandle::destroyForcibly);
+        assertThat(export.getInputStream()).asString(UTF_8).contains("INCOMPLETE");
+      }
+    }
+  }
+
+  /** Lines of 128 bytes fill a pipe exactly, so that a plain cut would fall between two. */
+  @Test
+  void anExportThatIsKilledWithAllItsProcessesDoesNotImport() throws Exception {
+    try (Writer writer = tessera.writer()) {
+      IntStream.range(10_000, 15_000)
+          .forEach(n -> writer.put(Map.of("id", "" + n, "title", "x".repeat(102))));
+    }
+    Process export = new ProcessBuilder(TESSERA, "export", "--to", address()).start();
+    while (export.isAlive() && export.getInputStream().available() < 1 << 15) {
+      Thread.sleep(10);
+    }
+    export.descendants().forEach(ProcessHandle::destroyForcibly);
+    byte[] cut = export.getInputStream().readNBytes(export.getInputStream().available());
+    export.destroyForcibly().waitFor();
+
+    assertThat(cut.length).isBetween(1 << 15, 5000 * 127);
+    assertThat(runOn(cut, "import", "-").status).isEqualTo(1);
+    Outcome ofNothing = runOn(new byte[0], "import", "-");
+    assertThat(ofNothing.status).isEqualTo(1);
+    assertThat(ofNothing.output).contains("is empty");
+  }
+
+  @Test
+  void aDescriptorIsWrittenToAndItsFileIsNotReplaced() throws Exception {
+    tessera.put(Map.of("id", "a"));
+    Path file = Files.writeString(directory.resolve("log"), "old\n");
+    String export = "\"$0\" export --format ndjson --to $1";
+    String script = "{ %s /dev/stdout; %<s /dev/fd/3 3>&1 >&2; } >>log".formatted(export);
+    var shell = new ProcessBuilder("sh", "-c", script, TESSERA, address());
+    assertThat(shell.directory(directory.toFile()).start().waitFor()).isZero();
+    assertThat(file).hasContent("old\n{\"id\":\"a\"}\n{\"id\":\"a\"}\n");
+  }
+
+  @Test
+  void aTableOfLargeListingsIsExported() throws Exception {
+    try (Writer writer = tessera.writer()) {
+      IntStream.range(0, 200)
+          .forEach(n -> writer.put(Map.of("id", "" + n, "notes", "x".repeat(400_000))));
+    }
+    assertThat(run("export", "large.csv.gz").output).contains("Exported 200 listings");
+  }
+
+  @Test
+  void anImportThatIsStoppedInAnOutageSaysWhereToGoOn(@TempDir Path data) throws Exception {
+    Path file = directory.resolve("in.ndjson");
+    Files.write(file, IntStream.range(0, 300_000).mapToObj("{\"id\":%d}"::formatted).toList());
+    try (LocalCluster own = LocalCluster.create(data, 1, Testbed.limits(15, 300, 0));
+        Tessera client = Tessera.connect(own.nodes().getFirst().address().http())) {
+      String to = "--to=" + own.nodes().getFirst().address().http();
+      Process importing = new ProcessBuilder(TESSERA, "import", file.toString(), to).start();
+      while (importing.isAlive() && client.get("50000").isEmpty()) {
+        Thread.sleep(10);
+      }
+      for (var node : own.nodes()) {
+        node.pause();
+      }
+      importing.toHandle().destroy();
+      String said = new String(importing.getErrorStream().readAllBytes(), UTF_8);
+      for (var node : own.nodes()) {
+        node.resume();
+      }
+
+      assertThat(said).contains("--from-line", "interrupted");
+      int line = Integer.parseInt(said.replaceFirst("(?s).*--from-line (\\d+).*", "$1"));
+      try (ExportStream export = client.export(Query.all().fresh())) {
+        assertThat(export.stream().filter(each -> Integer.parseInt(each.id()) < line - 1).count())
+            .isEqualTo(line - 1);
+      }
+    }
+  }
+
+  @Test
   void argumentsMeanTheSameWithNoLocale() throws Exception {
     tessera.put(Map.of("id", "k1", "brand", "Müller"));
     String search = "exec \"$0\" \"$@\" --filter \"brand=$(printf 'M\\%sller')\"";
@@ -274,11 +370,19 @@ class FilesIT {
   }
 
   private Outcome run(String... arguments) throws IOException, InterruptedException {
+    return runOn(new byte[0], arguments);
+  }
+
+  private Outcome runOn(byte[] input, String... arguments)
+      throws IOException, InterruptedException {
     List<String> command = new ArrayList<>(List.of(TESSERA));
     command.addAll(List.of(arguments));
     command.add("--to=" + address());
     Process process =
         new ProcessBuilder(command).directory(directory.toFile()).redirectErrorStream(true).start();
+    try (OutputStream in = process.getOutputStream()) {
+      in.write(input);
+    }
     String output = new String(process.getInputStream().readAllBytes(), UTF_8);
     return new Outcome(process.waitFor(), output);
   }

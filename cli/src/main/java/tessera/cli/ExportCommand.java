@@ -21,6 +21,7 @@ import tessera.cli.feed.Layout;
 import tessera.cli.feed.Lines;
 import tessera.cli.feed.Output;
 import tessera.cli.feed.Progress;
+import tessera.client.Listing;
 import tessera.client.Query;
 import tessera.client.Tessera;
 import tessera.index.schema.Field;
@@ -83,7 +84,7 @@ final class ExportCommand implements Callable<Integer> {
 
   /** Whoever reads its pipe must not take a mistyped command for an empty catalogue. */
   void onMisuse() {
-    if (Format.isStandardStream(file)
+    if (Output.isStandardOutput(file)
         && Stream.ofNullable(System.console()).noneMatch(Console::isTerminal)) {
       spec.commandLine().getOut().append(Output.SPOILER).flush();
     }
@@ -159,12 +160,13 @@ final class ExportCommand implements Callable<Integer> {
           .distinct()
           .toList();
     }
-    Stream<String> stored =
-        cluster.tessera().search(query.limit(COLUMN_SAMPLE)).hits().stream()
-            .flatMap(hit -> hit.json().propertyNames().stream());
-    return Stream.concat(cluster.schema().fields().stream().map(Field::name), stored)
-        .map(Carried::escape)
-        .distinct()
-        .toList();
+    try (Stream<Listing> all = cluster.tessera().export(query).stream()) {
+      Stream<String> stored =
+          all.limit(COLUMN_SAMPLE).flatMap(listing -> listing.json().propertyNames().stream());
+      return Stream.concat(cluster.schema().fields().stream().map(Field::name), stored)
+          .map(Carried::escape)
+          .distinct()
+          .toList();
+    }
   }
 }

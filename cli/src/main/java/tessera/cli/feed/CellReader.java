@@ -23,7 +23,9 @@ final class CellReader {
   /** The elided century of {@code '47} or {@code '65-70}. */
   private static final Pattern YEAR = Pattern.compile("'\\d\\d([-/]'?\\d\\d)?");
 
-  private static final Pattern ONE_NUMBER = Pattern.compile("\\[\\s*\\d+\\s*]");
+  /** One integer in brackets, or integers or quoted texts with no commas, as NumPy prints them. */
+  private static final Pattern NEARLY_LIST =
+      Pattern.compile("(?s)\\[\\s*+(\\d[\\d\\s]*+|[\"'].*[\"']\\s*+)]");
 
   private static final ObjectReader LISTS =
       Json.MAPPER.reader().with(JsonReadFeature.ALLOW_SINGLE_QUOTES);
@@ -82,11 +84,11 @@ final class CellReader {
         && field.type() == FieldType.ATTRIBUTES
         && Attributes.nameIn(field).isEmpty()) {
       members.set(name, attributes(text, name));
-    } else if (field != null && mayBeListOfOne(text, field)) {
+    } else if (field != null && mayBeList(text, field)) {
       throw BadRow.value(
           name,
           text,
-          "may be a list: give --split '%s=,' or write it as a JSON list of text".formatted(name));
+          "may be a list: write it as a JSON list of text, or give --split '%s=,'".formatted(name));
     } else if (field == null && isTyped) {
       members.set(name, Cells.readTyped(text));
     } else {
@@ -94,11 +96,12 @@ final class CellReader {
     }
   }
 
-  private boolean mayBeListOfOne(String text, Field field) {
+  private boolean mayBeList(String text, Field field) {
     return !isExport
         && field.type() == FieldType.KEYWORD
         && !split.contains(field.name())
-        && ONE_NUMBER.matcher(text).matches();
+        && NEARLY_LIST.matcher(text).matches()
+        && !listOrText(text).isArray();
   }
 
   private static ObjectNode attributes(String text, String name) {

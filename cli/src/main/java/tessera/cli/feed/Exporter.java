@@ -32,7 +32,7 @@ public final class Exporter {
 
   /** Returns the number of listings. The query must name its snapshot. */
   public long run(Query query, int parts, Output output) throws IOException, InterruptedException {
-    output.write(layout.start());
+    output.start(layout);
     copyParts(query, parts, output);
     output.write(layout.end());
     output.finish();

@@ -22,14 +22,15 @@ import tessera.index.schema.Schema;
 record Header(long line, char separator, List<String> columns, boolean padded, Look look) {
   /** Both kinds of export have a byte-order mark, {@code id} first, and CRLF. */
   enum Look {
-    /** Every name but {@code id} is in quotes that it does not need, as only an export has them. */
+    /** Every name but {@code id} is in quotes that it does not need, and so is the first id. */
     EXPORT,
     /** Every name is in quotes, as from an earlier release's export, or from PowerShell. */
     QUOTED,
     OTHER
   }
 
-  static final Pattern OF_EXPORT = Pattern.compile("id([,\t])\"[^\",;\\s]+\"(\\1\"|\r\n)");
+  static final Pattern OF_EXPORT =
+      Pattern.compile("id([,\t])\"[^\",;\\s]+\"(?:\\1(?:\"[^\"]*+\")++)*+\r\n(?:\"|\\1|\\z)");
   private static final Pattern ALL_QUOTED = Pattern.compile("\"id\"([,\t]\"[^\r\n]*\")?\r\n");
   private static final int MAX_LINE = 20;
 

@@ -13,7 +13,7 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.StringNode;
 
 /** An export's text: its start, runs of listings with a separator between them, and its end. */
-public record Layout(String start, Items items, String separator, String end) {
+public record Layout(String start, Items items, String separator, String end, Cuts cuts) {
   /** Tells spreadsheets that the file is UTF-8. */
   private static final String BYTE_ORDER_MARK = "\uFEFF";
 
@@ -25,10 +25,13 @@ public record Layout(String start, Items items, String separator, String end) {
   /** The columns matter only to a table. */
   public static Layout of(Format format, Lines lines, List<String> columns) throws IOException {
     return switch (format) {
-      case NDJSON -> new Layout("", listings -> joined(listings, lines, "\n") + "\n", "", "");
-      case JSON -> new Layout("[\n", listings -> joined(listings, lines, ",\n"), ",\n", "\n]\n");
-      case CSV -> table(',', lines, columns);
-      case TSV -> table('\t', lines, columns);
+      case NDJSON ->
+          new Layout("", listings -> joined(listings, lines, "\n") + "\n", "", "", Cuts.IN_A_LINE);
+      case JSON ->
+          new Layout(
+              "[\n", listings -> joined(listings, lines, ",\n"), ",\n", "\n]\n", Cuts.ANYWHERE);
+      case CSV -> table(',', lines, lines.vouchedFor(columns));
+      case TSV -> table('\t', lines, lines.vouchedFor(columns));
       case XML -> throw new IOException("XML is only imported: export NDJSON, JSON, CSV or TSV");
     };
   }
@@ -47,7 +50,11 @@ public record Layout(String start, Items items, String separator, String end) {
     String signed = header.toString().replaceFirst("^\"id\"", "id");
     String start = Header.OF_EXPORT.matcher(signed).lookingAt() ? signed : header.toString();
     return new Layout(
-        BYTE_ORDER_MARK + start, listings -> rows(listings, separator, lines, columns), "", "");
+        BYTE_ORDER_MARK + start,
+        listings -> rows(listings, separator, lines, columns),
+        "",
+        "",
+        Cuts.IN_QUOTES);
   }
 
   private static String rows(

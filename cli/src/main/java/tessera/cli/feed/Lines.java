@@ -1,6 +1,8 @@
 package tessera.cli.feed;
 
 import java.io.IOException;
+import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tessera.client.Listing;
 import tessera.index.schema.Attributes;
@@ -23,6 +25,13 @@ public final class Lines {
     this.schema = schema;
     this.names = new Names(schema, new Dialect());
     this.misfit = misfit;
+  }
+
+  /** A table's columns, with one more if an import would doubt what they are for. */
+  List<String> vouchedFor(List<String> columns) {
+    return names.doubtfulAmong(columns).isEmpty()
+        ? columns
+        : Stream.concat(columns.stream(), Stream.of(Carried.VERBATIM)).toList();
   }
 
   /** For a table, whose header vouches for all its names. */

@@ -195,7 +195,7 @@ final class Listings {
     BigDecimal exact = new BigDecimal(json);
     BigDecimal sure = exact.round(SURE_DIGITS);
     boolean isFloatError =
-        exact.scale() > field.places()
+        exact.stripTrailingZeros().scale() > field.places()
             && sure.scale() > field.places()
             && sure.stripTrailingZeros().scale() <= field.places();
     return isFloatError ? sure.stripTrailingZeros().toPlainString() : json;

@@ -21,6 +21,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tessera.cli.feed.Dialect.DateStyle;
+import tessera.index.schema.Times;
 
 /**
  * A date, and perhaps a time, as people write them, with every meaning that they could have.
@@ -33,9 +34,6 @@ record Moment(Map<DateStyle, LocalDate> readings, LocalTime time, @Nullable Zone
       Pattern.compile(
           "(?i)(?<date>.*?\\d)(?:(?:T|,? +)(?<time>\\d\\d?:\\d\\d(?::\\d\\d(?:[.,]\\d{1,9})?)?)"
               + " ?(?<half>[AP]M)? ?(?<zone>UTC|GMT|Z)?(?<offset>[+-]\\d\\d(?::?\\d\\d)?)?)?");
-  private static final Pattern RFC_3339 =
-      Pattern.compile(
-          "\\d{4}-\\d\\d-\\d\\d[Tt]\\d\\d:\\d\\d:\\d\\d(\\.\\d+)?([Zz]|[+-]\\d\\d:\\d\\d)");
   private static final Pattern GAPS = Pattern.compile("[-/., ]+");
   private static final List<DateTimeFormatter> EITHER_ORDER =
       Stream.of("uuuu M d", "[EEE ]d MMM uuuu", "d MMMM uuuu", "[EEE ]MMM d uuuu", "MMMM d uuuu")
@@ -45,8 +43,9 @@ record Moment(Map<DateStyle, LocalDate> readings, LocalTime time, @Nullable Zone
       Map.of(DMY, format("d M uuuu"), MDY, format("M d uuuu"));
   private static final DateTimeFormatter OF_12_HOURS = format("hh:mm[:ss[.SSS]]a");
 
+  /** Whether a node takes it as it is. */
   static boolean isRfc3339(String text) {
-    return RFC_3339.matcher(text).matches();
+    return Times.epochMicros(text).isPresent();
   }
 
   static Optional<Moment> parse(String text) {

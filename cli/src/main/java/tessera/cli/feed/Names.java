@@ -9,9 +9,11 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
+import tessera.index.schema.Attributes;
 import tessera.index.schema.Field;
 import tessera.index.schema.FieldType;
 import tessera.index.schema.Schema;
@@ -107,12 +109,40 @@ final class Names {
     if (field == null) {
       unmetByLooseName.remove(loose(column));
       String name = renamesByLooseName.getOrDefault(loose(column), column);
-      field = isIndexed(name) ? name : fieldsByLooseName.getOrDefault(loose(name), name);
+      field = spelt(name);
       if (remembered.size() < MAX_REMEMBERED) {
         remembered.put(column, field);
       }
     }
     return field;
+  }
+
+  /** A field's name, also where it stands before an attribute's, as the schema spells it. */
+  private String spelt(String name) {
+    String field = isIndexed(name) ? name : fieldsByLooseName.get(loose(name));
+    int dot = name.indexOf('.');
+    if (field != null || dot < 0) {
+      return field != null ? field : name;
+    }
+    String attribute = spelt(name.substring(0, dot)) + name.substring(dot);
+    return Attributes.resolve(attribute, schema).isPresent() ? attribute : name;
+  }
+
+  /**
+   * A column that in anybody's table but an export would be for a field, which has no column of its
+   * own. An export with such a member says that it is one by {@link Carried#VERBATIM}.
+   */
+  Optional<String> doubtfulAmong(List<String> columns) {
+    return columns.stream()
+        .filter(column -> !isIndexed(column) && !isRenamed(column))
+        .filter(
+            column -> {
+              String meant = fieldOf(column);
+              boolean isAttribute = Attributes.resolve(meant, schema).isPresent();
+              String field = isAttribute ? meant.substring(0, meant.indexOf('.')) : meant;
+              return isIndexed(field) && !columns.contains(field);
+            })
+        .findFirst();
   }
 
   /** Only {@code --map} makes it another. */

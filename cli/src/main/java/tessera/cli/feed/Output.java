@@ -6,40 +6,75 @@ import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
+import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Where an export goes. A file is written under another name, and gets its own only when it is
- * whole. A pipe cannot be taken back, so one that is not whole ends with a line that no parser of
+ * whole. A {@link Pipe} cannot be taken back, so one that fails ends with a line that no parser of
  * CSV or JSON accepts.
  */
 public final class Output implements AutoCloseable {
   public static final String SPOILER = "\n\"THIS EXPORT FAILED AND IS INCOMPLETE\n";
 
+  private static final Pattern DESCRIPTORS = Pattern.compile("/dev/fd|/proc/\\d+(/task/\\d+)?/fd");
+  private static final Path STANDARD_OUTPUT = Path.of("/dev/stdout");
+
   private record Piece(byte[] plain, byte[] stored) {}
 
   private final Path file;
   private final @Nullable GzipMember gzip;
-  private final @Nullable Path partial;
+  private final Path partial;
   private final FileOutputStream out;
+  private final @Nullable Pipe pipe;
+  private Cuts cuts = Cuts.ANYWHERE;
   private boolean hasItems;
   private boolean whole;
 
   public Output(Path name) throws IOException {
     gzip = Format.isGzip(name) ? new GzipMember() : null;
-    boolean piped = Format.isStandardStream(name);
-    boolean exists = !piped && Files.exists(name);
-    if (piped || (exists && !Files.isRegularFile(name))) {
-      file = name;
-      partial = null;
-      out = piped ? new FileOutputStream(FileDescriptor.out) : new FileOutputStream(name.toFile());
+    boolean isStandard = isStandardOutput(name);
+    boolean exists = !isStandard && Files.exists(name);
+    boolean isStream = isStandard || (exists && (!Files.isRegularFile(name) || isDescriptor(name)));
+    file = exists && !isStream ? name.toRealPath() : name;
+    partial = Path.of(file + "." + ProcessHandle.current().pid() + ".partial");
+    if (isStandard) {
+      out = new FileOutputStream(FileDescriptor.out);
+      pipe = new Pipe(out, Redirect.INHERIT);
+    } else if (isStream) {
+      out = new FileOutputStream(name.toFile(), /* append= */ true);
+      pipe = new Pipe(out, Redirect.appendTo(name.toFile()));
     } else {
-      file = exists ? name.toRealPath() : name;
-      partial = Path.of(file + "." + ProcessHandle.current().pid() + ".partial");
       out = new FileOutputStream(partial.toFile());
+      pipe = null;
     }
+  }
+
+  /** Whether the name is {@code -}, or one such as {@code /dev/stdout}. */
+  public static boolean isStandardOutput(Path name) {
+    try {
+      return Format.isStandardStream(name)
+          || (Files.isSameFile(name, STANDARD_OUTPUT) && isDescriptor(name));
+    } catch (IOException absent) {
+      return false;
+    }
+  }
+
+  /** Whether a file that exists is named by a descriptor, which somebody has opened for us. */
+  private static boolean isDescriptor(Path name) throws IOException {
+    Path link = name.toAbsolutePath();
+    Path directory = link.resolveSibling(".").toRealPath();
+    return DESCRIPTORS.matcher(directory.toString()).matches()
+        || (Files.isSymbolicLink(link)
+            && isDescriptor(directory.resolve(Files.readSymbolicLink(link))));
+  }
+
+  void start(Layout layout) throws IOException {
+    cuts = gzip == null ? layout.cuts() : Cuts.ANYWHERE;
+    write(layout.start());
   }
 
   void write(String text) throws IOException {
@@ -58,11 +93,13 @@ public final class Output implements AutoCloseable {
     }
   }
 
-  void finish() throws IOException {
+  synchronized void finish() throws IOException {
     if (gzip != null) {
-      out.write(gzip.end());
+      send(gzip.end());
     }
-    if (partial != null) {
+    if (pipe != null) {
+      pipe.end();
+    } else {
       out.getFD().sync();
       Files.move(partial, file, ATOMIC_MOVE);
     }
@@ -70,12 +107,14 @@ public final class Output implements AutoCloseable {
   }
 
   @Override
-  public void close() throws IOException {
-    try (out) {
-      if (partial != null) {
+  public synchronized void close() throws IOException {
+    try (out;
+        pipe) {
+      if (pipe == null) {
         Files.deleteIfExists(partial);
       } else if (!whole) {
         write(SPOILER);
+        pipe.end();
       }
     }
   }
@@ -87,8 +126,16 @@ public final class Output implements AutoCloseable {
 
   private synchronized void append(Piece piece) throws IOException {
     if (gzip != null) {
-      out.write(gzip.before(piece.plain));
+      send(gzip.before(piece.plain));
     }
-    out.write(piece.stored);
+    send(piece.stored);
+  }
+
+  private void send(byte[] bytes) throws IOException {
+    if (pipe == null) {
+      out.write(bytes);
+    } else {
+      pipe.write(bytes, cuts.in(bytes));
+    }
   }
 }

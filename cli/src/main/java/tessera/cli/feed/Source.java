@@ -26,6 +26,11 @@ final class Source implements AutoCloseable {
     modified = isCopied ? null : Files.getLastModifiedTime(file);
     channel = isCopied ? copyOf(file) : FileChannel.open(file);
     sizeBytes = channel.size();
+    if (isCopied && sizeBytes == 0) {
+      channel.close();
+      throw new IOException(
+          "the input is empty, as it is when the program that writes it has failed; for no listings, send [] with --format json");
+    }
   }
 
   long sizeBytes() {

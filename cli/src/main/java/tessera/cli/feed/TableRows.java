@@ -10,6 +10,7 @@ import java.io.UncheckedIOException;
 import java.util.BitSet;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Optional;
 import java.util.regex.Pattern;
 import org.apache.commons.io.IOUtils;
 import tessera.index.Json;
@@ -223,6 +224,15 @@ final class TableRows implements Rows {
     if (!names.unmet().isEmpty()) {
       throw new IOException(
           "--map names %s, but the columns are %s".formatted(names.unmet(), header.columns()));
+    }
+    if (header.look() == Header.Look.EXPORT && !header.columns().contains(Carried.VERBATIM)) {
+      Optional<String> doubtful = names.doubtfulAmong(header.columns());
+      if (doubtful.isPresent()) {
+        throw new IOException(
+            ("the table looks like an export, in which \"%s\" is outside the schema: give --map"
+                    + " '%<s=%s' if it is that field, or else --map with another name")
+                .formatted(doubtful.get(), names.fieldOf(doubtful.get())));
+      }
     }
     if (!fields.contains(Names.ID)) {
       throw new IOException("no column is called id: name one with --map COLUMN=id");

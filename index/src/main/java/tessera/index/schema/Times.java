@@ -8,7 +8,7 @@ import java.util.OptionalLong;
  * Reads RFC 3339 times. The JDK's ISO formats are a different language: they take a time with no
  * seconds, and refuse a tenth fractional digit and most leap seconds.
  */
-final class Times {
+public final class Times {
   // Shapes, in which 0 stands for any digit. A regular expression took a tenth of all parsing.
   private static final String DATE = "0000-00-00";
   private static final String CLOCK = "00:00:00";
@@ -20,7 +20,7 @@ final class Times {
   private Times() {}
 
   /** Microseconds since 1970, finer digits dropped; empty if this is no RFC 3339 time. */
-  static OptionalLong epochMicros(String time) {
+  public static OptionalLong epochMicros(String time) {
     if (time.length() <= FRACTION_AT
         || !hasShape(time, 0, DATE)
         || "Tt ".indexOf(time.charAt(DATE.length())) < 0

@@ -1,0 +1,156 @@
+package tessera.cli.feed;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.lang.ProcessBuilder.Redirect;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tessera.index.schema.Schema;
+
+/** Exports as an import finds them: whole, cut, or only seeming to be exports. */
+class ExportsTest {
+  private static final String ROW = "\"a\",\"Mug \"\"é\"\"\r\ntall\",,\"1.50\"\r\n";
+
+  @TempDir Path directory;
+  private ImportRun run;
+
+  @BeforeEach
+  void prepare() {
+    run = new ImportRun(directory);
+    run.schema = Schema.listings().with("{\"specs\": {\"type\": \"attributes\"}}");
+  }
+
+  @Test
+  void noCutThatAnExportMayHaveImports() throws IOException {
+    assertNoCutImports(
+        "a.csv", Cuts.IN_QUOTES, "\uFEFFid,\"title\",\"brand\",\"price\"\r\n" + ROW + ROW);
+    assertNoCutImports(
+        "a.ndjson", Cuts.IN_A_LINE, "{\"id\":\"a\",\"title\":\"Mug\",\"b\":{}}\n{\"id\":\"é\"}\n");
+  }
+
+  private void assertNoCutImports(String name, Cuts cuts, String text) throws IOException {
+    byte[] whole = text.getBytes(UTF_8);
+    run.of(name, whole);
+    assertThat(run.ledger.rejected()).as(run.said()).isZero();
+    assertThat(cuts.in(whole).stream())
+        .hasSizeGreaterThan(20)
+        .noneMatch(length -> imports(name, Arrays.copyOf(whole, length)));
+  }
+
+  private boolean imports(String name, byte[] bytes) {
+    var fresh = new ImportRun(directory);
+    try {
+      fresh.of(name, bytes);
+      return fresh.ledger.rejected() == 0;
+    } catch (IOException refused) {
+      return false;
+    }
+  }
+
+  @Test
+  void everyWriteToAPipeButTheLastIsAtomicAndEndsInAListing() throws IOException {
+    Path file = directory.resolve("piped");
+    List<String> writes = new ArrayList<>();
+    var out =
+        new FileOutputStream(file.toFile()) {
+          @Override
+          public void write(byte[] bytes, int offset, int length) throws IOException {
+            writes.add(new String(bytes, offset, length, UTF_8));
+            super.write(bytes, offset, length);
+          }
+        };
+    var all = new StringBuilder();
+    try (var pipe = new Pipe(out, Redirect.DISCARD)) {
+      for (int width = 0; width < 40; width++) {
+        String lines = ("{\"id\":\"" + "x".repeat(width) + "\"}\n").repeat(1 + 30 * width);
+        pipe.write(lines.getBytes(UTF_8), Cuts.IN_A_LINE.in(lines.getBytes(UTF_8)));
+        all.append(lines);
+      }
+      pipe.end();
+    }
+    assertThat(Files.readString(file)).isEqualTo(all.toString());
+    assertThat(writes.subList(0, writes.size() - 1))
+        .allMatch(write -> write.length() <= 4096 && !write.matches("(?s).*[}\n]"));
+  }
+
+  @Test
+  void theLineThatAFullDiskEndsOnIsTakenBack() throws IOException {
+    Path file = directory.resolve("redirected");
+    byte[] line = "{\"id\":\"a\"}\n".getBytes(UTF_8);
+    var out =
+        new FileOutputStream(file.toFile()) {
+          @Override
+          public void write(byte[] bytes, int offset, int length) throws IOException {
+            int room = line.length - (int) Files.size(file);
+            super.write(bytes, offset, Math.min(length, room));
+            if (length > room) {
+              throw new IOException("No space left on device");
+            }
+          }
+        };
+    try (var pipe = new Pipe(out, Redirect.DISCARD)) {
+      pipe.write(line, Cuts.IN_A_LINE.in(line));
+      assertThatThrownBy(() -> pipe.write(line, Cuts.IN_A_LINE.in(line)))
+          .hasMessageContaining("space");
+    }
+    assertThat(file).hasContent("{\"id\":\"a\"");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"2016-12-31 23:59:60Z", "2026-01-31 09:30:00.0123456789+01:00"})
+  void aTimeThatANodeTakesIsKeptAsItIs(String time) throws IOException {
+    run.of("a.ndjson", "{\"id\":\"a\",\"created\":\"" + time + "\"}");
+    assertThat(run.listings())
+        .map(listing -> listing.path("created").asString())
+        .containsExactly(time);
+  }
+
+  @Test
+  void trailingZerosAreNoErrorOfAFloat() throws IOException {
+    run.of("a.ndjson", "{\"id\":\"a\",\"price\":19.990000000000000000}");
+    assertThat(run.operations).singleElement().asString().contains("19.990000000000000000");
+  }
+
+  @Test
+  void aTableThatOnlyHasAnExportsHeaderIsReadAsAnyOther() throws IOException {
+    run.of("a.csv", "\uFEFFid,\"Title\",\"Price\",\"Specs.Colour\"\r\na,\"Mug\",\"3\",\"red\"\r\n");
+    assertThat(run.listings())
+        .singleElement()
+        .hasToString("{\"id\":\"a\",\"title\":\"Mug\",\"price\":3,\"specs\":{\"Colour\":\"red\"}}");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"Price", "specs.colour", "Specs.colour"})
+  void aNameThatMayBeAFieldsOrAStoredMembersIsRefusedUnlessTheExportVouches(String name)
+      throws IOException {
+    String table = "\uFEFFid,\"" + name + "\"\r\n\"a\",\"3\"\r\n";
+    assertThatThrownBy(() -> run.of("a.csv", table)).hasMessageContaining("--map '" + name + "=");
+
+    var lines = new Lines(run.schema, null);
+    String start = Layout.of(Format.CSV, lines, List.of("id", name)).start();
+    run.of("a.csv", start + "\"a\",\"3\",\r\n");
+    assertThat(run.listings()).singleElement().hasToString("{\"id\":\"a\",\"" + name + "\":3}");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"['a' 'b']", "[1 2 3]", "['a'; 'b']"})
+  void aListWithoutCommasIsNotOneKeyword(String list) throws IOException {
+    run.of("a.csv", "id,title,tags\na,%s,x\nb,Mug,%<s\n".formatted(list));
+    assertThat(run.listings())
+        .map(listing -> listing.path("title").asString())
+        .containsExactly(list);
+    assertThat(run.said()).contains("line 3", "may be a list");
+  }
+}
