@@ -15,6 +15,6 @@ class SchemaCommandTest {
   void whatIsShownMakesAClusterWithTheSameSchema(int analysis) {
     String answered = Schema.listings().changedBy("{\"analysis\":" + analysis + "}").toJson();
     String shown = SchemaCommand.Show.asFile(Json.read(answered.getBytes(UTF_8)));
-    assertThat(Schema.parse(shown).toJson()).isEqualTo(answered);
+    assertThat(Schema.parse(shown, Analysis.VERSION).toJson()).isEqualTo(answered);
   }
 }

@@ -46,15 +46,28 @@ final class TesseraIndex implements Contestant {
   private static final int FLUSH_LISTINGS = 25_000;
   private static final int CHANGES_AHEAD = 50;
 
+  private final Schema schema;
   final IndexView view;
   final Searcher searcher = new Searcher();
 
   TesseraIndex(Catalogue catalogue, Path directory) throws IOException {
-    this(catalogue, directory, segment -> segment.load(Arena.ofShared()));
+    this(catalogue, SCHEMA, directory);
+  }
+
+  /** The schema may differ from {@link #SCHEMA} in its analysis. */
+  TesseraIndex(Catalogue catalogue, Schema schema, Path directory) throws IOException {
+    this(catalogue, schema, directory, segment -> segment.load(Arena.ofShared()));
   }
 
   TesseraIndex(Catalogue catalogue, Path directory, Consumer<Segment> putInMemory)
       throws IOException {
+    this(catalogue, SCHEMA, directory, putInMemory);
+  }
+
+  private TesseraIndex(
+      Catalogue catalogue, Schema schema, Path directory, Consumer<Segment> putInMemory)
+      throws IOException {
+    this.schema = schema;
     Files.createDirectories(directory);
     List<Path> files = new ArrayList<>();
     for (int i = 0; i < catalogue.segments(); i++) {
@@ -66,16 +79,16 @@ final class TesseraIndex implements Contestant {
     }
     view =
         new IndexView(
-            SCHEMA, files.parallelStream().map(file -> aged(open(file, putInMemory))).toList());
+            schema, files.parallelStream().map(file -> aged(open(file, putInMemory))).toList());
   }
 
   @Override
   public Search prepare(JsonNode body) {
-    SearchRequest request = SearchRequest.parse(body, SCHEMA);
+    SearchRequest request = SearchRequest.parse(body, schema);
     return json -> searcher.search(view, request, null, () -> {}, json);
   }
 
-  private static void build(Workload workload, int from, int to, Path file) throws IOException {
+  private void build(Workload workload, int from, int to, Path file) throws IOException {
     Path unfinished = file.resolveSibling("unfinished");
     try (Arena scratch = Arena.ofShared();
         OutputStream out = new BufferedOutputStream(Files.newOutputStream(unfinished))) {
@@ -85,30 +98,30 @@ final class TesseraIndex implements Contestant {
               .map(i -> from + i * FLUSH_LISTINGS)
               .mapToObj(n -> flush(workload, n, Math.min(to, n + FLUSH_LISTINGS), scratch))
               .toList();
-      SegmentMerger.merge(flushes, SCHEMA, Segment.FORMAT, out, scratch);
+      SegmentMerger.merge(flushes, schema, Segment.FORMAT, out, scratch);
     }
     Files.move(unfinished, file);
   }
 
-  private static LiveSegment flush(Workload workload, int from, int to, Arena arena) {
+  private LiveSegment flush(Workload workload, int from, int to, Arena arena) {
     List<Document> documents = new ArrayList<>();
     for (int n = from; n < to; n++) {
       byte[] line = ("{\"put\":" + workload.listing(n) + "}").getBytes(UTF_8);
-      Operation.Put put = (Operation.Put) Operations.parse(line, SCHEMA).getFirst();
-      documents.add(Document.of(put.listing(), SCHEMA));
+      Operation.Put put = (Operation.Put) Operations.parse(line, schema).getFirst();
+      documents.add(Document.of(put.listing(), schema));
     }
-    byte[] bytes = SegmentBuilder.build(documents, SCHEMA, Segment.FORMAT);
+    byte[] bytes = SegmentBuilder.build(documents, schema, Segment.FORMAT);
     MemorySegment memory = arena.allocate(bytes.length).copyFrom(MemorySegment.ofArray(bytes));
-    Segment segment = Segment.open("flush", memory, SCHEMA);
+    Segment segment = Segment.open("flush", memory, schema);
     return new LiveSegment(segment, Deletes.allocate(segment.size(), arena), 0);
   }
 
-  private static Segment open(Path file, Consumer<Segment> putInMemory) {
+  private Segment open(Path file, Consumer<Segment> putInMemory) {
     try (FileChannel channel = FileChannel.open(file)) {
       MemorySegment bytes =
           channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), Arena.ofShared());
       bytes.load();
-      Segment segment = Segment.open(file.toString(), bytes, SCHEMA);
+      Segment segment = Segment.open(file.toString(), bytes, schema);
       putInMemory.accept(segment);
       return segment;
     } catch (IOException e) {
