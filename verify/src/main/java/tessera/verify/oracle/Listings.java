@@ -11,4 +11,7 @@ interface Listings {
 
   /** A new term, which just the listing with this id is to have. */
   Optional<Term> termOfId(String id);
+
+  /** What is supposed of further listings, if these are a sample. */
+  Unheld unheld();
 }

@@ -328,18 +328,28 @@ public final class Oracle {
 
   /** The page after a place, which may come from an older snapshot, as with {@code newest}. */
   public Page search(long snapshot, JsonNode request, @Nullable Place after) {
-    return pages(snapshot, after == null ? snapshot : after.began, request).after(after);
+    return search(snapshot, request, after, Unheld.NONE);
+  }
+
+  /** The same, of an oracle that holds a sample. */
+  public Page search(long snapshot, JsonNode request, @Nullable Place after, Unheld others) {
+    long began = after == null ? snapshot : after.began;
+    return pages(snapshot, began, request, others).after(after);
   }
 
   /** Those of a search whose first page was in the snapshot {@code began}. */
   public Pages pages(long snapshot, long began, JsonNode request) {
-    Search search = prepareSearch(snapshot, began, request);
+    return pages(snapshot, began, request, Unheld.NONE);
+  }
+
+  private Pages pages(long snapshot, long began, JsonNode request, Unheld others) {
+    Search search = prepareSearch(snapshot, began, request, others);
     return search.pages(matches(snapshot, search.selection()));
   }
 
   /** Every match in rank order. It ignores {@code part}: slices are checked by their union. */
   public Stream<ObjectNode> export(long snapshot, JsonNode request) {
-    Search search = prepareSearch(snapshot, snapshot, request);
+    Search search = prepareSearch(snapshot, snapshot, request, Unheld.NONE);
     return matches(snapshot, search.selection()).stream()
         .sorted(Match.RANK_ORDER)
         .map(search::project);
@@ -353,17 +363,21 @@ public final class Oracle {
     return selection(snapshot, snapshot, request).unknownWords();
   }
 
-  private Search prepareSearch(long snapshot, long began, JsonNode request) {
+  private Search prepareSearch(long snapshot, long began, JsonNode request, Unheld others) {
     Schema schema = schemaAt(snapshot);
     return new Search(
         request,
         began,
         schema,
-        selection(snapshot, began, request),
-        other -> matches(snapshot, selection(snapshot, began, other)));
+        selection(snapshot, began, request, others),
+        other -> matches(snapshot, selection(snapshot, began, other, others)));
   }
 
   private Selection selection(long snapshot, long began, JsonNode request) {
+    return selection(snapshot, began, request, Unheld.NONE);
+  }
+
+  private Selection selection(long snapshot, long began, JsonNode request, Unheld others) {
     Schema schema = schemaAt(snapshot);
     Map.Entry<Long, JsonNode> rules = synonymsBySeq.floorEntry(began);
     return new Selection(
@@ -371,7 +385,7 @@ public final class Oracle {
         rules == null ? MissingNode.getInstance() : rules.getValue(),
         schema,
         vocabulary,
-        new Snapshot(snapshot));
+        new Snapshot(snapshot, others));
   }
 
   private Line line(ObjectNode line) {
@@ -422,8 +436,20 @@ public final class Oracle {
   private final class Snapshot implements Listings {
     private final long at;
 
+    private final Unheld unheld;
+
     Snapshot(long at) {
+      this(at, Unheld.NONE);
+    }
+
+    Snapshot(long at, Unheld unheld) {
       this.at = at;
+      this.unheld = unheld;
+    }
+
+    @Override
+    public Unheld unheld() {
+      return unheld;
     }
 
     @Override

@@ -24,7 +24,7 @@ import tools.jackson.databind.node.MissingNode;
  */
 final class Wording {
   /** So many exact matches rule out typos, from analysis 2 on. */
-  private static final int PLENTY = 10;
+  static final int PLENTY = 10;
 
   private static final int MAX_WORDS_GUESSED = 64;
 
@@ -65,7 +65,7 @@ final class Wording {
     distinct = List.copyOf(byWord.values());
     boolean extended = schema.analysis().isExtended() && !distinct.isEmpty();
     addAlternatives(extended, vocabulary);
-    long exact = extended ? countExact() : 1;
+    long exact = extended ? countExact() + listings.unheld().exactMatches() : 1;
     boolean typos = request.path("typos").asBoolean(false);
     boolean guesses = exact == 0 && inPlace.size() <= MAX_WORDS_GUESSED;
     if (guesses) {
@@ -168,9 +168,10 @@ final class Wording {
   }
 
   private boolean isUnknown(Wanted word) {
-    return listings
-        .holding(word.clues())
-        .noneMatch(item -> word.isExactlyIn(terms(item, searchedFields)));
+    return !listings.unheld().words().contains(word.typed())
+        && listings
+            .holding(word.clues())
+            .noneMatch(item -> word.isExactlyIn(terms(item, searchedFields)));
   }
 
   private void addGuess(Alternative guess) {
