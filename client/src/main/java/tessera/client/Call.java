@@ -7,6 +7,7 @@ import java.net.ConnectException;
 import java.net.http.HttpConnectTimeoutException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -17,6 +18,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,12 +57,12 @@ final class Call {
   private final Request request;
   private final Kind kind;
   private final Duration timeout;
+  private final Supplier<Duration> left;
   private final long patienceNanos;
   private final List<Try> open = new ArrayList<>();
   private final BlockingQueue<Try> ended = new LinkedBlockingQueue<>();
   private final Set<Node> tried = new HashSet<>();
   private final Backoff backoff = new Backoff();
-  private long deadlineNanos;
   private int failures;
   private boolean shed;
   private long hedgeAfterNanos = Long.MAX_VALUE;
@@ -68,6 +70,17 @@ final class Call {
   private boolean mayHaveTakenEffect;
 
   private Call(Cluster cluster, Request request, Kind kind, Duration timeout, Duration patience) {
+    this(cluster, request, kind, timeout, Transport.countdown(timeout), patience);
+  }
+
+  private Call(
+      Cluster cluster,
+      Request request,
+      Kind kind,
+      Duration timeout,
+      Supplier<Duration> left,
+      Duration patience) {
+    this.left = left;
     this.cluster = cluster;
     this.request = request;
     this.kind = kind;
@@ -79,9 +92,16 @@ final class Call {
     return new Call(cluster, request, Kind.READ, cluster.timeouts.read(), cluster.timeouts.hedge());
   }
 
-  /** The request must carry an idempotency key. */
-  static Call write(Cluster cluster, Request request, Duration timeout) {
-    return new Call(cluster, request, Kind.WRITE, timeout, WRITE_PATIENCE);
+  /**
+   * The request must carry an idempotency key.
+   *
+   * @param keyLeft for how much longer a try would find that key remembered
+   */
+  static Call write(Cluster cluster, Request request, Supplier<Duration> keyLeft) {
+    Duration timeout = Collections.min(List.of(keyLeft.get(), cluster.timeouts.write()));
+    Supplier<Duration> timeLeft = Transport.countdown(timeout);
+    Supplier<Duration> left = () -> Collections.min(List.of(timeLeft.get(), keyLeft.get()));
+    return new Call(cluster, request, Kind.WRITE, timeout, left, WRITE_PATIENCE);
   }
 
   /** A read that gives up when every node has failed once. */
@@ -97,7 +117,6 @@ final class Call {
    */
   Reply run() {
     try {
-      deadlineNanos = System.nanoTime() + timeout.toNanos();
       return tryUntilDeadline();
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
@@ -118,7 +137,7 @@ final class Call {
     if (kind == Kind.READ) {
       hedgeAfterNanos = cluster.hedges.delayNanos();
     }
-    for (long now = dueNanos; now - deadlineNanos < 0; now = System.nanoTime()) {
+    for (long now = dueNanos; !left.get().isNegative(); now = System.nanoTime()) {
       if (now - dueNanos >= 0) {
         open.stream().filter(this::isArriving).findFirst().ifPresent(this::keepOnly);
         if (open.stream().allMatch(this::isHung)) {
@@ -131,7 +150,7 @@ final class Call {
       }
       long waitNanos =
           Math.min(
-              Math.min(dueNanos - now, deadlineNanos - now), hedgeAfterNanos - (now - startNanos));
+              Math.min(dueNanos - now, left.get().toNanos()), hedgeAfterNanos - (now - startNanos));
       Try done = ended.poll(waitNanos, NANOSECONDS);
       if (done != null && open.contains(done)) {
         Reply reply = settle(done);
@@ -230,10 +249,7 @@ final class Call {
     var lastBytesNanos = new AtomicLong(NO_BYTES);
     CompletableFuture<Reply> answer =
         cluster.transport.start(
-            node.address,
-            request,
-            Duration.ofNanos(deadlineNanos - nowNanos),
-            () -> lastBytesNanos.set(System.nanoTime()));
+            node.address, request, left, () -> lastBytesNanos.set(System.nanoTime()));
     var sent = new Try(node, nowNanos, lastBytesNanos, answer);
     if (request.body().length >= LARGE_BODY_BYTES) {
       cluster.soundUnlessDone(node, answer);
@@ -282,10 +298,7 @@ final class Call {
   }
 
   private void steer(Node node, RefusedException refusal) {
-    if (refusal.problem().has("now_ms")) {
-      // Its clock is ahead, which the next try allows for.
-      tried.remove(node);
-    } else if (refusal.code().equals("lagging")) {
+    if (refusal.code().equals("lagging")) {
       cluster.suspect(node);
     } else if (kind == Kind.READ) {
       node.refusedRead();

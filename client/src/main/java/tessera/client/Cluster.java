@@ -181,7 +181,7 @@ final class Cluster implements AutoCloseable {
 
   private CompletableFuture<Reply> ask(Node node, Request request) {
     CompletableFuture<Reply> reply =
-        transport.start(node.address, request, CHECK_TIMEOUT, () -> {});
+        transport.start(node.address, request, () -> CHECK_TIMEOUT, () -> {});
     Future<?> unused =
         timer.schedule(() -> reply.cancel(true), CHECK_TIMEOUT.toMillis(), MILLISECONDS);
     return reply;

@@ -2,6 +2,7 @@ package tessera.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.net.http.HttpResponse;
 import tools.jackson.core.TokenStreamFactory;
 import tools.jackson.core.json.JsonFactory;
 import tools.jackson.databind.DeserializationFeature;
@@ -21,6 +22,10 @@ public record Reply(int status, byte[] body) {
                   .build())
           .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
           .build();
+
+  static Reply of(HttpResponse<byte[]> response) {
+    return new Reply(response.statusCode(), response.body());
+  }
 
   public boolean isOk() {
     return status == 200;

@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.joining;
 
 import java.net.URLEncoder;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -12,8 +13,11 @@ import org.jspecify.annotations.Nullable;
 record Request(String method, String target, Map<String, String> headers, byte[] body) {
   private static final String CONTENT_TYPE = "Content-Type";
   private static final String NDJSON = "application/x-ndjson";
+  private static final List<String> CHANGED =
+      List.of("/v1/writes", "/v1/listings", "/v1/config/", "/v1/cluster/");
 
   static final Request CLUSTER = get("/v1/cluster");
+  static final Request LIVE = get("/health/live");
   static final Request READY = get("/health/ready");
 
   static Request get(String target) {
@@ -40,9 +44,18 @@ record Request(String method, String target, Map<String, String> headers, byte[]
 
   /** Tells the node that no proxy can do this request the named harm. */
   Request safeBehindProxies(String hazard) {
+    return with("Tessera-Proxy-Safe", hazard);
+  }
+
+  Request with(String header, String value) {
     Map<String, String> more = new HashMap<>(headers);
-    more.put("Tessera-Proxy-Safe", hazard);
+    more.put(header, value);
     return new Request(method, target, more, body);
+  }
+
+  /** Whether it changes listings, the configuration or the cluster. */
+  boolean isChange() {
+    return !method.equals("GET") && CHANGED.stream().anyMatch(target::startsWith);
   }
 
   static Request search(String json) {

@@ -27,7 +27,16 @@ final class Searches {
       }
       searches.add(((ObjectNode) query.members().deepCopy()).without(TERMS));
     }
+    if (queries.stream().anyMatch(Query::hasOwnTerms)
+        && queries.stream().anyMatch(query -> isFresh(query) && !query.hasOwnTerms())) {
+      throw new IllegalArgumentException(
+          "these searches share one snapshot, so one cannot be fresh while another's cursor or at names it");
+    }
     return request.with("searches", searches);
+  }
+
+  private static boolean isFresh(Query query) {
+    return query.members().path("fresh").asBoolean(false);
   }
 
   static List<Page> pagesOf(JsonNode answer) {

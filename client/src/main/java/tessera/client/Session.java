@@ -46,6 +46,9 @@ public sealed class Session permits Tessera {
   /**
    * Answers up to 32 queries in one request and from one snapshot, as a page of results needs. A
    * {@code fresh}, an {@code at} or a cursor in any of them holds for all.
+   *
+   * @throws IllegalArgumentException if they cannot share one, as a {@code fresh} first page and
+   *     another query's later page cannot
    */
   public List<Page> search(List<Query> queries) {
     Query joined = Searches.joined(queries);
@@ -145,7 +148,12 @@ public sealed class Session permits Tessera {
   private Written send(String key, List<Operation> batch) {
     cluster.requireOpen();
     return new Write(
-            cluster, key, batch, done -> advance(done.seq(), done.token()), System::nanoTime)
+            cluster,
+            key,
+            batch,
+            done -> advance(done.seq(), done.token()),
+            System::nanoTime,
+            System::currentTimeMillis)
         .send();
   }
 

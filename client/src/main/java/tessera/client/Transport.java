@@ -10,12 +10,15 @@ import java.net.URISyntaxException;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.net.http.HttpTimeoutException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Function;
+import java.util.function.Supplier;
 
 /** Carries one request to one node, over a pool of connections. */
 final class Transport implements AutoCloseable {
@@ -41,34 +44,29 @@ final class Transport implements AutoCloseable {
   /**
    * Has no time limit. Cancelling the future closes the request's connection.
    *
-   * @param wait how long the caller waits, after which no node starts a change
+   * @param left how much longer the caller waits, after which no node starts a change
    * @param onBytes hears of each piece of the answer
    */
-  CompletableFuture<Reply> start(String address, Request request, Duration wait, Runnable onBytes) {
+  CompletableFuture<Reply> start(
+      String address, Request request, Supplier<Duration> left, Runnable onBytes) {
     if (!canReach(address)) {
       return CompletableFuture.failedFuture(unusable(address));
     }
-    HttpRequest.Builder builder = toHttp(address, request);
-    if (!request.method().equals("GET")) {
-      builder.header(Clocks.DEADLINE, Long.toString(clocks.deadlineMillis(address, wait)));
-    }
-    return http.sendAsync(builder.build(), head -> new WatchedBody(onBytes))
-        .thenApply(
-            response -> {
-              var reply = new Reply(response.statusCode(), response.body());
-              clocks.learn(address, reply);
-              return reply;
-            });
+    Function<Request, CompletableFuture<HttpResponse<byte[]>>> sender =
+        next -> http.sendAsync(toHttp(address, next), head -> new WatchedBody(onBytes));
+    return request.isChange()
+        ? new Change(clocks, address, request, left, sender).start()
+        : sender.apply(request).thenApply(Reply::of);
   }
 
-  /** Asks again only if the node did nothing because the two clocks differ. */
   Reply call(String address, Request request, Duration timeout) throws IOException {
+    return await(start(address, request, countdown(timeout), () -> {}), address, timeout);
+  }
+
+  /** What is left of a time that starts now. */
+  static Supplier<Duration> countdown(Duration time) {
     long startNanos = System.nanoTime();
-    Reply reply = await(start(address, request, timeout, () -> {}), address, timeout);
-    Duration left = timeout.minusNanos(System.nanoTime() - startNanos);
-    return Clocks.timeIn(reply).isEmpty() || left.isNegative()
-        ? reply
-        : await(start(address, request, left, () -> {}), address, left);
+    return () -> time.minusNanos(System.nanoTime() - startNanos);
   }
 
   /** Starts an export, which fails once the node has been silent for the timeout. */
@@ -76,7 +74,7 @@ final class Transport implements AutoCloseable {
     if (!canReach(address)) {
       throw unusable(address);
     }
-    var headers = http.sendAsync(toHttp(address, request).build(), BodyHandlers.ofPublisher());
+    var headers = http.sendAsync(toHttp(address, request), BodyHandlers.ofPublisher());
     var response = await(headers, address, timeout);
     var body = new PacedBody(timeout);
     response.body().subscribe(body);
@@ -110,7 +108,7 @@ final class Transport implements AutoCloseable {
     return new ConnectException(address + UNUSABLE);
   }
 
-  private HttpRequest.Builder toHttp(String address, Request request) {
+  private HttpRequest toHttp(String address, Request request) {
     HttpRequest.Builder builder = credentials.request(address, request.target());
     request.headers().forEach(builder::header);
     String cluster = identity.id();
@@ -118,9 +116,11 @@ final class Transport implements AutoCloseable {
       builder.header(Identity.HEADER, cluster);
     }
     byte[] body = request.body();
-    return builder.method(
-        request.method(),
-        body.length == 0 ? BodyPublishers.noBody() : BodyPublishers.ofByteArray(body));
+    return builder
+        .method(
+            request.method(),
+            body.length == 0 ? BodyPublishers.noBody() : BodyPublishers.ofByteArray(body))
+        .build();
   }
 
   // A request's own timeout ends with the headers, and a node can be paused after sending those.

@@ -24,7 +24,9 @@ final class Write {
   private final Request request;
   private final Consumer<Written> onWritten;
   private final LongSupplier nanos;
+  private final LongSupplier wallMillis;
   private final long startNanos;
+  private final long startMillis;
   private @Nullable OutcomeUnknownException unknown;
 
   Write(
@@ -32,7 +34,10 @@ final class Write {
       String key,
       List<Operation> operations,
       Consumer<Written> onWritten,
-      LongSupplier nanos) {
+      LongSupplier nanos,
+      LongSupplier wallMillis) {
+    this.wallMillis = wallMillis;
+    this.startMillis = wallMillis.getAsLong();
     this.nanos = nanos;
     this.startNanos = nanos.getAsLong();
     this.cluster = cluster;
@@ -42,13 +47,10 @@ final class Write {
   }
 
   synchronized Written send() {
-    Duration age = Duration.ofNanos(nanos.getAsLong() - startNanos);
-    Duration left = KEY_LIFE.minus(KEY_MARGIN).minus(age);
-    if (unknown != null && left.isNegative()) {
+    if (unknown != null && keyLeft().isNegative()) {
       throw unknown;
     }
-    Call call =
-        Call.write(cluster, request, Collections.min(List.of(left, cluster.timeouts.write())));
+    Call call = Call.write(cluster, request, this::keyLeft);
     try {
       Written written = Written.of(call.run().json());
       onWritten.accept(written);
@@ -61,6 +63,16 @@ final class Write {
       unknown = new OutcomeUnknownException(key, this::send, failure);
       throw unknown;
     }
+  }
+
+  /** The monotonic clock stands still while a machine sleeps, and the wall clock may go back. */
+  private Duration keyLeft() {
+    Duration age =
+        Collections.max(
+            List.of(
+                Duration.ofNanos(nanos.getAsLong() - startNanos),
+                Duration.ofMillis(wallMillis.getAsLong() - startMillis)));
+    return KEY_LIFE.minus(KEY_MARGIN).minus(age);
   }
 
   /** If the key is another body's, no try of this one can be applied. */

@@ -1,6 +1,8 @@
 package tessera.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.DAYS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.stream.Collectors.joining;
 
 import com.sun.net.httpserver.HttpExchange;
@@ -13,8 +15,11 @@ import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntFunction;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 
 /** Three nodes that answer as a test tells them to. Node 0 is the primary. */
@@ -28,7 +33,8 @@ final class FakeCluster implements AutoCloseable {
     System.setProperty("sun.net.httpserver.nodelay", "true");
   }
 
-  record Seen(int node, String target, String key, String body, String cluster, String deadline) {
+  /** {@code leftMillis} is how long it had until its deadline, by the clock that it met. */
+  record Seen(int node, String target, String key, String body, String cluster, long leftMillis) {
     JsonNode json() {
       return Reply.JSON.readTree(body);
     }
@@ -57,6 +63,12 @@ final class FakeCluster implements AutoCloseable {
 
   /** Where the nodes are said to be. */
   volatile IntFunction<String> listedAt = this::address;
+
+  /** Which clock a request to a node meets. Each is a day behind the one before. */
+  volatile IntUnaryOperator clockAt = node -> node;
+
+  /** Requests that were refused for their deadlines, and that the script did not see. */
+  final AtomicInteger overdue = new AtomicInteger();
 
   private final List<HttpServer> servers = new ArrayList<>();
   private final ExecutorService threads = Executors.newCachedThreadPool();
@@ -111,6 +123,19 @@ final class FakeCluster implements AutoCloseable {
   }
 
   private void serve(int node, HttpExchange exchange) throws IOException {
+    int clock = clockAt.applyAsInt(node);
+    long nowMillis = NANOSECONDS.toMillis(System.nanoTime()) + DAYS.toMillis(100L - clock);
+    String prefix = "c" + clock + "=";
+    exchange.getResponseHeaders().set("Tessera-Clock", prefix + nowMillis);
+    String deadlines = exchange.getRequestHeaders().getFirst("Tessera-Clock-Deadline");
+    long leftMillis =
+        deadlines == null
+            ? Long.MAX_VALUE
+            : Stream.of(deadlines.split(",", -1))
+                .filter(each -> each.startsWith(prefix))
+                .mapToLong(each -> Long.parseLong(each.substring(prefix.length())) - nowMillis)
+                .min()
+                .orElse(-1);
     var request =
         new Seen(
             node,
@@ -118,7 +143,7 @@ final class FakeCluster implements AutoCloseable {
             exchange.getRequestHeaders().getFirst("Idempotency-Key"),
             new String(exchange.getRequestBody().readAllBytes(), UTF_8),
             exchange.getRequestHeaders().getFirst("Tessera-Cluster"),
-            exchange.getRequestHeaders().getFirst("Tessera-Deadline"));
+            leftMillis);
     try (exchange) {
       Answer answer = answer(request);
       if (!answer.equals(HANG_UP)) {
@@ -138,6 +163,13 @@ final class FakeCluster implements AutoCloseable {
   private Answer answer(Seen request) throws InterruptedException {
     if (id != null && request.cluster != null && !request.cluster.equals(id)) {
       return problem(421, "wrong_cluster");
+    }
+    if (request.leftMillis < 0) {
+      overdue.incrementAndGet();
+      return new Answer(503, "{\"code\":\"unavailable\",\"now_ms\":0}");
+    }
+    if (request.target.equals("/health/live")) {
+      return new Answer(200, "{}");
     }
     if (request.target.equals("/health/ready")) {
       return request.node == unready ? problem(503, "lagging") : new Answer(200, "{}");

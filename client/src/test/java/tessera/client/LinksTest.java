@@ -9,10 +9,11 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import tessera.client.FakeCluster.Answer;
+import tessera.client.FakeCluster.Seen;
 
 /** Links that are slow, that deliver late, or that lead only to a balancer. */
 class LinksTest {
@@ -24,33 +25,34 @@ class LinksTest {
   }
 
   @Test
-  void aChangeSaysWhenItsClientGivesUp() throws IOException {
+  void aChangeSaysByItsNodesClockWhenItsClientGivesUp() throws IOException {
     cluster.script = request -> written(1);
-    long before = System.currentTimeMillis();
+    long startNanos = System.nanoTime();
     try (Tessera tessera = cluster.client().connect();
-        var node = new NodeClient(cluster.address(0), Duration.ofSeconds(60))) {
+        var node = new NodeClient(cluster.address(1), Duration.ofSeconds(60))) {
       tessera.delete("a");
       node.cancelFields();
     }
+    long tookMillis = Duration.ofNanos(System.nanoTime() - startNanos).toMillis();
     assertThat(cluster.seen)
-        .map(request -> Long.parseLong(request.deadline()))
-        .allSatisfy(at -> assertThat(at).isBetween(before + 59_000, nowPlus(60_000)));
+        .hasSizeGreaterThanOrEqualTo(2)
+        .map(Seen::leftMillis)
+        .allSatisfy(left -> assertThat(left).isBetween(59_990 - 2 * tookMillis, 60_000L));
+    assertThat(cluster.overdue).hasValue(0);
   }
 
   @Test
-  void aClockThatIsBehindHasNothingRefused() throws IOException {
-    cluster.script =
-        request -> {
-          long now = nowPlus(Duration.ofHours(3L + request.node()).toMillis());
-          return Long.parseLong(request.deadline()) >= now
-              ? written(1)
-              : new Answer(503, "{\"code\":\"unavailable\",\"now_ms\":%d}".formatted(now));
-        };
-    try (Tessera tessera = cluster.client().connect();
-        var node = new NodeClient(cluster.address(1))) {
-      assertThat(tessera.delete("a").seq()).isEqualTo(1);
-      assertThat(node.cancelFields().isOk()).isTrue();
+  void behindABalancerEachNodeGetsADeadlineByItsOwnClock() throws IOException {
+    var turns = new AtomicInteger();
+    cluster.clockAt = node -> turns.getAndIncrement() % 5;
+    cluster.script = request -> written(1);
+    try (var balancer = new NodeClient(cluster.address(0), Duration.ofSeconds(60))) {
+      for (int i = 0; i < 10; i++) {
+        assertThat(balancer.cancelFields().isOk()).isTrue();
+      }
     }
+    assertThat(cluster.seen).hasSize(10).allMatch(request -> request.leftMillis() <= 60_000);
+    assertThat(cluster.overdue).hasValue(4);
   }
 
   @Test
@@ -87,9 +89,5 @@ class LinksTest {
     try (Tessera tessera = cluster.client().connect()) {
       assertThat(tessera.search(Query.all()).snapshot()).isEqualTo(1);
     }
-  }
-
-  private static long nowPlus(long millis) {
-    return System.currentTimeMillis() + millis;
   }
 }

@@ -16,6 +16,16 @@ class SearchesTest {
   }
 
   @Test
+  void oneQuerysCursorDoesNotCancelAnothersFreshness() {
+    Query next = Query.of("a").fresh().after("c");
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> Searches.joined(List.of(next, Query.of("b").fresh())));
+    assertThat(Searches.joined(List.of(next, Query.of("b"))).hasOwnTerms()).isTrue();
+    assertThat(Searches.joined(List.of(next.newest(), Query.of("b").fresh())).hasOwnTerms())
+        .isFalse();
+  }
+
+  @Test
   void aCursorAmongThemTakesThePlaceOfTheSessionsToken() {
     Query next = Query.all().after("c");
     assertThat(Searches.joined(List.of(Query.all(), next)).hasOwnTerms()).isTrue();

@@ -105,16 +105,34 @@ class WritesTest {
   void aRepeatGetsTheTimeThatItsKeyHasLeft() {
     var nanos = new AtomicLong();
     var write =
-        new Write(tessera.cluster, "k", List.of(Operation.delete("a")), done -> {}, nanos::get);
+        new Write(
+            tessera.cluster, "k", List.of(Operation.delete("a")), done -> {}, nanos::get, () -> 0);
     answer(HANG_UP, problem(401, "unauthorized"), written(4));
     var unknown = catchThrowableOfType(OutcomeUnknownException.class, write::send);
     nanos.set(Write.KEY_LIFE.minusSeconds(50).toNanos());
     assertThat(unknown.repeat().seq()).isEqualTo(4);
-    assertThat(Long.parseLong(cluster.last().deadline()))
-        .isLessThan(System.currentTimeMillis() + 50_000);
+    assertThat(cluster.last().leftMillis()).isLessThan(50_000);
 
     nanos.set(Write.KEY_LIFE.toNanos());
     assertThatThrownBy(unknown::repeat).isSameAs(unknown);
+  }
+
+  @Test
+  void aMachineThatSleptPastItsKeysLifeDoesNotRepeat() {
+    var wallMillis = new AtomicLong();
+    var write =
+        new Write(
+            tessera.cluster,
+            "k",
+            List.of(Operation.delete("a")),
+            done -> {},
+            System::nanoTime,
+            wallMillis::get);
+    cluster.script =
+        request -> wallMillis.getAndSet(Write.KEY_LIFE.toMillis()) == 0 ? HANG_UP : written(4);
+    var unknown = catchThrowableOfType(OutcomeUnknownException.class, write::send);
+    assertThatThrownBy(unknown::repeat).isSameAs(unknown);
+    assertThat(cluster.seen).hasSize(1);
   }
 
   private void answer(Answer... answers) {

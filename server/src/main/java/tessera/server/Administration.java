@@ -45,6 +45,7 @@ final class Administration {
   }
 
   void live(Exchange exchange) {
+    exchange.tellTime();
     exchange.respond(Response.json(Json.MAPPER.createObjectNode().put("live", true)));
   }
 

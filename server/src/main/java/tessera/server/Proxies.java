@@ -5,7 +5,6 @@ import static tessera.index.Refusal.Code.INVALID_REQUEST;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import tessera.server.http.Exchange;
 import tessera.server.http.Guard;
 import tessera.server.http.Problem;
@@ -31,9 +30,7 @@ final class Proxies {
     }
 
     boolean isVouchedFor(Exchange exchange) {
-      return exchange.headers(VOUCHER).stream()
-          .flatMap(words -> Stream.of(words.split(",", -1)))
-          .anyMatch(given -> given.strip().equalsIgnoreCase(word));
+      return exchange.listed(VOUCHER).stream().anyMatch(word::equalsIgnoreCase);
     }
   }
 

@@ -81,6 +81,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private final HttpLoop loop;
   private final BooleanSupplier crowded;
   private final Deadline deadline;
+  private final NodeClock clock;
   private final Pauses pauses;
 
   /** What is still unread arrived after this many pauses of the process. */
@@ -115,8 +116,10 @@ final class Connection extends ChannelInboundHandlerAdapter {
       HttpLimits limits,
       Budgets budgets,
       BooleanSupplier crowded,
+      NodeClock clock,
       Pauses pauses,
       int pausesBeforeConnecting) {
+    this.clock = clock;
     this.pauses = pauses;
     this.pausesBeforeUnread = pausesBeforeConnecting;
     this.crowded = crowded;
@@ -185,6 +188,10 @@ final class Connection extends ChannelInboundHandlerAdapter {
   /** See {@link Silences#trailOn}. */
   Duration trail() {
     return Silences.trailOn(channel);
+  }
+
+  NodeClock clock() {
+    return clock;
   }
 
   int pauses() {

@@ -35,6 +35,7 @@ public final class Exchange {
   private final Allowance answer;
   private final int pausesBefore;
   private final long startNanos = System.nanoTime();
+  private volatile boolean tellsTime;
 
   Exchange(
       Connection connection, HttpRequest head, Target target, Endpoint endpoint, Budgets budgets) {
@@ -59,6 +60,19 @@ public final class Exchange {
 
   public List<String> headers(String name) {
     return head.headers().getAll(name);
+  }
+
+  /** The elements of a header that is a list, on however many lines. */
+  public List<String> listed(String name) {
+    return headers(name).stream()
+        .flatMap(line -> Stream.of(line.split(",", -1)))
+        .map(String::strip)
+        .toList();
+  }
+
+  /** Has its answer give the time, from which a client can reckon deadlines. */
+  public void tellTime() {
+    tellsTime = true;
   }
 
   /** Whether it bears a proxy's marks. The only one that nginx leaves by default is HTTP/1.0. */
@@ -99,6 +113,7 @@ public final class Exchange {
    * @param settling how long to wait for the news that the client has left
    */
   public void change(Duration settling, Consumer<Caller> handler) {
+    tellsTime = head.headers().contains(NodeClock.DEADLINES);
     var client = new WaitingClient(connection, pausesBefore, this, settling);
     client.refusalIfOverdue().ifPresentOrElse(this::respond, () -> handler.accept(client));
   }
@@ -130,7 +145,8 @@ public final class Exchange {
     Head.Persistence persistence = persistence();
     String code = response.code();
     boolean withBody = !head.method().equals(HttpMethod.HEAD);
-    ByteBuf encoded = response.encode(connection.allocator(), persistence, withBody);
+    Response sent = tellsTime ? connection.clock().addReadingTo(response) : response;
+    ByteBuf encoded = sent.encode(connection.allocator(), persistence, withBody);
     if (connection.loop().inEventLoop()) {
       connection.respond(this, code, encoded, persistence);
     } else if (!onLoop(() -> connection.respond(this, code, encoded, persistence))) {

@@ -55,6 +55,7 @@ public final class Listener implements AutoCloseable {
           1, new DefaultThreadFactory("accept"), NioIoHandler.newFactory());
 
   private final Pauses pauses;
+  private final NodeClock clock;
 
   // The acceptor's own: the pauses at its last look, and those whose connections it has all taken.
   private int pausesSeen;
@@ -84,6 +85,7 @@ public final class Listener implements AutoCloseable {
       throws IOException {
     RoundTrips.load();
     this.pauses = new Pauses(elapsedNanos);
+    this.clock = new NodeClock(elapsedNanos);
     this.encryption = encryption;
     this.application = application;
     this.limits = limits;
@@ -233,9 +235,16 @@ public final class Listener implements AutoCloseable {
     var connection =
         slots.equals(connectionSlots)
             ? new Connection(
-                channel, application, limits, budgets, this::isCrowded, pauses, pausesBefore)
+                channel, application, limits, budgets, this::isCrowded, clock, pauses, pausesBefore)
             : new Connection(
-                channel, overflow, overflow.limits(), budgets, () -> false, pauses, pausesBefore);
+                channel,
+                overflow,
+                overflow.limits(),
+                budgets,
+                () -> false,
+                clock,
+                pauses,
+                pausesBefore);
     var heads = new Allowance(budgets.headBytes());
     Runnable giveBack =
         () -> {

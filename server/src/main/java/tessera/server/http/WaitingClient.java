@@ -25,7 +25,8 @@ final class WaitingClient implements Caller {
 
   private final Connection connection;
   private final int pausesBefore;
-  private final long deadlineMillis;
+  private final long wallDeadlineMillis;
+  private final long clockDeadlineMillis;
 
   /**
    * A link that has stood still delivers a request just ahead of the news that its client has left,
@@ -37,7 +38,8 @@ final class WaitingClient implements Caller {
     this.connection = connection;
     connection.answerDespiteHalfClose();
     this.pausesBefore = pausesBefore;
-    this.deadlineMillis = deadlineOf(exchange.headers(DEADLINE));
+    this.wallDeadlineMillis = deadlineOf(exchange.headers(DEADLINE));
+    this.clockDeadlineMillis = connection.clock().deadlineIn(exchange.listed(NodeClock.DEADLINES));
     this.notBeforeNanos = System.nanoTime() + settling.plus(connection.trail()).toNanos();
   }
 
@@ -51,12 +53,12 @@ final class WaitingClient implements Caller {
 
   /** The answer to a request that came late. It gives the time, in case the clocks differ. */
   Optional<Response> refusalIfOverdue() {
-    long nowMillis = System.currentTimeMillis();
-    return nowMillis <= deadlineMillis
-        ? Optional.empty()
-        : Optional.of(
-            Problem.of(overdue())
-                .toResponse(Json.MAPPER.createObjectNode().put("now_ms", nowMillis)));
+    return overdue()
+        .map(
+            refusal ->
+                Problem.of(refusal)
+                    .toResponse(
+                        Json.MAPPER.createObjectNode().put("now_ms", System.currentTimeMillis())));
   }
 
   @Override
@@ -84,11 +86,21 @@ final class WaitingClient implements Caller {
               "this node stood still while it had the request, which may be out of date"
                   + NOT_APPLIED));
     }
-    return System.currentTimeMillis() > deadlineMillis ? Optional.of(overdue()) : Optional.empty();
+    return overdue();
   }
 
-  private static Refusal overdue() {
-    return UNAVAILABLE.because(
-        "by this node's clock the request is past its " + DEADLINE + NOT_APPLIED);
+  private Optional<Refusal> overdue() {
+    if (connection.clock().millis() > clockDeadlineMillis) {
+      return Optional.of(
+          UNAVAILABLE.because(
+              "the request is past its %s, or has none by this node's clock%s"
+                  .formatted(NodeClock.DEADLINES, NOT_APPLIED)));
+    }
+    if (System.currentTimeMillis() > wallDeadlineMillis) {
+      return Optional.of(
+          UNAVAILABLE.because(
+              "by this node's clock the request is past its " + DEADLINE + NOT_APPLIED));
+    }
+    return Optional.empty();
   }
 }

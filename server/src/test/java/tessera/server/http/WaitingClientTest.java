@@ -1,6 +1,7 @@
 package tessera.server.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -14,6 +15,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -124,6 +127,31 @@ class WaitingClientTest {
           .contains("Tessera-Deadline", "\"now_ms\":");
     }
     assertThat(changes).isEmpty();
+  }
+
+  @Test
+  void aDeadlineCountsOnlyByTheClockThatItNames() throws Exception {
+    String refusal = answerTo("Tessera-Clock-Deadline: other=" + Long.MAX_VALUE);
+    assertThat(refusal).startsWith("HTTP/1.1 503").contains("\"now_ms\":");
+    Matcher reading = Pattern.compile("Tessera-Clock: (\\w+)=0\r").matcher(refusal);
+    assertThat(reading.find()).isTrue();
+    String deadline = "Tessera-Clock-Deadline: other=0, " + reading.group(1) + "=500";
+    try (Socket client = connect()) {
+      send(client, "/change", deadline + "\r\n");
+      Change change = changes.take();
+      assertThat(change.atOnce().get()).isEqualTo(WAITING);
+      clock.set(MILLISECONDS.toNanos(501));
+      assertThat(verdictOn(change.caller()).get()).contains("past its Tessera-Clock-Deadline");
+    }
+    assertThat(answerTo(deadline)).startsWith("HTTP/1.1 503").contains(reading.group(1) + "=501");
+    assertThat(changes).isEmpty();
+  }
+
+  private String answerTo(String header) throws IOException {
+    try (Socket client = connect()) {
+      send(client, "/change", header + "\r\nConnection: close\r\n");
+      return new String(client.getInputStream().readAllBytes(), UTF_8);
+    }
   }
 
   private void assertServedAgain(Socket client) throws Exception {
