@@ -10,6 +10,7 @@ import java.net.URLEncoder;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -20,6 +21,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import tessera.acceptance.Proxy.Kind;
+import tessera.client.NodeClient;
 import tessera.verify.oracle.Json;
 import tools.jackson.databind.JsonNode;
 
@@ -29,6 +31,7 @@ class ProxyIT {
   private static final String FRESH = "fresh=true&wait_ms=10000";
 
   private static final String VOUCHED = "Tessera-Proxy-Safe: exports";
+  private static final String BODILESS = "Tessera-Proxy-Safe: bodies";
 
   @TempDir static Path data;
   private static Testbed bed;
@@ -54,11 +57,11 @@ class ProxyIT {
     try (Proxy proxy = proxy(kind)) {
       String get = proxy.url("/v1/listings?id=" + kind + "&" + FRESH);
       String search = proxy.url("/v1/search?filter=%7B%22id%22:%22" + kind + "%22%7D&" + FRESH);
-      assertThat(curl(get).path("code").asString()).isEqualTo("not_found");
+      assertThat(curl("-H", BODILESS, get).path("code").asString()).isEqualTo("not_found");
       for (int stock = 1; stock <= 2; stock++) {
         bed.commit("{\"put\": {\"id\": \"%s\", \"stock\": %d}}".formatted(kind, stock));
-        assertThat(curl(get).at("/listing/stock").asInt(0)).isEqualTo(stock);
-        assertThat(curl(search).at("/hits/0/stock").asInt(0)).isEqualTo(stock);
+        assertThat(curl("-H", BODILESS, get).at("/listing/stock").asInt(0)).isEqualTo(stock);
+        assertThat(curl("-H", BODILESS, search).at("/hits/0/stock").asInt(0)).isEqualTo(stock);
       }
     }
   }
@@ -71,11 +74,13 @@ class ProxyIT {
       for (String id : ids) {
         String body = Json.object().put("title", id).toString();
         String key = "Idempotency-Key: " + UUID.randomUUID();
-        assertThat(curl("-XPUT", "-H", key, "-d", body, byParameter(proxy, id)).has("seq"))
+        assertThat(
+                curl("-XPUT", "-H", key, "-H", deadline(), "-d", body, byParameter(proxy, id))
+                    .has("seq"))
             .isTrue();
       }
       for (String id : ids) {
-        JsonNode answer = curl(byParameter(proxy, id) + "&" + FRESH);
+        JsonNode answer = curl("-H", BODILESS, byParameter(proxy, id) + "&" + FRESH);
         assertThat(answer.at("/listing/title").asString("")).isEqualTo(id);
       }
     }
@@ -100,6 +105,32 @@ class ProxyIT {
           .contains("?id=");
       assertThat(curl("-XDELETE", byParameter(proxy, "1")).toString()).contains("Idempotency-Key");
       assertThat(curl("-d", "{}", proxy.url("/v1/export")).toString()).contains("HTTP/1.1");
+    }
+  }
+
+  @Test
+  void nginxIsKnownWithOnlyItsVersionOfHttpSet() throws Exception {
+    String config = Kind.NGINX.config().replace("proxy_pass", "proxy_http_version 1.1; proxy_pass");
+    try (var proxy = new Proxy(Kind.NGINX, config, directory, node())) {
+      assertThat(curl("-XDELETE", proxy.url("/v1/listings/a%2F..%2F1")).toString())
+          .contains("?id=");
+      assertThat(curl("-XDELETE", byParameter(proxy, "1")).toString()).contains("Idempotency-Key");
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"HAPROXY", "VARNISH"})
+  void whereDeparturesAreHiddenOnlyAChangeWithADeadlinePasses(Kind kind) throws Exception {
+    String batch = "{\"put\": {\"id\": \"late\"}}";
+    try (Proxy proxy = proxy(kind);
+        var java = new NodeClient("127.0.0.1:" + proxy.port())) {
+      assertThat(curl("-d", batch, proxy.url("/v1/writes")).toString())
+          .contains("Tessera-Deadline");
+      assertThat(curl("-H", deadline(), "-d", batch, proxy.url("/v1/writes")).has("seq")).isTrue();
+      assertThat(java.write(batch).status()).isEqualTo(200);
+      assertThat(java.get("late", Map.of("fresh", true, "wait_ms", 10_000)).status())
+          .isEqualTo(200);
+      assertThat(java.config().status()).isEqualTo(200);
     }
   }
 
@@ -142,7 +173,15 @@ class ProxyIT {
   }
 
   private Proxy proxy(Kind kind) throws IOException, InterruptedException {
-    return new Proxy(kind, directory, bed.cluster.node(replica).address().http());
+    return new Proxy(kind, directory, node());
+  }
+
+  private static String node() {
+    return bed.cluster.node(replica).address().http();
+  }
+
+  private static String deadline() {
+    return "Tessera-Deadline: " + (System.currentTimeMillis() + 120_000);
   }
 
   private static String byParameter(Proxy proxy, String id) {

@@ -25,8 +25,9 @@ record Request(String method, String target, Map<String, String> headers, byte[]
   }
 
   static Request json(String method, String target, String json) {
-    return new Request(
-        method, target, Map.of(CONTENT_TYPE, "application/json"), json.getBytes(UTF_8));
+    var request =
+        new Request(method, target, Map.of(CONTENT_TYPE, "application/json"), json.getBytes(UTF_8));
+    return json.isEmpty() ? request.safeBehindProxies("bodies") : request;
   }
 
   static Request listing(String id, Map<String, ?> parameters) {
@@ -36,15 +37,16 @@ record Request(String method, String target, Map<String, String> headers, byte[]
             .collect(joining("&"));
     // A proxy may tidy slashes and dots out of a path, and so name another listing.
     if (id.contains("/") || id.equals(".") || id.equals("..")) {
-      return get("/v1/listings/?id=" + encode(id) + (query.isEmpty() ? "" : "&" + query));
+      return get("/v1/listings/?id=" + encode(id) + (query.isEmpty() ? "" : "&" + query))
+          .safeBehindProxies("bodies");
     }
     return get("/v1/listings/" + encode(id) + (query.isEmpty() ? "" : "?" + query))
-        .safeBehindProxies("paths");
+        .safeBehindProxies("paths, bodies");
   }
 
-  /** Tells the node that no proxy can do this request the named harm. */
-  Request safeBehindProxies(String hazard) {
-    return with("Tessera-Proxy-Safe", hazard);
+  /** Tells the node that no proxy can do this request the named harms. */
+  Request safeBehindProxies(String hazards) {
+    return with("Tessera-Proxy-Safe", hazards);
   }
 
   Request with(String header, String value) {

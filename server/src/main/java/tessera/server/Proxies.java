@@ -5,6 +5,7 @@ import static tessera.index.Refusal.Code.INVALID_REQUEST;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
+import tessera.cluster.secrets.Access;
 import tessera.server.http.Exchange;
 import tessera.server.http.Guard;
 import tessera.server.http.Problem;
@@ -16,6 +17,9 @@ import tessera.server.http.Response;
  */
 final class Proxies {
   private static final String VOUCHER = "Tessera-Proxy-Safe";
+
+  /** The starts of the paths whose GET takes arguments. */
+  private static final List<String> READS = List.of("/v1/search", ListingIds.PATH, "/v1/config");
 
   private record Hazard(String word, Predicate<Exchange> isIn, Response refusal) {
     Hazard(String word, Predicate<Exchange> isIn, String advice) {
@@ -37,52 +41,62 @@ final class Proxies {
   private static final Hazard PATHS =
       new Hazard(
           "paths",
-          exchange -> exchange.target().path().length() > ListingIds.PREFIX.length(),
+          exchange ->
+              isExposed(exchange) && exchange.target().path().length() > ListingIds.PREFIX.length(),
           "id: a proxy may have changed this path into another listing's; use "
               + ListingIds.PATH
               + "?id=ID");
   private static final Hazard REPEATED_WRITE =
       new Hazard(
           "repeats",
-          exchange -> exchange.headers("Idempotency-Key").isEmpty(),
+          exchange -> isExposed(exchange) && exchange.headers("Idempotency-Key").isEmpty(),
           "a proxy may repeat a PUT or DELETE after later writes (nginx's proxy_next_upstream);"
               + " give it an Idempotency-Key");
   private static final Hazard REPEATED_CHANGE =
       new Hazard(
           "repeats",
-          _ -> true,
+          Proxies::isExposed,
           "a proxy may repeat a PUT or DELETE after later changes (nginx's proxy_next_upstream);"
               + " send it to a node itself");
   private static final Hazard UPLOADS =
       new Hazard(
           "uploads",
-          exchange -> !exchange.headers("Transfer-Encoding").isEmpty(),
+          exchange -> isExposed(exchange) && !exchange.headers("Transfer-Encoding").isEmpty(),
           "a proxy may end a batch that was cut as if it were whole; give it a Content-Length");
   private static final Hazard EXPORTS =
       new Hazard(
           "exports",
-          _ -> true,
+          Proxies::isExposed,
           "a proxy may end an export that was cut as if it were whole; every hop needs HTTP/1.1"
               + " (nginx's proxy_http_version), or the client must require the done line");
 
   private static final Hazard BODIES =
       new Hazard(
           "bodies",
+          exchange -> exchange.marks().showVarnish(),
+          "Varnish drops a GET's body, and so may have changed this question, unless its vcl_recv"
+              + " ends in return (pipe); use POST /v1/search or /v1/gets");
+  private static final Hazard DEPARTURES =
+      new Hazard(
+          "departures",
           exchange ->
-              exchange.target().query().isEmpty() && !exchange.headers("X-Varnish").isEmpty(),
-          "this search asks nothing, and Varnish drops a GET's body; use parameters, or POST");
+              !exchange.hasDeadline()
+                  && (exchange.marks().showVarnish() || exchange.marks().showHaproxy()),
+          "this change looks as if it came through HAProxy or Varnish, which may deliver it after"
+              + " its client has left and made later ones (unless they have option abortonclose, or"
+              + " return (pipe)); give it a Tessera-Deadline");
 
   private Proxies() {}
 
   /** The route's guard, followed by the checks for its hazards. */
-  static Guard guard(String method, String path, Guard first) {
-    List<Hazard> hazards = hazardsOf(method, path);
+  static Guard guard(String method, String path, Access needed, Guard first) {
+    List<Hazard> hazards = hazardsOf(method, path, needed);
     if (hazards.isEmpty()) {
       return first;
     }
     return exchange -> {
       Response refusal = first.refusalOf(exchange);
-      if (refusal != null || !exchange.isProxied()) {
+      if (refusal != null) {
         return refusal;
       }
       return hazards.stream()
@@ -93,7 +107,7 @@ final class Proxies {
     };
   }
 
-  private static List<Hazard> hazardsOf(String method, String path) {
+  private static List<Hazard> hazardsOf(String method, String path, Access needed) {
     List<Hazard> hazards = new ArrayList<>();
     if (path.equals(ListingIds.PREFIX)) {
       hazards.add(PATHS);
@@ -107,9 +121,17 @@ final class Proxies {
     if (path.equals("/v1/export")) {
       hazards.add(EXPORTS);
     }
-    if (method.equals("GET") && path.equals("/v1/search")) {
+    if (method.equals("GET") && READS.stream().anyMatch(path::startsWith)) {
       hazards.add(BODIES);
     }
+    if (needed == Access.WRITE || needed == Access.ADMIN) {
+      hazards.add(DEPARTURES);
+    }
     return hazards;
+  }
+
+  /** Whether it has passed a proxy that may rewrite or repeat it. */
+  private static boolean isExposed(Exchange exchange) {
+    return exchange.marks().showRewriter();
   }
 }

@@ -152,7 +152,10 @@ final class Routes implements Application {
         .put(
             method,
             new Endpoint(
-                route, Proxies.guard(method, path, gate.guard(needed)), maxBodyBytes, handler));
+                route,
+                Proxies.guard(method, path, needed, gate.guard(needed)),
+                maxBodyBytes,
+                handler));
   }
 
   /** Only shoppers' reads wait their turn and are shed. Writes and health checks pass them. */

@@ -3,13 +3,17 @@ package tessera.server;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import tessera.client.Reply;
 
 /** The forms of request that a proxy with its defaults can turn into another. */
 class ProxiedTest extends ServerFixture {
   private static final String VIA = "Via: 1.1 proxy";
+  private static final String VARNISH = "X-Varnish: 2";
 
   @ParameterizedTest
   @CsvSource({
@@ -60,9 +64,72 @@ class ProxiedTest extends ServerFixture {
   }
 
   @Test
-  void aSearchThatVarnishMayHaveEmptiedIsRefused() throws IOException {
-    assertInvalid(call("GET /v1/search", "", "X-Varnish: 2"), "POST");
-    ok(call("GET /v1/search?q=", "", "X-Varnish: 2"));
+  void aSecondContentEncodingIsNotIgnored() throws IOException {
+    String identity = "Content-Encoding: identity";
+    assertInvalid(
+        call("POST /v1/search", "{}", identity, "Content-Encoding: gzip"), "uncompressed");
+    ok(call("POST /v1/search", "{}", identity));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"search", "search?limit=1", "listings?id=k0", "config", "config/synonyms"})
+  void aGetWhoseBodyVarnishMayHaveDroppedIsRefused(String target) throws IOException {
+    stock(1, 0);
+    assertInvalid(call("GET /v1/" + target, "", VARNISH), "return (pipe)");
+    ok(call("GET /v1/" + target, "", VARNISH, "Tessera-Proxy-Safe: bodies"));
+  }
+
+  /** The heads are those of curl, Python's http.client and urllib, through HAProxy. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "host: localhost|user-agent: curl|accept: */*",
+        "host: localhost|accept-encoding: identity",
+        "accept-encoding: identity|host: localhost|user-agent: Python-urllib",
+        "accept: */*|host: localhost|x-forwarded-for: 10.0.0.1",
+        "Host: localhost|X-Varnish: 2"
+      })
+  void behindAProxyThatHidesDeparturesAChangeNeedsADeadline(String head) throws IOException {
+    for (String path : List.of("/v1/writes", "/v1/cluster/handover", "/v1/config/reindex")) {
+      assertInvalid(send("POST " + path, head + "|idempotency-key: k"), "abortonclose");
+    }
+    assertThat(service.newestSeq()).isZero();
+    ok(send("POST /v1/search", head));
+    String patch = "PATCH /v1/listings?id=a";
+    ok(send(patch, head + "|tessera-deadline: " + Long.MAX_VALUE));
+    ok(send(patch, head + "|tessera-proxy-safe: departures"));
+  }
+
+  @Test
+  void nginxIsKnownWithOnlyItsVersionOfHttpSet() throws IOException {
+    String head = "Host: localhost|Connection: close|Accept-Encoding: identity";
+    assertInvalid(send("PUT /v1/listings/a", head), "?id=");
+    assertInvalid(send("PUT /v1/listings?id=a", head), "Idempotency-Key");
+    ok(send("PUT /v1/listings?id=a", head + "|Idempotency-Key: k"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "Host: localhost|Connection: close",
+        "Host: localhost|User-Agent: curl|Accept: */*|Connection: close",
+        "Accept-Encoding: identity|Host: localhost|User-Agent: Python-urllib|Connection: close",
+        "Host: localhost|Connection: keep-alive|User-Agent: Mozilla",
+        "host: localhost|connection: keep-alive|accept: */*|user-agent: node",
+        "accept: */*|host: localhost",
+        "user-agent: any|host: localhost|accept: */*"
+      })
+  void clientsOwnHeadsAreNotTakenForAProxys(String head) throws IOException {
+    ok(send("PUT /v1/listings/a", head));
+  }
+
+  /** With an empty object as its body, and just these headers before the length. */
+  private Reply send(String line, String head) throws IOException {
+    String request = line + " HTTP/1.1|" + head + "|content-length: 2||{}";
+    try (Wire wire = connect().send(request.replace("|", "\r\n"))) {
+      return wire.reply();
+    }
   }
 
   @Test

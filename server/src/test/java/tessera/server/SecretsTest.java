@@ -1,5 +1,6 @@
 package tessera.server;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -7,6 +8,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse.BodyHandlers;
@@ -99,6 +101,23 @@ class SecretsTest extends ServerFixture {
     String authorization = "Authorization: Bearer " + secrets.key("admin").secret();
     assertInvalid(call("PUT /v1/listings/a", "{}", authorization), "https://");
     assertThat(service.newestSeq()).isZero();
+  }
+
+  @Test
+  void anExportWithoutChunksIsNotEndedByItsClientsCloseNotify() throws IOException {
+    stock(2_000, 2_000);
+    var factory = secrets.authority().memberContext().getSocketFactory();
+    try (var plain = new Socket(server.address().getAddress(), server.address().getPort());
+        var tls = factory.createSocket(plain, "127.0.0.1", plain.getPort(), false)) {
+      String request =
+          "POST /v1/export HTTP/1.0\r\nTessera-Proxy-Safe: exports\r\nAuthorization: Bearer %s\r\n\r\n";
+      tls.getOutputStream()
+          .write(request.formatted(secrets.key("export").secret()).getBytes(UTF_8));
+      assertThat(tls.getInputStream().readNBytes(12)).asString(UTF_8).endsWith("200");
+      tls.shutdownOutput();
+      String rest = new String(tls.getInputStream().readAllBytes(), UTF_8);
+      assertThat(rest.lines().toList().getLast()).contains("\"done\":true");
+    }
   }
 
   @Test

@@ -458,7 +458,10 @@ final class Connection extends ChannelInboundHandlerAdapter {
     exchange.releaseBody();
     state = new Streaming(onChange);
     channel.config().setOption(ChannelOption.SO_SNDBUF, STREAM_SOCKET_BYTES);
-    resetOnClose(!exchange.takesChunks());
+    if (!exchange.takesChunks()) {
+      resetOnClose(true);
+      ignoreInput();
+    }
     return new ResponseStream(this, channel, exchange, contentType);
   }
 
@@ -493,6 +496,19 @@ final class Connection extends ChannelInboundHandlerAdapter {
       resetsOnClose = wanted;
       channel.config().setOption(ChannelOption.SO_LINGER, wanted ? 0 : -1);
     }
+  }
+
+  /** The TLS handler would answer a client's orderly end with its own, in mid-stream. */
+  private void ignoreInput() {
+    channel
+        .pipeline()
+        .addFirst(
+            new ChannelInboundHandlerAdapter() {
+              @Override
+              public void channelRead(ChannelHandlerContext context, Object bytes) {
+                ReferenceCountUtil.release(bytes);
+              }
+            });
   }
 
   /** A reset goes round the TLS handler, which would first announce an orderly end. */

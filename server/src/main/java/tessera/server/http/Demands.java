@@ -23,7 +23,7 @@ final class Demands {
    */
   static void refuseUnmet(HttpRequest head) {
     HttpHeaders headers = head.headers();
-    if (!headers.get(CONTENT_ENCODING, "identity").equalsIgnoreCase("identity")) {
+    if (!headers.getAll(CONTENT_ENCODING).stream().allMatch("identity"::equalsIgnoreCase)) {
       throw INVALID_REQUEST.because("Content-Encoding: send the body uncompressed");
     }
     if (headers.contains(CONTENT_RANGE)) {

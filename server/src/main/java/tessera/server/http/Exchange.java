@@ -75,11 +75,14 @@ public final class Exchange {
     tellsTime = true;
   }
 
-  /** Whether it bears a proxy's marks. The only one that nginx leaves by default is HTTP/1.0. */
-  public boolean isProxied() {
-    return head.protocolVersion().equals(HttpVersion.HTTP_1_0)
-        || Stream.of("Via", "Forwarded", "X-Forwarded-For", "X-Real-IP", "X-Varnish")
-            .anyMatch(head.headers()::contains);
+  public ProxyMarks marks() {
+    return new ProxyMarks(head);
+  }
+
+  /** Whether it says when its client gives up. */
+  public boolean hasDeadline() {
+    return head.headers().contains(WaitingClient.DEADLINE)
+        || head.headers().contains(NodeClock.DEADLINES);
   }
 
   /** Valid until the exchange is answered. */

@@ -45,7 +45,12 @@ public final class ResponseStream {
   }
 
   public void flush() {
-    channel.flush();
+    if (exchange.takesChunks()) {
+      channel.flush();
+    } else {
+      // A TLS close that was read with the request ends the connection first, with nothing sent.
+      exchange.onLoop(channel::flush);
+    }
   }
 
   /** Ends the answer as a whole one. */

@@ -20,7 +20,7 @@ import tessera.index.Refusal;
  * connection after the client has closed its own.
  */
 final class WaitingClient implements Caller {
-  private static final String DEADLINE = "Tessera-Deadline";
+  static final String DEADLINE = "Tessera-Deadline";
   private static final String NOT_APPLIED = "; it was not applied, and may be sent again";
 
   private final Connection connection;

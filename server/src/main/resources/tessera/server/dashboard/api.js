@@ -25,7 +25,7 @@ export async function text(path, body) {
   const response = await fetch(path, {
     method: body ? "POST" : "GET",
     body: body && JSON.stringify(body),
-    headers: key ? { Authorization: `Bearer ${key}` } : {},
+    headers: { "Tessera-Proxy-Safe": "bodies", ...(key && { Authorization: `Bearer ${key}` }) },
     signal: AbortSignal.timeout(body ? POST_PATIENCE_MILLIS : PATIENCE_MILLIS),
   });
   if (!response.ok) {
