@@ -1,15 +1,14 @@
 # Through Varnish, a GET lost its body and answered another question
 
-**Partly fixed:** a GET that has both parameters and a body still loses the body.
-
 **Found by** the second clients tester, a model. `GET /v1/search` with a filter in its body returned the whole catalogue.
 
 **Cause.** Varnish drops the body of a GET, and the node took one, so a client worked until a Varnish was put in front.
 
-**Fix.** A GET or HEAD with a body is refused everywhere, so that no working client has one. A search with no parameter that comes through Varnish is refused too.
+**Fix.** A GET or HEAD with a body is refused everywhere, so that no working client has one. Through Varnish, every GET that takes arguments is refused too, unless Varnish or the client vouches for it.
 
-**What is left.** A node cannot see that a body was dropped. A client that sends both parameters and a body, and has only ever met Varnish, still loses the body.
+The first fix refused only a search with no parameter, and so missed a GET with both. Nothing narrower is right: Python's `GET /x?a` reached a bare socket through Varnish with the same headers whether or not it had had a body.
+curl's leaves a `Content-Type` behind, but many clients send that with no body. `X-Varnish` is an exact mark, so no direct client is refused.
 
-**Test.** `ProxiedTest.aGetWithABodyIsRefusedEvenWithNoProxy`. Two tests of `ReadsTest` sent such bodies, and expect the refusal.
+**Tests.** `ProxiedTest.aGetWithABodyIsRefusedEvenWithNoProxy` and `aGetWhoseBodyVarnishMayHaveDroppedIsRefused`, which failed before. Two tests of `ReadsTest` sent such bodies, and expect the refusal. The tester's script holds.
 
-**Cost.** A program that sent such a body must use POST or parameters.
+**Cost.** A program that sent such a body must use POST or parameters. Through Varnish a GET needs `Tessera-Proxy-Safe: bodies`, which the Java client, the dashboard and the manual's VCL send.

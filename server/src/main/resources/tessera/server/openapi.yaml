@@ -645,7 +645,8 @@ components:
       in: header
       description: >-
         When the client gives up, in milliseconds since 1970. Past it the request gets `unavailable`
-        with `now_ms`. Changes of the configuration and of the primary take it too.
+        with `now_ms`. Changes of the configuration and of the primary take it too. The manual
+        describes `Tessera-Clock-Deadline`, which does not depend on the caller's clock.
       schema: {type: integer, format: int64}
     idempotencyKey:
       name: Idempotency-Key
