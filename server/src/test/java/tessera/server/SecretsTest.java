@@ -110,9 +110,10 @@ class SecretsTest extends ServerFixture {
     try (var plain = new Socket(server.address().getAddress(), server.address().getPort());
         var tls = factory.createSocket(plain, "127.0.0.1", plain.getPort(), false)) {
       String request =
-          "POST /v1/export HTTP/1.0\r\nTessera-Proxy-Safe: exports\r\nAuthorization: Bearer %s\r\n\r\n";
-      tls.getOutputStream()
-          .write(request.formatted(secrets.key("export").secret()).getBytes(UTF_8));
+          "POST /v1/export HTTP/1.0\r\nTessera-Proxy-Safe: exports\r\nAuthorization: Bearer "
+              + secrets.key("export").secret()
+              + "\r\n\r\n";
+      tls.getOutputStream().write(request.getBytes(UTF_8));
       assertThat(tls.getInputStream().readNBytes(12)).asString(UTF_8).endsWith("200");
       tls.shutdownOutput();
       String rest = new String(tls.getInputStream().readAllBytes(), UTF_8);
