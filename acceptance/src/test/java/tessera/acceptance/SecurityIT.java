@@ -13,6 +13,7 @@ import java.net.SocketException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
@@ -176,6 +177,53 @@ class SecurityIT {
       }
       neighbour.close();
       server.destroyForcibly().waitFor();
+    }
+  }
+
+  @Test
+  void aNewAuthorityTakesOverTheRecordOnAnExistingEnsemble() throws Exception {
+    Path next = directory.resolve("next");
+    tessera(0, "secrets", "create", next);
+    Files.writeString(ca, Files.readString(ca) + tessera(0, "secrets", "ca", next));
+    Authority operator = Certificates.newAuthority();
+    Path operatorCa =
+        Files.writeString(
+            directory.resolve("zk-ca.pem"), SecretsFormat.pem(operator.certificate()));
+    int securePort = freePort();
+    List<Process> running =
+        new ArrayList<>(List.of(startZooKeeper(operator, freePort(), securePort)));
+    String ensemble = "--coordinators=127.0.0.1:" + securePort;
+    String signer = "--coordinator-ca=" + operatorCa;
+    try {
+      tessera(0, "init", ensemble, signer, "--secrets", secrets, "--timeout=2m");
+      for (Path file : List.of(secrets, next)) {
+        String http = "";
+        for (String name : List.of("a", "b", "c")) {
+          http = "127.0.0.1:" + freePort();
+          running.add(
+              Launcher.command(
+                      "node",
+                      "--name=" + name,
+                      "--data=" + directory.resolve(name),
+                      "--http=" + http,
+                      "--peer=127.0.0.1:" + freePort(),
+                      "--secrets=" + file,
+                      ensemble,
+                      signer)
+                  .redirectOutput(directory.resolve(name + ".log").toFile())
+                  .start());
+        }
+        tessera(0, "status", "--to", http, "--secrets", file, "--wait=100s");
+        running.stream().skip(1).forEach(Process::destroy);
+        while (running.size() > 1) {
+          running.removeLast().waitFor();
+        }
+      }
+      assertThat(tessera(1, "init", ensemble, signer, "--secrets", secrets)).contains("NOAUTH");
+    } finally {
+      for (Process process : running) {
+        process.destroyForcibly().waitFor();
+      }
     }
   }
 

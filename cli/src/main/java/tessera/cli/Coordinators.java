@@ -11,8 +11,10 @@ import org.apache.lucene.util.IOSupplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 import tessera.cluster.net.Address;
+import tessera.cluster.secrets.SecretsFile;
 import tessera.cluster.zookeeper.CoordinatorRefusal;
 import tessera.cluster.zookeeper.CoordinatorTls;
+import tessera.cluster.zookeeper.Ownership;
 
 /** The options by which a command reaches the coordinators. */
 final class Coordinators {
@@ -44,6 +46,13 @@ final class Coordinators {
       throw new Failure("TLS to an existing ensemble takes both --secrets and --coordinator-ca");
     }
     return CoordinatorTls.own(secrets);
+  }
+
+  /** For a node that has its directory, if the ensemble knows it by the secrets' authority. */
+  void secureOwnership(CoordinatorTls tls, @Nullable Path secrets, Path data) throws IOException {
+    if (secrets != null && authorities != null && identity == null) {
+      Ownership.secure(addresses, tls, SecretsFile.read(secrets).authority(), authorities, data);
+    }
   }
 
   /** Repeats a call to the coordinators until a quorum answers it. */

@@ -18,6 +18,7 @@ import picocli.CommandLine.Option;
 import tessera.cluster.NodeSettings;
 import tessera.cluster.net.Address;
 import tessera.cluster.runtime.RunningNode;
+import tessera.cluster.zookeeper.CoordinatorTls;
 import tessera.index.text.Analysis;
 import tessera.server.Entrance;
 import tessera.server.HttpServer;
@@ -100,6 +101,7 @@ final class NodeCommand implements Callable<Integer> {
     Analysis.requireItsUnicode();
     exposure.permit(List.of(http, peer));
     exposure.permit(coordinators.addresses);
+    CoordinatorTls tls = coordinators.tls(exposure.secrets);
     var options =
         new RunningNode.Options(
             settings(),
@@ -108,7 +110,7 @@ final class NodeCommand implements Callable<Integer> {
             peer,
             exposure.peerTls(),
             coordinators.addresses,
-            coordinators.tls(exposure.secrets));
+            tls);
     // The HTTP server starts last, and a node that cannot have it must not join first.
     http.requireFree();
     try (Rotation rotation =
@@ -117,6 +119,7 @@ final class NodeCommand implements Callable<Integer> {
         var server = HttpServer.start(entrance(rotation), node.service(), node::io)) {
       LoggerFactory.getLogger(NodeCommand.class)
           .info("{} listens for clients on {} and for nodes on {}", name, http, peer);
+      coordinators.secureOwnership(tls, exposure.secrets, data);
       awaitSignal();
       server.drain(drainDelay);
     } catch (InterruptedException signal) { // While it was starting, or again.

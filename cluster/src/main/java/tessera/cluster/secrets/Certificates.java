@@ -23,6 +23,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Collection;
 import java.util.Date;
+import java.util.List;
 import javax.security.auth.x500.X500Principal;
 import org.bouncycastle.asn1.x509.BasicConstraints;
 import org.bouncycastle.asn1.x509.ExtendedKeyUsage;
@@ -48,7 +49,7 @@ public final class Certificates {
 
   private static final SecureRandom RANDOM = new SecureRandom();
 
-  /** A server's certificate and its key. */
+  /** A certificate and its key. */
   public record Issued(PrivateKey key, X509Certificate certificate) {
     @Override
     public String toString() {
@@ -77,14 +78,24 @@ public final class Certificates {
 
   /** For these host names and addresses. It is a server's only, so it makes nobody a member. */
   public static Issued issue(Authority authority, Collection<String> hosts) {
+    return issue(
+        authority, new X500Principal("CN=Tessera node"), KeyPurposeId.id_kp_serverAuth, hosts);
+  }
+
+  /** For an existing ZooKeeper ensemble. It makes nobody a member either. */
+  public static Issued issueToClient(Authority authority, X500Principal subject) {
+    return issue(authority, subject, KeyPurposeId.id_kp_clientAuth, List.of());
+  }
+
+  private static Issued issue(
+      Authority authority, X500Principal subject, KeyPurposeId purpose, Collection<String> hosts) {
     try {
       KeyPair pair = newKeyPair();
       Instant now = Instant.now();
-      var names = hosts.stream().map(Certificates::nameOf).toArray(GeneralName[]::new);
       X509v3CertificateBuilder draft =
           draft(
                   authority.certificate().getSubjectX500Principal(),
-                  new X500Principal("CN=Tessera node"),
+                  subject,
                   pair.getPublic(),
                   now.minus(SERVER_VALIDITY),
                   now.plus(SERVER_VALIDITY))
@@ -94,12 +105,14 @@ public final class Certificates {
                   new JcaX509ExtensionUtils()
                       .createAuthorityKeyIdentifier(authority.certificate().getPublicKey()))
               .addExtension(keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
-              .addExtension(
-                  extendedKeyUsage, false, new ExtendedKeyUsage(KeyPurposeId.id_kp_serverAuth))
-              .addExtension(subjectAlternativeName, false, new GeneralNames(names));
+              .addExtension(extendedKeyUsage, false, new ExtendedKeyUsage(purpose));
+      if (!hosts.isEmpty()) {
+        var names = hosts.stream().map(Certificates::nameOf).toArray(GeneralName[]::new);
+        draft.addExtension(subjectAlternativeName, false, new GeneralNames(names));
+      }
       return new Issued(pair.getPrivate(), sign(draft, authority.key()));
     } catch (GeneralSecurityException | IOException | OperatorCreationException e) {
-      throw new IllegalStateException("cannot make a certificate for " + hosts, e);
+      throw new IllegalStateException("cannot make a certificate for " + subject + hosts, e);
     }
   }
 

@@ -30,7 +30,11 @@ public final class SecretsFormat {
       text.append("key %s %s %s\n".formatted(key.name(), key.role(), key.secret()));
     }
     Authority authority = secrets.authority();
-    return text + pem(authority.certificate()) + pem("PRIVATE KEY", authority.key().getEncoded());
+    return text + pem(authority.certificate(), authority.key());
+  }
+
+  public static String pem(X509Certificate certificate, PrivateKey key) {
+    return pem(certificate) + pem("PRIVATE KEY", key.getEncoded());
   }
 
   public static String pem(X509Certificate certificate) {

@@ -1,6 +1,7 @@
 package tessera.cluster.zookeeper;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.cert.CertificateException;
@@ -17,7 +18,9 @@ import org.apache.zookeeper.data.ACL;
 import org.apache.zookeeper.util.PemReader;
 import org.jspecify.annotations.Nullable;
 import tessera.cluster.net.Address;
+import tessera.cluster.secrets.Certificates;
 import tessera.cluster.secrets.SecretsFile;
+import tessera.cluster.secrets.SecretsFormat;
 
 /**
  * Mutual TLS to and among the coordinators, in ZooKeeper's own settings. No key is put in a
@@ -64,6 +67,21 @@ public final class CoordinatorTls {
   public static CoordinatorTls existing(Path identity, Path authorities) throws IOException {
     MemberContext.set(new RenewedContext(() -> contextOf(identity, authorities)));
     return new CoordinatorTls(Map.of(CONTEXT, MemberContext.class.getName()), Ids.CREATOR_ALL_ACL);
+  }
+
+  /** For such an ensemble, beside this process's usual identity. */
+  static CoordinatorTls asFormer(Certificates.Issued identity, Path authorities)
+      throws IOException {
+    // ZooKeeper takes a key only from a file. Only its owner can read a temporary one.
+    Path file = Files.createTempFile("tessera-identity", ".pem");
+    try {
+      Files.writeString(file, SecretsFormat.pem(identity.certificate(), identity.key()));
+      MemberContext.Former.set(contextOf(file, authorities));
+    } finally {
+      Files.delete(file);
+    }
+    return new CoordinatorTls(
+        Map.of(CONTEXT, MemberContext.Former.class.getName()), Ids.CREATOR_ALL_ACL);
   }
 
   private static SSLContext contextOf(Path identity, Path authorities) throws IOException {

@@ -22,4 +22,18 @@ public final class MemberContext implements Supplier<SSLContext> {
   public SSLContext get() {
     return requireNonNull(source).get();
   }
+
+  /** The context in which a node goes by its former authority's subject, for {@link Ownership}. */
+  public static final class Former implements Supplier<SSLContext> {
+    private static volatile @Nullable SSLContext context;
+
+    static void set(SSLContext former) {
+      context = former;
+    }
+
+    @Override
+    public SSLContext get() {
+      return requireNonNull(context);
+    }
+  }
 }

@@ -32,7 +32,7 @@ import tessera.cluster.net.Codec;
  */
 final class Registry implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Registry.class);
-  private static final String PATH = RecordKeeper.ROOT + "/nodes";
+  static final String PATH = RecordKeeper.ROOT + "/nodes";
   private static final Codec<Member> CODEC = new Codec<>(Member.class);
   private static final int CONNECT_MILLIS = 1000;
 
