@@ -31,6 +31,12 @@ public enum Jump {
   /** Leaves room for 10^13 batches, or for nine of the fixed jumps. */
   private static final long FORCED_EPOCHS = 10_000_000_000L;
 
+  /** Leaves room for 125,000 batches in every second since a restore. */
+  private static final long MILLIS_PER_FORCED_EPOCH = 8;
+
+  /** Soon after a restore, a little skew would otherwise leave too little room. */
+  private static final long LEAST_FORCED_EPOCHS = 10_000;
+
   /** Passes one forced recovery after the known epoch, and falls midway between any later ones. */
   private static final long RESTORED_EPOCHS = FORCED_EPOCHS * 3 / 2;
 
@@ -48,13 +54,17 @@ public enum Jump {
   }
 
   /**
-   * The epoch of a forced recovery, given the coordinator's. It stops short at the time if it would
-   * pass it, so that a later restore still comes after it. That happens only in a cluster that was
-   * itself restored; any other does not depend on the clock.
+   * The epoch of a forced recovery, given the coordinator's. No backup may ever hear of it, so it
+   * stays well short of the time, and a later restore passes it even under a slow clock. That binds
+   * only in a cluster that was itself restored; any other does not depend on the clock.
    */
   public static Epoch forcedAfter(Epoch known, long wallMillis) {
-    long far = known.value() + FORCED_EPOCHS;
-    return new Epoch(wallMillis > known.value() ? Math.min(far, wallMillis) : far);
+    if (wallMillis <= known.value()) {
+      return new Epoch(known.value() + FORCED_EPOCHS);
+    }
+    long sinceMillis = wallMillis - known.value();
+    long share = Math.max(sinceMillis / MILLIS_PER_FORCED_EPOCH, LEAST_FORCED_EPOCHS);
+    return new Epoch(known.value() + Math.min(FORCED_EPOCHS, Math.min(share, sinceMillis)));
   }
 
   /**

@@ -35,6 +35,27 @@ class JumpTest {
     assertThat(opening(restoredAgain)).isLessThan(1L << 53);
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {10, 60, 24 * 60, 400 * 24 * 60})
+  void aRestoreUnderASlowClockPassesTheForcedRecoveriesOfTheLastOne(long minutesSinceThatRestore) {
+    long ageMillis = minutesSinceThatRestore * 60 * SECOND;
+    Epoch noted = new Epoch(NOW - ageMillis);
+    Epoch forced = noted;
+    for (int i = 0; i < 3; i++) {
+      forced = Jump.forcedAfter(forced.next(), NOW);
+    }
+
+    assertThat(Jump.restoredAfter(noted, NOW - ageMillis / 2)).isGreaterThan(forced);
+  }
+
+  @Test
+  void aRecoveryInARestoredClusterPassesAHundredThousandBatchesForEachSecondSince() {
+    Epoch restored = new Epoch(NOW);
+
+    assertThat(opening(Jump.forcedAfter(restored, NOW + 86_400 * SECOND)) - opening(restored))
+        .isGreaterThan(86_400 * 100_000L);
+  }
+
   @Test
   void aClockThatIsBehindTheKnownEpochAddsOnlyItsTimeOfDay() {
     Epoch known = new Epoch(NOW);
