@@ -12,9 +12,9 @@
 | The race with Lucene | It runs under analysis 1 only. | Open |
 | `AnalysisPropertiesTest.shortCutForPlainWordsChangesNothing` | A subset of the rules' words, from analysis 2 on | Open |
 
-Two further models read the tests that changed with log format 3. Of the six checks that they found eased, five are as strict again: three of the text and of reads, `CellsTest` on a table that only looks like an export,
-and the weakening of a failed recovery's truncation by itself. **One is open.** When a recovery is refused, the simulator's `ForcedRecovery` empties any node that stands aside and was ever damaged, whatever the refusal said.
-It should empty only the node that is named, once it has checked that the node is damaged now and that no running peer has a sound copy.
+Two further models read the tests that changed with log format 3. Of the six checks that they found eased, five were made as strict again at once: three of the text and of reads, `CellsTest` on a table that only looks like an export,
+and the weakening of a failed recovery's truncation by itself. The sixth is strict too. The simulator's `ForcedRecovery` emptied any node that stood aside and was ever damaged, whatever the refusal said.
+It follows each refusal's advice, fails on one that is untrue or comes twice, and empties only the node that names a lost piece, once it has checked that no running peer has a sound copy.
 
 The long runs that have not been repeated, and the waivers that the first release already had, are as they were.
 

@@ -1,15 +1,26 @@
-# A `recover --give-up` that failed destroyed the whole copies that then returned
-
-**Only partly fixed:** an ordinary takeover passes over the salvaged log, but a further forced recovery still prefers it.
+# A `recover --give-up` that failed still cost data
 
 **Found by** the recovery tester, a model, in the fix for [a lost segment](bug-lost-segment-drops-catalogue.md). The second node died after the salvage. The awaited nodes came back whole, and dropped their logs.
 
-**Cause.** The salvaged state is a checkpoint of the forced epoch. A fence [cannot drop it](bug-failed-recover-still-loses.md), and it outranks every other log.
+**Cause.** The salvage replaced the node's log before there was a standby, with a checkpoint of the forced epoch, which outranks every other log. The second node dropped its own log to copy it.
 
-**Fix.** Until a group is listed, a takeover with evidence counts such a node as empty, which is safe for any number of nodes, and that node does not claim.
+**What was not enough.** The first fix had an ordinary takeover count such a node as empty. A further forced recovery still preferred it. Ranking it by the record at which it ended was the next idea, but no
+ranking is right when the salvaged node has the last writes and a returning node has the lost segment. Either choice loses what a repair would have kept.
 
-**Test.** `SalvageTest.aSalvageThatFindsNoStandbyCostsTheReturningNodesNothing`.
+**Fix.** A recovery destroys no log until it has succeeded. A node that salvages, or that must replace its log to be the standby, first notes the old disk id in `identity`, and its sweeps spare the old files.
+It reports the old log when asked, and answers no fence. It lets go when the recovering node is listed as primary, or at the first record after the epoch's opening, so before it can acknowledge a write.
+Otherwise it goes back (`Fallback`): when the request fails, when another node claims, when it has not been invited for 8 s, and at any start. It is then the damaged node that it was, and peers can mend it.
 
-It failed before the fix. **Cost.** None known: the salvaged node drops its state, which nobody has read, and copies.
+Going back is safe even if the listing did land. The node has acknowledged no write, and shows another disk id than the listed one, so it counts as emptied.
 
-**Left.** A whole node that returns without evidence, or while the recovery is under way, loses to the salvaged log. The salvage should note the record that it ended at, and be ranked by that.
+A salvage also ends if a node with data turns up that was not asked for the lost pieces.
+
+The first build kept the old log only when it was given up for a conflict. An empty second node then held a copy of the salvage for good, and reported it as a better log, which ended the recovery.
+
+**Tests.** In `SalvageTest`: `aFailedSalvageIsUndone…`, `soIsOneWhoseNodeLosesPower`, `soIsOneDuringWhichANodeWithDataReturns` and `theSecondNodeOfAFailedSalvageGetsItsOwnLogBack`, which failed before, and
+`aSalvageThatHasSucceededOutlivesAPowerCutAtOnce`. The weakening is `SALVAGE_FOR_GOOD`.
+
+**Cost.** Such a node needs room for its old files beside the new ones until the recovery ends, and logs an error if it has none. Two more syncs. Not measured.
+
+**Left.** A second node of an earlier release keeps nothing. If the recovery fails just as that node has copied the salvage, an ordinary takeover passes over its copy, and `recover` asks for it to be upgraded or stopped.
+Once upgraded, its copy outranks other logs in a `recover`.

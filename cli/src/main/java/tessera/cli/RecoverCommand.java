@@ -34,7 +34,7 @@ final class RecoverCommand implements Callable<Integer> {
       names = "--give-up",
       split = ",",
       paramLabel = "NAME",
-      description = "Lost pieces to go on without. A refusal names them, and says what they held.")
+      description = "Lost pieces and silent nodes to go on without. A refusal names them.")
   @Nullable List<String> giveUp;
 
   @Spec CommandSpec spec;

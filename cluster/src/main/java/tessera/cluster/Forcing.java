@@ -3,6 +3,7 @@ package tessera.cluster;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -36,7 +37,7 @@ import tessera.store.part.PartId;
 /**
  * One request to take over without evidence. It gives up only what absent nodes hold, and lost
  * pieces that the operator has named, so it first hears from every node that runs, and its claim
- * then waits for each of those. On the loop.
+ * then waits for each of those. If it fails, every log is as it was. On the loop.
  */
 final class Forcing {
   /** What an operator gives up to go on when no node has a log. */
@@ -58,20 +59,23 @@ final class Forcing {
   private final Supplier<Post> post;
   private final CompletableFuture<String> result;
   private final Set<String> mayGiveUp;
-  private long startedAt;
+  private final Caller caller;
 
+  /** The names of the nodes that have answered. */
+  private final Set<String> heard = new HashSet<>();
+
+  private long startedAt;
   private boolean salvaged;
   private int tries;
-
-  /** Every node that was never removed. One may run though it cannot reach the coordinators. */
-  private List<Member> known = List.of();
 
   Forcing(
       Parts parts,
       Survey survey,
       Supplier<Post> post,
       Set<String> mayGiveUp,
+      Caller caller,
       CompletableFuture<String> result) {
+    this.caller = caller;
     this.mayGiveUp = mayGiveUp;
     this.parts = parts;
     this.self = parts.self();
@@ -91,23 +95,25 @@ final class Forcing {
               if (sightings.isEmpty() || !parts.coordination().isInTouch()) {
                 fail(Code.UNAVAILABLE, "the coordinators did not answer");
               } else {
-                known = sightings.get().stream().map(Sighting::member).toList();
-                callRoll();
+                List<Member> known = sightings.get().stream().map(Sighting::member).toList();
+                callRoll(new Absentees(self, known, mayGiveUp));
               }
             });
   }
 
-  private void callRoll() {
-    List<Member> asked = Stream.concat(self.everyone(), known.stream()).distinct().toList();
-    parts.polls().askAll(asked, POLL, this::called);
+  private void callRoll(Absentees absentees) {
+    parts
+        .polls()
+        .askAll(
+            absentees.whomToAsk(),
+            POLL,
+            opinions ->
+                absentees.findThoseThatMayRun(
+                    opinions.keySet(), silent -> called(absentees, opinions, silent)));
   }
 
-  private void called(Map<Member, Opinion> opinions) {
+  private void called(Absentees absentees, Map<Member, Opinion> opinions, Set<String> silent) {
     List<Member> witnesses = Opinion.witnesses(opinions);
-    if (salvaged && self.primary().isPresent()) {
-      result.complete(self.primary().get().name());
-      return;
-    }
     if (survey.workingPrimary(opinions).isPresent()
         || (!salvaged && opinions.size() > 1 && parts.coordination().weigh(witnesses).suffices())) {
       fail(
@@ -115,24 +121,56 @@ final class Forcing {
           "the cluster is not waiting for any node, so nothing need be given up");
       return;
     }
-    List<String> silent =
-        self.registry().stream()
-            .filter(node -> opinions.keySet().stream().noneMatch(node::sharesAddressWith))
-            .map(Member::name)
-            .toList();
+    if (isTakingOver()
+        || (!salvaged && parts.fallback().isKept() && !parts.fallback().isKeptForAnother())) {
+      fail(Code.UNAVAILABLE, "a takeover or another recovery is under way on this node");
+      return;
+    }
+    if (opinions.entrySet().stream()
+        .anyMatch(entry -> parts.fallback().hasOverlooked(entry.getKey(), entry.getValue()))) {
+      fail(Code.UNAVAILABLE, "a node with data is back, so nothing was given up; try again");
+      return;
+    }
+    boolean isFirstRound = heard.isEmpty();
+    if (heard.addAll(opinions.keySet().stream().map(Member::name).toList()) && !isFirstRound) {
+      // It may have a piece that another node lacks.
+      startedAt = self.now();
+    }
     // A node that stands aside may be about to mend its log.
     boolean complete = silent.isEmpty() && witnesses.size() == opinions.size();
     if (!complete && !self.passed(ROLL_CALL, startedAt)) {
-      self.loop().schedule(BETWEEN_POLLS, this::callRoll);
+      self.loop().schedule(BETWEEN_POLLS, () -> callRoll(absentees));
     } else if (!silent.isEmpty()) {
       fail(
           Code.UNAVAILABLE,
-          "%s must answer %s, or be stopped: a node that runs may have the best log"
-              .formatted(String.join(" and ", silent), self.name()));
+          "%s must answer %s, or be stopped: a node that runs may have the best log. Then try again; or, to go on without its writes, add %s"
+              .formatted(
+                  String.join(" and ", silent),
+                  self.name(),
+                  option(Stream.concat(mayGiveUp.stream(), silent.stream()))));
     } else {
       objection(opinions)
-          .ifPresentOrElse(why -> fail(Code.INVALID_REQUEST, why), () -> force(witnesses));
+          .ifPresentOrElse(
+              why -> fail(Code.INVALID_REQUEST, why),
+              () -> ifStillWanted(() -> force(absentees, witnesses)));
     }
+  }
+
+  /** An operator who has stopped the command may since have begun to bring the nodes back. */
+  private void ifStillWanted(Runnable action) {
+    Roster polled = self.roster();
+    caller.confirm(
+        () ->
+            self.loop()
+                .execute(
+                    () -> {
+                      if (self.roster().equals(polled)) {
+                        action.run();
+                      } else {
+                        fail(Code.UNAVAILABLE, "a takeover has begun");
+                      }
+                    }),
+        result::completeExceptionally);
   }
 
   private Optional<String> objection(Map<Member, Opinion> opinions) {
@@ -150,16 +188,26 @@ final class Forcing {
     for (Map.Entry<Member, Opinion> entry : opinions.entrySet()) {
       // An earlier release does not say how far a damaged log goes.
       if (entry.getValue().trouble() != null
+          && entry.getValue().beforeOpening() == null
           && entry.getValue().log().last().equals(LogId.START)
           && !entry.getKey().equals(self.member())) {
         return Optional.of(describe(entry) + ", and its log is unknown; upgrade it, or stop it");
+      }
+    }
+    for (Map.Entry<Member, Opinion> entry : opinions.entrySet()) {
+      if (entry.getValue().beforeOpening() == null
+          && self.roster().isOfUnfinishedRecovery(entry.getValue().log().last().epoch())) {
+        return Optional.of(
+            "upgrade %s first, or stop it: its release cannot undo the recovery that failed"
+                .formatted(entry.getKey().name()));
       }
     }
     Map.Entry<Member, Opinion> best =
         Collections.max(
             opinions.entrySet(),
             Comparator.<Map.Entry<Member, Opinion>, LogId>comparing(
-                    entry -> entry.getValue().log().last())
+                    entry -> parts.coordination().worthOf(entry.getValue()))
+                .thenComparing(entry -> salvaged && entry.getKey().name().equals(self.name()))
                 .thenComparing(entry -> entry.getValue().trouble() == null)
                 .thenComparing(entry -> entry.getValue().log(), LogEnd.WORST_FIRST)
                 .thenComparing(entry -> entry.getKey().equals(self.member())));
@@ -174,17 +222,21 @@ final class Forcing {
                   + elsewhere
                   + ", or stop it to go on without that log");
     }
-    if (post.get() instanceof Aside aside) {
-      return Optional.of("this node " + aside.trouble() + elsewhere);
+    Opinion own = opinions.get(self.member());
+    if (own == null || post.get() instanceof Aside || parts.fallback().isKeptForAnother()) {
+      return Optional.of(
+          "this node "
+              + Optional.ofNullable(own).map(Opinion::trouble).orElse("is mending its log")
+              + elsewhere);
     }
-    if (best.getValue().log().last().equals(LogId.START) && !mayGiveUp.contains(EVERYTHING)) {
+    LogId end = parts.coordination().worthOf(best.getValue());
+    if (end.equals(LogId.START) && !mayGiveUp.contains(EVERYTHING)) {
       return Optional.of(
           "every node that runs is empty. Start one that has data, or restore a backup; to go on with no listings, add "
               + option(Stream.of(EVERYTHING)));
     }
-    LogEnd log = best.getValue().log();
-    if (log.last().compareTo(self.store().last()) > 0
-        && log.retainedAfter().isAfter(self.store().committed().position())) {
+    if (end.compareTo(parts.coordination().worthOf(own)) > 0
+        && best.getValue().log().retainedAfter().isAfter(self.store().committed().position())) {
       return Optional.of("this node is too far behind" + elsewhere);
     }
     return Optional.empty();
@@ -228,7 +280,7 @@ final class Forcing {
     return "--give-up " + names.distinct().sorted().collect(Collectors.joining(","));
   }
 
-  private void force(List<Member> witnesses) {
+  private void force(Absentees absentees, List<Member> witnesses) {
     Roster polled = self.roster();
     Post asked = post.get();
     parts
@@ -240,21 +292,24 @@ final class Forcing {
                       found ->
                           found.record().roster().equals(polled)
                               || found.record().roster().isLost());
-              if (unchanged.isEmpty() || !post.get().equals(asked) || isTakingOver()) {
+              if (unchanged.isEmpty()
+                  || !post.get().equals(asked)
+                  || isTakingOver()
+                  || salvaged != parts.fallback().isKept()) {
                 fail(Code.UNAVAILABLE, "the coordinators did not answer, or a takeover has begun");
                 return;
               }
               if (asked instanceof Mender) {
-                salvage(unchanged.get(), asked);
+                salvage(absentees, unchanged.get(), asked);
                 return;
               }
               parts.host().claim(unchanged.get(), new Mandate(/* forced= */ true, witnesses));
-              awaitPrimaryAfter(self.epoch());
+              awaitPrimaryAfter(self.epoch(), absentees);
             });
   }
 
   /** What is left is a new history, which needs an epoch of its own. It is then the best log. */
-  private void salvage(Versioned record, Post mender) {
+  private void salvage(Absentees absentees, Versioned record, Post mender) {
     Roster recorded = record.record().roster();
     Roster claim = recorded.forcedBy(self.member(), Claimant.forcedEpoch(self, recorded));
     parts
@@ -270,24 +325,32 @@ final class Forcing {
                 return;
               }
               LOG.warn("An operator gives up {}", mayGiveUp);
-              salvaged = self.store().salvage(mayGiveUp);
-              if (salvaged || (self.store().isWrecked() && ++tries < MOST_TRIES)) {
+              boolean switched = parts.fallback().salvage(mayGiveUp, heard, result);
+              salvaged |= switched;
+              if (++tries <= MOST_TRIES && (switched || self.store().isWrecked())) {
                 // Other damage may have come to light, which a peer may be able to mend.
-                startedAt = self.now();
-                callRoll();
+                callRollAgain(absentees);
               } else {
                 fail(Code.UNAVAILABLE, "that failed, and the log of " + self.name() + " says why");
               }
             });
   }
 
+  private void callRollAgain(Absentees absentees) {
+    startedAt = self.now();
+    callRoll(absentees);
+  }
+
   /** Adopting a log and copying it to a standby take as long as they take. */
-  private void awaitPrimaryAfter(Epoch before) {
+  private void awaitPrimaryAfter(Epoch before, Absentees absentees) {
     Optional<Member> primary = self.primary();
     if (primary.isPresent() && self.epoch().isAfter(before)) {
       result.complete(primary.get().name());
     } else if (isTakingOver()) {
-      self.loop().schedule(RECHECK, () -> awaitPrimaryAfter(before));
+      self.loop().schedule(RECHECK, () -> awaitPrimaryAfter(before, absentees));
+    } else if (salvaged && parts.fallback().isKept() && post.get() instanceof Mender) {
+      // Undoing the salvage would hide this damage again, and the operator could never name it.
+      callRollAgain(absentees);
     } else {
       fail(
           Code.UNAVAILABLE,

@@ -50,6 +50,7 @@ import tessera.cluster.fresh.Freshness;
 import tessera.cluster.fresh.LatestQueries;
 import tessera.cluster.group.Member;
 import tessera.cluster.post.Aside;
+import tessera.cluster.post.Fallback;
 import tessera.cluster.post.Host;
 import tessera.cluster.post.Mandate;
 import tessera.cluster.post.Parts;
@@ -70,6 +71,7 @@ import tessera.store.Store;
 import tessera.store.env.DiskFullException;
 import tessera.store.env.Loop;
 import tessera.store.log.Position;
+import tessera.store.log.SoundEnd;
 
 /**
  * One member of a cluster: it routes messages and time to its parts, and holds one {@link Post}.
@@ -103,11 +105,14 @@ public final class Node implements Network.Listener, AutoCloseable {
     Polls polls = new Polls(self, this::opinion);
     var congestion = new Congestion(self);
     fitness = new Fitness(self, freshness, polls, congestion, TICK);
+    Host host = new Transitions();
+    var coordination = new Coordination(self, environment.coordinator(), polls);
     parts =
         new Parts(
-            new Transitions(),
+            host,
             self,
-            new Coordination(self, environment.coordinator(), polls),
+            coordination,
+            new Fallback(self, coordination, host),
             polls,
             congestion,
             freshness,
@@ -134,7 +139,11 @@ public final class Node implements Network.Listener, AutoCloseable {
             operator,
             new HeldBackups(self, reads),
             this::onDamage);
-    post = store.isWrecked() ? new Mender(parts) : new Replica(parts);
+    post = firstPost();
+  }
+
+  private Post firstPost() {
+    return store.isWrecked() ? new Mender(parts) : new Replica(parts);
   }
 
   /** Recovers the store and joins the cluster, always as a replica. Call it on the loop. */
@@ -248,7 +257,13 @@ public final class Node implements Network.Listener, AutoCloseable {
               store.last());
         }
         self.learn(fence.claim());
-        self.send(from, new Fenced(Claimant.fencedLog(store, fence.claim())));
+        if (!parts.fallback().isKept()) {
+          self.send(from, new Fenced(Claimant.fencedLog(store, fence.claim())));
+        }
+      }
+      case Invite _ -> {
+        parts.fallback().onInvite(from);
+        post.onMessage(from, message);
       }
       case Succeed _ -> {
         writes.onHandover();
@@ -288,6 +303,7 @@ public final class Node implements Network.Listener, AutoCloseable {
       parts.children().tick();
       parts.assembly().tick();
       parts.latest().tick();
+      parts.fallback().tick();
       post.tick();
     }
     writes.tick();
@@ -298,10 +314,13 @@ public final class Node implements Network.Listener, AutoCloseable {
     long heardNanos = post instanceof Aside ? Long.MAX_VALUE : parts.freshness().silentNanos();
     long silentNanos = post.isMakingHeadway() ? 0 : heardNanos;
     String trouble = trouble();
+    SoundEnd end = store.soundEnd();
     return new Opinion(
         id,
         self.roster(),
-        new LogEnd(store.lastSound(), trouble == null ? store.retainedAfter() : Position.START),
+        new LogEnd(
+            end.last(),
+            trouble == null && !store.hasFallback() ? store.retainedAfter() : Position.START),
         silentNanos,
         trouble == null
             && parts.coordination().isInTouch()
@@ -314,13 +333,26 @@ public final class Node implements Network.Listener, AutoCloseable {
         post.parent().map(Member::name).orElse(null),
         trouble,
         self.reads(),
-        fitness.health(post.hardship().orElse(null)));
+        fitness.health(post.hardship().orElse(null)),
+        end.beforeOpening(),
+        trouble == null && parts.coordination().isLost() ? loggedNodes() : null);
+  }
+
+  private @Nullable List<String> loggedNodes() {
+    try {
+      return self.loggedNodes();
+    } catch (CorruptDataException reported) {
+      return null;
+    }
   }
 
   /** Why a takeover cannot count on this node, if it cannot. */
   private @Nullable String trouble() {
     if (post instanceof Aside aside) {
       return aside.trouble();
+    }
+    if (parts.fallback().isKeptForAnother()) {
+      return "is copying the log of a forced recovery";
     }
     if (store.isDiskHung()) {
       return "has a disk that hangs";
@@ -366,6 +398,7 @@ public final class Node implements Network.Listener, AutoCloseable {
 
     @Override
     public void newRoster() {
+      parts.fallback().onRoster();
       parts.freshness().restartSilence();
     }
 
@@ -381,7 +414,7 @@ public final class Node implements Network.Listener, AutoCloseable {
   private final class Transitions implements Host {
     @Override
     public void claim(Versioned record, Mandate mandate) {
-      if (self.isLeaving(member()) && !mandate.forced()) {
+      if ((self.isLeaving(member()) || parts.fallback().isKept()) && !mandate.forced()) {
         return;
       }
       post.close();
@@ -448,6 +481,15 @@ public final class Node implements Network.Listener, AutoCloseable {
       follow();
       store.reset();
       renew();
+    }
+
+    @Override
+    public void fallBack() {
+      parts.freshness().forget();
+      follow();
+      store.fallBack();
+      renew();
+      moveTo(firstPost());
     }
 
     private void follow() {

@@ -93,8 +93,8 @@ record NodeService(
   }
 
   @Override
-  public CompletableFuture<String> forceRecovery(Set<String> mayGiveUp) {
-    return onLoop(result -> operator.forceRecovery(mayGiveUp, result));
+  public CompletableFuture<String> forceRecovery(Set<String> mayGiveUp, Caller caller) {
+    return onLoop(result -> operator.forceRecovery(mayGiveUp, caller, result));
   }
 
   @Override

@@ -156,8 +156,8 @@ final class Operator {
     }
   }
 
-  void forceRecovery(Set<String> mayGiveUp, CompletableFuture<String> result) {
-    new Forcing(parts, survey, post, mayGiveUp, result).start();
+  void forceRecovery(Set<String> mayGiveUp, Caller caller, CompletableFuture<String> result) {
+    new Forcing(parts, survey, post, mayGiveUp, caller, result).start();
   }
 
   private void awaitPrimaryAfter(Epoch epoch, long since, CompletableFuture<String> result) {

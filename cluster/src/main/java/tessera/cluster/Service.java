@@ -79,10 +79,13 @@ public interface Service {
     return forceRecovery(Set.of());
   }
 
-  /**
-   * The same, giving up also these pieces if no node has them. A refusal names those that it must.
-   */
-  CompletableFuture<String> forceRecovery(Set<String> mayGiveUp);
+  /** The same, giving up also these silent nodes, and these pieces if no node has them. */
+  default CompletableFuture<String> forceRecovery(Set<String> mayGiveUp) {
+    return forceRecovery(mayGiveUp, Caller.PATIENT);
+  }
+
+  /** The same, unless the caller has left by the time that all nodes have been heard. */
+  CompletableFuture<String> forceRecovery(Set<String> mayGiveUp, Caller caller);
 
   /**
    * Prepares the node to stop: it hands over if it is the primary, and has itself replaced if it is

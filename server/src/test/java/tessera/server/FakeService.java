@@ -321,7 +321,7 @@ final class FakeService implements Service {
   }
 
   @Override
-  public CompletableFuture<String> forceRecovery(Set<String> mayGiveUp) {
+  public CompletableFuture<String> forceRecovery(Set<String> mayGiveUp, Caller caller) {
     return completedFuture("survivor");
   }
 

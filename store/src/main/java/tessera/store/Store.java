@@ -32,6 +32,7 @@ import tessera.store.log.LogId;
 import tessera.store.log.LogRecord;
 import tessera.store.log.Position;
 import tessera.store.log.RecordReader;
+import tessera.store.log.SoundEnd;
 import tessera.store.manifest.Ledger;
 import tessera.store.manifest.Manifest;
 import tessera.store.manifest.Tail;
@@ -72,6 +73,11 @@ public final class Store implements AutoCloseable {
    */
   private @Nullable Wreck wreck;
 
+  /** The log that the store can go back to, and the epoch that was promised when it was left. */
+  private record Fallback(SoundEnd end, Epoch since) {}
+
+  private @Nullable Fallback fallback;
+  private SoundEnd soundEnd = new SoundEnd(LogId.START, LogId.START);
   private @Nullable EpochWriter writer;
   private long merges;
 
@@ -98,6 +104,7 @@ public final class Store implements AutoCloseable {
             tuning.snapshotHeapBytes(),
             new Derived(host.directory().memoryBudget()::newSharedArena));
     recovery = new Recovery(host, identity, blobs, kept, random);
+    recovery.switchToFallback();
     if (identity.diskId() == 0) {
       recovery.switchToEmpty();
     }
@@ -217,6 +224,12 @@ public final class Store implements AutoCloseable {
    */
   public void append(LogRecord record) {
     requireNoWriter();
+    if (fallback != null
+        && !fallback.since().isAfter(record.id().epoch())
+        && !(record.edit() instanceof Edit.Lead || record.edit() instanceof Edit.Configure)) {
+      // It is past the opening of its epoch, and may be acknowledged.
+      dropFallback();
+    }
     ledger().append(record);
   }
 
@@ -388,19 +401,78 @@ public final class Store implements AutoCloseable {
     upkeep.start(this::leads);
   }
 
-  /** The last record that a {@link #salvage} could keep, even while the store is wrecked. */
-  public LogId lastSound() {
-    return wreck != null ? wreck.lastSound() : last();
+  /** How far the log is sound, even while the store is wrecked. With a fallback, that log. */
+  public SoundEnd soundEnd() {
+    if (fallback != null) {
+      return fallback.end();
+    }
+    if (wreck != null) {
+      return wreck.soundEnd();
+    }
+    if (!soundEnd.last().equals(last())) {
+      try {
+        soundEnd = SoundEnd.of(last(), committed().position(), log()::read);
+      } catch (CorruptDataException damaged) {
+        return new SoundEnd(last(), last());
+      }
+    }
+    return soundEnd;
+  }
+
+  /**
+   * Keeps the present log and its files through any {@link #reset} or {@link #install}, unless one
+   * is kept already. The store goes back to it at {@link #fallBack}, or when it is next opened. It
+   * is dropped on request, or when a record is appended that follows the promised epoch's opening.
+   */
+  public void keepFallback() {
+    if (fallback == null) {
+      identity.keepFallback();
+      host.directory().spareAll();
+      fallback = new Fallback(soundEnd(), promised());
+    }
+  }
+
+  public boolean hasFallback() {
+    return fallback != null;
+  }
+
+  /** Durably gives up the fallback, and frees its room. */
+  public void dropFallback() {
+    identity.dropFallback();
+    host.directory().spareNone();
+    fallback = null;
+  }
+
+  /** Goes back to the fallback and its disk id, as a restart would. It may then be wrecked. */
+  public void fallBack() {
+    requireNoWriter();
+    upkeep.stop();
+    repairs.forget();
+    recovery.switchToFallback();
+    host.directory().spareNone();
+    fallback = null;
+    reopen();
   }
 
   /**
    * Goes on without those of the named pieces that are damaged, as a new history of the promised
-   * epoch, with a new disk id. If it meets other damage it gives up nothing, and is wrecked.
+   * epoch, with a new disk id, and {@linkplain #keepFallback keeps a fallback}. If it meets other
+   * damage it gives up nothing, and is wrecked.
    *
    * @return whether it did
    */
   public boolean salvage(Set<String> mayGiveUp) {
     requireNoWriter();
+    boolean isFirst = fallback == null;
+    keepFallback();
+    boolean switched = switchToSalvage(mayGiveUp);
+    if (isFirst && !switched) {
+      dropFallback();
+    }
+    return switched;
+  }
+
+  private boolean switchToSalvage(Set<String> mayGiveUp) {
     upkeep.stop();
     repairs.forget();
     boolean switched = false;
@@ -451,6 +523,11 @@ public final class Store implements AutoCloseable {
   /** Whether a primary on this disk would refuse all writes but deletes. */
   public boolean isShortOfDisk() {
     return host.room().isShort();
+  }
+
+  /** What it takes on the disk and could still take, measured at one moment. */
+  public long capacityBytes() {
+    return host.room().capacityBytes();
   }
 
   /** Whether the segments that it last recovered are still being loaded. Any thread. */
@@ -509,7 +586,7 @@ public final class Store implements AutoCloseable {
         throw new UnknownFormatException(
             damage.source() + " is sound, but of a format that this release does not read");
       }
-      LOG.warn("Starting empty: {}", damage.getMessage());
+      LOG.error("Starting empty, since this log cannot be recovered: {}", damage.getMessage());
       wreck = null;
       recovery.switchToEmpty();
       return recovery.recover();

@@ -3,6 +3,7 @@ package tessera.cluster.env;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -14,6 +15,7 @@ import tessera.cluster.group.Evidence;
 import tessera.cluster.group.Member;
 import tessera.cluster.group.Roster;
 import tessera.store.log.Epoch;
+import tessera.store.log.LogId;
 
 /**
  * A node's dealings with the coordinator: joining, keeping the registry current, and reading a
@@ -33,6 +35,7 @@ public final class Coordination {
   private final Self self;
   private final Coordinator coordinator;
   private final Polls polls;
+  private final Alibis alibis;
   private final Pace complaints;
   private final Pace doubts;
   private boolean joined;
@@ -49,6 +52,13 @@ public final class Coordination {
     this.self = self;
     this.coordinator = coordinator;
     this.complaints = new Pace(self, Duration.ofSeconds(10));
+    this.alibis = new Alibis(self);
+    polls.observe(
+        (from, opinion) -> {
+          if (lost) {
+            alibis.heard(from, opinion);
+          }
+        });
   }
 
   /** Polls, more often while the node is {@code adrift} and needs to find the others. */
@@ -78,6 +88,22 @@ public final class Coordination {
     return coordinator;
   }
 
+  /** Whether the record was last found to stand in for one that was lost. */
+  public boolean isLost() {
+    return lost;
+  }
+
+  /**
+   * What a node's log is worth to a forced recovery, which is what a fence would leave of it. An
+   * earlier recovery that failed adds nothing to it.
+   */
+  public LogId worthOf(Opinion opinion) {
+    LogId last = opinion.log().last();
+    return lost || self.roster().isOfUnfinishedRecovery(last.epoch())
+        ? Objects.requireNonNullElse(opinion.beforeOpening(), last)
+        : last;
+  }
+
   /** Registers the node's present incarnation. */
   public void register() {
     if (joined) {
@@ -105,7 +131,19 @@ public final class Coordination {
 
   /** Whether a takeover can be had, under the newest known roster, if these nodes answer. */
   public Evidence weigh(Collection<Member> answered) {
-    return lost ? Evidence.ofBeingNewest(known(), answered) : new Evidence(self.roster(), answered);
+    return lost ? ofBeingNewest(answered) : new Evidence(self.roster(), answered);
+  }
+
+  /**
+   * A primary that has run all along is, or lately was, at work, so nobody was to force its place.
+   */
+  private Evidence ofBeingNewest(Collection<Member> answered) {
+    Evidence evidence = Evidence.ofBeingNewest(known(), answered);
+    return known()
+        .primary()
+        .filter(primary -> evidence.suffices() && !answered.contains(primary))
+        .map(primary -> Evidence.lacking(alibis.missingFor(primary)))
+        .orElse(evidence);
   }
 
   /**
@@ -141,7 +179,7 @@ public final class Coordination {
         self.everyone().toList(),
         ASK_GROUP,
         opinions -> {
-          if (Evidence.ofBeingNewest(known(), Opinion.witnesses(opinions)).suffices()) {
+          if (hasRegistry && ofBeingNewest(Opinion.witnesses(opinions)).suffices()) {
             restore(record, known(), done);
           } else {
             done.accept(Optional.of(record));
@@ -174,6 +212,9 @@ public final class Coordination {
   private void learn(Versioned read) {
     reachedAt = self.now();
     lost = read.record().roster().isLost();
+    if (!lost) {
+      alibis.forget();
+    }
     self.learn(read.record().roster());
   }
 

@@ -249,6 +249,9 @@ public sealed interface Message {
    * @param trouble why it stands aside or is leaving, if so
    * @param reads the formats that it reads
    * @param health absent in wire format 1
+   * @param beforeOpening where its log ends, less any records that only open a forced epoch.
+   *     Earlier releases do not say.
+   * @param loggedNodes the nodes that its log knows of, while the coordinators' record is lost
    */
   record Opinion(
       long id,
@@ -263,7 +266,9 @@ public sealed interface Message {
       @Nullable String parent,
       @Nullable String trouble,
       Formats.Range reads,
-      @Nullable Health health)
+      @Nullable Health health,
+      @Nullable LogId beforeOpening,
+      @Nullable List<String> loggedNodes)
       implements Message {
     /** Those of the nodes that can be counted on to answer a fence. */
     public static List<Member> witnesses(Map<Member, Opinion> opinions) {

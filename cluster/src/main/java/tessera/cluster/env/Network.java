@@ -1,5 +1,6 @@
 package tessera.cluster.env;
 
+import java.util.function.Consumer;
 import tessera.cluster.group.Member;
 import tessera.store.log.Epoch;
 
@@ -22,6 +23,18 @@ public interface Network {
    * connections, since over a long distance the kernel's buffers limit what one can carry.
    */
   void sendUnordered(String peerAddress, Envelope envelope);
+
+  /** What a peer's machine does with a new connection. */
+  enum Door {
+    /** A process listens there, though it may stand still. */
+    OPEN,
+    SHUT,
+    /** The machine is off, or cannot be reached. */
+    UNKNOWN
+  }
+
+  /** Tries a connection and sends nothing. {@code done} runs on the loop, within seconds. */
+  void knock(String peerAddress, Consumer<Door> done);
 
   /** A message with its sender, and the epoch that the sender had promised. */
   record Envelope(long clusterId, Member from, Epoch epoch, Message message) {}

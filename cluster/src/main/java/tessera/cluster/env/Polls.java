@@ -6,6 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -26,10 +27,16 @@ public final class Polls {
   private final Self self;
   private final Function<Long, Opinion> own;
   private final Map<Long, Poll> open = new HashMap<>();
+  private BiConsumer<Member, Opinion> observer = (_, _) -> {};
 
   public Polls(Self self, Function<Long, Opinion> own) {
     this.self = self;
     this.own = own;
+  }
+
+  /** Shows the observer every opinion that a poll gathers. */
+  void observe(BiConsumer<Member, Opinion> next) {
+    observer = next;
   }
 
   /**
@@ -88,6 +95,7 @@ public final class Polls {
     Poll poll = open.remove(id);
     if (poll != null) {
       poll.opinions().put(self.member(), own.apply(id));
+      poll.opinions().forEach(observer);
       poll.done().accept(poll.opinions());
     }
   }

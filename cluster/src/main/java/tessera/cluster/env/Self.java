@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tessera.cluster.Environment;
@@ -184,6 +185,11 @@ public final class Self {
     return roster.epoch().equals(epoch()) ? roster.primary() : Optional.empty();
   }
 
+  /** The nodes that the last primary of this log knew of. Throws if that record is damaged. */
+  public List<String> loggedNodes() {
+    return store.group().map(RosterCodec::nodesIn).orElse(List.of());
+  }
+
   /** The registered nodes, by name, as last read. */
   public List<Member> registry() {
     return registry;
@@ -258,6 +264,10 @@ public final class Self {
     } else {
       send(to, message);
     }
+  }
+
+  public void knock(Member at, Consumer<Network.Door> done) {
+    environment.network().knock(at.peer(), done);
   }
 
   private Envelope envelope(Message message) {

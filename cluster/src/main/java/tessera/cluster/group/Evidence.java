@@ -57,6 +57,13 @@ public final class Evidence {
     return evidence;
   }
 
+  /** Evidence that suffices only if no node is named. */
+  public static Evidence lacking(Collection<String> names) {
+    Evidence evidence = new Evidence(Roster.INITIAL, List.of());
+    evidence.waitingFor.addAll(names);
+    return evidence;
+  }
+
   public boolean suffices() {
     return waitingFor.isEmpty();
   }

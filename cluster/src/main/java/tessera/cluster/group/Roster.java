@@ -75,6 +75,11 @@ public record Roster(
     return forcedSince != null && !forcedSince.isAfter(other);
   }
 
+  /** The node that has begun a forced recovery, until it has listed a group. */
+  public Optional<Member> forcer() {
+    return forcedIn.equals(epoch) ? Optional.ofNullable(claimant) : Optional.empty();
+  }
+
   /** Whether its group is that of {@link #LOST}. */
   public boolean isLost() {
     return group != null && group.primary().equals(UNKNOWN);

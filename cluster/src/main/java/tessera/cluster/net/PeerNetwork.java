@@ -138,6 +138,15 @@ public final class PeerNetwork implements Network, AutoCloseable {
     send(peerAddress, envelope, Math.floorMod(unordered.getAndIncrement(), STRIPES));
   }
 
+  @Override
+  public void knock(String peerAddress, Consumer<Door> done) {
+    Thread.startVirtualThread(
+        () -> {
+          Door door = Knock.at(peerAddress);
+          runUnlessClosed(loop, () -> done.accept(door));
+        });
+  }
+
   private void send(String peerAddress, Envelope envelope, int stripe) {
     links
         .computeIfAbsent(new Route(peerAddress, envelope.message().channel(), stripe), this::open)

@@ -27,4 +27,7 @@ public interface Host {
 
   /** Gives up the store's log, and starts again as a new incarnation and a replica. */
   void startOver(String reason);
+
+  /** Goes back to the log that its {@link Fallback} has kept, as a new incarnation. */
+  void fallBack();
 }

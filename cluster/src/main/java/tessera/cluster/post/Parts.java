@@ -15,6 +15,7 @@ public record Parts(
     Host host,
     Self self,
     Coordination coordination,
+    Fallback fallback,
     Polls polls,
     Congestion congestion,
     Freshness freshness,

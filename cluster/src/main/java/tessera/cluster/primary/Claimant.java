@@ -281,6 +281,11 @@ public final class Claimant implements Post {
       while (kept.isAfter(store.committed().position()) && !since.isAfter(store.epochAt(kept))) {
         kept = new Position(kept.value() - 1);
       }
+      if (claim.isLost() && !store.hasFallback()) {
+        // Nobody knows which recoveries failed, and no later takeover will count on a witness.
+        kept =
+            kept.min(store.soundEnd().beforeOpening().position().max(store.committed().position()));
+      }
       store.truncateAfter(kept);
     }
     store.syncNow();

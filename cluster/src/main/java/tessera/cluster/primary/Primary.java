@@ -25,7 +25,6 @@ import tessera.cluster.env.Self;
 import tessera.cluster.fresh.SentTimes;
 import tessera.cluster.group.Member;
 import tessera.cluster.group.Roster;
-import tessera.cluster.group.RosterCodec;
 import tessera.cluster.post.Parts;
 import tessera.cluster.post.Post;
 import tessera.cluster.ship.Child;
@@ -72,6 +71,7 @@ public final class Primary implements Post {
   private final MergeGate merges;
   private final PinLeases pins;
   private final FormatChoice formats;
+  private final GroupLog groups;
   private final Distances distances;
   private final SentTimes confirmations;
   private final Pace confirming;
@@ -97,6 +97,7 @@ public final class Primary implements Post {
     this.reclaiming = new Pace(self, Duration.ofMillis(250));
     boolean forced = roster.forcedIn().equals(roster.epoch());
     this.probation = forced ? new Probation(parts) : null;
+    List<String> nodes = self.loggedNodes();
     Config initial = claim.record().config();
     this.writer =
         store.lead(
@@ -104,6 +105,7 @@ public final class Primary implements Post {
             forced,
             this::onAppend);
     this.formats = new FormatChoice(parts, writer);
+    this.groups = new GroupLog(parts, writer, nodes);
     this.standbys = new Standbys(parts, roster, store.last().position(), new Regrouping());
     this.stragglers = new Stragglers(self);
     this.fatigue =
@@ -224,6 +226,7 @@ public final class Primary implements Post {
       advance(handover);
     }
     formats.tick();
+    groups.tick();
     distances.tick();
   }
 
@@ -399,7 +402,7 @@ public final class Primary implements Post {
         writer.start();
         confirmedAt = self.now();
       }
-      writer.logGroup(RosterCodec.encode(roster));
+      groups.log(roster);
       inviting.postpone(Duration.ZERO);
       askLatest(self.nextId());
     }

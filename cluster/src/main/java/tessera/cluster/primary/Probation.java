@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import tessera.cluster.env.Message.Invite;
 import tessera.cluster.env.Message.Opinion;
 import tessera.cluster.env.Pace;
 import tessera.cluster.env.Self;
@@ -32,7 +33,7 @@ final class Probation {
   Probation(Parts parts) {
     this.parts = parts;
     this.self = parts.self();
-    this.adopted = self.store().last();
+    this.adopted = self.store().soundEnd().last();
     this.polling = new Pace(self, Duration.ofMillis(500));
     this.accompaniedAt = self.now();
   }
@@ -56,13 +57,23 @@ final class Probation {
       return;
     }
     for (Map.Entry<Member, Opinion> entry : opinions.entrySet()) {
-      LogId end = entry.getValue().log().last();
-      if (end.compareTo(adopted) > 0 && !end.epoch().equals(self.epoch())) {
-        giveUp(entry.getKey().name() + " is back, with a log that ends at " + end);
+      Member node = entry.getKey();
+      LogId end = parts.coordination().worthOf(entry.getValue());
+      boolean better =
+          end.compareTo(adopted) > 0 && !entry.getValue().log().last().epoch().equals(self.epoch());
+      if (better || parts.fallback().hasOverlooked(node, entry.getValue())) {
+        giveUp(node.name() + " is back, with a log that ends at " + end);
         return;
       }
     }
-    admitted.addAll(Opinion.witnesses(opinions));
+    admitted.addAll(opinions.keySet());
+    // A damaged node, or one that has made way, has no other word that this is still under way.
+    opinions.forEach(
+        (node, opinion) -> {
+          if (opinion.trouble() != null && !node.equals(self.member())) {
+            self.send(node, new Invite(self.roster()));
+          }
+        });
     if (opinions.size() > 1) {
       accompaniedAt = self.now();
     } else if (self.passed(ALONE, accompaniedAt)) {

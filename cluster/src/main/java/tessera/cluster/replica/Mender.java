@@ -12,17 +12,17 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tessera.cluster.env.Message;
 import tessera.cluster.env.Message.Chunk;
+import tessera.cluster.env.Message.Invite;
 import tessera.cluster.env.Message.Opinion;
 import tessera.cluster.env.Pace;
 import tessera.cluster.env.Self;
 import tessera.cluster.group.Member;
-import tessera.cluster.group.Roster;
 import tessera.cluster.post.Aside;
 import tessera.cluster.post.Parts;
 import tessera.cluster.ship.Fetcher;
 import tessera.store.Blob;
-import tessera.store.log.Epoch;
 import tessera.store.upkeep.Repairs;
 
 /**
@@ -30,7 +30,8 @@ import tessera.store.upkeep.Repairs;
  * pieces, and once they are mended it is the node that it was, with its log and its ids.
  *
  * <p>If no peer has a piece, the node does without it where it can. Failing that it gives up its
- * log, but only once the others can show that they hold every committed record without it.
+ * log, but only once the others can show that they hold every committed record without it, or to be
+ * the standby of a forced recovery, for which it keeps a fallback.
  */
 public final class Mender implements Aside {
   private static final Logger LOG = LoggerFactory.getLogger(Mender.class);
@@ -38,6 +39,7 @@ public final class Mender implements Aside {
   private static final Duration BETWEEN_ROUNDS = Duration.ofMillis(250);
   private static final Duration LONGEST_REST = Duration.ofSeconds(4);
   private static final Duration STALLED = Duration.ofSeconds(3);
+  private static final Duration INVITATION = Duration.ofSeconds(3);
 
   private record Attempt(Member peer, Blob piece) {}
 
@@ -65,9 +67,10 @@ public final class Mender implements Aside {
   private @Nullable Round round;
   private Duration rest = BETWEEN_ROUNDS;
 
-  /** The epoch in which another node first heard that this one is damaged. */
-  private @Nullable Epoch knownSince;
+  /** The node that has lately invited this one, and when. */
+  private @Nullable Member inviter;
 
+  private long invitedAt;
   private boolean polling;
   private boolean closed;
 
@@ -105,6 +108,15 @@ public final class Mender implements Aside {
     }
   }
 
+  @Override
+  public void onMessage(Member from, Message message) {
+    if (message instanceof Invite invite) {
+      self.learn(invite.roster());
+      inviter = from;
+      invitedAt = self.now();
+    }
+  }
+
   public void onChunk(Member from, Chunk chunk) {
     fetcher.onChunk(from, chunk);
   }
@@ -134,9 +146,6 @@ public final class Mender implements Aside {
     polling = false;
     if (closed) {
       return;
-    }
-    if (knownSince == null && opinions.size() > 1) {
-      knownSince = self.epoch();
     }
     Round next = new Round(opinions, repairs.wanted());
     List<Member> sound = Opinion.witnesses(opinions);
@@ -188,18 +197,14 @@ public final class Mender implements Aside {
     if (repairs.doWithout()) {
       return;
     }
-    Roster roster = self.roster();
-    // Not at the claim: the recovery has chosen another log only once it has opened its epoch. And
-    // only a recovery that began later has weighed this log. An earlier one may have failed.
-    boolean forced =
-        roster.claimant() != null
-            && knownSince != null
-            && roster.epoch().isAfter(knownSince)
-            && roster.forcedIn().equals(roster.epoch())
-            && opinions.values().stream()
-                .anyMatch(opinion -> opinion.log().last().epoch().equals(roster.epoch()));
-    if (forced || (opinions.size() > 1 && isDispensable(opinions))) {
-      parts.host().startOver("it " + trouble() + ", and no peer has one");
+    String reason = "it " + trouble() + ", and no peer has one";
+    if (opinions.size() > 1 && isDispensable(opinions)) {
+      parts.host().startOver(reason);
+    } else if (inviter != null
+        && !self.passed(INVITATION, invitedAt)
+        && self.roster().forcer().equals(Optional.of(inviter))) {
+      parts.fallback().keepIfForced();
+      parts.host().startOver(reason);
     } else if (complaints.isDue()) {
       LOG.error("This node {}, and keeps its log until a peer has one", trouble());
     }

@@ -28,7 +28,6 @@ import tessera.cluster.group.Member;
 import tessera.cluster.post.Parts;
 import tessera.cluster.post.Post;
 import tessera.store.Blob;
-import tessera.store.StoreStats;
 import tessera.store.log.Position;
 
 /** Follows the log through a parent, probes for freshness, and stands ready to take over. */
@@ -224,8 +223,7 @@ public final class Replica implements Post {
         parts.freshness().isServing()
             ? held.stream().filter(parts.children()::haveSettled).toList()
             : to.offers();
-    StoreStats own = role() == Role.STANDBY ? self.store().stats() : null;
-    Long diskBytes = own == null ? null : own.diskBytes() + own.freeBytes();
+    Long diskBytes = role() == Role.STANDBY ? self.store().capacityBytes() : null;
     List<Long> read = pin.isPresent() ? pins.unansweredReads() : null;
     return new Report(pin.orElse(null), read, held, settled, diskBytes);
   }

@@ -215,6 +215,9 @@ final class Uplink {
     }
     try {
       if (image.get().at().position().isAfter(self.store().committed().position())) {
+        if (self.roster().isOfUnfinishedRecovery(image.get().at().epoch())) {
+          parts.fallback().keepIfForced();
+        }
         parts.host().install(image.get());
       }
       copy = null;
@@ -243,6 +246,7 @@ final class Uplink {
   private void diverge() {
     LogId committed = self.store().committed();
     if (self.roster().forcedIn().isAfter(committed.epoch()) || self.holdsOnlyASalvage()) {
+      parts.fallback().keepIfForced();
       parts.host().startOver("a forced recovery gave up record " + committed);
       return;
     }

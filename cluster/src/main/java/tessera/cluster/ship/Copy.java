@@ -63,9 +63,9 @@ public final class Copy {
   public boolean needsTheRoomOfTheOldState() {
     StoreStats own = self.store().stats();
     long arrivedBytes = wanted().stream().mapToLong(self.store().blobs()::received).sum();
-    return own.segments() > 0
-        && bytesOf(wanted()) - arrivedBytes > own.freeBytes() + own.pinnedBytes()
-        && bytesOf(round()) < own.freeBytes() + own.diskBytes();
+    return bytesOf(wanted()) - arrivedBytes > own.freeBytes() + own.pinnedBytes()
+        && (self.store().hasFallback()
+            || (own.segments() > 0 && bytesOf(round()) < own.freeBytes() + own.diskBytes()));
   }
 
   /** In the last round, the state that is being copied. It must not be reclaimed meanwhile. */

@@ -10,6 +10,7 @@ import static tessera.cluster.net.Loopback.eventually;
 
 import io.netty.handler.ssl.SslContextBuilder;
 import java.io.IOException;
+import java.net.ServerSocket;
 import java.net.Socket;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -105,6 +106,18 @@ class PeerNetworkTest {
     for (int id = 0; id < 2000; id++) {
       assertThat(((Forward) b.next()).id()).isEqualTo(id);
     }
+  }
+
+  @Test
+  void aKnockTellsAProcessThatStandsStillFromOneThatHasEnded() throws Exception {
+    Address address = Loopback.freeAddress();
+    try (var neverAccepts = new ServerSocket()) {
+      neverAccepts.bind(address.resolve());
+      assertThat(Knock.at(address.toString())).isEqualTo(Network.Door.OPEN);
+    }
+    assertThat(Knock.at(address.toString())).isEqualTo(Network.Door.SHUT);
+    assertThat(Knock.at(new Peer().address.toString())).isEqualTo(Network.Door.OPEN);
+    assertThat(Knock.at("")).isEqualTo(Network.Door.UNKNOWN);
   }
 
   @Test

@@ -1,10 +1,7 @@
 package tessera.sim.chaos;
 
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import tessera.cluster.ClusterStatus;
 import tessera.cluster.Service;
@@ -14,8 +11,6 @@ import tessera.sim.cluster.Layout;
 import tessera.sim.cluster.Machine;
 import tessera.sim.world.Dice;
 import tessera.sim.world.World;
-import tessera.store.Blob;
-import tessera.store.file.Checksums;
 
 /** One seed: clients on a cluster through a storm, and then the calm in which it must recover. */
 public final class ClusterSimulation {
@@ -140,7 +135,7 @@ public final class ClusterSimulation {
     if (status.waitingFor().isEmpty()) {
       throw cluster.stuck("there can be no evidence, but the cluster waits for nobody: " + status);
     }
-    requireNothingMendable();
+    cluster.running().forEach(new LostPieces(cluster)::of);
     if (model.canHaveEvidence()) {
       // A witness has been mended meanwhile.
       return recoversByItself();
@@ -151,35 +146,6 @@ public final class ClusterSimulation {
       return recoversByItself();
     }
     return false;
-  }
-
-  /** A node may wait for a piece only if no node that is up could give it a sound one. */
-  private void requireNothingMendable() {
-    for (Machine needy : cluster.running()) {
-      List<Blob> wanted = new ArrayList<>(needy.store().repairs().wanted());
-      if (!wanted.isEmpty()) {
-        // It may have found the damage only now.
-        world.runFor(WAITING);
-        wanted.retainAll(needy.store().repairs().wanted());
-      }
-      for (Blob piece : wanted) {
-        for (Machine peer : cluster.running()) {
-          CompletableFuture<Optional<byte[]>> read = new CompletableFuture<>();
-          peer.loop()
-              .execute(
-                  () ->
-                      peer.store()
-                          .repairs()
-                          .read(piece, 0, (int) piece.lengthBytes(), read::complete));
-          if (cluster
-              .await(read)
-              .filter(bytes -> Checksums.of(bytes, bytes.length) == (int) piece.checksum())
-              .isPresent()) {
-            throw cluster.stuck("%s waits for %s, which %s has".formatted(needy, piece, peer));
-          }
-        }
-      }
-    }
   }
 
   /** False once evidence has been out of reach for a while. Fails if it is at hand and unused. */

@@ -1,15 +1,18 @@
 package tessera.sim.chaos;
 
 import java.time.Duration;
-import java.util.Collections;
-import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import tessera.cluster.ReadTerms;
 import tessera.index.Refusal;
 import tessera.sim.cluster.Cluster;
 import tessera.sim.cluster.Machine;
+import tessera.store.Blob;
 import tessera.store.Token;
 import tessera.store.log.Epoch;
 import tessera.store.log.LogId;
@@ -17,23 +20,11 @@ import tessera.store.log.LogId;
 /** What an operator does for a cluster that cannot have evidence, and what must come of it. */
 record ForcedRecovery(Cluster cluster) {
   private static final long SEQ_JUMP = 1L << 40;
+  private static final Pattern ELSEWHERE = Pattern.compile("send the request to (\\w+)");
+  private static final Pattern SILENT = Pattern.compile("^(.+) must answer ");
 
   void force(List<Token> acknowledged) {
-    Epoch before = cluster.coordinator().roster().epoch();
-    try {
-      forceThrough(cluster.world().dice().pick(cluster.running()));
-    } catch (Refusal refusal) {
-      // A node may be damaged or too far behind, or may only now have heard of the last claim.
-      if (cluster.coordinator().roster().epoch().isAfter(before)) {
-        throw cluster.stuck("a forced recovery failed: " + refusal.detail());
-      }
-      cluster.runFor(Duration.ofSeconds(1));
-      emptyThoseAsideWithBetterLogs();
-      forceThrough(
-          Collections.max(
-              cluster.running(),
-              Comparator.comparing(Machine::takesPart).thenComparing(each -> each.store().last())));
-    }
+    forceAsTheRefusalsAdvise();
     cluster.awaitHealthy();
     Token next = cluster.save("after-recovery").token();
     if (next.seq() < SEQ_JUMP) {
@@ -60,32 +51,64 @@ record ForcedRecovery(Cluster cluster) {
     }
   }
 
-  /** One of the two ways that the refusal offers. A salvage would leave the history's checks. */
-  private void emptyThoseAsideWithBetterLogs() {
-    List<Machine> sound = cluster.running().stream().filter(Machine::takesPart).toList();
-    LogId best =
-        sound.stream()
-            .map(each -> each.store().last())
-            .max(Comparator.naturalOrder())
-            .orElse(LogId.START);
-    cluster.running().stream()
-        .filter(each -> !each.takesPart() && each.wasEverDamaged())
-        .filter(
-            each ->
-                each.store().lastSound().compareTo(best) > 0
-                    || each.store().lastSound().equals(LogId.START))
-        .forEach(
-            each -> {
-              each.wipe();
-              each.start();
-            });
+  /** Each refusal must be true, must have changed nothing, and may come only once. */
+  private void forceAsTheRefusalsAdvise() {
+    Epoch before = cluster.coordinator().roster().epoch();
+    Machine through = cluster.world().dice().pick(cluster.running());
+    Set<String> refusals = new HashSet<>();
+    while (true) {
+      try {
+        forceThrough(through);
+        return;
+      } catch (Refusal refusal) {
+        if (cluster.coordinator().roster().epoch().isAfter(before)
+            || !refusals.add(refusal.detail())) {
+          throw cluster.stuck("a forced recovery failed: " + refusal.detail());
+        }
+        cluster.runFor(Duration.ofSeconds(1));
+        through = follow(refusal.detail(), through);
+      }
+    }
+  }
+
+  /** Does as a refusal says, and gives the node to ask next. */
+  private Machine follow(String advice, Machine asked) {
+    Matcher elsewhere = ELSEWHERE.matcher(advice);
+    Matcher silent = SILENT.matcher(advice);
+    if (elsewhere.find()) {
+      return cluster.machine(elsewhere.group(1));
+    } else if (advice.startsWith("no node that runs has a sound copy of ")) {
+      giveUpDamagedLog(asked, advice);
+    } else if (silent.find()) {
+      if (Stream.of(silent.group(1).split(" and ")).map(cluster::machine).anyMatch(Machine::isUp)) {
+        throw cluster.stuck("a node that is up was not heard: " + advice);
+      }
+    } else if (!advice.endsWith("a takeover has begun")) {
+      // That one is for a node that has only now heard of the last claim.
+      throw cluster.stuck("a forced recovery was refused: " + advice);
+    }
+    return asked;
+  }
+
+  /** In place of a salvage, of which the checks of the history know nothing. */
+  private void giveUpDamagedLog(Machine damaged, String advice) {
+    List<Blob> lost = new LostPieces(cluster).of(damaged);
+    if (!damaged.wasEverDamaged()
+        || lost.isEmpty()
+        || !lost.stream().map(Blob::name).allMatch(advice::contains)) {
+      throw cluster.stuck("%s has lost %s, but says: %s".formatted(damaged, lost, advice));
+    }
+    cluster.world().coverage().count("damaged logs given up");
+    damaged.wipe();
+    damaged.start();
     cluster.runFor(Duration.ofSeconds(1));
   }
 
   private void forceThrough(Machine machine) {
     cluster.world().note(() -> "*** an operator forces a recovery through " + machine);
     boolean allAreEmpty =
-        cluster.running().stream().allMatch(each -> each.store().lastSound().equals(LogId.START));
+        cluster.running().stream()
+            .allMatch(each -> each.store().soundEnd().last().equals(LogId.START));
     Set<String> consent = allAreEmpty ? Set.of("catalogue") : Set.of();
     cluster.await(machine.call(service -> service.forceRecovery(consent)));
   }

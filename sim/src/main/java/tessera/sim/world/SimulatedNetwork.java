@@ -10,8 +10,11 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import tessera.cluster.env.Message;
 import tessera.cluster.env.Network;
+import tessera.cluster.env.Network.Door;
 import tessera.cluster.env.Network.Envelope;
+import tessera.cluster.group.Member;
 import tessera.store.env.Loop;
+import tessera.store.log.Epoch;
 
 /**
  * Messages between addresses. Every fault is a {@link Rule} on chosen packets, which lasts until it
@@ -20,6 +23,8 @@ import tessera.store.env.Loop;
 public final class SimulatedNetwork {
   /** What a rule holds beyond this is dropped, as a sender's full queue would drop it. */
   private static final int MAX_HELD = 2_000;
+
+  private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(2);
 
   /** A message on its way, on one of the connections of its channel. */
   public record Packet(String from, String to, Envelope envelope, int stripe) {
@@ -68,6 +73,17 @@ public final class SimulatedNetwork {
       @Override
       public void sendUnordered(String to, Envelope envelope) {
         SimulatedNetwork.this.send(new Packet(address, to, envelope, unordered++ % STRIPES));
+      }
+
+      @Override
+      public void knock(String at, Consumer<Door> done) {
+        Endpoint asker = endpoints.get(address);
+        Door door = door(address, at);
+        if (asker != null) {
+          world.after(
+              door == Door.UNKNOWN ? CONNECT_TIMEOUT : Duration.ofNanos(2 * latencyNanos),
+              () -> asker.loop().execute(() -> done.accept(door)));
+        }
       }
     };
   }
@@ -144,6 +160,16 @@ public final class SimulatedNetwork {
 
   public void liftAll() {
     List.copyOf(rules).forEach(Rule::lift);
+  }
+
+  /** A connection fails wherever a fault would meet a poll. */
+  private Door door(String from, String to) {
+    var poll =
+        new Envelope(0, new Member(from, 0, 0, from, from, ""), Epoch.NONE, new Message.Ask(0));
+    if (rules.stream().anyMatch(rule -> rule.chosen.test(new Packet(from, to, poll, 0)))) {
+      return Door.UNKNOWN;
+    }
+    return endpoints.containsKey(to) ? Door.OPEN : refusing.contains(to) ? Door.SHUT : Door.UNKNOWN;
   }
 
   private void send(Packet packet) {

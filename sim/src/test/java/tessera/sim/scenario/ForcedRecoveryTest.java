@@ -9,9 +9,11 @@ import static tessera.sim.cluster.Cluster.sentBy;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import tessera.cluster.Caller;
 import tessera.cluster.Service;
 import tessera.cluster.env.Message.Fenced;
 import tessera.cluster.group.Roster;
@@ -123,6 +125,71 @@ class ForcedRecoveryTest extends Scenario {
   }
 
   @Test
+  void aNodeThatStandsStillIsNamedThoughItsRegistrationEndsMeanwhile() {
+    leaveBestLogOnS1();
+    s1.pause();
+
+    assertRefusedForS1();
+
+    s1.resume();
+    cluster.await(s2.call(Service::forceRecovery));
+    assertRecoversWith(W);
+  }
+
+  @Test
+  void aNodeThatHasLongStoodStillIsLeftOutOnlyIfTheOperatorNamesIt() {
+    leaveBestLogOnS1();
+    s1.pause();
+    cluster.runFor(ofSeconds(40));
+
+    assertRefusedForS1();
+    assertRefusedForS1();
+
+    cluster.await(s2.call(service -> service.forceRecovery(Set.of(s1.name()))));
+    assertRecoversWithout(W);
+  }
+
+  @Test
+  void aMachineThatHasJustFallenSilentIsNamedOnceAndThenCountsAsLost() {
+    leaveBestLogOnS1();
+    s1.cutPower();
+
+    assertRefusedForS1();
+
+    cluster.await(s2.call(Service::forceRecovery));
+    assertRecoversWithout(W);
+  }
+
+  @Test
+  void nothingIsGivenUpForAnOperatorWhoHasLeftDuringTheRollCall() {
+    leaveBestLogOnS1();
+    s1.kill();
+    Roster before = roster();
+    long leavesAt = world.nanos() + ofSeconds(1).toNanos();
+    Caller operator =
+        (waiting, gone) -> {
+          if (world.nanos() < leavesAt) {
+            waiting.run();
+          } else {
+            gone.accept(Code.UNAVAILABLE.because("the client has left"));
+          }
+        };
+
+    var _ = s2.call(service -> service.forceRecovery(Set.of(), operator));
+    cluster.runFor(A_WHILE.multipliedBy(3));
+
+    assertThat(roster()).isEqualTo(before);
+  }
+
+  private void assertRefusedForS1() {
+    Roster before = roster();
+    assertThatExceptionOfType(Refusal.class)
+        .isThrownBy(() -> cluster.await(s2.call(Service::forceRecovery)))
+        .withMessageContaining(s1 + " must answer");
+    assertThat(roster()).isEqualTo(before);
+  }
+
+  @Test
   void theClaimIsGivenUpIfTheBestLogFallsSilentAfterThePoll() {
     leaveBestLogOnS1();
     var silence = drop(sentBy(s1).and(carrying(Fenced.class)));
@@ -159,6 +226,19 @@ class ForcedRecoveryTest extends Scenario {
     assertThatExceptionOfType(Refusal.class).isThrownBy(() -> cluster.await(failing));
 
     boot(s1);
+    cluster.await(claimant.call(Service::forceRecovery));
+
+    assertRecoversWith(W);
+  }
+
+  @Test
+  void aFailedRecoveryOutranksNoLogOnceTheRecordIsLost() {
+    Machine claimant = failToRecover();
+    claimant.kill();
+    cluster.coordinator().loseAll();
+    boot(claimant, s1);
+    cluster.runFor(A_WHILE);
+
     cluster.await(claimant.call(Service::forceRecovery));
 
     assertRecoversWith(W);

@@ -8,6 +8,8 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import tessera.cluster.Service;
 import tessera.index.Refusal.Code;
+import tessera.sim.cluster.Cluster;
+import tessera.sim.cluster.Layout;
 import tessera.sim.cluster.Machine;
 import tessera.store.Token;
 
@@ -100,18 +102,95 @@ class LostRecordTest extends Scenario {
   }
 
   @Test
-  void theLastPrimaryAndOneStandbyGoOnByThemselvesThoughTheirGroupIsNew() {
+  void nodesThatAllHaveTheirDataGoOnByThemselvesThoughTheirGroupIsNew() {
     start(3);
     cluster.save(W);
     takeOver(s1);
     cluster.awaitHealthy();
     cluster.runFor(ofSeconds(1));
     cluster.machines().forEach(Machine::kill);
-    s2.wipe();
     cluster.coordinator().loseAll();
 
     assertRecoversWith(W);
     assertThat(roster().forcedIn().value()).isZero();
+  }
+
+  @Test
+  void aGroupThatARecoveryHasReplacedWaitsForTheNodeThatItWentOnFrom() {
+    Machine newcomer = replaceTheGroupAndLoseTheRecord();
+
+    boot(p, s1, s2);
+    assertNobodyLeads();
+    assertThat(waitingFor(s1)).containsExactly(r.name());
+
+    boot(r, newcomer);
+    assertRecoversWith(W);
+  }
+
+  @Test
+  void itStillWaitsIfThatNodeIsBackWithoutItsData() {
+    Machine newcomer = replaceTheGroupAndLoseTheRecord();
+    r.wipe();
+
+    boot(p, s1, s2, r);
+    assertNobodyLeads();
+
+    boot(newcomer);
+    cluster.runFor(A_WHILE);
+    cluster.await(newcomer.call(Service::forceRecovery));
+    assertRecoversWith(W);
+  }
+
+  @Test
+  void aGroupWithAnEmptiedStandbyLosesNothingByRecovering() {
+    start(3);
+    Token w = cluster.save(W).token();
+    cluster.machines().forEach(Machine::kill);
+    s2.wipe();
+    cluster.coordinator().loseAll();
+    boot(p, s1, s2);
+    assertNobodyLeads();
+    assertThat(waitingFor(p)).containsExactly(s2.name());
+
+    cluster.await(p.call(Service::forceRecovery));
+
+    assertRecoversWith(W);
+    assertThat(refusalOf(s2, after(w))).isEmpty();
+  }
+
+  @Test
+  void aNodeThatWasRemovedIsNotWaitedFor() {
+    start(4);
+    r.kill();
+    cluster.runFor(A_WHILE.multipliedBy(2));
+    cluster.await(p.call(service -> service.remove(r.name())));
+    cluster.runFor(A_WHILE);
+    cluster.machines().forEach(Machine::kill);
+    cluster.coordinator().loseAll();
+
+    boot(p, s1, s2);
+
+    cluster.awaitHealthy();
+  }
+
+  /** The replica joins after the group is listed, and recovers with a node that is new. */
+  private Machine replaceTheGroupAndLoseTheRecord() {
+    cluster = new Cluster(world, Layout.of(5));
+    cluster.machines().subList(0, 3).forEach(Machine::start);
+    cluster.awaitHealthy();
+    cast();
+    boot(r);
+    cluster.save("first");
+    cluster.runFor(ofSeconds(3));
+    List.of(p, s1, s2).forEach(Machine::kill);
+    Machine newcomer = cluster.machines().getLast();
+    boot(newcomer);
+    cluster.runFor(A_WHILE);
+    cluster.await(r.call(Service::forceRecovery));
+    cluster.save(W);
+    cluster.machines().forEach(Machine::kill);
+    cluster.coordinator().loseAll();
+    return newcomer;
   }
 
   private void assertNobodyLeads() {

@@ -241,6 +241,7 @@ class RepairTest extends Scenario {
     flipRecordAtRest(s1, saveOnlyOnAndLosePrimary());
     boot(s1);
     cluster.runFor(A_WHILE);
+    assertToldOnceOfThePrimary();
 
     cluster.await(s2.call(Service::forceRecovery));
 
@@ -254,6 +255,7 @@ class RepairTest extends Scenario {
     flipRecordAtRest(s1, saveOnlyOnAndLosePrimary());
     boot(s1);
     cluster.runFor(A_WHILE);
+    assertToldOnceOfThePrimary();
 
     assertThatExceptionOfType(Refusal.class)
         .isThrownBy(() -> cluster.await(s1.call(Service::forceRecovery)))
@@ -320,6 +322,13 @@ class RepairTest extends Scenario {
     p.cutPower();
     cluster.heal();
     return position;
+  }
+
+  /** It is still registered, and nothing shows that its machine is off. */
+  private void assertToldOnceOfThePrimary() {
+    assertThatExceptionOfType(Refusal.class)
+        .isThrownBy(() -> cluster.await(s2.call(Service::forceRecovery)))
+        .withMessageContaining(p + " must answer");
   }
 
   /** Kills the process, and damages the body of one record of its log. */

@@ -9,21 +9,27 @@ import java.lang.foreign.MemorySegment;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import tessera.cluster.Service;
 import tessera.index.Refusal;
 import tessera.index.Refusal.Code;
 import tessera.index.io.CorruptDataException;
 import tessera.sim.cluster.Layout;
 import tessera.sim.cluster.Machine;
+import tessera.sim.world.SimulatedCoordinator.Fate;
 import tessera.store.Blob;
 import tessera.store.Inventory;
 import tessera.store.Token;
 import tessera.store.env.Disk;
+import tessera.store.log.LogId;
 
 /** A piece of which no node has a sound copy costs only what it held, and only once it is named. */
 class SalvageTest extends Scenario {
+  private static final String LATEST = "latest";
+
   private List<Inventory.Segment> files;
   private long listings;
   private Token last;
@@ -149,6 +155,122 @@ class SalvageTest extends Scenario {
     cluster.runFor(A_WHILE);
 
     assertThat(p.store().isWrecked()).as("whether it still has its damaged log").isTrue();
+    assertRefused(s1, Set.of("catalogue"), "send the request to " + p);
+    force(p, Set.of(lost));
+    assertListings(listings - files.getLast().listings());
+  }
+
+  @Test
+  void aFailedSalvageIsUndoneSoThatANodeWhichReturnsCanSupplyThePiece() {
+    var answer = beginSalvage();
+    r.kill();
+    assertThatExceptionOfType(Refusal.class).isThrownBy(() -> cluster.await(answer));
+
+    assertNothingIsLostOnceS2Returns();
+  }
+
+  @Test
+  void soIsOneWhoseNodeLosesPower() {
+    var _ = beginSalvage();
+    s1.cutPower();
+    boot(s1);
+
+    assertNothingIsLostOnceS2Returns();
+  }
+
+  @Test
+  void soIsOneDuringWhichANodeWithDataReturns() {
+    var answer = beginSalvage();
+    drop(logTo(r, s2));
+    cluster.await(
+        "the epoch is opened",
+        () ->
+            s1.store().last().epoch().equals(roster().epoch())
+                && !s1.store().last().equals(s1.store().committed()));
+
+    boot(s2);
+
+    assertThatExceptionOfType(Refusal.class).isThrownBy(() -> cluster.await(answer));
+    cluster.heal();
+    assertNothingIsLostOnceS2Returns();
+  }
+
+  @Test
+  void theSecondNodeOfAFailedSalvageGetsItsOwnLogBack() {
+    var _ = beginSalvage();
+    LogId own = r.store().last();
+    long diskId = r.store().diskId();
+    imposeOnListing(Fate.REFUSED, s1);
+    cluster.await("the salvage is copied", () -> r.store().last().epoch().isAfter(own.epoch()));
+    s1.wipe();
+    cluster.heal();
+    cluster.runFor(A_WHILE);
+
+    assertThat(r.store().last()).isEqualTo(own);
+    assertThat(r.store().diskId()).isEqualTo(diskId);
+  }
+
+  @Test
+  void aSalvageThatHasSucceededOutlivesAPowerCutAtOnce() {
+    var answer = beginSalvage();
+    cluster.await(answer);
+    List.of(s1, r).forEach(Machine::cutPower);
+    boot(s1, r);
+
+    assertListings(listings + 1 - files.getLast().listings());
+  }
+
+  @Test
+  void aDamagedSecondNodeMakesWayThoughItRestartsDuringTheRecovery() {
+    start(Layout.of(3));
+    cluster.leaveFaultModel();
+    Blob own = saveALargeFile();
+    s2.kill();
+    while (s1.disk().list().contains(own.name())) {
+      writeFor(ofSeconds(2));
+    }
+    last = cluster.save(W).token();
+    listings = p.store().stats().listings();
+    cluster.machines().forEach(Machine::kill);
+    s2.disk().delete(own.name());
+    boot(s1, s2);
+    cluster.runFor(ofSeconds(2));
+    var answer = s1.call(Service::forceRecovery);
+    cluster.await("the epoch is opened", () -> s1.store().last().epoch().isAfter(last.epoch()));
+
+    s2.restart();
+
+    cluster.await(answer);
+    assertListings(listings);
+  }
+
+  /**
+   * Only s1 has the last write, and it lacks a segment that s2 has. The replica is older than that
+   * segment. Returns once s1 has gone on without it.
+   */
+  private CompletableFuture<String> beginSalvage() {
+    start(Layout.of(4));
+    r.kill();
+    fill();
+    s2.kill();
+    cluster.save(LATEST);
+    cluster.machines().forEach(Machine::kill);
+    String lost = files.getLast().name();
+    s1.disk().delete(lost);
+    boot(s1, r);
+    cluster.runFor(ofSeconds(2));
+    var answer = s1.call(service -> service.forceRecovery(Set.of(lost)));
+    cluster.await("the salvage", () -> !s1.store().isWrecked());
+    return answer;
+  }
+
+  private void assertNothingIsLostOnceS2Returns() {
+    boot(s2);
+    cluster.runFor(A_WHILE);
+    force(s1, Set.of());
+    assertListings(listings + 1);
+    assertThat(cluster.holds(s2, LATEST)).isTrue();
+    assertThat(refusalOf(s2, after(last))).isEmpty();
   }
 
   @Test
@@ -184,9 +306,13 @@ class SalvageTest extends Scenario {
     assertThat(s1.disk().list()).doesNotContain(inBackup);
   }
 
-  /** Leaves two segments or more with files of their own, the largest first. */
   private void load() {
     start(Layout.of(3));
+    fill();
+  }
+
+  /** Leaves two segments or more with files of their own, the largest first. */
+  private void fill() {
     cluster.leaveFaultModel();
     do {
       writeFor(ofSeconds(1));
@@ -202,6 +328,13 @@ class SalvageTest extends Scenario {
     cluster.runFor(A_WHILE);
     listings = p.store().stats().listings();
     assertThat(p.disk().list()).contains(files.getFirst().name(), files.getLast().name());
+  }
+
+  private Blob saveALargeFile() {
+    while (s2.store().largeBlobs().isEmpty()) {
+      writeFor(ofSeconds(1));
+    }
+    return s2.store().largeBlobs().getLast();
   }
 
   private void force(Machine through, Set<String> mayGiveUp) {

@@ -34,6 +34,7 @@ public final class Directory {
   private final List<Arena> spentScratch = new ArrayList<>();
   private List<DataFile> closing = List.of();
   private List<Arena> closingScratch = List.of();
+  private Set<String> spared = Set.of();
   private long scratchFiles;
   private boolean creationFailed;
 
@@ -157,6 +158,19 @@ public final class Directory {
     }
   }
 
+  /** Sweeps will close the files that are there now, but will not delete them. */
+  public void spareAll() {
+    spared = Set.copyOf(names());
+  }
+
+  /** Leaves the files that were spared to the next sweep. */
+  public void spareNone() {
+    Set<String> closed = new HashSet<>(spared);
+    open.forEach(file -> closed.remove(file.name()));
+    spared = Set.of();
+    names().stream().filter(closed::contains).forEach(this::open);
+  }
+
   /** Whether the room of deleted files is wanted at once. Otherwise it comes back in seconds. */
   public void setHurried(boolean hurried) {
     disposal.setHurried(hurried);
@@ -219,7 +233,7 @@ public final class Directory {
    * It is done on the loop, so that it cannot overtake the creation of a file of the same name.
    */
   private List<DataFile> delete(List<DataFile> dead) {
-    Set<String> settled = new HashSet<>();
+    Set<String> settled = new HashSet<>(spared);
     open.forEach(file -> settled.add(file.name()));
     List<DataFile> large = new ArrayList<>();
     // Of several with one name, only the newest is sure to be the file that has it now.

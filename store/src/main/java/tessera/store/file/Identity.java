@@ -2,6 +2,7 @@ package tessera.store.file;
 
 import java.util.Optional;
 import tessera.store.env.Disk;
+import tessera.store.file.FallbackNote.EarlierLog;
 import tessera.store.log.Epoch;
 
 /**
@@ -19,6 +20,7 @@ public final class Identity {
 
   private final Disk.File file;
   private final LogNote logNote;
+  private final FallbackNote fallback;
   private volatile long clusterId;
   private long diskId;
   private Epoch promised = Epoch.NONE;
@@ -36,6 +38,7 @@ public final class Identity {
         SLOT.decodeAt(file, SECOND_SLOT).ifPresent(values -> write(0, values));
       }
       logNote = new LogNote(file, diskId);
+      fallback = new FallbackNote(file);
     } catch (RuntimeException failure) {
       file.close();
       throw failure;
@@ -79,6 +82,28 @@ public final class Identity {
   public void renew(long newDiskId) {
     store(clusterId, newDiskId, promised.value());
     logNote.switchTo(newDiskId);
+  }
+
+  /** The disk id to which {@link #fallBack} would switch, if there is one. */
+  public Optional<Long> fallback() {
+    return fallback.noted().map(EarlierLog::diskId);
+  }
+
+  /** Durably notes the present log as the one to go back to. */
+  public void keepFallback() {
+    fallback.note(new EarlierLog(diskId, logNote.losses(), logNote.newestFile()));
+  }
+
+  public void dropFallback() {
+    fallback.clear();
+  }
+
+  /** Switches back to the noted log. If that is cut short, it can be done again. */
+  public void fallBack() {
+    EarlierLog earlier = fallback.noted().orElseThrow();
+    renew(earlier.diskId());
+    logNote.restore(earlier.losses(), earlier.newestFile());
+    fallback.clear();
   }
 
   /** Writes and syncs a byte that means nothing. Any thread. */

@@ -58,9 +58,13 @@ public final class LogNote {
 
   /** Durably counts a loss, and forgets the newest file, which may be what was lost. */
   public synchronized void noteLoss() {
-    // In both slots, so that damage to one cannot take it back.
-    write(losses + 1, 0);
-    write(losses, 0);
+    restore(losses + 1, 0);
+  }
+
+  /** Writes both slots, so that damage to one cannot take it back. */
+  synchronized void restore(long newLosses, long newFile) {
+    write(newLosses, newFile);
+    write(newLosses, newFile);
   }
 
   synchronized void switchTo(long newDiskId) {

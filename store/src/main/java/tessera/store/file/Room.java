@@ -47,6 +47,7 @@ public final class Room {
   /** The part of the free space that such a standby lacks. */
   private long withheldBytes;
 
+  private long capacityBytes;
   private boolean createsFiles = true;
   private boolean spent;
   private boolean ranOut;
@@ -63,6 +64,7 @@ public final class Room {
     reservations.forEach(Reservation::refresh);
     long underQuotaBytes = quotaBytes.orElse(Long.MAX_VALUE) - filesBytes - ballastBytes;
     freeBytes = Math.clamp(underQuotaBytes, 0, disk.freeBytes());
+    capacityBytes = filesBytes + ballastBytes + freeBytes;
     long onStandbyBytes = standbyBytes.orElse(Long.MAX_VALUE) - filesBytes - ballastBytes;
     withheldBytes = freeBytes - Math.clamp(onStandbyBytes, 0, freeBytes);
     long missingBytes = marginBytes + 2 * checkpointBytes - ballastBytes;
@@ -103,6 +105,11 @@ public final class Room {
   /** The free space at the last {@link #refresh}, less what was logged or merged since. */
   public long freeBytes() {
     return freeBytes;
+  }
+
+  /** What the store took and could still take, both as of the last {@link #refresh}. */
+  public long capacityBytes() {
+    return capacityBytes;
   }
 
   /** The free space of which old snapshots may take a share. */

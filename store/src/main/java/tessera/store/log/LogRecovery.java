@@ -6,8 +6,11 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.index.io.CorruptDataException;
@@ -132,27 +135,32 @@ public final class LogRecovery {
     return framed;
   }
 
-  /** The last record that follows a checkpoint with none before it damaged, or the checkpoint's. */
-  public LogId lastSound(LogId checkpoint) {
-    return framed().stream()
-        .filter(
-            record ->
-                LogFile.positionOfRecord(record.blob().name()).orElseThrow()
-                    > checkpoint.position().value())
-        .map(Piece::extent)
-        .takeWhile(Extent::isSound)
-        .reduce((_, later) -> later)
-        .map(LogRecovery::idOf)
-        .orElse(checkpoint);
+  /** How far the records that follow a checkpoint are sound. */
+  public SoundEnd soundEnd(LogId checkpoint) {
+    long floor = checkpoint.position().value();
+    NavigableMap<Long, Extent> sound = new TreeMap<>();
+    for (Piece record : framed()) {
+      long position = LogFile.positionOfRecord(record.blob().name()).orElseThrow();
+      if (position > floor) {
+        if (position != floor + sound.size() + 1 || !record.extent().isSound()) {
+          break;
+        }
+        sound.put(position, record.extent());
+      }
+    }
+    return SoundEnd.of(
+        sound.isEmpty() ? checkpoint : decode(sound.lastEntry().getValue()).id(),
+        checkpoint.position(),
+        position -> decode(Objects.requireNonNull(sound.get(position.value()))));
   }
 
-  private static LogId idOf(Extent sound) {
+  private static LogRecord decode(Extent sound) {
     int length = (int) sound.lengthBytes();
     byte[] bytes =
         Arrays.copyOf(sound.file().read(sound.offset(), length), length + LogRecord.TRAILER_BYTES);
     System.arraycopy(
         LogRecord.trailer(sound.checksum()), 0, bytes, length, LogRecord.TRAILER_BYTES);
-    return LogRecord.decode(bytes).id();
+    return LogRecord.decode(bytes);
   }
 
   /** The position at which a file of the chain is superseded. */

@@ -12,6 +12,8 @@ import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import tessera.index.io.CorruptDataException;
 import tessera.index.io.MappedReads;
 import tessera.store.Blob;
@@ -41,6 +43,8 @@ import tessera.store.read.KeptStates;
  * afresh, from nothing or from an image, is: write those of a new id, store the id, and recover.
  */
 public final class Recovery {
+  private static final Logger LOG = LoggerFactory.getLogger(Recovery.class);
+
   private final Host host;
   private final Identity identity;
   private final BlobStore blobs;
@@ -59,6 +63,20 @@ public final class Recovery {
     this.blobs = blobs;
     this.kept = kept;
     this.random = random;
+  }
+
+  /** Switches back to the log that was kept for that, if any was. */
+  public void switchToFallback() {
+    if (identity.fallback().isEmpty()) {
+      return;
+    }
+    // An earlier release that has run here since knows no fallback, and has deleted its files.
+    if (hasFiles(identity.fallback().get())) {
+      LOG.warn("Going back to the log from before a forced recovery that did not succeed");
+      identity.fallBack();
+    } else {
+      identity.dropFallback();
+    }
   }
 
   /** Durably switches to an empty log. */
@@ -159,7 +177,7 @@ public final class Recovery {
     return new Wreck(
         host.directory(),
         Stream.concat(met.stream(), log.framed().stream()).toList(),
-        log.lastSound(checkpointMet));
+        log.soundEnd(checkpointMet));
   }
 
   /** After {@link #recover} has failed: an empty ledger that touches no file, to stand in. */
@@ -211,9 +229,12 @@ public final class Recovery {
 
   /** A seeded generator repeats itself when it is made again. */
   private boolean isTaken(long diskId) {
+    return diskId == identity.diskId() || hasFiles(diskId);
+  }
+
+  private boolean hasFiles(long diskId) {
     String infix = "-" + Long.toHexString(diskId) + "-";
-    return diskId == identity.diskId()
-        || host.directory().names().stream().anyMatch(name -> name.contains(infix));
+    return host.directory().names().stream().anyMatch(name -> name.contains(infix));
   }
 
   private Checkpoint newestCheckpoint(long diskId, LogRecovery log, Losses losses) {

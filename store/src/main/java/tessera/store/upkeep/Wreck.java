@@ -7,7 +7,7 @@ import java.util.Optional;
 import tessera.store.Blob;
 import tessera.store.file.Directory;
 import tessera.store.file.Extent;
-import tessera.store.log.LogId;
+import tessera.store.log.SoundEnd;
 import tessera.store.part.PartId;
 import tessera.store.part.Piece;
 
@@ -15,13 +15,13 @@ import tessera.store.part.Piece;
 public final class Wreck implements Holdings {
   private final Directory directory;
   private final List<Piece> pieces;
-  private final LogId lastSound;
+  private final SoundEnd soundEnd;
   private final Map<Blob, Piece> unmet = new HashMap<>();
 
-  Wreck(Directory directory, List<Piece> pieces, LogId lastSound) {
+  Wreck(Directory directory, List<Piece> pieces, SoundEnd soundEnd) {
     this.directory = directory;
     this.pieces = pieces;
-    this.lastSound = lastSound;
+    this.soundEnd = soundEnd;
   }
 
   @Override
@@ -37,9 +37,8 @@ public final class Wreck implements Holdings {
         .or(() -> Optional.of(blob).filter(this::hasFile).map(this::open));
   }
 
-  /** The last record with none before it damaged. */
-  public LogId lastSound() {
-    return lastSound;
+  public SoundEnd soundEnd() {
+    return soundEnd;
   }
 
   private boolean hasFile(Blob blob) {

@@ -1,0 +1,74 @@
+package tessera.cluster;
+
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import tessera.cluster.env.Network.Door;
+import tessera.cluster.env.Self;
+import tessera.cluster.group.Member;
+
+/**
+ * Whom one forced recovery must hear. Silence does not show that a node has stopped, since one that
+ * stands still is silent too, and soon leaves the registry. On the loop.
+ */
+final class Absentees {
+  private final Self self;
+  private final List<Member> known;
+  private final Set<String> givenUp;
+
+  /** All that have been in the registry at any time since the request came. */
+  private final Set<Member> registered = new LinkedHashSet<>();
+
+  /**
+   * @param known every node that was never removed, which may run without reaching the coordinators
+   * @param givenUp names that the operator has given up
+   */
+  Absentees(Self self, List<Member> known, Set<String> givenUp) {
+    this.self = self;
+    this.known = known;
+    this.givenUp = givenUp;
+  }
+
+  List<Member> whomToAsk() {
+    registered.addAll(self.registry());
+    return Stream.of(self.everyone(), known.stream(), registered.stream())
+        .flatMap(nodes -> nodes)
+        .filter(node -> !node.sharesAddressWith(self.member()))
+        .distinct()
+        .toList();
+  }
+
+  /** Gives the names of the nodes that have not answered, and may be running all the same. */
+  void findThoseThatMayRun(Set<Member> answered, Consumer<Set<String>> done) {
+    Set<String> mayRun = new TreeSet<>();
+    CompletableFuture<?>[] knocks =
+        whomToAsk().stream()
+            .filter(node -> !givenUp.contains(node.name()))
+            .filter(node -> answered.stream().noneMatch(node::sharesAddressWith))
+            .map(node -> knock(node, mayRun))
+            .toArray(CompletableFuture[]::new);
+    // Not in the future's own stage, which would swallow a failure.
+    var _ =
+        CompletableFuture.allOf(knocks)
+            .thenRun(() -> self.loop().execute(() -> done.accept(mayRun)));
+  }
+
+  private CompletableFuture<Door> knock(Member node, Set<String> mayRun) {
+    var found = new CompletableFuture<Door>();
+    self.knock(
+        node,
+        door -> {
+          if (door == Door.OPEN
+              || self.registry().contains(node)
+              || (door == Door.UNKNOWN && registered.contains(node))) {
+            mayRun.add(node.name());
+          }
+          found.complete(door);
+        });
+    return found;
+  }
+}

@@ -1,0 +1,62 @@
+package tessera.cluster.env;
+
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+import tessera.cluster.env.Message.Opinion;
+import tessera.cluster.group.Member;
+import tessera.store.log.LogId;
+
+/**
+ * Whether a forced recovery can have passed a group by, when the record that would say so is lost.
+ * It fences nobody in that group, but it goes on from the log of a node that the group's primary
+ * knew. So each of those must answer, and with its data, since an emptied disk has forgotten.
+ */
+final class Alibis {
+  private final Self self;
+  private final Set<String> answered = new HashSet<>();
+  private final Set<String> withData = new HashSet<>();
+
+  /** The nodes that a primary's log names, by the name of that primary. */
+  private final Map<String, List<String>> knownTo = new HashMap<>();
+
+  Alibis(Self self) {
+    this.self = self;
+  }
+
+  /** Takes an opinion whose roster and epoch this node has learned. */
+  void heard(Member from, Opinion opinion) {
+    answered.add(from.name());
+    if (!opinion.log().last().equals(LogId.START)) {
+      withData.add(from.name());
+    }
+    // The log of an earlier release names none. This one says only once it has read the record.
+    List<String> known = opinion.beforeOpening() == null ? List.of() : opinion.loggedNodes();
+    if (known != null && self.primary().map(Member::name).equals(Optional.of(from.name()))) {
+      knownTo.put(from.name(), known);
+    }
+  }
+
+  /** The nodes that may know of a later history than this primary's. */
+  List<String> missingFor(Member primary) {
+    List<String> known = knownTo.get(primary.name());
+    if (known == null) {
+      return List.of(primary.name());
+    }
+    return Stream.concat(
+            Stream.concat(self.roster().members().stream().map(Member::name), known.stream())
+                .filter(name -> !withData.contains(name)),
+            self.registry().stream().map(Member::name).filter(name -> !answered.contains(name)))
+        .toList();
+  }
+
+  void forget() {
+    answered.clear();
+    withData.clear();
+    knownTo.clear();
+  }
+}

@@ -1,0 +1,45 @@
+package tessera.sim.chaos;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import tessera.sim.cluster.Cluster;
+import tessera.sim.cluster.Machine;
+import tessera.store.Blob;
+import tessera.store.file.Checksums;
+
+/** A node may wait for a piece only if no node that is up could give it a sound one. */
+record LostPieces(Cluster cluster) {
+  /** Long enough for a node that has only now found the damage to ask every peer. */
+  private static final Duration MENDING = Duration.ofSeconds(8);
+
+  /** The pieces for which a node goes on waiting. Fails if any of them could be had. */
+  List<Blob> of(Machine needy) {
+    List<Blob> wanted = new ArrayList<>(needy.store().repairs().wanted());
+    if (!wanted.isEmpty()) {
+      cluster.runFor(MENDING);
+      wanted.retainAll(needy.store().repairs().wanted());
+    }
+    for (Blob piece : wanted) {
+      for (Machine peer : cluster.running()) {
+        if (hasSound(peer, piece)) {
+          throw cluster.stuck("%s waits for %s, which %s has".formatted(needy, piece, peer));
+        }
+      }
+    }
+    return wanted;
+  }
+
+  private boolean hasSound(Machine peer, Blob piece) {
+    CompletableFuture<Optional<byte[]>> read = new CompletableFuture<>();
+    peer.loop()
+        .execute(
+            () -> peer.store().repairs().read(piece, 0, (int) piece.lengthBytes(), read::complete));
+    return cluster
+        .await(read)
+        .filter(bytes -> Checksums.of(bytes, bytes.length) == (int) piece.checksum())
+        .isPresent();
+  }
+}
