@@ -3,6 +3,7 @@ package tessera.bench.measure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** Keeps so many of the things offered, each with the same chance, however late it came. */
@@ -15,12 +16,13 @@ final class Reservoir<T> {
     this.capacity = capacity;
   }
 
-  void offer(T thing) {
+  /** The thing is made only if it is kept. */
+  void offer(Supplier<T> thing) {
     long place = ThreadLocalRandom.current().nextLong(++offered);
     if (kept.size() < capacity) {
-      kept.add(thing);
+      kept.add(thing.get());
     } else if (place < capacity) {
-      kept.set((int) place, thing);
+      kept.set((int) place, thing.get());
     }
   }
 

@@ -38,6 +38,7 @@ public final class Run {
   private static final int MAX_TRIES = 1_200;
   private static final Duration MAX_WAIT = Duration.ofMinutes(30);
   private static final int ASKED_AT_ONCE = 64;
+  private static final int MOST_IN_PART_ONE_IN = 50;
   private static final int READS_AT_REST = 500;
   private static final int MOMENTS_PER_PROGRESS_LINE = 10;
 
@@ -310,6 +311,13 @@ public final class Run {
                 n -> check(engine.readers().get(n % engine.readers().size()), atRest.get(n))))
         .forEach(checks::addAll);
     checks.addAll(tour.check());
+    long inPart = sample.checkedInPart();
+    String partly =
+        "%d of %d answers had hits that are not watched".formatted(inPart, checks.size());
+    progress.accept(partly);
+    if (inPart * MOST_IN_PART_ONE_IN > checks.size()) {
+      checks.add(Optional.of(partly));
+    }
     return checks;
   }
 

@@ -14,6 +14,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import tessera.bench.engine.Engine;
@@ -25,7 +26,6 @@ import tessera.bench.engine.Update;
 import tessera.index.schema.Schema;
 import tessera.verify.oracle.Json;
 import tessera.verify.oracle.Oracle;
-import tessera.verify.oracle.Page;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.MissingNode;
@@ -43,7 +43,12 @@ final class Sample {
   /** The watched part of a batch, with the moments, by count of events, that it was in flight. */
   private record Written(List<Update> updates, Ack ack, long sentAt, long answeredAt) {}
 
-  private record Read(Query query, Answer answer) {}
+  private record Read(
+      Query query, Answer answer, Optional<CompletableFuture<Answer>> listingsOfHits) {
+    boolean wasServed() {
+      return answer.served() && listingsOfHits.map(gets -> gets.join().served()).orElse(true);
+    }
+  }
 
   /** The watched listings that an export gave, before it ended or was left. */
   record Export(String request, long snapshot, List<String> listings, boolean whole) {}
@@ -56,6 +61,9 @@ final class Sample {
   private final Reservoir<Read> reads = new Reservoir<>(MAX_READS);
   private final Reservoir<Export> exports = new Reservoir<>(MAX_EXPORTS);
   private final Map<String, List<Update>> inDoubt = new ConcurrentHashMap<>();
+  private final AtomicLong checkedInPart = new AtomicLong();
+  private JsonNode synonyms = Json.object().arrayNode();
+  private long synonymsSince;
   private long events;
   private long savedBatches;
   private long lastSeq;
@@ -99,6 +107,8 @@ final class Sample {
         .ifPresent(
             ack -> {
               oracle.setSynonyms(rules, ack.seq());
+              synonyms = rules;
+              synonymsSince = ack.seq();
               answered(List.of(), ack, tick());
             });
   }
@@ -115,11 +125,11 @@ final class Sample {
 
   /** Offers the answer to a covered read, to be checked later. */
   synchronized void keep(Query query, Answer answer) {
-    reads.offer(new Read(query, answer));
+    reads.offer(() -> new Read(query, answer, listingsOfHits(query, answer)));
   }
 
   synchronized void keep(Export export) {
-    exports.offer(export);
+    exports.offer(() -> export);
   }
 
   /** The batches that may or may not have been saved, by key. Sending one again settles it. */
@@ -179,7 +189,7 @@ final class Sample {
 
   synchronized List<Optional<String>> checkKeptReads() {
     return Stream.concat(
-            reads.stream().toList().parallelStream().map(read -> fault(read.query, read.answer)),
+            reads.stream().filter(Read::wasServed).toList().parallelStream().map(this::fault),
             exports.stream().toList().parallelStream().map(this::fault))
         .toList();
   }
@@ -205,53 +215,70 @@ final class Sample {
 
   /** Says what is wrong with the answer to a covered read, if anything. */
   Optional<String> fault(Query query, Answer answer) {
-    if (!answer.served()) {
+    return fault(new Read(query, answer, listingsOfHits(query, answer)));
+  }
+
+  /** How many answers had hits that are not watched, so that totals and facets went unchecked. */
+  long checkedInPart() {
+    return checkedInPart.get();
+  }
+
+  private Optional<String> fault(Read read) {
+    Query query = read.query;
+    if (!read.wasServed()) {
       return Optional.of(query.argument() + " was refused");
     }
-    var actual = (ObjectNode) answer.body().get();
+    var actual = (ObjectNode) read.answer.body().get();
     long snapshot = engine.hasSnapshots() ? actual.required("snapshot").asLong() : oracle.seq();
     if (query.isGet()) {
       ObjectNode expected = Json.object();
       oracle.get(snapshot, query.argument()).ifPresent(listing -> expected.set("listing", listing));
       return difference(query, expected, actual);
     }
-    var search = (ObjectNode) Json.parse(query.argument());
+    var request = (ObjectNode) Json.parse(query.argument());
     if (query.isGets()) {
-      return difference(query, oracle.gets(snapshot, search), actual);
+      return difference(query, oracle.gets(snapshot, request), actual);
     }
-    return difference(query, page(snapshot, search).answer(), actual)
-        .filter(_ -> !mayRestOnOthers(query, snapshot, search, actual));
+    var search = new SampledSearch(oracle, watch, snapshot, request);
+    return difference(query, search.answer(), actual)
+        .filter(
+            _ -> search.possibleAnswers().allMatch(it -> difference(query, it, actual).isPresent()))
+        .filter(_ -> !isRightGuess(search, actual, read));
   }
 
-  /**
-   * Whether listings that are not watched could account for an answer. They may have a word at
-   * which the oracle guesses, or be found by its guess. And unless the words confine the search,
-   * they may be so many exact matches that typos are ruled out.
-   */
-  private boolean mayRestOnOthers(
-      Query query, long snapshot, ObjectNode search, ObjectNode actual) {
-    boolean lenient = search.has("typos") || search.has("match");
-    List<String> unknown = oracle.unknownWords(snapshot, search);
-    if (!unknown.stream().allMatch(word -> confines(word, search))) {
-      return lenient || actual.path("hits").isEmpty();
+  private boolean isRightGuess(SampledSearch search, JsonNode actual, Read read) {
+    if (read.listingsOfHits.isEmpty() || !search.mayFindOthers()) {
+      return false;
     }
-    if (!unknown.isEmpty() && !watch.confines(search.deepCopy().without("q").toString())) {
-      return actual.path("hits").valueStream().anyMatch(this::isUnwatched);
+    var ofHits = new Oracle(oracle.schemaAt(search.snapshot()));
+    ofHits.setSynonyms(search.snapshot() < synonymsSince ? Json.object().arrayNode() : synonyms, 0);
+    JsonNode listings = read.listingsOfHits.get().join().body().get().path("listings");
+    for (JsonNode listing : listings) {
+      ofHits.apply(Update.put(listing.toString()).line().getBytes(UTF_8));
     }
-    return search.has("typos")
-        && !confines(search.path("q").asString(""), search)
-        && difference(query, page(snapshot, search.deepCopy().put("typos", false)).answer(), actual)
-            .isEmpty();
+    checkedInPart.incrementAndGet();
+    return search.confirms(actual.path("hits").valueStream().toList(), this::isWatched, ofHits);
   }
 
-  private boolean isUnwatched(JsonNode hit) {
-    return !watchedIds.contains(hit.path("id").asString());
+  /** If any is not watched, asks for them all while their snapshot is still kept. */
+  private Optional<CompletableFuture<Answer>> listingsOfHits(Query query, Answer answer) {
+    if (!answer.served() || !engine.hasSnapshots() || query.isGet()) {
+      return Optional.empty();
+    }
+    JsonNode body = answer.body().get();
+    if (body.path("hits").valueStream().allMatch(this::isWatched)) {
+      return Optional.empty();
+    }
+    ObjectNode gets = Json.object();
+    gets.putArray("ids")
+        .addAll(body.path("hits").valueStream().map(hit -> hit.path("id")).toList());
+    gets.set("at", body.required("snapshot"));
+    return Optional.of(
+        engine.read(engine.readers().getFirst(), new Query("gets", gets.toString())));
   }
 
-  /** Whether only watched listings can have some words of a search exactly. */
-  private boolean confines(String words, JsonNode search) {
-    ObjectNode alone = Json.object().put("q", words);
-    return watch.confines((search.has("prefix") ? alone.put("prefix", true) : alone).toString());
+  private boolean isWatched(JsonNode hit) {
+    return watchedIds.contains(hit.path("id").asString());
   }
 
   private Optional<String> difference(Query query, ObjectNode expected, ObjectNode actual) {
@@ -266,12 +293,6 @@ final class Sample {
       }
     }
     return Optional.empty();
-  }
-
-  /** A cursor is taken to be that of the search's first page, in the same snapshot. */
-  private Page page(long snapshot, JsonNode search) {
-    Page first = oracle.search(snapshot, search);
-    return search.has("after") ? oracle.search(snapshot, search, first.next()) : first;
   }
 
   private static JsonNode emptyAsMissing(JsonNode value) {

@@ -1,0 +1,114 @@
+package tessera.bench.measure;
+
+import static java.util.stream.Collectors.toSet;
+
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import tessera.verify.oracle.Json;
+import tessera.verify.oracle.Oracle;
+import tessera.verify.oracle.Page;
+import tessera.verify.oracle.Unheld;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** What an oracle of the watched listings alone can tell of one search in one snapshot. */
+record SampledSearch(Oracle oracle, Watch watch, long snapshot, ObjectNode search) {
+  /** The answer if no other listing bears on the words. */
+  ObjectNode answer() {
+    return answer(Unheld.NONE);
+  }
+
+  /** The answer for each thing that may be true of the other listings. One of them is right. */
+  Stream<ObjectNode> possibleAnswers() {
+    Stream<Unheld> matching =
+        confines(search.path("q").asString(""))
+            ? Stream.empty()
+            : Stream.of(Unheld.ONE_MATCH, Unheld.PLENTY);
+    return Stream.concat(withoutExactMatches(), matching).map(this::answer);
+  }
+
+  /** Whether a guess at a word may find listings that are not watched. */
+  boolean mayFindOthers() {
+    return !watch.confines(search.deepCopy().without("q").toString())
+        && !oracle.unknownWords(snapshot, search).isEmpty();
+  }
+
+  /**
+   * Whether hits that a guess found are right: they match and are in order, and they pass over no
+   * watched listing. Totals and facets cannot be told.
+   *
+   * @param ofHits an oracle whose newest snapshot has the listings of these hits alone
+   */
+  boolean confirms(List<JsonNode> hits, Predicate<JsonNode> isWatched, Oracle ofHits) {
+    int limit = search.path("limit").asInt(20);
+    boolean first = !search.has("after");
+    List<JsonNode> watched = hits.stream().filter(isWatched).toList();
+    ObjectNode bothPages = search.deepCopy().put("limit", 2 * limit);
+    Set<String> known = wordsOfWatched(ofHits);
+    return withoutExactMatches()
+        .anyMatch(
+            others -> {
+              List<String> all = ids(hits(oracle.search(snapshot, bothPages, null, others)));
+              int start = Collections.indexOfSubList(all, ids(watched));
+              boolean whole = hits.size() == limit || (watched.isEmpty() && !first);
+              Set<String> had =
+                  Stream.concat(known.stream(), others.words().stream()).collect(toSet());
+              List<JsonNode> own =
+                  hits(ofHits.search(ofHits.seq(), search, null, new Unheld(0, had)));
+              return (first ? start == 0 : start >= 0)
+                  && (whole || start + watched.size() == all.size())
+                  && own.size() == hits.size()
+                  && IntStream.range(0, own.size())
+                      .allMatch(n -> Json.same(own.get(n), hits.get(n)));
+            });
+  }
+
+  /** Those that some watched listing has, and none of the other oracle's. */
+  private Set<String> wordsOfWatched(Oracle other) {
+    List<String> unknown = oracle.unknownWords(snapshot, search);
+    return other.unknownWords(other.seq(), search).stream()
+        .filter(word -> !unknown.contains(word))
+        .collect(toSet());
+  }
+
+  /**
+   * The others may have any of the words that no watched listing has, unless it is theirs alone.
+   */
+  private Stream<Unheld> withoutExactMatches() {
+    List<String> open =
+        oracle.unknownWords(snapshot, search).stream().filter(word -> !confines(word)).toList();
+    return IntStream.range(0, 1 << open.size())
+        .mapToObj(
+            chosen ->
+                IntStream.range(0, open.size())
+                    .filter(n -> (chosen >> n & 1) == 1)
+                    .mapToObj(open::get)
+                    .collect(toSet()))
+        .map(words -> new Unheld(0, words));
+  }
+
+  /** Whether only watched listings can have these words exactly. */
+  private boolean confines(String words) {
+    ObjectNode alone = Json.object().put("q", words);
+    return watch.confines((search.has("prefix") ? alone.put("prefix", true) : alone).toString());
+  }
+
+  /** A cursor is taken to be that of the search's first page, in the same snapshot. */
+  private ObjectNode answer(Unheld others) {
+    Page first = oracle.search(snapshot, search, null, others);
+    return (search.has("after") ? oracle.search(snapshot, search, first.next(), others) : first)
+        .answer();
+  }
+
+  private static List<JsonNode> hits(Page page) {
+    return page.answer().path("hits").valueStream().toList();
+  }
+
+  private static List<String> ids(List<JsonNode> hits) {
+    return hits.stream().map(hit -> hit.path("id").asString()).toList();
+  }
+}

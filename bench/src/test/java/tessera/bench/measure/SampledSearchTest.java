@@ -1,0 +1,147 @@
+package tessera.bench.measure;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import tessera.bench.engine.Engine;
+import tessera.bench.engine.Engine.Answer;
+import tessera.bench.engine.Query;
+import tessera.bench.engine.Scan;
+import tessera.bench.engine.Update;
+import tessera.index.schema.Schema;
+import tessera.verify.oracle.Json;
+import tessera.verify.oracle.Oracle;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** The sample judges the answers of an oracle that has the whole catalogue. */
+class SampledSearchTest {
+  private static final Query GUESSED = new Query("search", "{\"q\":\"rainjacket\"}");
+  private static final Query LENIENT =
+      new Query("search", "{\"q\":\"tablet\",\"typos\":true,\"filter\":{\"seller\":\"watched\"}}");
+
+  private final Whole engine = new Whole(new Oracle(Schema.listings()));
+  private final Sample sample = new Sample(engine, Schema.listings(), new OneSeller(), List.of());
+
+  @ParameterizedTest
+  @CsvSource({"0, 2", "1, 2", "10, 0"})
+  void typosDependOnHowManyOthersMatchExactly(int tablets, int hits) {
+    put("a", "watched", "Oak table");
+    put("b", "watched", "Pine table");
+    put("c", "watched", "Lamp");
+    IntStream.range(0, tablets).forEach(n -> put("t" + n, "other", "Tablet"));
+    sample.applyWrites();
+
+    assertThat(engine.answer(LENIENT).path("hits")).hasSize(hits);
+    assertThat(fault(LENIENT, _ -> {})).isEmpty();
+    assertThat(fault(LENIENT, all -> all.add(listing("c")))).isPresent();
+    assertThat(sample.checkedInPart()).isZero();
+  }
+
+  @Test
+  void hitsThatAreNotWatchedAreFetchedAndConfirmed() {
+    put("a", "watched", "Rain jacket");
+    put("b", "other", "Rain jacket");
+    put("c", "watched", "Jacket for rain");
+    put("d", "other", "Lamp");
+    sample.applyWrites();
+
+    assertThat(engine.answer(GUESSED).path("hits")).hasSize(3);
+    assertThat(fault(GUESSED, _ -> {})).isEmpty();
+    assertThat(sample.checkedInPart()).isOne();
+    assertThat(fault(GUESSED, all -> all.remove(0))).isPresent();
+    assertThat(fault(GUESSED, all -> all.remove(2))).isPresent();
+    assertThat(fault(GUESSED, all -> all.add(all.remove(1)))).isPresent();
+    assertThat(fault(GUESSED, all -> all.add(listing("d")))).isPresent();
+    assertThat(fault(GUESSED, all -> all.get(1).asObject().put("title", "Rain"))).isPresent();
+  }
+
+  private void put(String id, String seller, String title) {
+    ObjectNode listing = Json.object().put("id", id).put("title", title).put("seller", seller);
+    sample.write(List.of(Update.put(listing.toString())), id).join();
+  }
+
+  private ObjectNode listing(String id) {
+    return engine.oracle.get(engine.oracle.seq(), id).orElseThrow();
+  }
+
+  private Optional<String> fault(Query query, Consumer<ArrayNode> spoil) {
+    ObjectNode body = engine.answer(query).deepCopy();
+    spoil.accept(body.withArray("hits"));
+    return sample.fault(query, new Answer(true, () -> body));
+  }
+
+  /** Only that seller would write "rainjacket". */
+  private static final class OneSeller implements Watch {
+    @Override
+    public boolean holds(String json) {
+      return json.contains("watched");
+    }
+
+    @Override
+    public boolean confines(String search) {
+      return search.contains("watched") || search.contains("rainjacket");
+    }
+  }
+
+  private record Whole(Oracle oracle) implements Engine {
+    ObjectNode answer(Query query) {
+      var request = Json.parse(query.argument());
+      long at = oracle.seq();
+      return (query.isGets() ? oracle.gets(at, request) : oracle.search(at, request).answer())
+          .put("snapshot", at);
+    }
+
+    @Override
+    public CompletableFuture<Ack> write(List<Update> updates, String idempotencyKey) {
+      oracle.apply(updates.stream().map(Update::line).collect(joining("\n")).getBytes(UTF_8));
+      return completedFuture(new Ack(Outcome.SAVED, oracle.seq(), ""));
+    }
+
+    @Override
+    public CompletableFuture<Answer> read(Server server, Query query) {
+      return completedFuture(new Answer(true, () -> answer(query)));
+    }
+
+    @Override
+    public boolean hasSnapshots() {
+      return true;
+    }
+
+    @Override
+    public Server primary() {
+      return new Server("", OptionalLong.empty());
+    }
+
+    @Override
+    public List<Server> replicas() {
+      return List.of();
+    }
+
+    @Override
+    public int saturatingUpdates() {
+      return 1;
+    }
+
+    @Override
+    public Scan export(Server server, String request) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public Stats stats(Server server) {
+      return Stats.UNKNOWN;
+    }
+  }
+}
