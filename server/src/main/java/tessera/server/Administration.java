@@ -120,10 +120,12 @@ final class Administration {
       throw INVALID_REQUEST.because(
           "accept_data_loss: must be true, since writes that only absent nodes hold are given up");
     }
-    ifStillWanted(
-        exchange,
-        () -> service.forceRecovery(giveUp == null ? Set.of() : Set.copyOf(giveUp)),
-        Administration::namePrimary);
+    Set<String> mayGiveUp = giveUp == null ? Set.of() : Set.copyOf(giveUp);
+    exchange.change(
+        SETTLING,
+        caller ->
+            exchange.respondWhen(
+                service.forceRecovery(mayGiveUp, caller), Administration::namePrimary));
   }
 
   /** For an action that tests for itself, when it acts, that the cluster still calls for it. */

@@ -487,7 +487,7 @@ paths:
                 give_up:
                   type: array
                   items: {type: string}
-                  description: Lost pieces to go on without, as a refusal names them.
+                  description: Lost pieces and silent nodes to go on without, as a refusal names them.
       responses:
         "200": {$ref: "#/components/responses/Primary"}
         default: {$ref: "#/components/responses/Problem"}

@@ -322,7 +322,7 @@ final class FakeService implements Service {
 
   @Override
   public CompletableFuture<String> forceRecovery(Set<String> mayGiveUp, Caller caller) {
-    return completedFuture("survivor");
+    return ifWaiting(caller, () -> completedFuture("survivor"));
   }
 
   @Override

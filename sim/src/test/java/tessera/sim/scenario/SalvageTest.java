@@ -4,8 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
+import static tessera.sim.cluster.Cluster.around;
+import static tessera.sim.cluster.Cluster.sentBy;
 
 import java.lang.foreign.MemorySegment;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
@@ -13,6 +16,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tessera.cluster.Service;
 import tessera.index.Refusal;
 import tessera.index.Refusal.Code;
@@ -20,6 +25,8 @@ import tessera.index.io.CorruptDataException;
 import tessera.sim.cluster.Layout;
 import tessera.sim.cluster.Machine;
 import tessera.sim.world.SimulatedCoordinator.Fate;
+import tessera.sim.world.SimulatedNetwork.Packet;
+import tessera.sim.world.Tear;
 import tessera.store.Blob;
 import tessera.store.Inventory;
 import tessera.store.Token;
@@ -218,6 +225,55 @@ class SalvageTest extends Scenario {
     boot(s1, r);
 
     assertListings(listings + 1 - files.getLast().listings());
+  }
+
+  /** The seed chooses the moment, among the messages and calls of the recovery. */
+  @ParameterizedTest
+  @ValueSource(strings = {"salvager", "second", "both", "network", "coordinators"})
+  void aSalvageThatIsStruckAtAnyMomentHappensWhollyOrNotAtAll(String victim) {
+    var answer = beginSalvage();
+    cluster.await("the second claim", () -> !s1.store().last().equals(s1.store().committed()));
+    var dice = world.dice();
+    List<Packet> sent = watch(sentBy(r).and(packet -> !isHeartbeat(packet)));
+    int moment = dice.between(0, 40);
+    cluster.await("the moment", () -> sent.size() >= moment || answer.isDone());
+    cluster.runFor(Duration.ofNanos(dice.spread(10_000, 20_000_000)));
+    switch (victim) {
+      case "salvager" -> s1.cutPower(Tear.any(dice));
+      case "second" -> r.cutPower(Tear.any(dice));
+      case "both" -> List.of(s1, r).forEach(each -> each.cutPower(Tear.any(dice)));
+      case "network" -> drop(around(r));
+      default -> cluster.coordinator().impose(dice.pick(List.of(Fate.values())), _ -> true);
+    }
+    cluster.runFor(ofSeconds(40));
+    cluster.heal();
+    boot(s1, r, s2);
+    cluster.runFor(A_WHILE.multipliedBy(2));
+    boolean wasListed = !roster().lists(p.name());
+    boolean succeeded = answer.isDone() && !answer.isCompletedExceptionally();
+    if (!s1.isServing()) {
+      force(s1, Set.of());
+    }
+
+    cluster.awaitHealthy();
+    long whole = listings + 1;
+    long salvaged = whole - files.getLast().listings();
+    assertThat(cluster.running())
+        .extracting(each -> each.store().stats().listings())
+        .isSubsetOf(
+            succeeded ? List.of(salvaged) : wasListed ? List.of(salvaged, whole) : List.of(whole));
+    assertThat(cluster.holds(s2, LATEST)).isTrue();
+    cluster.runFor(A_WHILE);
+    assertThat(cluster.running())
+        .as("nodes with the files of only one log")
+        .allMatch(each -> diskIdsIn(each).size() == 1);
+  }
+
+  private static Set<String> diskIdsIn(Machine machine) {
+    return machine.disk().list().stream()
+        .filter(name -> name.startsWith("log-"))
+        .map(name -> name.substring(0, name.indexOf('-', "log-".length())))
+        .collect(Collectors.toSet());
   }
 
   @Test
