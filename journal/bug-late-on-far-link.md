@@ -7,7 +7,7 @@
 **Cause.** After a timeout TCP sends one packet, and the `FIN` only once that is acknowledged. I had chosen the wait of 2 ms by thinking of a relay on the same network.
 
 **Fix.** A change that follows 150 ms of silence on its connection, or is its first, waits one and a half of that connection's round trips more, up to a second. The JDK does not give the round trip, so
-`RoundTrips` asks Linux, which takes the socket's descriptor and one more option of the JVM. A fixed 100 ms, as proposed, would have delayed every occasional write, and still missed longer links.
+`TcpInfo` asks Linux, which takes the socket's descriptor and one more option of the JVM. A fixed 100 ms, as proposed, would have delayed every occasional write, and still missed longer links.
 
 **Test.** `SilencesTest` shows which requests wait, by the kernel's own figure. Only the tester's script, with a delaying link, shows the whole bug: it did before, and holds.
 

@@ -27,6 +27,7 @@ import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.Future;
 import java.util.function.BooleanSupplier;
@@ -55,6 +56,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private static final int GATHERED_BYTES = 32 << 10;
 
   private static final byte[] CONTINUE = "HTTP/1.1 100 Continue\r\n\r\n".getBytes(ISO_8859_1);
+
+  /** What every answer starts with. */
+  private static final byte[] OPENING = "HTTP/1.1 ".getBytes(ISO_8859_1);
 
   private sealed interface State {}
 
@@ -91,6 +95,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   /** Whether the request in hand is answered even if its client seems to have left. */
   private boolean owesAnswer;
+
+  /** How much of {@link #OPENING} has been sent for the request in hand. */
+  private int probedBytes;
 
   /** What a client sent ahead. Reading and decoding stop while it holds anything. */
   private final Queue<HttpObject> backlog = new ArrayDeque<>();
@@ -175,9 +182,23 @@ final class Connection extends ChannelInboundHandlerAdapter {
     };
   }
 
-  /** As far as has been read. A client that has shut only its sending side looks the same. */
+  /** As far as has arrived. A client that has shut only its sending side looks the same. */
   boolean hasClientLeft() {
-    return inputEnded || !channel.isActive();
+    return inputEnded
+        || !channel.isActive()
+        || (!wantsMore() && RoundTrips.of(channel).hasPeerClosed());
+  }
+
+  /**
+   * Sends the next byte of the answer to the request in hand, to which the kernel of a client that
+   * has left replies with a reset. Returns how long that may take, unless no such byte is known.
+   */
+  Optional<Duration> probe() {
+    if (probedBytes == OPENING.length) {
+      return Optional.empty();
+    }
+    var _ = channel.writeAndFlush(Unpooled.wrappedBuffer(OPENING, probedBytes++, 1));
+    return Optional.of(RoundTrips.of(channel).patience());
   }
 
   /** A client that is still listening must hear whether its change was made. */
@@ -204,6 +225,10 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   /** Once all that came during the pauses so far has been read, later requests are free of them. */
   void outlivePauses() {
+    if (!backlog.isEmpty()) {
+      // A pipeline may never run empty. Proxies send none, so its client's leaving can be seen.
+      pausesBeforeUnread = Math.max(pausesBeforeUnread, pauses.countOfOld());
+    }
     int count = pauses.count();
     if (count != pausesBeforeUnread) {
       loop.afterNextPoll(
@@ -400,6 +425,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
   }
 
   void respond(Exchange exchange, String code, ByteBuf answer, Head.Persistence persistence) {
+    answer.skipBytes(probedBytes);
+    probedBytes = 0;
     end(exchange, code);
     if (state instanceof Discarding) {
       var _ = channel.writeAndFlush(answer);

@@ -36,6 +36,7 @@ public final class Exchange {
   private final int pausesBefore;
   private final long startNanos = System.nanoTime();
   private volatile boolean tellsTime;
+  private boolean isAnswered;
 
   Exchange(
       Connection connection, HttpRequest head, Target target, Endpoint endpoint, Budgets budgets) {
@@ -264,7 +265,13 @@ public final class Exchange {
     arguments.release();
   }
 
+  /** Call it on the loop. */
+  boolean isAnswered() {
+    return isAnswered;
+  }
+
   void end(Application application, String code) {
+    isAnswered = true;
     releaseBody();
     application.answered(endpoint.route(), code, System.nanoTime() - startNanos);
   }

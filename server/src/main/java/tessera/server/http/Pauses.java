@@ -12,6 +12,7 @@ final class Pauses {
 
   private final LongSupplier elapsedNanos;
   private long awakeNanos;
+  private long resumedNanos;
   private int count;
 
   Pauses(LongSupplier elapsedNanos) {
@@ -24,8 +25,14 @@ final class Pauses {
     long nowNanos = elapsedNanos.getAsLong();
     if (nowNanos - awakeNanos > SHORTEST.toNanos()) {
       count++;
+      resumedNanos = nowNanos;
     }
     awakeNanos = nowNanos;
     return count;
+  }
+
+  /** The count, less one if the last pause has ended only within the shortest's length. */
+  synchronized int countOfOld() {
+    return count() - (awakeNanos - resumedNanos > SHORTEST.toNanos() ? 0 : 1);
   }
 }

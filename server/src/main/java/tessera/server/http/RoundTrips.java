@@ -1,6 +1,7 @@
 package tessera.server.http;
 
 import static java.lang.foreign.ValueLayout.ADDRESS;
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.invoke.MethodType.methodType;
 import static java.time.temporal.ChronoUnit.MICROS;
@@ -16,15 +17,19 @@ import java.lang.invoke.MethodHandles;
 import java.nio.channels.SelectableChannel;
 import java.time.Duration;
 
-/** Asks Linux for a connection's round trip, which the JDK has no call for. */
-final class RoundTrips {
+/** Asks Linux about a connection, which the JDK has no call for. */
+record RoundTrips(Duration roundTrip, boolean hasPeerClosed) {
   private static final boolean IS_LINUX = System.getProperty("os.name").equals("Linux");
+  private static final Duration LONGEST_WAIT = Duration.ofSeconds(1);
   private static final int IPPROTO_TCP = 6;
   private static final int TCP_INFO = 11;
+
+  private static final int ESTABLISHED = 1;
 
   /** Of {@code tcpi_rtt}, in microseconds, in {@code struct tcp_info}. */
   private static final int RTT_OFFSET = 68;
 
+  private static final RoundTrips UNKNOWN = new RoundTrips(Duration.ZERO, false);
   private static final MethodHandle DESCRIPTOR = findDescriptor();
   private static final MethodHandle GET_OPTION =
       Linker.nativeLinker()
@@ -32,25 +37,33 @@ final class RoundTrips {
               Linker.nativeLinker().defaultLookup().findOrThrow("getsockopt"),
               FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, JAVA_INT, ADDRESS, ADDRESS));
 
-  private RoundTrips() {}
-
   /** Links now what a first request would otherwise wait for. */
   static void load() {}
 
-  /** Zero if it is not known. Call it on the channel's loop. */
-  static Duration of(Channel channel) {
+  /** Zero and false if they are not known. Call it on the channel's loop. */
+  static RoundTrips of(Channel channel) {
     if (!IS_LINUX || !channel.isOpen()) {
-      return Duration.ZERO;
+      return UNKNOWN;
     }
     try (Arena arena = Arena.ofConfined()) {
       int descriptor = (int) DESCRIPTOR.invokeExact(((AbstractNioChannel) channel).unsafe().ch());
       MemorySegment info = arena.allocate(RTT_OFFSET + Integer.BYTES, Integer.BYTES);
       MemorySegment length = arena.allocateFrom(JAVA_INT, (int) info.byteSize());
       int failed = (int) GET_OPTION.invokeExact(descriptor, IPPROTO_TCP, TCP_INFO, info, length);
-      return Duration.of(failed == 0 ? info.get(JAVA_INT, RTT_OFFSET) : 0, MICROS);
+      return failed != 0
+          ? UNKNOWN
+          : new RoundTrips(
+              Duration.of(info.get(JAVA_INT, RTT_OFFSET), MICROS),
+              info.get(JAVA_BYTE, 0) != ESTABLISHED);
     } catch (Throwable impossible) {
       throw new IllegalStateException(impossible);
     }
+  }
+
+  /** How long to wait for what the peer's kernel sends in reply. */
+  Duration patience() {
+    Duration ample = roundTrip.multipliedBy(3).dividedBy(2);
+    return ample.compareTo(LONGEST_WAIT) < 0 ? ample : LONGEST_WAIT;
   }
 
   private static MethodHandle findDescriptor() {

@@ -14,8 +14,6 @@ final class Silences extends ChannelInboundHandlerAdapter {
   /** Just under the least that Linux waits before it sends again. */
   private static final Duration SHORTEST = Duration.ofMillis(150);
 
-  private static final Duration LONGEST_WAIT = Duration.ofSeconds(1);
-
   /** A connection's first packet may have been lost too. */
   private boolean wasSilent = true;
 
@@ -28,8 +26,7 @@ final class Silences extends ChannelInboundHandlerAdapter {
       return Duration.ZERO;
     }
     silences.wasSilent = false;
-    Duration trail = RoundTrips.of(channel).multipliedBy(3).dividedBy(2);
-    return trail.compareTo(LONGEST_WAIT) < 0 ? trail : LONGEST_WAIT;
+    return RoundTrips.of(channel).patience();
   }
 
   @Override

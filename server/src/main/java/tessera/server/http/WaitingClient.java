@@ -18,12 +18,16 @@ import tessera.index.Refusal;
  * it may not: its connection has ended, the deadline that it gave has passed, or this process has
  * stood still since the request can have arrived. The last is for proxies, which may keep their
  * connection after the client has closed its own.
+ *
+ * <p>Behind requests that were sent ahead, the connection's end may be held up on the client's
+ * machine. Such a client is {@linkplain Connection#probe probed}, unless it gave a deadline.
  */
 final class WaitingClient implements Caller {
   static final String DEADLINE = "Tessera-Deadline";
   private static final String NOT_APPLIED = "; it was not applied, and may be sent again";
 
   private final Connection connection;
+  private final Exchange exchange;
   private final int pausesBefore;
   private final long wallDeadlineMillis;
   private final long clockDeadlineMillis;
@@ -36,6 +40,7 @@ final class WaitingClient implements Caller {
 
   WaitingClient(Connection connection, int pausesBefore, Exchange exchange, Duration settling) {
     this.connection = connection;
+    this.exchange = exchange;
     connection.answerDespiteHalfClose();
     this.pausesBefore = pausesBefore;
     this.wallDeadlineMillis = deadlineOf(exchange.headers(DEADLINE));
@@ -63,12 +68,37 @@ final class WaitingClient implements Caller {
 
   @Override
   public void confirm(Runnable waiting, Consumer<Refusal> gone) {
-    HttpLoop loop = connection.loop();
     Runnable judge = () -> objection().ifPresentOrElse(gone, waiting);
+    after(notBeforeNanos - System.nanoTime(), () -> probeIfHidden(judge, gone), gone);
+  }
+
+  private void probeIfHidden(Runnable judge, Consumer<Refusal> gone) {
+    if (connection.wantsMore() || exchange.hasDeadline() || exchange.isAnswered()) {
+      judge.run();
+      return;
+    }
+    connection
+        .probe()
+        .ifPresentOrElse(
+            wait -> after(wait.toNanos(), judge, gone),
+            () ->
+                gone.accept(
+                    UNAVAILABLE.because(
+                        "with requests sent ahead, one that waits so long needs a "
+                            + DEADLINE
+                            + NOT_APPLIED)));
+  }
+
+  /** Runs a task after a time, and then one more poll of the sockets. */
+  private void after(long nanos, Runnable task, Consumer<Refusal> gone) {
+    HttpLoop loop = connection.loop();
+    Runnable poll =
+        () -> {
+          connection.outlivePauses();
+          loop.afterNextPoll(task);
+        };
     try {
-      var _ =
-          loop.schedule(
-              () -> loop.afterNextPoll(judge), notBeforeNanos - System.nanoTime(), NANOSECONDS);
+      var _ = loop.schedule(poll, nanos, NANOSECONDS);
     } catch (RejectedExecutionException stopped) {
       gone.accept(UNAVAILABLE.because("this node is stopping" + NOT_APPLIED));
     }

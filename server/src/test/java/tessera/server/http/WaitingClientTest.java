@@ -9,6 +9,8 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.nio.ByteBuffer;
+import java.nio.channels.SocketChannel;
 import java.time.Duration;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -21,6 +23,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tessera.cluster.Caller;
 import tessera.cluster.net.Encryption;
 import tessera.index.Json;
@@ -100,6 +104,62 @@ class WaitingClientTest {
         answer(change.exchange());
       }
       assertServedAgain(proxy);
+    }
+  }
+
+  /** With a flood behind the request, the connection's end never leaves the client's machine. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aClientThatHasSentAheadIsSeenToLeave(boolean floods) throws Exception {
+    Change change;
+    try (Socket client = connect()) {
+      client.getOutputStream().write("POST /change HTTP/1.1\r\n\r\n".repeat(2).getBytes(UTF_8));
+      change = changes.take();
+      assertThat(change.atOnce().get()).isEqualTo(WAITING);
+      // With anything unread, its close would be a reset.
+      client.getInputStream().skipNBytes(client.getInputStream().available());
+      client.getChannel().configureBlocking(false);
+      for (int taken = floods ? 1 : 0; taken > 0; ) {
+        taken = client.getChannel().write(ByteBuffer.allocate(1 << 20));
+      }
+    }
+    assertThat(verdictOn(change.caller()).get()).contains("has left");
+  }
+
+  @Test
+  void aClientThatHasSentAheadAndWaitsGetsWholeAnswers() throws Exception {
+    try (Socket client = connect()) {
+      for (int i = 0; i < 3; i++) {
+        send(client, "/change", "");
+      }
+      for (int i = 0; i < 3; i++) {
+        Change change = changes.take();
+        assertThat(change.atOnce().get()).isEqualTo(WAITING);
+        assertThat(verdictOn(change.caller()).get()).isEqualTo(WAITING);
+        answer(change.exchange());
+        assertThat(readAnswer(client)).startsWith("HTTP/1.1 200 OK\r\n");
+        var _ = verdictOn(change.caller()).get();
+      }
+    }
+  }
+
+  @Test
+  void aPipelineThatNeverRunsEmptyOutlivesAPause() throws Exception {
+    try (Socket client = connect()) {
+      standStill(client);
+      send(client, "/change", "");
+      send(client, "/change", "");
+      clock.addAndGet(SECONDS.toNanos(2));
+      unstuck.release();
+      String verdict = "";
+      for (int i = 0; i < 20; i++) {
+        send(client, "/change", "");
+        Change change = changes.take();
+        verdict = change.atOnce().get();
+        clock.addAndGet(Pauses.PERIOD.toNanos());
+        answer(change.exchange());
+      }
+      assertThat(verdict).isEqualTo(WAITING);
     }
   }
 
@@ -193,8 +253,16 @@ class WaitingClientTest {
     exchange.respond(Response.json(Json.MAPPER.createObjectNode()));
   }
 
+  private static String readAnswer(Socket client) throws IOException {
+    var answer = new StringBuilder();
+    while (answer.indexOf("{}") < 0) {
+      answer.append((char) client.getInputStream().readNBytes(1)[0]);
+    }
+    return answer.toString();
+  }
+
   private Socket connect() throws IOException {
-    var socket = new Socket(listener.address().getAddress(), listener.address().getPort());
+    Socket socket = SocketChannel.open(listener.address()).socket();
     socket.setTcpNoDelay(true);
     socket.setSoTimeout(30_000);
     return socket;
