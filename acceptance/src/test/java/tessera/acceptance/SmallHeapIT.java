@@ -1,12 +1,20 @@
 package tessera.acceptance;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -17,7 +25,7 @@ import tessera.bench.cluster.LocalProcess;
 import tessera.client.NodeClient;
 import tessera.client.Reply;
 
-/** Batches within the limits on size, which a heap of 512 MiB cannot index. */
+/** Batches within the limits on size, which a heap of 512 MiB cannot index, or not at once. */
 class SmallHeapIT {
   /** One character that folds into six, each of which is indexed alone and in a pair. */
   private static final String SWELLING = "㌖".repeat(100_000);
@@ -26,11 +34,7 @@ class SmallHeapIT {
   void aBatchThatWouldExhaustTheHeapIsRefused(@TempDir Path directory) throws Exception {
     try (var cluster = LocalCluster.create(directory, 1, Testbed.limits(30, 300, 0));
         NodeClient client = cluster.addresses().getFirst().client(Duration.ofMinutes(1))) {
-      for (LocalProcess node : cluster.nodes()) {
-        node.kill();
-        node.start(List.of("env", "_JAVA_OPTIONS=-Xmx512m"));
-      }
-      Await.until("a write", Duration.ofMinutes(2), () -> isWritable(client));
+      restartWithSmallHeaps(cluster, client);
 
       assertRefused(client.write(lines("put", 30, "title", SWELLING)));
       for (int id = 0; id < 4; id++) {
@@ -43,6 +47,55 @@ class SmallHeapIT {
           .doesNotContain("short");
       assertThat(cluster.nodes()).allMatch(LocalProcess::isAlive);
     }
+  }
+
+  @Test
+  void batchesThatFitOnlyOneByOneEndNoNode(@TempDir Path directory) throws Exception {
+    var random = new Random(1);
+    byte[] noise = new byte[500_000];
+    var batch = new StringBuilder();
+    for (int id = 0; id < 32; id++) {
+      random.nextBytes(noise);
+      batch.append(line("put", id, "picture", HexFormat.of().formatHex(noise)));
+    }
+    byte[] body = batch.toString().getBytes(UTF_8);
+    try (var cluster = LocalCluster.create(directory, 2, Testbed.limits(30, 300, 0));
+        NodeClient client = cluster.addresses().getFirst().client(Duration.ofMinutes(1));
+        var writers = Executors.newVirtualThreadPerTaskExecutor()) {
+      restartWithSmallHeaps(cluster, client);
+      var saved = new AtomicInteger();
+      Callable<Boolean> isOver =
+          () -> saved.get() >= 6 || !cluster.nodes().stream().allMatch(LocalProcess::isAlive);
+      List<Callable<Boolean>> tasks = new ArrayList<>();
+      for (int writer = 0; writer < 6; writer++) {
+        var address = cluster.addresses().get(writer % 3);
+        tasks.add(
+            () -> {
+              while (!isOver.call()) {
+                try (NodeClient own = address.client(Duration.ofMinutes(1))) {
+                  saved.addAndGet(own.write(body, null).isOk() ? 1 : 0);
+                } catch (IOException refusedBeforeItWasSent) {
+                  // It is tried again.
+                }
+                Thread.sleep(100);
+              }
+              return true;
+            });
+      }
+      writers.invokeAll(tasks, 3, TimeUnit.MINUTES);
+
+      assertThat(cluster.nodes()).allMatch(LocalProcess::isAlive);
+      assertThat(saved).hasValueGreaterThanOrEqualTo(6);
+    }
+  }
+
+  private static void restartWithSmallHeaps(LocalCluster cluster, NodeClient client)
+      throws Exception {
+    for (LocalProcess node : cluster.nodes()) {
+      node.kill();
+      node.start(List.of("env", "_JAVA_OPTIONS=-Xmx512m"));
+    }
+    Await.until("a write", Duration.ofMinutes(2), () -> isWritable(client));
   }
 
   private static void assertRefused(Reply reply) {

@@ -17,6 +17,7 @@ import tessera.cluster.env.Message.Working;
 import tessera.cluster.env.Self;
 import tessera.cluster.primary.Primary;
 import tessera.index.Refusal.Code;
+import tessera.index.memory.HeapLedger;
 import tessera.index.schema.Schema;
 import tessera.store.read.Snapshot;
 import tessera.store.write.Batch;
@@ -66,11 +67,21 @@ final class Intake {
       reply.accept(answer(write.id(), WriteBudget.SPENT));
       return;
     }
+    // This node's own clients' bodies have been counted by its server.
+    HeapLedger.Account body = self.loop().heap().open();
+    if (!sender.equals(self.name()) && !body.resize(write.body().length)) {
+      budget.giveBack(write.body());
+      reply.accept(answer(write.id(), WriteBudget.SPENT));
+      return;
+    }
+    HeapLedger.Account lines = self.loop().heap().open();
     Backlog.Entry entry = backlog.add(write.body(), self.now());
     Consumer<Message> finish =
         message -> {
           backlog.remove(entry, self.now());
           budget.giveBack(write.body());
+          body.close();
+          lines.close();
           reply.accept(message);
         };
     Consumer<Batch> start =
@@ -86,7 +97,7 @@ final class Intake {
     Schema schema = schema();
     parsing.add(
         write.body().length,
-        () -> Batch.parse(write.body(), write.key(), schema),
+        () -> Batch.parse(write.body(), write.key(), schema, lines),
         batch ->
             timeliness.admit(
                 write.id(),

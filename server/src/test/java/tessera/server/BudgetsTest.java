@@ -16,6 +16,7 @@ import tessera.client.Reply;
 import tessera.index.memory.HeapBudget;
 import tessera.server.http.HttpLimits;
 import tessera.server.read.ReadLimits;
+import tessera.store.log.Log;
 import tessera.store.read.Snapshot;
 import tessera.store.write.WriteOutcome;
 
@@ -64,10 +65,10 @@ class BudgetsTest extends ServerFixture {
     await("its place to come back", () -> largePage().isOk());
   }
 
-  /** A primary's indexing comes on top of these. */
   @ParameterizedTest
-  @ValueSource(longs = {512, 1 << 10, 4 << 10, 32 << 10})
-  void allThatRequestsAndCachesMayHoldFitsTheSmallestDefaultHeapAndLargerOnes(long heapMib) {
+  @ValueSource(longs = {512, 768, 1023, 1 << 10, 2 << 10, 4 << 10, 32 << 10})
+  void allThatRequestsIndexingAndCachesMayHoldFitsTheSmallestDefaultHeapAndLargerOnes(
+      long heapMib) {
     var heap = new HeapBudget(heapMib << 20);
     var http = new HttpLimits(heap.connections(), heap.bodyBytes(), AMPLE, AMPLE, AMPLE);
     // Event loops, two pools of three levels, the threads for the disk, and exports.
@@ -76,7 +77,8 @@ class BudgetsTest extends ServerFixture {
     // A value takes an array's header, a reference, its first bytes and two slots beside its bytes.
     long facets = heap.facetBytes() + 44 * heap.facetValues();
     long caches = facets + heap.matchCacheBytes() + heap.keptCountsBytes() + heap.recipeBytes();
-    assertThat(http.mostHeldBytes() + searches + caches + heap.snapshotBytes())
+    long lasting = caches + heap.snapshotBytes() + Log.MAX_CACHED_BYTES;
+    assertThat(heap.ledgerBytes() + http.unledgeredBytes(heap) + searches + lasting)
         .isLessThan(heap.heapBytes());
   }
 

@@ -58,6 +58,23 @@ class SearchMemoryTest extends ServerFixture {
     ok(client.search("{\"q\":\"kettle\"}"));
   }
 
+  @Test
+  void aLargeAnswerHasItsOwnBudgetAndIsNoLoan() throws IOException {
+    String note = "x".repeat(500_000);
+    String line = "{\"put\":{\"id\":\"n%d\",\"brand\":\"noted\",\"note\":\"" + note + "\"}}\n";
+    for (int first = 0; first < 40; first += 20) {
+      service.commit(
+          IntStream.range(first, first + 20)
+              .mapToObj(line::formatted)
+              .collect(Collectors.joining()));
+    }
+    searchMemory = new SearchMemory(new HeapBudget(512 << 20), () -> 512 << 20);
+    restart(HttpLimits.DEFAULT, ReadLimits.DEFAULT);
+    var answer = client.search("{\"filter\":{\"brand\":\"noted\"},\"limit\":100}");
+    ok(answer);
+    assertThat(answer.json().path("hits")).hasSize(40);
+  }
+
   private String export() throws IOException {
     try (Wire wire = connect()) {
       return wire.send(Wire.request("POST /v1/export", LARGE, "Connection: close")).rest();

@@ -3,6 +3,7 @@ package tessera.cluster.net;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import java.io.IOException;
@@ -17,6 +18,8 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.cluster.env.Network.Envelope;
+import tessera.index.listing.Operations;
+import tessera.index.memory.HeapLedger;
 
 /**
  * The receiving end of one connection. It stops reading while the loop is behind, which pushes back
@@ -33,7 +36,15 @@ final class Inbound extends ByteToMessageDecoder {
   /** What a waiting message costs beyond its bytes, so that small ones are bounded too. */
   private static final int OVERHEAD_BYTES = 512;
 
-  private record Partial(FrameHeader header, byte[] body) {}
+  /** A larger frame is read only when the heap has room for it, and for what it holds. */
+  private static final int UNCOUNTED_BYTES = 2 << 20;
+
+  private static final long ROOM_POLL_MILLIS = 5;
+
+  /** A sender that stops within such a frame is not left holding that room. */
+  private static final long STALL_MILLIS = 10_000;
+
+  private record Partial(FrameHeader header, byte[] body, HeapLedger.Account heap) {}
 
   private final Codec<Envelope> codec;
   private final Executor loop;
@@ -44,6 +55,8 @@ final class Inbound extends ByteToMessageDecoder {
   private CompletableFuture<?> lastDecoded = CompletableFuture.completedFuture(true);
   private @Nullable Partial partial;
   private int filledBytes;
+  private boolean awaitsRoom;
+  private int stalledBeats;
   private boolean heard;
   private volatile boolean broken;
 
@@ -67,6 +80,12 @@ final class Inbound extends ByteToMessageDecoder {
           if (context.channel().isWritable()) {
             var _ = context.writeAndFlush(context.alloc().buffer(1).writeByte(0));
           }
+          if (partial != null
+              && partial.body.length > UNCOUNTED_BYTES
+              && context.channel().config().isAutoRead()
+              && ++stalledBeats > STALL_MILLIS / Link.BEAT_MILLIS) {
+            var _ = context.close();
+          }
         };
     Future<?> beating =
         context.executor().scheduleWithFixedDelay(signOfLife, 0, Link.BEAT_MILLIS, MILLISECONDS);
@@ -89,49 +108,96 @@ final class Inbound extends ByteToMessageDecoder {
       if (in.readableBytes() < FrameHeader.BYTES) {
         return;
       }
+      int start = in.readerIndex();
       FrameHeader header = FrameHeader.read(in);
       if (!heard) {
         heard = true;
         onFirstHeader.run();
       }
-      partial = new Partial(header, new byte[header.bodyBytes()]);
+      HeapLedger.Account heap = HeapLedger.OF_THIS_JVM.open();
+      if (header.bodyBytes() > UNCOUNTED_BYTES && !heap.resize(roomFor(header))) {
+        in.readerIndex(start);
+        awaitRoom(context);
+        return;
+      }
+      partial = new Partial(header, new byte[header.bodyBytes()], heap);
       filledBytes = 0;
     }
     Partial frame = partial;
     int arrived = Math.min(in.readableBytes(), frame.body.length - filledBytes);
     in.readBytes(frame.body, filledBytes, arrived);
     filledBytes += arrived;
+    stalledBeats = 0;
     if (filledBytes == frame.body.length) {
       partial = null;
-      accept(context, frame.header, frame.body);
+      accept(context, frame);
     }
   }
 
-  private void accept(ChannelHandlerContext context, FrameHeader header, byte[] body) {
+  /** Only an earlier release sends frames that are larger than a batch. */
+  private static long roomFor(FrameHeader header) {
+    return 2L * Math.min(header.bodyBytes(), Operations.MAX_BATCH_BYTES);
+  }
+
+  private void awaitRoom(ChannelHandlerContext context) {
+    if (!awaitsRoom) {
+      awaitsRoom = true;
+      readIfRoom(context);
+      var _ = context.executor().schedule(() -> tryAgain(context), ROOM_POLL_MILLIS, MILLISECONDS);
+    }
+  }
+
+  private void tryAgain(ChannelHandlerContext context) {
+    awaitsRoom = false;
+    try {
+      if (!context.isRemoved()) {
+        channelRead(context, Unpooled.EMPTY_BUFFER);
+        readIfRoom(context);
+      }
+    } catch (Exception e) {
+      exceptionCaught(context, e);
+    }
+  }
+
+  @Override
+  protected void handlerRemoved0(ChannelHandlerContext context) {
+    if (partial != null) {
+      partial.heap.close();
+      partial = null;
+    }
+  }
+
+  private void accept(ChannelHandlerContext context, Partial frame) {
+    FrameHeader header = frame.header;
+    byte[] body = frame.body;
     receivedBytes.add(FrameHeader.BYTES + (long) body.length);
     backlogBytes.addAndGet(cost(header));
     readIfRoom(context);
     if (body.length <= INLINE_BYTES && lastDecoded.isDone()) {
-      deliver(context, header, body);
+      deliver(context, frame);
     } else {
       lastDecoded =
-          lastDecoded.thenRunAsync(
-              () -> deliver(context, header, body), Thread::startVirtualThread);
+          lastDecoded.thenRunAsync(() -> deliver(context, frame), Thread::startVirtualThread);
     }
   }
 
-  private void deliver(ChannelHandlerContext context, FrameHeader header, byte[] body) {
+  private void deliver(ChannelHandlerContext context, Partial frame) {
+    FrameHeader header = frame.header;
+    HeapLedger.Account heap = frame.heap;
     if (broken) {
+      heap.close();
       return;
     }
     try {
-      Envelope envelope = codec.decode(header, body);
+      Envelope envelope = codec.decode(header, frame.body);
       loop.execute(
           () -> {
+            heap.close();
             release(context, cost(header));
             receiver.accept(envelope);
           });
     } catch (RuntimeException e) {
+      heap.close();
       exceptionCaught(context, e);
     }
   }
@@ -148,7 +214,7 @@ final class Inbound extends ByteToMessageDecoder {
   }
 
   private void readIfRoom(ChannelHandlerContext context) {
-    context.channel().config().setAutoRead(backlogBytes.get() <= MAX_BACKLOG_BYTES);
+    context.channel().config().setAutoRead(!awaitsRoom && backlogBytes.get() <= MAX_BACKLOG_BYTES);
   }
 
   @Override

@@ -58,18 +58,15 @@ class LimitsAgreeTest {
   }
 
   @ParameterizedTest
-  @ValueSource(longs = {1024, 1536, 2048, 4096, 32_768, 524_288})
-  void theBudgetsOfWritesSnapshotsAndCachesFitTheRecommendedHeapTogether(long heapMib) {
+  @ValueSource(longs = {256, 512, 768, 1024, 1536, 2048, 4096, 32_768, 524_288})
+  void theLargestOfEachKindFitsTheLedgerByItself(long heapMib) {
     HeapBudget heap = new HeapBudget(heapMib * MIB);
-    long parsingBytes = heap.parserThreads() * 80L * MIB;
-    long lastingBytes =
-        2 * heap.reindexingRunBytes()
-            + heap.knownWordsBytes()
-            + heap.snapshotBytes()
-            + heap.recipeBytes()
-            + heap.matchCacheBytes();
-    assertThat(heap.bodyBytes() + parsingBytes + heap.indexingBytes() + lastingBytes)
-        .isLessThan(heap.heapBytes() * 9 / 10);
+    assertThat(heap.indexingBytes()).isLessThan(heap.batchBytes());
+    assertThat(
+            List.of(
+                Operations.MAX_BATCH_BYTES + heap.batchBytes(),
+                2L * HeapBudget.LARGEST_ANSWER_BYTES + 32 * MIB))
+        .allMatch(bytes -> bytes <= heap.ledgerBytesForLarge());
   }
 
   private static Message fullestAppend(int lastRecordBytes) {

@@ -9,6 +9,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.StringHelper;
 import tessera.index.ByteSearch;
@@ -35,33 +37,45 @@ public final class Operations {
 
   /** Returns at least one operation, or throws a {@link Refusal} naming line and field. */
   public static List<Operation> parse(byte[] ndjson, Schema schema) {
+    List<Operation> operations = new ArrayList<>();
+    parse(ndjson, schema, _ -> {}, operations::add);
+    return operations;
+  }
+
+  /** The same, one at a time. {@code beforeLine} hears each line's length before it is read. */
+  public static void parse(
+      byte[] ndjson, Schema schema, IntConsumer beforeLine, Consumer<Operation> each) {
     if (ndjson.length > MAX_BATCH_BYTES) {
       throw TOO_LARGE.because("a batch may hold up to " + MAX_BATCH_BYTES + " bytes");
     }
     int malformedAt = Json.firstMalformed(ndjson);
-    List<Operation> operations = new ArrayList<>();
+    int count = 0;
     for (int line = 1, from = textStart(ndjson); from < ndjson.length; line++) {
       int start = skipBlanks(ndjson, from);
       int end = ByteSearch.indexOf(ndjson, start, ndjson.length, '\n');
+      beforeLine.accept(end - start);
+      Operation operation = null;
       try {
         if (malformedAt < end) {
           throw INVALID_REQUEST.because("byte " + (malformedAt - from + 1) + " is not valid UTF-8");
         }
         if (start < end) {
-          if (operations.size() == MAX_LINES) {
+          if (count++ == MAX_LINES) {
             throw TOO_LARGE.because("a batch may hold up to " + MAX_LINES + " operations");
           }
-          operations.add(LineReader.read(line, new BytesRef(ndjson, start, end - start), schema));
+          operation = LineReader.read(line, new BytesRef(ndjson, start, end - start), schema);
         }
       } catch (Refusal refusal) {
         throw refusal.at("line " + line);
       }
+      if (operation != null) {
+        each.accept(operation);
+      }
       from = end + 1;
     }
-    if (operations.isEmpty()) {
+    if (count == 0) {
       throw INVALID_REQUEST.because("a batch needs at least one operation");
     }
-    return operations;
   }
 
   /**

@@ -23,6 +23,28 @@ public record HeapBudget(long heapBytes) {
     return Math.clamp(heapBytes >> 18, 1000, 10_000);
   }
 
+  /** So many need no room in the {@link HeapLedger}. */
+  public int assuredConnections() {
+    return connections() / 4;
+  }
+
+  /** The size of the {@link HeapLedger}. The largest answer always fits. */
+  public long ledgerBytes() {
+    return Math.max(heapBytes / 2, 192 << 20);
+  }
+
+  /** The rest is kept for small requests. */
+  public long ledgerBytesForLarge() {
+    return ledgerBytes() / 16 * 15;
+  }
+
+  /**
+   * The most that one batch is charged beside its body: its indexing, and its lines and filters.
+   */
+  public long batchBytes() {
+    return heapBytes / 8 * 3;
+  }
+
   /** All large request bodies that are not yet answered. The largest batch always fits. */
   public int bodyBytes() {
     return Math.clamp(heapBytes / 8, Operations.MAX_BATCH_BYTES, 1 << 30);
@@ -78,7 +100,7 @@ public record HeapBudget(long heapBytes) {
 
   /** What common words have in common. */
   public long matchCacheBytes() {
-    return Math.min(256 << 20, heapBytes / 32);
+    return Math.min(256 << 20, cacheBytes());
   }
 
   /** The distinct values in a facets' table. A node shares one, and a search may need its own. */
@@ -93,7 +115,7 @@ public record HeapBudget(long heapBytes) {
 
   /** The exact counts that are kept for later searches. */
   public long keptCountsBytes() {
-    return Math.min(64 << 20, heapBytes / 32);
+    return Math.min(64 << 20, cacheBytes());
   }
 
   /** What only old snapshots hold. Past the cap, choosing which to give up would stall the loop. */
@@ -103,7 +125,7 @@ public record HeapBudget(long heapBytes) {
 
   /** The recipes by which recent merges are shipped: some ten bytes for each of their listings. */
   public long recipeBytes() {
-    return heapBytes / 32;
+    return cacheBytes();
   }
 
   /**
@@ -111,5 +133,10 @@ public record HeapBudget(long heapBytes) {
    */
   public long knownWordsBytes() {
     return heapBytes / 32;
+  }
+
+  /** What does not follow the heap takes more of a small one. */
+  private long cacheBytes() {
+    return heapBytes < 1 << 30 ? heapBytes / 64 : heapBytes / 32;
   }
 }

@@ -79,6 +79,7 @@ public final class Document {
     rank = number(schema.rank()).orElseThrow();
     buildBytes =
         (long) BUILD_COPIES * listing.stored().length
+            + (long) Long.BYTES * numbers.length
             + (long) OCCURRENCE_BYTES * termCount
             + 3L * terms.length();
   }

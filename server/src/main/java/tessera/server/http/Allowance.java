@@ -1,19 +1,26 @@
 package tessera.server.http;
 
 import java.util.concurrent.Semaphore;
+import tessera.index.memory.HeapLedger;
 
 /** One request's share of a budget that all connections share. Thread-safe. */
 final class Allowance {
-  private final Semaphore budgetBytes;
+  private final Budgets.Share budget;
+  private final HeapLedger.Account heap = HeapLedger.OF_THIS_JVM.open();
   private int heldBytes;
 
-  Allowance(Semaphore budgetBytes) {
-    this.budgetBytes = budgetBytes;
+  Allowance(Budgets.Share budget) {
+    this.budget = budget;
   }
 
   /** Changes the share to this many bytes, or returns false and leaves it as it was. */
   synchronized boolean resize(int bytes) {
+    Semaphore budgetBytes = budget.freeBytes();
     if (bytes > heldBytes && !budgetBytes.tryAcquire(bytes - heldBytes)) {
+      return false;
+    }
+    if (budget.drawsFromLedger() && !heap.resize(bytes)) {
+      budgetBytes.release(bytes - heldBytes);
       return false;
     }
     if (bytes < heldBytes) {

@@ -38,7 +38,7 @@ final class Body {
   /** Throws {@code too_large} or {@code overloaded} if there is no point in sending this many. */
   void expect(long declaredBytes) {
     requireWithinLimit(declaredBytes);
-    if (declaredBytes > UNCOUNTED_BYTES && declaredBytes > budgets.bodyBytes().availablePermits()) {
+    if (declaredBytes > UNCOUNTED_BYTES && declaredBytes > budgets.bodyBytes().availableBytes()) {
       throw tooMany();
     }
     maxBytes = (int) declaredBytes;

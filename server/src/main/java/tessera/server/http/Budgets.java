@@ -5,29 +5,32 @@ import java.util.concurrent.Semaphore;
 
 /**
  * The memory that all of a server's requests share, as {@link HttpLimits} describes it. Each kind
- * has its own, so that a flood of one refuses no other.
+ * has its own, so that a flood of one leaves room for the others.
  */
 record Budgets(
-    Semaphore headBytes,
-    Semaphore bodyBytes,
-    Semaphore slowBodyBytes,
-    Semaphore argumentBytes,
-    Semaphore answerBytes) {
+    Share headBytes, Share bodyBytes, Share slowBodyBytes, Share argumentBytes, Share answerBytes) {
+  record Share(Semaphore freeBytes, boolean drawsFromLedger) {
+    int availableBytes() {
+      return freeBytes.availablePermits();
+    }
+  }
+
+  /** Slow bodies count as bodies too. An answer is on the heap only while a search makes it. */
   Budgets(HttpLimits limits) {
     this(
-        new Semaphore(limits.headBytes()),
-        new Semaphore(limits.bodyBytes()),
-        new Semaphore(limits.slowBodyBytes()),
-        new Semaphore(limits.argumentBytes()),
-        new Semaphore(limits.answerBytes()));
+        new Share(new Semaphore(limits.headBytes()), true),
+        new Share(new Semaphore(limits.bodyBytes()), true),
+        new Share(new Semaphore(limits.slowBodyBytes()), false),
+        new Share(new Semaphore(limits.argumentBytes()), true),
+        new Share(new Semaphore(limits.answerBytes()), false));
   }
 
   Map<String, Long> heldBytes(HttpLimits limits) {
     return Map.of(
-        "head bytes", (long) limits.headBytes() - headBytes.availablePermits(),
-        "body bytes", (long) limits.bodyBytes() - bodyBytes.availablePermits(),
-        "slow body bytes", (long) limits.slowBodyBytes() - slowBodyBytes.availablePermits(),
-        "argument bytes", (long) limits.argumentBytes() - argumentBytes.availablePermits(),
-        "answer bytes", (long) limits.answerBytes() - answerBytes.availablePermits());
+        "head bytes", (long) limits.headBytes() - headBytes.availableBytes(),
+        "body bytes", (long) limits.bodyBytes() - bodyBytes.availableBytes(),
+        "slow body bytes", (long) limits.slowBodyBytes() - slowBodyBytes.availableBytes(),
+        "argument bytes", (long) limits.argumentBytes() - argumentBytes.availableBytes(),
+        "answer bytes", (long) limits.answerBytes() - answerBytes.availableBytes());
   }
 }

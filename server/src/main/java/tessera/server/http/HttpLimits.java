@@ -58,12 +58,8 @@ public record HttpLimits(
     return Math.max(bodyBytes, HeapBudget.LARGEST_ANSWER_BYTES);
   }
 
-  /** All that clients can hold of the heap at once, but for their running searches. */
-  public long mostHeldBytes() {
-    return (connections + overflowConnections()) * HeapBudget.BYTES_PER_CONNECTION
-        + headBytes()
-        + bodyBytes
-        + argumentBytes()
-        + answerBytes();
+  /** What clients can hold of the heap outside its ledger, but for their running searches. */
+  public long unledgeredBytes(HeapBudget heap) {
+    return (heap.assuredConnections() + overflowConnections()) * HeapBudget.BYTES_PER_CONNECTION;
   }
 }

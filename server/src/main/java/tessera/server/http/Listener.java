@@ -29,11 +29,14 @@ import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import tessera.cluster.net.Encryption;
+import tessera.index.memory.HeapBudget;
+import tessera.index.memory.HeapLedger;
 import tessera.store.env.ElapsedClock;
 
 /** A listening socket, its connections, and one event loop for each core. */
 public final class Listener implements AutoCloseable {
   private static final int LOOPS = Runtime.getRuntime().availableProcessors();
+  private static final AttributeKey<HeapLedger.Account> HEAP = AttributeKey.valueOf("heap");
   private static final AttributeKey<Semaphore> SLOTS = AttributeKey.valueOf("slots");
 
   private static final AttributeKey<Integer> PAUSES_BEFORE = AttributeKey.valueOf("pausesBefore");
@@ -217,13 +220,21 @@ public final class Listener implements AutoCloseable {
 
   /** On the accepting thread, or sockets on their way to a busy loop would not be bounded. */
   private boolean admit(Channel channel) {
-    for (Semaphore slots : List.of(connectionSlots, overflowSlots)) {
+    HeapLedger.Account heap = HeapLedger.OF_THIS_JVM.open();
+    boolean fits =
+        limits.connections() - connectionSlots.availablePermits()
+                < HeapBudget.OF_THIS_JVM.assuredConnections()
+            || heap.resize(HeapBudget.BYTES_PER_CONNECTION);
+    for (Semaphore slots :
+        fits ? List.of(connectionSlots, overflowSlots) : List.of(overflowSlots)) {
       if (slots.tryAcquire()) {
+        channel.attr(HEAP).set(heap);
         channel.attr(SLOTS).set(slots);
         channel.attr(PAUSES_BEFORE).set(pausesBeforeUnaccepted);
         return true;
       }
     }
+    heap.close();
     channel.unsafe().closeForcibly();
     return false;
   }
@@ -249,6 +260,7 @@ public final class Listener implements AutoCloseable {
     Runnable giveBack =
         () -> {
           heads.release();
+          channel.attr(HEAP).get().close();
           slots.release();
         };
     // A request that outlives its connection keeps its place, or nothing would bound such requests.

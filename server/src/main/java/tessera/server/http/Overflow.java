@@ -14,7 +14,10 @@ record Overflow(Application usual, HttpLimits usualLimits) implements Applicatio
 
   @Override
   public Endpoint endpointFor(String method, String path) {
-    String detail = "this node has its limit of " + usualLimits.connections() + " connections";
+    String detail =
+        "this node has its limit of "
+            + usualLimits.connections()
+            + " connections, or no heap free for more";
     Response refusal = Problem.of(OVERLOADED, detail).toResponse();
     return new Endpoint(usual.endpointFor(method, path).route(), _ -> refusal, 0, _ -> {});
   }

@@ -15,6 +15,7 @@ final class Answer {
 
   private BytesRefBuilder json = new Buffer();
   private @Nullable IntConsumer beforeLarge;
+  private long largeBytes;
 
   /** Hundreds of answers in a row come from one snapshot. */
   private @Nullable Token lastOpened;
@@ -29,6 +30,7 @@ final class Answer {
           beforeLarge.accept(capacity);
         }
         super.grow(capacity);
+        largeBytes += capacity > KEPT_BYTES ? bytes().length : 0;
       }
     }
   }
@@ -36,6 +38,11 @@ final class Answer {
   /** Until this is cleared, tells of each size that it is about to grow to, once that is large. */
   void watch(IntConsumer beforeLarge) {
     this.beforeLarge = beforeLarge;
+  }
+
+  /** All that it has allocated since it became large. */
+  long largeBytes() {
+    return largeBytes;
   }
 
   BytesRefBuilder json() {
@@ -83,6 +90,7 @@ final class Answer {
       json = new Buffer();
     }
     beforeLarge = null;
+    largeBytes = 0;
     json.clear();
   }
 }

@@ -149,7 +149,7 @@ final class Pages {
   }
 
   /** Writes the whole answer into the workspace. The checkpoint cancels by throwing. */
-  Answer answer(Read read, Workspace workspace, Runnable checkpoint) {
+  Answer answer(Read read, Workspace workspace, SearchMemory.Account memory, Runnable checkpoint) {
     while (asList && validCount < count()) {
       checkpoint.run();
       var _ = parse(validCount++);
@@ -162,6 +162,7 @@ final class Pages {
             throw TOO_LARGE.because("searches: their answers together are too large");
           }
           read.exchange().reserveAnswer(bytes);
+          memory.coverAnswer(bytes);
         });
     if (asList) {
       answer.append(",\"results\":[");

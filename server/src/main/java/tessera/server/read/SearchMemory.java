@@ -5,10 +5,12 @@ import static tessera.index.Refusal.Code.OVERLOADED;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 import tessera.index.memory.HeapBudget;
+import tessera.index.memory.HeapLedger;
 
 /**
  * The heap that running searches and exports take between them. Each is charged for all that it
- * allocates, so no kind of plan or table can be overlooked. Thread-safe.
+ * allocates but a large answer, whose size is known, so no kind of plan or table can be overlooked.
+ * Thread-safe.
  *
  * <p>Much of that may be garbage, so one that outgrows the budget is not refused for it. It goes on
  * with a loan, which is called in once the collector finds the heap half full, and clearly fuller
@@ -38,6 +40,7 @@ public final class SearchMemory {
 
   /** What one search or export has been charged. One thread at a time uses it. */
   final class Account implements AutoCloseable {
+    private final HeapLedger.Account answer = HeapLedger.OF_THIS_JVM.open();
     private long chargedBytes;
     private boolean isOnLoan;
     private long leastLiveBytes = Long.MAX_VALUE;
@@ -47,7 +50,8 @@ public final class SearchMemory {
     /** Hears the most that its work holds now, and throws {@code overloaded} if it must stop. */
     void cover(long bytes) {
       if (bytes <= HeapBudget.UNCOUNTED_SEARCH_BYTES) {
-        close();
+        leaveBudget();
+        isOnLoan = false;
         return;
       }
       long liveBytes = liveHeapBytes.getAsLong();
@@ -63,6 +67,11 @@ public final class SearchMemory {
           throw OVERLOADED.because("this node has too little memory free for so large a read");
         }
       }
+    }
+
+    /** Makes room for an answer's buffer and for the copy into which it grows, or throws. */
+    void coverAnswer(int bytes) {
+      answer.cover(2L * bytes);
     }
 
     /** Garbage that has been promoted can keep it fuller than half, but not near its end. */
@@ -82,7 +91,7 @@ public final class SearchMemory {
     @Override
     public void close() {
       leaveBudget();
-      isOnLoan = false;
+      answer.close();
     }
   }
 }

@@ -103,7 +103,8 @@ final class SearchScheduler implements AutoCloseable {
     try (Workspace workspace = Workspace.ofThisThread();
         SearchMemory.Account account = memory.open()) {
       Gaps gaps = leavesGaps ? workspace.leaveGaps() : new Gaps();
-      disk.send(read, pages.answer(read, workspace, new Checkpoint(read, account, mayGoOn)), gaps);
+      var checkpoint = new Checkpoint(read, workspace.answer(), account, mayGoOn);
+      disk.send(read, pages.answer(read, workspace, account, checkpoint), gaps);
       return true;
     } catch (OutOfTime e) {
       read.exchange().reserveAnswer(0);
@@ -123,12 +124,14 @@ final class SearchScheduler implements AutoCloseable {
   /** Ends one try of a search once nobody wants it, or it has no more time or memory. */
   private static final class Checkpoint implements Runnable {
     private final Read read;
+    private final Answer answer;
     private final SearchMemory.Account account;
     private final LongPredicate mayGoOn;
     private final AllocationMeter meter = AllocationMeter.started();
     private long meteredNanos = System.nanoTime();
 
-    Checkpoint(Read read, SearchMemory.Account account, LongPredicate mayGoOn) {
+    Checkpoint(Read read, Answer answer, SearchMemory.Account account, LongPredicate mayGoOn) {
+      this.answer = answer;
       this.read = read;
       this.account = account;
       this.mayGoOn = mayGoOn;
@@ -140,7 +143,7 @@ final class SearchScheduler implements AutoCloseable {
       long nowNanos = System.nanoTime();
       if (nowNanos - meteredNanos > METER_NANOS) {
         meteredNanos = nowNanos;
-        account.cover(meter.bytes());
+        account.cover(meter.bytes() - answer.largeBytes());
       }
       if (!mayGoOn.test(nowNanos)) {
         throw new OutOfTime();

@@ -33,6 +33,9 @@ record Tidiness(Cluster cluster) {
     if (!machine.isUp()) {
       return List.of();
     }
+    if (machine.loop().heap().takenBytes() != 0) {
+      return List.of(machine.loop().heap().takenBytes() + " bytes of its heap's ledger");
+    }
     CompletableFuture<Optional<Image>> made = new CompletableFuture<>();
     machine.loop().execute(() -> machine.store().image(made::complete));
     return cluster

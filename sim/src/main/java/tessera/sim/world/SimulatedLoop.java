@@ -11,6 +11,8 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
+import tessera.index.memory.HeapBudget;
+import tessera.index.memory.HeapLedger;
 import tessera.store.env.Loop;
 
 /**
@@ -21,6 +23,7 @@ import tessera.store.env.Loop;
 public final class SimulatedLoop implements Loop {
   private static final Instant WALL_CLOCK_START = Instant.parse("2030-01-01T00:00:00Z");
 
+  private static final long HEAP_BYTES = 1 << 30;
   private static final long TASK_NANOS = 10_000;
   private static final List<Long> INDEX_MEMORY_BYTES =
       List.of(0L, 32L << 10, Long.MAX_VALUE, Long.MAX_VALUE);
@@ -32,6 +35,7 @@ public final class SimulatedLoop implements Loop {
   private final List<Runnable> waiting = new ArrayList<>();
   private final Set<Lane> stalled = EnumSet.noneOf(Lane.class);
   private final List<Arena> arenas = new ArrayList<>();
+  private final HeapLedger heap = new HeapLedger(new HeapBudget(HEAP_BYTES));
   private Runnable afterEachTask = () -> {};
   private Runnable onPowerCut = this::end;
   private Runnable onFailedSync = this::end;
@@ -53,6 +57,11 @@ public final class SimulatedLoop implements Loop {
     monotonicOffsetNanos = dice.nextLong(-(1L << 50), 1L << 50);
     elapsedOffsetNanos = dice.nextLong(-(1L << 50), 1L << 50);
     world.atClose(this::freeMemory);
+  }
+
+  @Override
+  public HeapLedger heap() {
+    return heap;
   }
 
   @Override

@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 import tessera.index.io.SlabArena;
+import tessera.index.memory.HeapLedger;
 
 /**
  * The one thread that owns a node's mutable state, with its clocks and the workers that it hands
@@ -58,6 +59,11 @@ public interface Loop {
   /** The most memory that the index may take outside the heap. The rest stays on the disk. */
   default long indexMemoryBytes() {
     return Long.MAX_VALUE;
+  }
+
+  /** What this node's work draws its heap from. Any thread. */
+  default HeapLedger heap() {
+    return HeapLedger.OF_THIS_JVM;
   }
 
   /** Kinds of slow job. Each has its own workers, so that none waits behind another kind. */

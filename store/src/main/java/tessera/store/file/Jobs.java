@@ -16,6 +16,7 @@ import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Consumer;
 import tessera.index.io.CorruptDataException;
 import tessera.index.io.MappedReads;
+import tessera.index.memory.HeapLedger;
 import tessera.store.env.Loop;
 import tessera.store.env.Loop.Lane;
 
@@ -37,6 +38,11 @@ public final class Jobs {
   /** Any thread. */
   long indexMemoryBytes() {
     return loop.indexMemoryBytes();
+  }
+
+  /** Any thread. */
+  public HeapLedger heap() {
+    return loop.heap();
   }
 
   /** For how long the oldest sync that is under way has taken, if there is one. */

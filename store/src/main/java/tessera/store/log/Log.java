@@ -19,7 +19,7 @@ import tessera.store.part.Piece;
 /** The records after the checkpoint, in a chain of files. It does not know which are committed. */
 public final class Log {
   /** About half a second of a busy log, which is as far as healthy children trail. */
-  private static final long MAX_CACHED_BYTES = 16 << 20;
+  public static final long MAX_CACHED_BYTES = 16 << 20;
 
   private static final int MAX_CACHED_RECORDS = 1024;
 

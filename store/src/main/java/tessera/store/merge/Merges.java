@@ -384,6 +384,7 @@ public final class Merges {
             next,
             committed.config().formats().segment(),
             host.directory().createScratch(),
+            host.jobs().heap(),
             this::isCancelled);
   }
 

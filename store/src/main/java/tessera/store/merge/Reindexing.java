@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.apache.lucene.util.BytesRefBuilder;
 import tessera.index.listing.Listing;
+import tessera.index.memory.HeapLedger;
 import tessera.index.schema.Schema;
 import tessera.index.segment.LiveSegment;
 import tessera.index.segment.Reading;
@@ -24,11 +25,17 @@ public final class Reindexing {
   private final DataFile spill;
   private final SpilledRuns runs;
 
-  public Reindexing(Schema from, Schema to, int format, DataFile spill, BooleanSupplier cancelled) {
+  public Reindexing(
+      Schema from,
+      Schema to,
+      int format,
+      DataFile spill,
+      HeapLedger heap,
+      BooleanSupplier cancelled) {
     this.from = from;
     this.to = to;
     this.spill = spill;
-    this.runs = new SpilledRuns(to, format, spill, cancelled);
+    this.runs = new SpilledRuns(to, format, spill, heap, cancelled);
   }
 
   Schema schema() {
@@ -42,21 +49,25 @@ public final class Reindexing {
   /** Segments of the next schema with just the inputs' live listings. Once, in a job. */
   List<LiveSegment> of(List<StoredSegment> inputs, Arena scratch) {
     List<LiveSegment> editions = new ArrayList<>();
-    for (StoredSegment input : inputs) {
-      if (input.hasEdition(to)) {
-        editions.add(input.under(to).live());
-      } else {
-        Reading.of(List.of(input.live()), readers -> analyse(readers.getFirst()));
+    try (runs) {
+      for (StoredSegment input : inputs) {
+        if (input.hasEdition(to)) {
+          editions.add(input.under(to).live());
+        } else {
+          Reading.of(List.of(input.live()), readers -> analyse(readers.getFirst()));
+        }
       }
+      editions.addAll(runs.finish(scratch));
     }
-    editions.addAll(runs.finish(scratch));
     return editions;
   }
 
   /** The same, for segments that have one edition and no file of their own. */
   public List<LiveSegment> ofRuns(List<LiveSegment> inputs, Arena scratch) {
-    inputs.forEach(this::analyse);
-    return runs.finish(scratch);
+    try (runs) {
+      inputs.forEach(this::analyse);
+      return runs.finish(scratch);
+    }
   }
 
   private Reindexing analyse(LiveSegment input) {

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import tessera.index.memory.HeapBudget;
+import tessera.index.memory.HeapLedger;
 import tessera.index.schema.Schema;
 import tessera.index.segment.LiveSegment;
 import tessera.index.segment.Segment;
@@ -19,9 +20,13 @@ import tessera.store.file.FileOutput;
  * Indexes any number of documents, in runs that are spilled to a scratch file as small segments. So
  * the heap holds only one run, and a merge can then join them. One job at a time uses it.
  */
-public final class SpilledRuns {
+public final class SpilledRuns implements AutoCloseable {
   private static final long RUN_BYTES = HeapBudget.OF_THIS_JVM.reindexingRunBytes();
 
+  /** While the heap has no room for more, runs are this small. */
+  private static final long LEAST_RUN_BYTES = 1 << 20;
+
+  private final HeapLedger.Account heap;
   private final Schema schema;
   private final int format;
   private final DataFile spill;
@@ -30,7 +35,9 @@ public final class SpilledRuns {
   private final List<Document> run = new ArrayList<>();
   private long runBytes;
 
-  public SpilledRuns(Schema schema, int format, DataFile spill, BooleanSupplier cancelled) {
+  public SpilledRuns(
+      Schema schema, int format, DataFile spill, HeapLedger ledger, BooleanSupplier cancelled) {
+    this.heap = ledger.open(LEAST_RUN_BYTES);
     this.schema = schema;
     this.format = format;
     this.spill = spill;
@@ -40,7 +47,7 @@ public final class SpilledRuns {
   public void add(Document document) {
     run.add(document);
     runBytes += document.buildBytes();
-    if (runBytes >= RUN_BYTES) {
+    if (runBytes >= RUN_BYTES || !heap.tryCover(runBytes)) {
       endRun();
     }
   }
@@ -72,6 +79,12 @@ public final class SpilledRuns {
       runEnds.add(out.written().lengthBytes());
       run.clear();
       runBytes = 0;
+      var _ = heap.resize(0);
     }
+  }
+
+  @Override
+  public void close() {
+    heap.close();
   }
 }

@@ -1,15 +1,13 @@
 package tessera.store.write;
 
-import static tessera.index.Refusal.Code.TOO_LARGE;
-
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tessera.index.Refusal;
 import tessera.index.listing.Operation;
-import tessera.index.listing.Operations;
 import tessera.index.listing.Overlay;
+import tessera.index.memory.HeapBudget;
+import tessera.index.memory.HeapLedger;
 import tessera.index.schema.Schema;
 import tessera.index.search.request.ListingFilter;
 import tessera.index.write.Document;
@@ -17,11 +15,6 @@ import tessera.store.keys.RequestKey;
 
 /** One write request, analysed, or with the reason why it could not be. */
 public final class Batch {
-  /** Each is put again to every listing that an earlier one has changed. */
-  private static final int MAX_SELECTING_LINES = 32;
-
-  private static final int MAX_FILTER_VALUES = 100_000;
-
   final List<Line> lines;
 
   /** Whether any line has a {@link Rule}. */
@@ -38,6 +31,11 @@ public final class Batch {
   final Schema schema;
   final @Nullable Refusal refusal;
   private final byte[] ndjson;
+
+  /** What its account holds for its lines, and for indexing those that are puts. */
+  final long heapBytes;
+
+  private final HeapLedger.Account heap;
 
   /**
    * An operation, prepared.
@@ -78,7 +76,11 @@ public final class Batch {
       long digest,
       Schema schema,
       List<Line> read,
+      HeapLedger.Account heap,
+      long heapBytes,
       @Nullable Refusal refusal) {
+    this.heap = heap;
+    this.heapBytes = heapBytes;
     this.lines = read;
     this.idHashes = new int[read.size()];
     Arrays.setAll(idHashes, line -> lines.get(line).id.hashCode());
@@ -95,20 +97,35 @@ public final class Batch {
   /**
    * Does the slow, stateless part of a write, on any thread. An invalid batch is refused when it is
    * submitted, unless it repeats one that an older schema took.
+   *
+   * @param heap is charged for it. The caller closes that when the batch has its outcome.
    */
-  public static Batch parse(byte[] ndjson, @Nullable String idempotencyKey, Schema schema) {
+  public static Batch parse(
+      byte[] ndjson, @Nullable String idempotencyKey, Schema schema, HeapLedger.Account heap) {
     return idempotencyKey == null
-        ? read(ndjson, null, 0, schema)
-        : read(ndjson, RequestKey.of(idempotencyKey), RequestKey.digest(ndjson), schema);
+        ? read(ndjson, null, 0, schema, heap)
+        : read(ndjson, RequestKey.of(idempotencyKey), RequestKey.digest(ndjson), schema, heap);
   }
 
-  private static Batch read(byte[] ndjson, @Nullable RequestKey key, long digest, Schema schema) {
+  /** For a store without a node, whose caller bounds how many batches are under way. */
+  public static Batch parse(byte[] ndjson, @Nullable String idempotencyKey, Schema schema) {
+    return parse(ndjson, idempotencyKey, schema, new HeapLedger(HeapBudget.OF_THIS_JVM).open());
+  }
+
+  private static Batch read(
+      byte[] ndjson,
+      @Nullable RequestKey key,
+      long digest,
+      Schema schema,
+      HeapLedger.Account heap) {
     try {
-      return new Batch(
-          ndjson, key, digest, schema, prepare(Operations.parse(ndjson, schema), schema), null);
+      BatchReader reader = new BatchReader(schema, heap);
+      List<Line> lines = reader.read(ndjson);
+      return new Batch(ndjson, key, digest, schema, lines, heap, reader.heapBytes(), null);
     } catch (RuntimeException failure) {
+      var _ = heap.resize(0);
       Refusal why = failure instanceof Refusal refusal ? refusal : Faults.refusalFor(failure);
-      return new Batch(ndjson, key, digest, schema, List.of(), why);
+      return new Batch(ndjson, key, digest, schema, List.of(), heap, 0, why);
     }
   }
 
@@ -123,44 +140,12 @@ public final class Batch {
 
   /** The same request, parsed for another schema. */
   Batch under(Schema other) {
-    return read(ndjson, key, digest, other);
+    return read(ndjson, key, digest, other, heap);
   }
 
   /** The same request without its lines. Flushing it only puts the refusal under its key. */
   Batch refusedFor(Refusal why) {
-    return new Batch(ndjson, key, digest, schema, List.of(), why);
-  }
-
-  private static List<Line> prepare(List<Operation> operations, Schema schema) {
-    List<Line> lines = new ArrayList<>(operations.size());
-    long buildBytes = 0;
-    int filterValues = 0;
-    int selectingLines = 0;
-    Effort effort = new Effort();
-    for (Operation operation : operations) {
-      if ((operation instanceof Operation.Dependent dependent ? dependent.plain() : operation)
-          instanceof Operation.Put put) {
-        effort.analyse(put.listing(), schema);
-      }
-      Line line = line(operation, schema);
-      Document document = line.document;
-      buildBytes += document == null ? 0 : document.buildBytes();
-      FlushMemory.require(buildBytes);
-      if (line.rule != null) {
-        filterValues += line.rule.valueCount();
-        selectingLines += line.where() == null ? 0 : 1;
-        requireAtMost(filterValues, MAX_FILTER_VALUES, "values in all its filters");
-        requireAtMost(selectingLines, MAX_SELECTING_LINES, "of delete_where and patch_where");
-      }
-      lines.add(document != null && document.isSwollen() ? line.with(null, line.rule) : line);
-    }
-    return lines;
-  }
-
-  private static void requireAtMost(int count, int limit, String what) {
-    if (count > limit) {
-      throw TOO_LARGE.because("a batch may hold up to " + limit + " " + what);
-    }
+    return new Batch(ndjson, key, digest, schema, List.of(), heap, 0, why);
   }
 
   static Line line(Operation operation, Schema schema) {

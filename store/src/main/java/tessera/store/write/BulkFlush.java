@@ -58,8 +58,10 @@ final class BulkFlush {
   private final Tuning tuning;
   private final long servedMillis;
 
-  /** How much more of the heap the jobs may take between them to index listings. */
-  private final AtomicLong spareBytes;
+  /** How much of the heap the jobs may take between them to index listings, and have taken. */
+  private final long mostIndexingBytes;
+
+  private final AtomicLong indexingBytes = new AtomicLong();
 
   BulkFlush(
       Manifest base, Batch batch, @Nullable Prebuilt prebuilt, Tuning tuning, long servedMillis) {
@@ -69,7 +71,7 @@ final class BulkFlush {
     this.tuning = tuning;
     this.servedMillis = servedMillis;
     long inlineBytes = tuning.bulkInlineBytes() * (prebuilt == null ? 1 : REMAINDER_FACTOR);
-    spareBytes = new AtomicLong(Math.min(inlineBytes, HeapBudget.OF_THIS_JVM.indexingBytes()));
+    mostIndexingBytes = Math.min(inlineBytes, HeapBudget.OF_THIS_JVM.indexingBytes());
   }
 
   /** The jobs that apply the batch, which may overlap. Each may throw a refusal of it. */
@@ -126,9 +128,10 @@ final class BulkFlush {
     BulkShare.Indexer inline =
         listing -> {
           documents.add(Document.of(listing, base.schema()));
-          if (spareBytes.addAndGet(-documents.getLast().buildBytes()) < 0) {
+          if (indexingBytes.addAndGet(documents.getLast().buildBytes()) > mostIndexingBytes) {
             throw new TooMuchToIndex();
           }
+          share.hold(documents.getLast().buildBytes());
         };
     Prebuilt.Reuse reuse =
         prebuilt == null ? null : new Prebuilt.Reuse(prebuilt, ahead.getFirst(), base, inline);

@@ -16,6 +16,7 @@ import tessera.index.search.request.ListingFilter;
 import tessera.index.segment.IdFinder;
 import tessera.index.segment.LiveSegment;
 import tessera.index.segment.Reading;
+import tessera.index.write.Document;
 import tessera.index.write.Rows;
 import tessera.store.Tuning;
 import tessera.store.manifest.Manifest;
@@ -107,6 +108,11 @@ final class BulkShare {
         });
   }
 
+  /** Counts heap that stays in use until the commit is logged, or throws {@code overloaded}. */
+  void hold(long bytes) {
+    targets.hold(bytes);
+  }
+
   /** Few enough listings that their versions can be held at once. */
   private final class Step {
     private final List<Target> own;
@@ -117,6 +123,8 @@ final class BulkShare {
 
     /** How many lines have been put to the present listing. */
     private int linesRun;
+
+    private long overlayBytes;
 
     Step(int first, List<LiveSegment> readers) {
       own =
@@ -148,6 +156,7 @@ final class BulkShare {
       }
       versions.accept();
       rowBytes += versions.sizeBytes();
+      hold(Document.BUILD_COPIES * (versions.sizeBytes() + overlayBytes));
       rows.addAll(versioning.rows());
       versioning.addRemovalsTo(rowRemovals);
     }
@@ -232,6 +241,7 @@ final class BulkShare {
     private void keep(Change change, Indexer indexer) {
       if (change.inPlace() && change.sizeBytes() <= OVERLAY_BYTES / targets.size()) {
         patchings.add(change);
+        overlayBytes += change.sizeBytes();
         return;
       }
       if (change.segment() != IdFinder.NOWHERE) {

@@ -18,6 +18,7 @@ import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tessera.index.Refusal;
+import tessera.index.memory.HeapLedger;
 import tessera.index.segment.Derived;
 import tessera.store.Blob;
 import tessera.store.blob.BlobStore;
@@ -58,6 +59,9 @@ final class BulkWriter {
     int builds;
     @Nullable Prebuilt prebuilt;
     @Nullable Lease lease;
+
+    /** That of its flush. */
+    HeapLedger.@Nullable Account heap;
 
     /** A build waits until the state in which the flush was given up is committed. */
     Position givenUpAt = Position.START;
@@ -383,6 +387,9 @@ final class BulkWriter {
 
   /** A file that a record has named stays. */
   private void dropPrebuilt(Task task) {
+    if (task.heap != null) {
+      task.heap.close();
+    }
     if (task.prebuilt != null && task.lease != null) {
       blobs.dropIfSpare(task.prebuilt.file().blob());
       task.lease.release();
@@ -398,10 +405,13 @@ final class BulkWriter {
     private final Manifest base = tail.staged();
     private final List<DataFile> uses;
     private final BulkFlush flush;
+    private final HeapLedger.Account heap;
 
     Run(Task task) {
       this.task = task;
       batch = task.request.batch();
+      heap = host.jobs().heap().open(batch.heapBytes);
+      task.heap = heap;
       uses =
           task.prebuilt == null
               ? base.files()
@@ -417,7 +427,7 @@ final class BulkWriter {
 
     private void select() {
       step(
-          () -> Targets.find(base, batch, caches),
+          () -> Targets.find(base, batch, caches, heap),
           targets -> steps(flush.jobs(targets, tail::newPartId), this::assemble));
     }
 

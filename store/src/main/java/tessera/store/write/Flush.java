@@ -18,6 +18,7 @@ import java.util.stream.Stream;
 import tessera.index.Refusal;
 import tessera.index.listing.Operation;
 import tessera.index.memory.HeapBudget;
+import tessera.index.memory.HeapLedger;
 import tessera.store.keys.KeyRuns;
 import tessera.store.keys.Receipt;
 import tessera.store.keys.RequestKey;
@@ -81,6 +82,7 @@ final class Flush {
   private final Manifest base;
   private final List<Batch> batches;
   private final Versioning versioning;
+  private final FlushMemory memory;
   private final List<Batch.Line> lines = new ArrayList<>();
   private final ListingChanges listings;
   private final SortedMap<RequestKey, Receipt> receipts = new TreeMap<>();
@@ -90,13 +92,14 @@ final class Flush {
   private long seq;
   private long effortSpent;
 
-  Flush(Manifest base, List<Batch> batches, Versioning versioning) {
+  Flush(Manifest base, List<Batch> batches, Versioning versioning, HeapLedger.Account heap) {
+    this.memory = new FlushMemory(heap);
     this.versioning = versioning;
     this.base = base;
     this.batches = batches;
     this.seq = base.seq();
     batches.forEach(batch -> lines.addAll(batch.lines));
-    listings = new ListingChanges(base, lines, idHashes());
+    listings = new ListingChanges(base, lines, idHashes(), memory);
   }
 
   /** The jobs that find where each line's id is live and which keys are known. They may overlap. */
@@ -330,6 +333,7 @@ final class Flush {
             "line %d: the listings that this batch changes come to more than %d MiB; split it"
                 .formatted(sent.line(), MAX_BATCH_RESULT_BYTES >> 20));
       }
+      memory.expect(changes.sizeBytes() + versions.sizeBytes());
     }
   }
 }

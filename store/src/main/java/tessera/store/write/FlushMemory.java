@@ -6,6 +6,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tessera.index.listing.Listing;
 import tessera.index.memory.HeapBudget;
+import tessera.index.memory.HeapLedger;
 import tessera.index.schema.Schema;
 import tessera.index.write.Document;
 
@@ -24,8 +25,34 @@ final class FlushMemory {
   /** A look-up analyses no more than this ahead. Those of a flush come to what fills it. */
   static final long LOOK_UP_BYTES = BATCH_BYTES / 2 / Flush.MAX_JOBS;
 
+  /** A look-up asks for room in steps of this size. */
+  private static final long STEP_BYTES = 256 << 10;
+
+  private final HeapLedger.Account heap;
   private long takenBytes;
   private long unseenBytes;
+
+  FlushMemory(HeapLedger.Account heap) {
+    this.heap = heap;
+  }
+
+  /** What one look-up works out ahead. It is optional, and stops when there is no room. */
+  final class Ahead {
+    private long spareBytes = STEP_BYTES;
+
+    boolean take(long bytes) {
+      spareBytes -= bytes;
+      if (spareBytes < 0 && heap.add(STEP_BYTES - spareBytes)) {
+        spareBytes = STEP_BYTES;
+      }
+      return spareBytes >= 0;
+    }
+  }
+
+  /** Makes room for a batch that has changed so much so far, or throws {@code overloaded}. */
+  void expect(long changedBytes) {
+    heap.cover(takenBytes + Document.BUILD_COPIES * changedBytes);
+  }
 
   /** Throws {@code too_large} if a batch cannot have so much. */
   static void require(long buildBytes) {
@@ -42,8 +69,8 @@ final class FlushMemory {
   }
 
   /**
-   * Counts one batch's pending changes, analysing those that it must, or throws {@code too_large}.
-   * With a {@code next} schema each is indexed twice.
+   * Counts one batch's pending changes, analysing those that it must, or throws {@code too_large}
+   * or {@code overloaded}. With a {@code next} schema each is indexed twice.
    */
   void take(List<Slot> changes, Schema schema, @Nullable Schema next, Effort effort) {
     long buildBytes = 0;
@@ -53,7 +80,7 @@ final class FlushMemory {
       Document document = slot.pending.document();
       if (listing != null && document == null) {
         effort.analyse(listing, schema);
-        if (unseen + listing.stored().length <= UNSEEN_BYTES) {
+        if (mayStayUnseen(unseen + listing.stored().length, buildBytes)) {
           unseen += listing.stored().length;
         } else {
           document = Document.of(listing, schema);
@@ -64,15 +91,21 @@ final class FlushMemory {
       if (listing != null && next != null) {
         Listing again = listing.under(next);
         effort.analyse(again, next);
-        if (unseen + listing.stored().length <= UNSEEN_BYTES) {
+        if (mayStayUnseen(unseen + listing.stored().length, buildBytes)) {
           unseen += listing.stored().length;
         } else {
           buildBytes += Document.of(again, next).buildBytes();
         }
       }
       require(buildBytes);
+      long ownBytes = buildBytes + WORST_GROWTH * unseen;
+      heap.cover(takenBytes + Math.min(ownBytes, HeapBudget.OF_THIS_JVM.batchBytes()));
     }
     takenBytes += buildBytes;
     unseenBytes = unseen;
+  }
+
+  private boolean mayStayUnseen(long unseen, long buildBytes) {
+    return unseen <= UNSEEN_BYTES && heap.tryCover(takenBytes + buildBytes + WORST_GROWTH * unseen);
   }
 }

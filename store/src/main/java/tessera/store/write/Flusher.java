@@ -15,6 +15,7 @@ import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tessera.index.Refusal;
+import tessera.index.memory.HeapLedger;
 import tessera.store.SizeLimits;
 import tessera.store.env.DiskFullException;
 import tessera.store.env.Loop.Lane;
@@ -157,15 +158,21 @@ final class Flusher {
   private final class Run {
     private final List<Request> requests;
     private final List<DataFile> files = tail.staged().files();
+    private final HeapLedger.Account heap;
     private final Flush flush;
 
     Run(List<Request> requests) {
       this.requests = requests;
+      this.heap =
+          host.jobs()
+              .heap()
+              .open(requests.stream().mapToLong(each -> each.batch().heapBytes).sum());
       this.flush =
           new Flush(
               tail.staged(),
               requests.stream().map(Request::batch).toList(),
-              new Versioning(tail.staged(), servedMillis.getAsLong(), sweptMillis));
+              new Versioning(tail.staged(), servedMillis.getAsLong(), sweptMillis),
+              heap);
     }
 
     void resolve() {
@@ -217,7 +224,7 @@ final class Flusher {
         flushedAlone = requests.size();
         requeueAfter(0);
       }
-      running = null;
+      end();
       onGap.run();
     }
 
@@ -229,12 +236,17 @@ final class Flusher {
           case Flush.Verdict.Refused(Refusal refusal) -> answers.refuseJudged(request, refusal);
         }
       }
-      running = null;
+      end();
       onGap.run();
     }
 
     void refuse(String why) {
       requests.forEach(request -> answers.refuse(request, UNAVAILABLE, why));
+      end();
+    }
+
+    private void end() {
+      heap.close();
       running = null;
     }
 

@@ -36,12 +36,13 @@ final class ListingChanges {
   /** The ids that accepted batches have named, in order. */
   private final List<Slot> changed = new ArrayList<>();
 
-  private final FlushMemory memory = new FlushMemory();
+  private final FlushMemory memory;
   private List<LiveSegment> readers = List.of();
   private Updater updater;
   private long sizeBytes;
 
-  ListingChanges(Manifest base, List<Batch.Line> lines, int[] idHashes) {
+  ListingChanges(Manifest base, List<Batch.Line> lines, int[] idHashes, FlushMemory memory) {
+    this.memory = memory;
     this.base = base;
     this.lines = lines;
     this.idHashes = idHashes;
@@ -57,7 +58,9 @@ final class ListingChanges {
             .toArray();
     List<Batch.Line> ownLines = IntStream.of(own).mapToObj(lines::get).toList();
     Forecast[] made =
-        Reading.briefly(liveSegments(), readers -> new LookUp(base, ownLines, readers).run());
+        Reading.briefly(
+            liveSegments(),
+            readers -> new LookUp(base, ownLines, readers, memory.new Ahead()).run());
     for (int i = 0; i < own.length; i++) {
       forecasts[own[i]] = made[i];
     }

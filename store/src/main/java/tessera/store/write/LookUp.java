@@ -38,6 +38,7 @@ final class LookUp {
   private final List<Batch.Line> lines;
   private final List<LiveSegment> segments;
   private final Updater updater;
+  private final FlushMemory.Ahead memory;
 
   /** By line, the number of its id; and by that number, the id's last line. */
   private final int[] idOfLine;
@@ -45,7 +46,9 @@ final class LookUp {
   private final int[] lastLineOfId;
 
   /** The segments are readers of the base's. */
-  LookUp(Manifest base, List<Batch.Line> lines, List<LiveSegment> segments) {
+  LookUp(
+      Manifest base, List<Batch.Line> lines, List<LiveSegment> segments, FlushMemory.Ahead memory) {
+    this.memory = memory;
     this.base = base;
     this.lines = lines;
     this.segments = segments;
@@ -74,7 +77,8 @@ final class LookUp {
       }
       if (outcome != null) {
         expected[idOfLine[i]] = outcome;
-        outcomeBytes += outcome.document() != null ? 0 : outcome.sizeBytes();
+        long ownBytes = outcome.document() != null ? 0 : outcome.sizeBytes();
+        outcomeBytes = memory.take(ownBytes) ? outcomeBytes + ownBytes : MAX_OUTCOME_BYTES;
       }
       forecasts[i] = new Forecast(slots[idOfLine[i]], assumed, outcome);
     }
@@ -137,6 +141,9 @@ final class LookUp {
           && !listing.isLarge()
           && Rescans.of(listing, base.schema()) == 0) {
         Document document = Document.of(listing, base.schema());
+        if (!memory.take(document.buildBytes())) {
+          return;
+        }
         buildBytes += document.buildBytes();
         forecasts[lastLineOfId[id]] =
             new Forecast(last.slot, last.assumed, outcome.rewritten(listing, document));

@@ -13,6 +13,7 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tessera.index.Refusal;
+import tessera.index.memory.HeapLedger;
 import tessera.index.schema.Schema;
 import tessera.index.segment.Derived;
 import tessera.index.segment.LiveSegment;
@@ -83,11 +84,13 @@ final class Prebuild {
   }
 
   void start(Batch batch, Derived caches) {
+    HeapLedger.Account heap = host.jobs().heap().open(batch.heapBytes);
+    cleanups.add(heap::close);
     host.jobs()
         .run(
             Lane.MERGE,
             List.of(),
-            () -> Targets.find(base, batch, caches),
+            () -> Targets.find(base, batch, caches, heap),
             targets -> index(targets, ROOM_FACTOR * (targets.sizeBytes() + batch.sizeBytes)),
             this::fail);
   }
@@ -114,6 +117,7 @@ final class Prebuild {
                     next,
                     format(),
                     leased(host.directory().createScratch()),
+                    host.jobs().heap(),
                     cancelled);
         jobs.add(() -> spill(share, spill, again));
       }
@@ -126,10 +130,12 @@ final class Prebuild {
   }
 
   private Runs spill(BulkShare share, DataFile spill, @Nullable Reindexing again) {
-    SpilledRuns runs = new SpilledRuns(base.schema(), format(), spill, cancelled);
-    share.run(listing -> runs.add(Document.of(listing, base.schema())));
-    List<LiveSegment> first = runs.finish(scratch);
-    return new Runs(first, again == null ? List.of() : again.ofRuns(first, scratch));
+    try (SpilledRuns runs =
+        new SpilledRuns(base.schema(), format(), spill, host.jobs().heap(), cancelled)) {
+      share.run(listing -> runs.add(Document.of(listing, base.schema())));
+      List<LiveSegment> first = runs.finish(scratch);
+      return new Runs(first, again == null ? List.of() : again.ofRuns(first, scratch));
+    }
   }
 
   private void join(List<Runs> ofShares, DataFile output) {

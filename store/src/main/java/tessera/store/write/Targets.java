@@ -9,11 +9,13 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.apache.lucene.util.BytesRefBuilder;
 import tessera.index.memory.HeapBudget;
+import tessera.index.memory.HeapLedger;
 import tessera.index.search.plan.Demand;
 import tessera.index.search.plan.DocBatch;
 import tessera.index.search.plan.Plan;
@@ -39,7 +41,15 @@ final class Targets {
   /** One listing, and the lines that may concern it, in order. */
   record Target(Id id, Change original, List<Batch.Line> lines) {}
 
+  // What is kept of each until its record is logged, unless it is indexed again.
+  private static final long LISTING_BYTES = 64;
+  private static final long VERSIONED_LISTING_BYTES = 128;
+
   private final Manifest base;
+  private final HeapLedger.Account heap;
+  private final AtomicLong madeBytes = new AtomicLong();
+  private final long ownBytes;
+  private final long listingBytes;
   private final List<Batch.Line> selecting;
 
   /** For each of those lines, the {@linkplain #place places} that it selects, ascending. */
@@ -48,13 +58,24 @@ final class Targets {
   private final List<Target> named = new ArrayList<>();
   private final long[] unnamed;
 
-  /** For a job. Throws {@code too_large} if the filters select too many. */
-  static Targets find(Manifest base, Batch batch, Derived caches) {
-    return Reading.of(segmentsOf(base), readers -> new Targets(base, batch, readers, caches));
+  /** For a job. Throws {@code too_large} if the filters select too many, or {@code overloaded}. */
+  static Targets find(Manifest base, Batch batch, Derived caches, HeapLedger.Account heap) {
+    return Reading.of(segmentsOf(base), readers -> new Targets(base, batch, readers, caches, heap));
   }
 
-  private Targets(Manifest base, Batch batch, List<LiveSegment> readers, Derived caches) {
+  private Targets(
+      Manifest base,
+      Batch batch,
+      List<LiveSegment> readers,
+      Derived caches,
+      HeapLedger.Account heap) {
     this.base = base;
+    this.heap = heap;
+    ownBytes = batch.heapBytes;
+    listingBytes =
+        batch.lines.stream().anyMatch(Versioning::needsEntry)
+            ? VERSIONED_LISTING_BYTES
+            : LISTING_BYTES;
     selecting = batch.lines.stream().filter(line -> line.where() != null).toList();
     selected = new long[selecting.size()][];
     IndexView view = new IndexView(base.schema(), readers, base.synonyms(), caches);
@@ -70,6 +91,16 @@ final class Targets {
             .filter(i -> (i == 0 || all[i] != all[i - 1]) && !contains(ofNamed, all[i]))
             .mapToLong(i -> all[i])
             .toArray();
+  }
+
+  /** Makes room for more that the batch has made of them, or throws {@code overloaded}. */
+  void hold(long bytes) {
+    cover(size(), madeBytes.addAndGet(bytes));
+  }
+
+  private void cover(long listings, long moreBytes) {
+    long bytes = ownBytes + listings * listingBytes + moreBytes;
+    heap.cover(Math.min(bytes, HeapBudget.OF_THIS_JVM.batchBytes()));
   }
 
   static List<LiveSegment> segmentsOf(Manifest manifest) {
@@ -121,7 +152,7 @@ final class Targets {
     return contains(selected[filter], placeOf(original));
   }
 
-  private static long[] select(Batch.Line line, IndexView view, int room) {
+  private long[] select(Batch.Line line, IndexView view, int room) {
     Query query = Objects.requireNonNull(line.where()).query();
     Demand noWords = new Demand(List.of(), List.of());
     DocBatch batch = new DocBatch();
@@ -137,6 +168,7 @@ final class Targets {
               "line %d: the filters of a batch may select up to %d listings; narrow them"
                   .formatted(line.operation().line(), MAX_SELECTED));
         }
+        cover(MAX_SELECTED - room + count, 0);
         for (int i = 0; i < batch.count; i++) {
           places.add(place(segment, batch.docs[i]));
         }

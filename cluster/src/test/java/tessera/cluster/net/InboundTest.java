@@ -1,0 +1,65 @@
+package tessera.cluster.net;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.buffer.Unpooled;
+import io.netty.channel.embedded.EmbeddedChannel;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.LongAdder;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import tessera.cluster.env.Message.Forward;
+import tessera.cluster.env.Network.Envelope;
+import tessera.index.memory.HeapLedger;
+
+/** A large frame takes its room on the heap before it is read. */
+class InboundTest {
+  private static final Codec<Envelope> CODEC = new Codec<>(Envelope.class);
+
+  private final byte[] frame =
+      CODEC.encode(CodecTest.envelope(new Forward(1, new byte[3 << 20], null, null)));
+  private final HeapLedger ledger = HeapLedger.OF_THIS_JVM;
+  private final long beforeBytes = ledger.takenBytes();
+  private final BlockingQueue<Envelope> received = new LinkedBlockingQueue<>();
+  private final EmbeddedChannel channel =
+      new EmbeddedChannel(
+          new Inbound(CODEC, Runnable::run, received::add, new LongAdder(), () -> {}));
+
+  @AfterEach
+  void allIsGivenBack() {
+    channel.finishAndReleaseAll();
+    assertThat(ledger.takenBytes()).isEqualTo(beforeBytes);
+  }
+
+  @Test
+  void itWaitsWhileOthersHaveTheHeap() throws InterruptedException {
+    try (HeapLedger.Account others = ledger.open()) {
+      while (others.add(2 << 20)) {}
+      channel.writeInbound(Unpooled.wrappedBuffer(frame));
+      pass(100);
+      assertThat(channel.config().isAutoRead()).isFalse();
+      assertThat(received).isEmpty();
+    }
+    pass(100);
+    assertThat(received.poll(30, SECONDS)).isNotNull();
+    assertThat(channel.config().isAutoRead()).isTrue();
+  }
+
+  @Test
+  void aSenderThatStopsWithinItLosesTheRoom() {
+    channel.writeInbound(Unpooled.wrappedBuffer(frame, 0, frame.length / 2));
+    assertThat(ledger.takenBytes()).isGreaterThan(beforeBytes + frame.length);
+    for (int beat = 0; beat < 50; beat++) {
+      pass(Link.BEAT_MILLIS);
+    }
+    assertThat(channel.isOpen()).isFalse();
+  }
+
+  private void pass(long millis) {
+    channel.advanceTimeBy(millis, MILLISECONDS);
+    channel.runPendingTasks();
+  }
+}
