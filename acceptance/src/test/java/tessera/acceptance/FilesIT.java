@@ -11,6 +11,7 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -199,6 +200,39 @@ class FilesIT {
     var shell = new ProcessBuilder("sh", "-c", script, TESSERA, address());
     assertThat(shell.directory(directory.toFile()).start().waitFor()).isZero();
     assertThat(file).hasContent("old\n{\"id\":\"a\"}\n{\"id\":\"a\"}\n");
+  }
+
+  @Test
+  void aFileThatIsReplacedStaysAsPrivateAsItWas() throws Exception {
+    Path file = Files.writeString(directory.resolve("own.json"), "old");
+    Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("rw-------"));
+    assertThat(run("export", "own.json").status).isZero();
+    assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(file)))
+        .isEqualTo("rw-------");
+  }
+
+  @Test
+  void aRowOfAnAbsentListingWithNoVersionOfTheWholeIsNotTakenForApplied(@TempDir Path data)
+      throws Exception {
+    String row =
+        """
+        {"tessera:deleted":"%s","tessera:versions":{"deleted":true,"fields":{"stock":5},"held":{"stock":0}}}
+        """;
+    Path file =
+        Files.writeString(
+            directory.resolve("a.ndjson"), row.formatted("here") + row.formatted("not"));
+    try (LocalCluster own = LocalCluster.create(data, 1, Testbed.limits(15, 300, 0));
+        Tessera client = Tessera.connect(own.nodes().getFirst().address().http())) {
+      client.put(Map.of("id", "here", "stock", 3));
+      assertThat(
+              Launcher.tessera(
+                  1, "import", file, "--replace", "--to", own.nodes().getFirst().address().http()))
+          .contains("line 1: ", "delete", "1 row rejected");
+      client.write(List.of(Operation.put(Map.of("id", "not", "stock", 3)).version(1)));
+      assertThat(client.getAll(List.of("here", "not"), Query.all().fresh()))
+          .map(listing -> listing.json().path("stock").asInt())
+          .containsExactly(3, 0);
+    }
   }
 
   @Test

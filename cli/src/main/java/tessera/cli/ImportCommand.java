@@ -54,7 +54,7 @@ final class ImportCommand implements Callable<Integer> {
       names = "--from-line",
       paramLabel = "N",
       description = "Skip the rows before this line, which an earlier run imported.")
-  long fromLine = 1;
+  long fromLine;
 
   @Spec CommandSpec spec;
 

@@ -15,6 +15,7 @@ import tessera.index.Json;
 import tessera.index.Refusal;
 import tessera.index.schema.Field;
 import tessera.index.schema.Schema;
+import tessera.index.text.Analysis;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -68,7 +69,7 @@ final class ReindexCommand implements Callable<Integer> {
     return 0;
   }
 
-  private ObjectNode request() throws IOException {
+  ObjectNode request() throws IOException {
     ObjectNode request = Json.MAPPER.createObjectNode();
     if (schemaFile != null) {
       try {
@@ -77,6 +78,8 @@ final class ReindexCommand implements Callable<Integer> {
         throw new IOException("cannot use the schema " + schemaFile, e);
       }
     }
+    // Left out, it would be the newest of the primary's release, which may be another.
+    request.putIfAbsent("analysis", request.numberNode(Analysis.VERSION));
     return analysis == null ? request : request.put("analysis", analysis);
   }
 

@@ -102,7 +102,9 @@ public final class Operation {
 
   /**
    * Puts an exported listing, or deletes a deleted one, and gives it the versions that it had. What
-   * the cluster has of a later version stays. It takes several lines of one batch.
+   * the cluster has of a later version stays. It takes several lines of one batch. If a deleted
+   * one's versions do not show that there was a delete, and the cluster has the listing, the batch
+   * is refused with {@code precondition_failed}.
    */
   public static Operation restore(Object listing, Versions versions) {
     List<Operation> steps = versions.steps(put(listing).id, tree(listing));

@@ -62,10 +62,10 @@ public final class Versions {
     } else if (patches.isEmpty()) {
       steps.add(at(whole, Operation.delete(id)));
     } else {
-      // With no version of the whole, there may never have been a delete, but only early patches.
-      if (whole >= 0) {
-        steps.add(at(whole, Operation.delete(id)));
-      }
+      // With no version of the whole there may have been a delete, or only early patches. That
+      // makes no difference where the listing is absent too.
+      Operation delete = Operation.delete(id);
+      steps.add(whole >= 0 ? at(whole, delete) : delete.onlyIf(Filter.not(Filter.exists("id"))));
       steps.addAll(patches);
     }
     return steps;

@@ -74,6 +74,41 @@ public final class Carried {
     };
   }
 
+  /** Gives the fields in a row's versions the names that {@code --map} gave its members. */
+  static void rename(ObjectNode row, Names names) {
+    if (!row.has(VERSIONS) || !names.hasRenames()) {
+      return;
+    }
+    if (row.has(DELETED) && names.isRenamed(Names.ID)) {
+      throw unmappable(Names.ID);
+    }
+    JsonNode versions = Cells.readTyped(JsonValues.text(row.get(VERSIONS)));
+    for (String part : List.of("fields", "held")) {
+      if (versions.path(part) instanceof ObjectNode byName) {
+        ObjectNode renamed = row.objectNode();
+        byName.forEachEntry(
+            (name, value) -> {
+              String field = names.exactFieldOf(name);
+              boolean isMoved = !field.equals(name);
+              if (isMoved && (field.equals(Names.ID) || names.isAttribute(field))) {
+                throw unmappable(name);
+              }
+              if (!(isMoved && field.equals(Names.DROPPED))
+                  && renamed.replace(field, value) != null) {
+                throw unmappable(name);
+              }
+            });
+        byName.removeAll().setAll(renamed);
+      }
+    }
+    row.set(VERSIONS, versions);
+  }
+
+  private static BadRow unmappable(String name) {
+    return new BadRow(
+        "has versions that cannot follow the --map of " + name + ": give --no-versions");
+  }
+
   /**
    * Takes the versions out of a row, gives a delete its id, and the listing's members their own
    * names. Throws {@link BadRow}.

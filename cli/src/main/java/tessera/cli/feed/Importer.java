@@ -56,6 +56,7 @@ public final class Importer implements AutoCloseable {
   /**
    * Passes on each good row that starts on or after a line, and reports each bad one.
    *
+   * @param fromLine 0 if none was given, and then a start without any good row ends it
    * @throws IOException before any is passed on, if the file cannot be read to its end or as a
    *     whole would store wrong data
    */
@@ -66,6 +67,11 @@ public final class Importer implements AutoCloseable {
       Ledger ledger)
       throws IOException {
     Survey survey = survey();
+    if (fromLine > Math.max(1, survey.lastLine())) {
+      throw new IOException(
+          "--from-line %d is past the last row, which starts on line %d"
+              .formatted(fromLine, survey.lastLine()));
+    }
     if (mode.isGuarded() && !catalogue.equals(Catalogue.EMPTY)) {
       try (Text text = open()) {
         Rows rows = rows(text, _ -> {});
@@ -82,7 +88,7 @@ public final class Importer implements AutoCloseable {
           rows,
           chunk -> chunk.stream().map(row -> judge(row, listings, fromLine)).toList(),
           verdicts -> {
-            if (fromLine <= 1 && ledger.isBlank() && verdicts.size() < survey.rows()) {
+            if (fromLine < 1 && ledger.isBlank() && verdicts.size() < survey.rows()) {
               requireHope(verdicts, ledger);
             }
             attributes.startChunk(
@@ -184,7 +190,7 @@ public final class Importer implements AutoCloseable {
                 "note: " + field + " is in " + written.currency() + ", which is not stored");
           }
         });
-    return new Listings(schema, conventions, dialect.zone, names.separators(), mode);
+    return new Listings(schema, conventions, dialect.zone, names, mode);
   }
 
   private long percentRead(Text text) {
@@ -197,7 +203,7 @@ public final class Importer implements AutoCloseable {
         && first.stream().allMatch(verdict -> !verdict.fault.isEmpty())) {
       first.stream().limit(HOPELESS_ROWS_LISTED).forEach(bad -> ledger.reject(bad.line, bad.fault));
       throw new IOException(
-          "none of the first %d rows is valid; to go on regardless, give --from-line 2"
+          "none of the first %d rows is valid; to go on regardless, give --from-line 1"
               .formatted(first.size()));
     }
   }

@@ -16,6 +16,11 @@ import tessera.index.Json;
 /** What became of each of an import's rows. */
 public final class Ledger {
   private static final int MAX_REPEATS_LISTED = 10;
+  private static final String CHANGED =
+      "its listing has changed since it was read, so it is left as it is";
+  private static final String MAY_BE_DELETED =
+      "its listing is here, and was either deleted without a version or not yet put where the file"
+          + " was exported, so it is left as it is: delete it if it is to go";
   private static final ThreadLocal<Map.Entry<List<String>, Set<String>>> LAST_LIST =
       ThreadLocal.withInitial(() -> Map.entry(List.of(), Set.of()));
 
@@ -91,7 +96,7 @@ public final class Ledger {
                 reject(
                     line,
                     refusal.code().equals("precondition_failed")
-                        ? "its listing has changed since it was read, so it is left as it is"
+                        ? isPatch ? CHANGED : MAY_BE_DELETED
                         : Listings.withoutLine(refusal.detail()));
               } else {
                 firstUnwritten.accumulate(line);

@@ -42,19 +42,19 @@ final class Listings {
   private final Schema schema;
   private final Map<String, Conventions> conventions;
   private final @Nullable ZoneId zone;
-  private final Map<String, Splitter> separators;
+  private final Names names;
   private final Mode mode;
 
   Listings(
       Schema schema,
       Map<String, Conventions> conventions,
       @Nullable ZoneId zone,
-      Map<String, Splitter> separators,
+      Names names,
       Mode mode) {
     this.schema = schema;
     this.conventions = conventions;
     this.zone = zone;
-    this.separators = separators;
+    this.names = names;
     this.mode = mode;
   }
 
@@ -64,8 +64,11 @@ final class Listings {
       throw new BadRow("has " + Carried.WAS + ", so it is only part of a listing: give --patch");
     }
     ObjectNode row = draft.members();
+    if (!mode.noVersions) {
+      Carried.rename(row, names);
+    }
     Versions versions = Carried.take(row);
-    separators.forEach((field, separator) -> split(row, field, separator));
+    names.separators().forEach((field, separator) -> split(row, field, separator));
     for (Field field : schema.fields()) {
       JsonNode value = row.path(field.name());
       try {

@@ -125,7 +125,7 @@ final class Names {
       return field != null ? field : name;
     }
     String attribute = spelt(name.substring(0, dot)) + name.substring(dot);
-    return Attributes.resolve(attribute, schema).isPresent() ? attribute : name;
+    return isAttribute(attribute) ? attribute : name;
   }
 
   /**
@@ -138,8 +138,7 @@ final class Names {
         .filter(
             column -> {
               String meant = fieldOf(column);
-              boolean isAttribute = Attributes.resolve(meant, schema).isPresent();
-              String field = isAttribute ? meant.substring(0, meant.indexOf('.')) : meant;
+              String field = isAttribute(meant) ? meant.substring(0, meant.indexOf('.')) : meant;
               return isIndexed(field) && !columns.contains(field);
             })
         .findFirst();
@@ -155,6 +154,14 @@ final class Names {
     Set<String> known = new HashSet<>(fieldsByLooseName.keySet());
     known.addAll(renamesByLooseName.keySet());
     return known;
+  }
+
+  boolean hasRenames() {
+    return !renamesByLooseName.isEmpty();
+  }
+
+  boolean isAttribute(String field) {
+    return Attributes.resolve(field, schema).isPresent();
   }
 
   boolean isRenamedTo(String field) {

@@ -40,6 +40,7 @@ final class Survey {
   private final Map<String, String> listNotes = new LinkedHashMap<>();
 
   private long rows;
+  private long lastLine;
   private long firstLineWithNull;
 
   Survey(Schema schema, Dialect dialect, Mode mode, Names names) {
@@ -58,6 +59,7 @@ final class Survey {
     var part = new Survey(schema, dialect, mode, names);
     part.rows = chunk.size();
     for (Row row : chunk) {
+      part.lastLine = row.line();
       try {
         part.see(row.line(), Draft.of(row, schema, names));
       } catch (BadRow reportedLater) {
@@ -81,6 +83,7 @@ final class Survey {
 
   void add(Survey later) {
     rows += later.rows;
+    lastLine = Math.max(lastLine, later.lastLine);
     later.evidence.forEach(
         (field, found) -> Objects.requireNonNull(evidence.get(field)).add(found));
     wrappers.add(later.wrappers);
@@ -89,6 +92,11 @@ final class Survey {
     }
     later.listNotes.forEach(listNotes::putIfAbsent);
     firstLineWithNull = firstLineWithNull > 0 ? firstLineWithNull : later.firstLineWithNull;
+  }
+
+  /** Where the last row starts. */
+  long lastLine() {
+    return lastLine;
   }
 
   long rows() {

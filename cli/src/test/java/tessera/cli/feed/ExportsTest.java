@@ -118,6 +118,33 @@ class ExportsTest {
   }
 
   @Test
+  void versionsGoWithAFieldThatIsRenamedOrDropped() throws IOException {
+    String rows =
+        """
+        {"id":"a","qty":2,"x":1,"tessera:versions":{"whole":1,"fields":{"qty":5,"x":6}}}
+        {"tessera:deleted":"b","tessera:versions":{"deleted":true,"whole":1,"fields":{"qty":5},"held":{"qty":1.0}}}
+        {"id":"c","hue":"red","tessera:versions":{"fields":{"hue":5}}}
+        """;
+    run.of("a.ndjson", rows, "--map=qty=stock", "--map=x=", "--map=hue=specs.colour");
+    assertThat(run.operations)
+        .map(Object::toString)
+        .hasSize(2)
+        .allMatch(steps -> steps.contains("\"stock\":") && !steps.matches("(?s).*\"(qty|x)\".*"));
+    assertThat(run.said()).contains("line 3", "--no-versions");
+  }
+
+  @Test
+  void theAdviceForAHopelessStartSkipsNoRow() throws IOException {
+    String oneLine = "[" + "{\"id\":1,\"price\":\"ask\"},".repeat(1500) + "{\"id\":2}]";
+    assertThatThrownBy(() -> run.of("a.json", oneLine)).hasMessageEndingWith("--from-line 1");
+    run.fromLine = 2;
+    assertThatThrownBy(() -> run.of("a.json", oneLine)).hasMessageContaining("past the last row");
+    run.fromLine = 1;
+    run.of("a.json", oneLine);
+    assertThat(run.listings()).hasSize(1);
+  }
+
+  @Test
   void trailingZerosAreNoErrorOfAFloat() throws IOException {
     run.of("a.ndjson", "{\"id\":\"a\",\"price\":19.990000000000000000}");
     assertThat(run.operations).singleElement().asString().contains("19.990000000000000000");

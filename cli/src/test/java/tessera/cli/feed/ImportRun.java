@@ -35,7 +35,7 @@ final class ImportRun {
   final Map<String, String> existing = new HashMap<>();
 
   Schema schema = Schema.listings();
-  long fromLine = 1;
+  long fromLine;
   Function<Operation, CompletableFuture<Written>> writer =
       operation -> {
         operations.add(operation);
