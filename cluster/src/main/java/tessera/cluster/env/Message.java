@@ -53,7 +53,7 @@ public sealed interface Message {
    * @param read the snapshots that they have read since then; absent from an earlier release
    * @param held the offers that the child holds
    * @param settled the offers for which nobody in its subtree need be waited for
-   * @param diskBytes from a standby: what its store takes and could still take
+   * @param diskBytes from a child of the primary: what its store takes and could still take
    */
   record Report(
       @Nullable Position oldestUsed,

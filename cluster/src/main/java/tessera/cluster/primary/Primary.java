@@ -88,7 +88,6 @@ public final class Primary implements Post {
     this.self = parts.self();
     this.store = self.store();
     Roster roster = claim.record().roster();
-    this.choice = new StandbyChoice(self, parts.children(), recruits);
     this.pins = new PinLeases(self);
     this.distances = new Distances(self, parts.polls());
     this.confirmations = new SentTimes(self.loop());
@@ -104,6 +103,8 @@ public final class Primary implements Post {
             initial.withFormats(initial.formats().min(self.reads().newest())),
             forced,
             this::onAppend);
+    var rooms = new ChildRooms(self, parts.children(), writer::wouldFitIn);
+    this.choice = new StandbyChoice(self, parts.children(), rooms, recruits);
     this.formats = new FormatChoice(parts, writer);
     this.groups = new GroupLog(parts, writer, nodes);
     this.standbys = new Standbys(parts, roster, store.last().position(), new Regrouping());

@@ -7,6 +7,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import tessera.cluster.env.Self;
 import tessera.cluster.group.Member;
@@ -29,24 +30,28 @@ final class StandbyChoice {
 
   private final Self self;
   private final Children children;
+  private final ChildRooms rooms;
   private final Map<Member, Long> keptUpAt = new HashMap<>();
   private List<Member> recruits;
   private long recruitedAt;
   private int turn;
 
-  StandbyChoice(Self self, Children children, List<Member> recruits) {
+  StandbyChoice(Self self, Children children, ChildRooms rooms, List<Member> recruits) {
     this.self = self;
     this.children = children;
+    this.rooms = rooms;
     this.recruits = recruits;
     this.recruitedAt = self.now();
   }
 
   /**
-   * Up to two healthy children, near ones first, in as many zones as can be had, changing as few as
-   * possible. One healthy listed standby always stays, or nothing could commit until the
-   * coordinator had answered. One that is leaving is chosen only for want of any other.
+   * Up to two healthy children, those with room and then near ones first, in as many zones as can
+   * be had, changing as few as possible. One healthy listed standby always stays, or nothing could
+   * commit until the coordinator had answered. One that is leaving is chosen only for want of any
+   * other.
    */
   List<Member> choose(List<Member> listed, List<Member> proposed) {
+    rooms.review();
     List<Member> present = Stream.concat(listed.stream(), proposed.stream()).distinct().toList();
     List<Member> level =
         children.all().stream()
@@ -68,13 +73,17 @@ final class StandbyChoice {
       pool.removeIf(self::isLeaving);
     }
     List<Member> staying = listed.stream().filter(level::contains).filter(pool::contains).toList();
+    Predicate<Member> lacksRoom =
+        node -> present.contains(node) ? rooms.staysShort(node) : rooms.isShort(node);
     List<Member> chosen = new ArrayList<>();
     while (chosen.size() < WANTED && !pool.isEmpty()) {
       List<Member> from = chosen.isEmpty() && !staying.isEmpty() ? staying : pool;
       Member next =
           Collections.min(
               from,
-              Comparator.comparing(self::isFar).thenComparing(node -> !addsZone(node, chosen)));
+              Comparator.comparing(lacksRoom::test)
+                  .thenComparing(self::isFar)
+                  .thenComparing(node -> !addsZone(node, chosen)));
       chosen.add(next);
       pool.removeIf(node -> node.name().equals(next.name()));
     }
@@ -88,6 +97,7 @@ final class StandbyChoice {
       boolean spread =
           chosen.size() == WANTED
               && chosen.stream().noneMatch(self::isFar)
+              && chosen.stream().noneMatch(rooms::staysShort)
               && addsZone(chosen.getFirst(), List.of())
               && addsZone(chosen.getLast(), List.of(chosen.getFirst()));
       List<Member> useful =
@@ -109,6 +119,7 @@ final class StandbyChoice {
         && !chosen.contains(node)
         && !self.isLeaving(node)
         && (chosen.size() < WANTED
+            || (chosen.stream().anyMatch(rooms::staysShort) && !rooms.isShort(node))
             || (!self.isFar(node)
                 && (addsZone(node, chosen) || chosen.stream().anyMatch(self::isFar))));
   }

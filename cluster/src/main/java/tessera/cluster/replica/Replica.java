@@ -223,7 +223,9 @@ public final class Replica implements Post {
         parts.freshness().isServing()
             ? held.stream().filter(parts.children()::haveSettled).toList()
             : to.offers();
-    Long diskBytes = role() == Role.STANDBY ? self.store().capacityBytes() : null;
+    boolean mayStandBy =
+        role() == Role.STANDBY || self.primary().filter(to.parent()::equals).isPresent();
+    Long diskBytes = mayStandBy ? self.store().capacityBytes() : null;
     List<Long> read = pin.isPresent() ? pins.unansweredReads() : null;
     return new Report(pin.orElse(null), read, held, settled, diskBytes);
   }

@@ -5,15 +5,20 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tessera.cluster.ClusterStatus;
 import tessera.cluster.Service;
+import tessera.cluster.group.Roster;
 import tessera.index.Refusal.Code;
 import tessera.sim.cluster.Layout;
+import tessera.sim.cluster.Machine;
 import tessera.store.Inventory;
 import tessera.store.Limits;
 import tessera.store.write.WriteOutcome;
@@ -106,27 +111,52 @@ class SmallDiskTest extends Scenario {
   @Test
   void aFieldWhoseIndexProvesTooLargeIsGivenUp() {
     startOnSmallDisks();
-    IntFunction<String> noted =
-        id ->
-            "{\"put\":{\"id\":\"k%d\",\"notes\":\"%s\"}}"
-                .formatted(
-                    id,
-                    random
-                        .ints(60, 0, 1 << 24)
-                        .mapToObj(Integer::toHexString)
-                        .collect(Collectors.joining(" ")));
     for (; segmentBytes() < DISK_BYTES / 5; listings += BATCH) {
-      write(i -> noted.apply(listings + i));
+      write(i -> noted(listings + i));
     }
     WriteOutcome outcome = cluster.await(cluster.addFields(p, "{\"notes\":{\"type\":\"text\"}}"));
     assertThat(outcome).isInstanceOf(Saved.class);
 
     for (int batch = 0; batch < 200; batch++) {
-      outcome = write(_ -> noted.apply(random.nextInt(listings)));
+      outcome = write(_ -> noted(random.nextInt(listings)));
     }
 
     assertThat(outcome).isInstanceOf(Saved.class);
     assertThat(p.store().config().orElseThrow().schemaSince()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void nodesWithRoomTakeThePlacesOfTwoFullOnes(boolean thePrimaryIsOne) {
+    start(8);
+    List<Machine> full = List.of(thePrimaryIsOne ? p : s2, s1);
+    full.forEach(machine -> machine.disk().fill(DISK_BYTES / 4));
+    // Its other children are no better, so it must look further down the tree.
+    List<Machine> near = cluster.replicas().stream().filter(node -> parentOf(node) == p).toList();
+    near.forEach(machine -> machine.disk().fill(DISK_BYTES / 4));
+    assertThat(cluster.replicas().size() - near.size()).isGreaterThanOrEqualTo(2);
+
+    for (int batch = 0; batch < 600 && segmentBytes() < DISK_BYTES / 2; batch++) {
+      grow();
+      p = cluster.primary();
+    }
+
+    assertThat(segmentBytes()).isGreaterThanOrEqualTo(DISK_BYTES / 2);
+  }
+
+  @Test
+  void whenAllAreFullTheGroupStaysAsItIs() {
+    start(6);
+    cluster.machines().forEach(machine -> machine.disk().fill(DISK_BYTES / 4));
+    for (int refusals = 0; refusals < 150; ) {
+      refusals = grow() instanceof Saved ? 0 : refusals + 1;
+      p = cluster.primary();
+    }
+    Roster before = roster();
+
+    cluster.runFor(ofSeconds(90));
+
+    assertThat(roster()).isEqualTo(before);
   }
 
   @Test
@@ -199,6 +229,16 @@ class SmallDiskTest extends Scenario {
   private String put(int id) {
     return "{\"put\":{\"id\":\"k%d\",\"title\":\"kettle\",\"seller\":\"%s\"}}"
         .formatted(id, random.longs(6).mapToObj(Long::toHexString).collect(Collectors.joining()));
+  }
+
+  private String noted(int id) {
+    return "{\"put\":{\"id\":\"k%d\",\"notes\":\"%s\"}}"
+        .formatted(
+            id,
+            random
+                .ints(60, 0, 1 << 24)
+                .mapToObj(Integer::toHexString)
+                .collect(Collectors.joining(" ")));
   }
 
   private WriteOutcome write(IntFunction<String> line) {

@@ -62,10 +62,10 @@ public final class Room {
   /** Measures the disk, and if allowed and there is room grows the ballast by one step. */
   public void refresh(boolean mayGrow) {
     reservations.forEach(Reservation::refresh);
-    long underQuotaBytes = quotaBytes.orElse(Long.MAX_VALUE) - filesBytes - ballastBytes;
+    long underQuotaBytes = leftOf(quotaBytes.orElse(Long.MAX_VALUE));
     freeBytes = Math.clamp(underQuotaBytes, 0, disk.freeBytes());
     capacityBytes = filesBytes + ballastBytes + freeBytes;
-    long onStandbyBytes = standbyBytes.orElse(Long.MAX_VALUE) - filesBytes - ballastBytes;
+    long onStandbyBytes = leftOf(standbyBytes.orElse(Long.MAX_VALUE));
     withheldBytes = freeBytes - Math.clamp(onStandbyBytes, 0, freeBytes);
     long missingBytes = marginBytes + 2 * checkpointBytes - ballastBytes;
     boolean hasRoom = mayGrow && freeBytes >= missingBytes + leastBytes();
@@ -90,6 +90,11 @@ public final class Room {
   /** See {@link #standbyBytes}. It counts from the next {@link #refresh}. */
   public void fitTo(OptionalLong standbyBytes) {
     this.standbyBytes = standbyBytes;
+  }
+
+  /** Whether a store that may take this much in all would not be short. */
+  public boolean wouldFitIn(long totalBytes) {
+    return leftOf(totalBytes) >= neededBytes();
   }
 
   /** A disk may have bytes to spare and no inode. */
@@ -242,6 +247,10 @@ public final class Room {
 
   public void close() {
     ballast.close();
+  }
+
+  private long leftOf(long totalBytes) {
+    return totalBytes - filesBytes - ballastBytes;
   }
 
   private long usableBytes() {

@@ -181,6 +181,11 @@ public final class EpochWriter implements Writer {
   }
 
   @Override
+  public boolean wouldFitIn(long standbyBytes) {
+    return host.room().wouldFitIn(standbyBytes);
+  }
+
+  @Override
   public void logGroup(byte[] group) {
     unloggedGroup = new Edit.Group(group.clone());
     logPendingGroup();

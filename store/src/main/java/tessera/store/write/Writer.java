@@ -66,6 +66,9 @@ public interface Writer {
   /** Uses no more of the disk than a standby has, whose store could take this much in all. */
   void fitRoomTo(OptionalLong standbyBytes);
 
+  /** Whether it would take all kinds of writes if it kept to such a standby's room. */
+  boolean wouldFitIn(long standbyBytes);
+
   /** Logs a new group of standbys, in the cluster's own encoding. */
   void logGroup(byte[] group);
 

@@ -1,0 +1,63 @@
+package tessera.cluster.primary;
+
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.LongPredicate;
+import tessera.cluster.env.Self;
+import tessera.cluster.group.Member;
+import tessera.cluster.ship.Child;
+import tessera.cluster.ship.Children;
+
+/**
+ * Which of the primary's children have too little disk to be its standbys. A primary keeps to its
+ * standbys' room, so full ones never fall behind, and nothing else would have them replaced.
+ */
+final class ChildRooms {
+  /** A standby is given this long to get back room that was only passing. */
+  private static final Duration PASSING = Duration.ofSeconds(10);
+
+  /** A node that has moved on is taken to be as it was for this long. */
+  private static final Duration REMEMBERED = Duration.ofMinutes(1);
+
+  private record Shortage(long since, long seenAt) {}
+
+  private final Self self;
+  private final Children children;
+  private final LongPredicate isEnough;
+  private final Map<Member, Shortage> shortages = new HashMap<>();
+
+  /** {@code isEnough} takes the bytes that a node's store could have in all. */
+  ChildRooms(Self self, Children children, LongPredicate isEnough) {
+    this.self = self;
+    this.children = children;
+    this.isEnough = isEnough;
+  }
+
+  /** Nothing is held against a child whose release does not say. */
+  void review() {
+    shortages.values().removeIf(shortage -> self.passed(REMEMBERED, shortage.seenAt));
+    long now = self.now();
+    for (Child child : children.all()) {
+      Long diskBytes = child.report().diskBytes();
+      if (diskBytes == null) {
+        continue;
+      }
+      if (isEnough.test(diskBytes)) {
+        shortages.remove(child.member());
+      } else {
+        shortages.merge(
+            child.member(), new Shortage(now, now), (old, _) -> new Shortage(old.since, now));
+      }
+    }
+  }
+
+  boolean isShort(Member node) {
+    return shortages.containsKey(node);
+  }
+
+  boolean staysShort(Member node) {
+    Shortage shortage = shortages.get(node);
+    return shortage != null && self.passed(PASSING, shortage.since);
+  }
+}
