@@ -186,7 +186,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   boolean hasClientLeft() {
     return inputEnded
         || !channel.isActive()
-        || (!wantsMore() && RoundTrips.of(channel).hasPeerClosed());
+        || (!wantsMore() && TcpInfo.of(channel).hasPeerClosed());
   }
 
   /**
@@ -198,7 +198,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
       return Optional.empty();
     }
     var _ = channel.writeAndFlush(Unpooled.wrappedBuffer(OPENING, probedBytes++, 1));
-    return Optional.of(RoundTrips.of(channel).patience());
+    return Optional.of(TcpInfo.of(channel).patience());
   }
 
   /** A client that is still listening must hear whether its change was made. */

@@ -86,7 +86,7 @@ public final class Listener implements AutoCloseable {
       HttpLimits limits,
       LongSupplier elapsedNanos)
       throws IOException {
-    RoundTrips.load();
+    TcpInfo.load();
     this.pauses = new Pauses(elapsedNanos);
     this.clock = new NodeClock(elapsedNanos);
     this.encryption = encryption;

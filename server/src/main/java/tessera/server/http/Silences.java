@@ -26,7 +26,7 @@ final class Silences extends ChannelInboundHandlerAdapter {
       return Duration.ZERO;
     }
     silences.wasSilent = false;
-    return RoundTrips.of(channel).patience();
+    return TcpInfo.of(channel).patience();
   }
 
   @Override

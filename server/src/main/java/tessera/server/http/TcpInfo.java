@@ -18,7 +18,7 @@ import java.nio.channels.SelectableChannel;
 import java.time.Duration;
 
 /** Asks Linux about a connection, which the JDK has no call for. */
-record RoundTrips(Duration roundTrip, boolean hasPeerClosed) {
+record TcpInfo(Duration roundTrip, boolean hasPeerClosed) {
   private static final boolean IS_LINUX = System.getProperty("os.name").equals("Linux");
   private static final Duration LONGEST_WAIT = Duration.ofSeconds(1);
   private static final int IPPROTO_TCP = 6;
@@ -29,7 +29,7 @@ record RoundTrips(Duration roundTrip, boolean hasPeerClosed) {
   /** Of {@code tcpi_rtt}, in microseconds, in {@code struct tcp_info}. */
   private static final int RTT_OFFSET = 68;
 
-  private static final RoundTrips UNKNOWN = new RoundTrips(Duration.ZERO, false);
+  private static final TcpInfo UNKNOWN = new TcpInfo(Duration.ZERO, false);
   private static final MethodHandle DESCRIPTOR = findDescriptor();
   private static final MethodHandle GET_OPTION =
       Linker.nativeLinker()
@@ -41,7 +41,7 @@ record RoundTrips(Duration roundTrip, boolean hasPeerClosed) {
   static void load() {}
 
   /** Zero and false if they are not known. Call it on the channel's loop. */
-  static RoundTrips of(Channel channel) {
+  static TcpInfo of(Channel channel) {
     if (!IS_LINUX || !channel.isOpen()) {
       return UNKNOWN;
     }
@@ -52,7 +52,7 @@ record RoundTrips(Duration roundTrip, boolean hasPeerClosed) {
       int failed = (int) GET_OPTION.invokeExact(descriptor, IPPROTO_TCP, TCP_INFO, info, length);
       return failed != 0
           ? UNKNOWN
-          : new RoundTrips(
+          : new TcpInfo(
               Duration.of(info.get(JAVA_INT, RTT_OFFSET), MICROS),
               info.get(JAVA_BYTE, 0) != ESTABLISHED);
     } catch (Throwable impossible) {
