@@ -5,9 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import tessera.client.Reply;
+import tessera.index.Json;
 import tools.jackson.databind.JsonNode;
 
 /** Scores, boosts, pins, highlights and explanations, by example. In requests, ' stands for ". */
@@ -150,6 +155,86 @@ class RelevanceTest extends ServerFixture {
     assertThat(answer.get("scores").findValues("whole_word"))
         .extracting(JsonNode::intValue)
         .containsExactly(1, 0, 0);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          Leather case | case for the ipad | words | 0.500
+          Oven door | WW90T554DAW door | words | 0.500
+          👍 sticker | 👍 | words | 1.000
+          👍 sticker | 👍 | headline | 1.000
+          Red hat | red 👍 | words | 0.500
+          Caf&eacute; <b>table</b> | cafe table | whole_word | 1.000
+          Caf&eacute; <b>table</b> | cafe table | title_share | 1.000
+          Teapoy | teapot | headline | 1.000
+          Kettle | teapot | headline | 0.000
+          """)
+  void aPartOfAScoreIsWhatTheManualSays(String title, String q, String part, String share)
+      throws IOException {
+    put(title, "teapot");
+    String search = "'q':'%s','sort':'relevance','scores':true,'match':'most','typos':true";
+    assertThat(answer(search.formatted(q) + ",'filter':{'id':'it'}").at("/scores/0/" + part))
+        .hasToString(share);
+  }
+
+  /** Brackets stand for the marks. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          .177 | [.177] pellets |
+          27 inch | Monitor [27"] |
+          27in | [27"] monitor, (27 kg) |
+          c# | Learn [C#]. |
+          6ft | Pole [6'] |
+          cafe | Table [Caf&eacute;] |
+          стол | Oak [&#1089;&#1090;&#1086;&#1083;] |
+          табуретка | A [&#1090;&#1072;&#1073;&#1091;&#1088;&#1077;&#1090;&#1082;&#1072;] of oak |
+          watermelon | <p>A [Water<span><i><u>melon]</u></i></span></p> |
+          rainjacket | Light [jacket] | Keeps out the [rain]
+          airfryer | [Fryer] | Hot [air]
+          airfryer | [Airfryer] | Hot air
+          """)
+  void whateverMadeTheMatchIsMarked(String q, String title, @Nullable String description)
+      throws IOException {
+    String other = description == null ? "" : description;
+    put(title.replaceAll("[\\[\\]]", ""), other.replaceAll("[\\[\\]]", ""));
+    assertThat(marked(q, "title")).isEqualTo(title);
+    assertThat(marked(q, "description")).isEqualTo(other);
+  }
+
+  @Test
+  void marksReachTheTenThousandthCharacterOfAnyText() throws IOException {
+    put("新品 " + "防水カメラ。".repeat(2_000), "Big kettle\n" + "steel\n".repeat(2_000));
+    assertThat(marked("カメラ", "title"))
+        .isEqualTo("新品 " + "防水[カメラ]。".repeat(1_666) + "防水カメラ。".repeat(334));
+    assertThat(marked("steel", "description"))
+        .isEqualTo("Big kettle\n" + "[steel]\n".repeat(1_665) + "steel\n".repeat(335));
+    put("😀 ".repeat(4_997) + "kettle kettle", "");
+    assertThat(marked("kettle", "title")).endsWith("😀 [kettle] kettle");
+  }
+
+  private void put(String title, String description) {
+    var listing = Map.of("id", "it", "title", title, "description", description);
+    service.commit(Json.MAPPER.writeValueAsString(Map.of("put", listing)));
+  }
+
+  private String marked(String q, String field) throws IOException {
+    return answer("'q':'%s','filter':{'id':'it'},'highlight':['%s']".formatted(q, field))
+        .at("/highlights/0/" + field + "/0")
+        .stringValue()
+        .replace("<mark>", "[")
+        .replace("</mark>", "]")
+        .replace("&lt;", "<")
+        .replace("&gt;", ">")
+        .replace("&quot;", "\"")
+        .replace("&#39;", "'")
+        .replace("&amp;", "&");
   }
 
   private List<String> hits(String members) throws IOException {

@@ -13,14 +13,14 @@ import tools.jackson.databind.JsonNode;
 public final class StoredText {
   private final BytesRefBuilder json = new BytesRefBuilder();
 
-  /** None if the listing lacks the field. No overlay changes these. */
+  /** None if the listing lacks the field, or its value does not fit. No overlay changes these. */
   public List<String> of(BytesRef stored, Field field) {
     Members member = new Members(stored);
     while (member.next() && member.tag <= field.ordinal()) {
       if (member.tag == field.ordinal()) {
         json.clear();
         Packing.appendJson(member.bytes, member.valueOffset, member.valueLength, json);
-        return strings();
+        return Member.isMisfit(json.bytes(), 0) ? List.of() : strings();
       }
     }
     return List.of();

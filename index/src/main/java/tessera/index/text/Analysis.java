@@ -58,13 +58,20 @@ public record Analysis(int version, List<Language> languages) {
   }
 
   /** Whether it has those of version 3. */
-  boolean isRevised() {
+  public boolean isRevised() {
     return version > 2;
   }
 
-  /** What is left of a text once any HTML is read. Takes and gives UTF-8. */
+  /** As {@link #shown(String)}, in UTF-8. */
   BytesRef shown(BytesRef text) {
     return isRevised() ? Html.strip(text) : isExtended() ? Markup.strip(text) : text;
+  }
+
+  /** What is left of a text once any HTML is read. */
+  public String shown(String text) {
+    return text.indexOf('<') < 0 && text.indexOf('&') < 0
+        ? text
+        : shown(new BytesRef(wellFormed(text))).utf8ToString();
   }
 
   /**
@@ -157,7 +164,7 @@ public record Analysis(int version, List<Language> languages) {
     String folded = fold(text);
     if (isRevised()) {
       List<Piece> pieces = Symbols.THIRD.inListing(Splitter.splitByIcu(folded), words);
-      Spellings.of(pieces, words);
+      Spellings.revised(pieces, words);
       Quantities.read(folded, pieces, quantity -> Spellings.of(quantity, pieces, words));
       pieces.forEach(piece -> Plurals.hiddenStart(piece.typed()).ifPresent(words));
     } else if (isExtended()) {

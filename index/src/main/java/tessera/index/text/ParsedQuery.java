@@ -28,7 +28,7 @@ public record ParsedQuery(
     List<Alternative> completions,
     List<Alternative> fallbacks,
     List<Integer> links,
-    List<String> wholeWords,
+    List<Alternative> wholeWords,
     List<String> ids) {
   private static final int MIN_JOINED_LETTERS = 5;
 
@@ -70,6 +70,19 @@ public record ParsedQuery(
     List<String> forms = new ArrayList<>(words.size());
     words.forEach(word -> forms.add(word.word()));
     return forms;
+  }
+
+  /**
+   * Whether another spelling or a synonym may stand for one of the {@link #wholeWords}: it covers
+   * all of that, and is not just the query's own words.
+   */
+  public boolean standsFor(Alternative whole, Alternative other) {
+    return other.from() <= whole.from()
+        && whole.to() <= other.to()
+        && !words.subList(other.from(), other.to()).stream()
+            .map(QueryWord::word)
+            .toList()
+            .equals(other.words());
   }
 
   /** With each pair of neighbours as one word. Few searches come to need these. */

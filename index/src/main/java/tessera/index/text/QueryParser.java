@@ -1,13 +1,10 @@
 package tessera.index.text;
 
-import static java.util.stream.Collectors.joining;
-
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
-import tessera.index.text.Piece.Kind;
 
 /** Reads one query: its words, and which of them may be unfinished or be an id. */
 final class QueryParser {
@@ -19,9 +16,6 @@ final class QueryParser {
 
   /** A shorter start is seldom meant as the word that it happens to be. */
   private static final int MIN_WHOLE_LETTERS = 3;
-
-  /** A query with more codes than this is no search for one part. */
-  private static final int MAX_CODES = 8;
 
   private final Analysis analysis;
   private final String text;
@@ -59,7 +53,7 @@ final class QueryParser {
       query.pieces().getLast().withoutElision().ifPresent(starts::add);
     }
     QuerySpellings spellings = new QuerySpellings(query, unfinished);
-    List<String> whole = codesOf(query.pieces());
+    List<Alternative> whole = Codes.of(query);
     return new ParsedQuery(
         words,
         query.typed(),
@@ -94,33 +88,12 @@ final class QueryParser {
     return starts;
   }
 
-  private List<String> wholeStart(List<QueryWord> words, List<String> starts) {
+  private List<Alternative> wholeStart(List<QueryWord> words, List<String> starts) {
     return analysis.isExtended()
             && !starts.isEmpty()
             && starts.getFirst().length() >= MIN_WHOLE_LETTERS
-        ? List.of(words.getLast().word())
+        ? List.of(new Alternative(words.size() - 1, words.size(), List.of(words.getLast().word())))
         : List.of();
-  }
-
-  /** Each chain of linked pieces, as one word. */
-  private static List<String> codesOf(List<Piece> pieces) {
-    List<String> codes = new ArrayList<>(0);
-    int first = 0;
-    for (int end = 1; end <= pieces.size(); end++) {
-      if (end == pieces.size() || !areLinked(pieces.get(end - 1), pieces.get(end))) {
-        if (end - first > 1) {
-          codes.add(
-              Plurals.fold(
-                  pieces.subList(first, end).stream().map(Piece::typed).collect(joining())));
-        }
-        first = end;
-      }
-    }
-    return codes.size() > MAX_CODES ? List.of() : codes;
-  }
-
-  private static boolean areLinked(Piece left, Piece right) {
-    return left.isLinked() && left.kind() == Kind.WORD && right.kind() == Kind.WORD;
   }
 
   /** An id is compared exactly, but a shopper seldom holds the shift key. */

@@ -29,6 +29,9 @@ final class Spellings {
   /** Shorter numbers keep their punctuation, or 1/2 would be found as 12, and v1.2 as v12. */
   private static final int MIN_CODE_DIGITS = 5;
 
+  /** From version 3 on, a code of fewer digits is kept whole with this for its links: 10-12. */
+  static final String NUMBER_LINK = "-";
+
   /** What lies between a part and the next. */
   private enum Seam {
     /** Nothing, or a {@linkplain Piece#isLinked link}. */
@@ -53,12 +56,24 @@ final class Spellings {
   private final Consumer<String> words;
   private final List<Part> parts = new ArrayList<>();
 
-  private Spellings(Consumer<String> words) {
+  private final boolean isRevised;
+
+  private Spellings(Consumer<String> words, boolean isRevised) {
+    this.isRevised = isRevised;
     this.words = words;
   }
 
   static void of(List<Piece> pieces, Consumer<String> words) {
-    Spellings spellings = new Spellings(words);
+    of(pieces, new Spellings(words, false));
+  }
+
+  /** Those of version 3. */
+  static void revised(List<Piece> pieces, Consumer<String> words) {
+    of(pieces, new Spellings(words, true));
+  }
+
+  private static void of(List<Piece> pieces, Spellings spellings) {
+    Consumer<String> words = spellings.words;
     for (Piece piece : pieces) {
       piece.queryWords(words);
       switch (piece.kind()) {
@@ -77,14 +92,14 @@ final class Spellings {
   static void of(Quantities.Spelling quantity, List<Piece> pieces, Consumer<String> words) {
     Piece last = pieces.get(quantity.to() - 1);
     if (quantity.isSize() && last.hasInchMark() && quantity.after().isEmpty()) {
-      new Spellings(words).emit(quantity.text() + "inch");
+      new Spellings(words, true).emit(quantity.text() + "inch");
     }
     if (!quantity.isWritten()) {
       List<Piece> around = new ArrayList<>(3);
       around.addAll(pieces.subList(Math.max(0, quantity.from() - 1), quantity.from()));
       around.add(new Piece(Piece.Kind.WORD, last.start(), quantity.text(), last.gap()));
       around.addAll(pieces.subList(quantity.to(), Math.min(pieces.size(), quantity.to() + 1)));
-      of(around, words);
+      revised(around, words);
     }
   }
 
@@ -140,6 +155,7 @@ final class Spellings {
 
   private void joinFrom(int first, int limit) {
     String joined = parts.get(first).text();
+    String linked = joined;
     boolean digitsMet = false;
     boolean spaceMet = false;
     for (int i = first; i + 1 < limit; i++) {
@@ -152,10 +168,14 @@ final class Spellings {
         spaceMet = true;
       }
       joined += right.text();
-      digitsMet |= left.endsWithDigit() && right.startsWithDigit();
+      boolean digitsMeet = left.endsWithDigit() && right.startsWithDigit();
+      linked += digitsMeet ? NUMBER_LINK + right.text() : right.text();
+      digitsMet |= digitsMeet;
       if (!digitsMet || !Ascii.isDigitAt(joined, 0) || countDigits(joined) >= MIN_CODE_DIGITS) {
         emit(joined);
         emitWithoutPoints(joined);
+      } else if (isRevised) {
+        emit(linked);
       }
     }
   }

@@ -79,19 +79,24 @@ public final class Synonyms {
   /** The synonyms of a query's phrases. Rules are not chained. */
   public List<Alternative> of(ParsedQuery query) {
     List<Alternative> found = new ArrayList<>(0);
-    forEachOf(query, found::add);
+    forEachOf(query, found::add, found::add);
     return found;
   }
 
-  /** The same, one at a time, since a long query may have millions. They share their words. */
-  public void forEachOf(ParsedQuery query, Consumer<Alternative> found) {
+  /**
+   * The same, one at a time, since a long query may have millions. They share their words.
+   *
+   * @param completed gets those of the phrases that an unfinished query is the start of
+   */
+  public void forEachOf(
+      ParsedQuery query, Consumer<Alternative> found, Consumer<Alternative> completed) {
     if (query.words().isEmpty() || table().isEmpty()) {
       return;
     }
     SynonymTable.Reader rules = table().reader();
     forEachRun(query.typed(), run -> add(rules.of(run), run, found));
     if (query.unfinished() != null) {
-      addCompletions(query.typed(), found);
+      addCompletions(query.typed(), completed);
     }
   }
 

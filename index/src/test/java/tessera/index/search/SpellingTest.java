@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.aggregator.ArgumentsAccessor;
 import org.junit.jupiter.params.provider.CsvFileSource;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tessera.index.Json;
 import tessera.index.schema.Schema;
@@ -31,7 +32,7 @@ class SpellingTest {
            {"words": ["carpet", "rug"]}, {"words": ["sports car", "roadster"]},
            {"words": ["slip on", "loafer"]}, {"words": ["all in one", "combo"]},
            {"words": ["hoodie", "pullover"]}, {"words": ["airfryer", "oven"]},
-           {"words": ["ps5", "console"]}]
+           {"words": ["ps5", "console"]}, {"words": ["t-shirt", "tee"]}]
           """);
 
   @ParameterizedTest
@@ -107,6 +108,30 @@ class SpellingTest {
         .containsExactly("Filter HF-35", "Filter HF35", "Filter HF-20, 35 mm");
     assertThat(search(schema(2, null), mats, "mat", "\"prefix\": true")).startsWith("Yoga mats");
     assertThat(search(schema(1, null), mats, "mat", "\"prefix\": true")).startsWith("Mattress");
+  }
+
+  /** The first title has the words too, and wins a tie. The second wins one with the third. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          dress 10-12 | Dress hangers, 10 pack, 12 inch | Dress size 10/12 | Dress 10-12 |
+          hf-35 1-2 | HF 1 35 2 | HF-35 1-2 | HF35 1-2 |
+          10-12cm | Rod 10 of 12cm | Rod 10-12 cm | Rod 10-12cm |
+          5/8-11 | Nut 5/8, 11 pack | Nut 5/8-11 | Bolt 5/8-11 |
+          tn-450 a-b-c-d-e-f-g-h-i | TN 9 450 a-b-c-d-e-f-g-h-i | TN450 a-b-c-d-e-f-g-h-i | TN-450 a-b-c-d-e-f-g-h-i |
+          sku-88121 | SKU 7, 88121 | Toner | Refill for SKU-88121 |
+          t-shirt | T Rex shirt | Tee | T-shirt |
+          couch | Couchette | Sofa | Couch |
+          hood | Pullover | Hood | Hoods |
+          airfryer | Airfryerliner | Air fryer | Airfryer |
+          chevaux | Chevauxlegers | Cheval | Chevaux | fr
+          """)
+  void whateverCountsAsAWholeCodeOrWordComesFirst(
+      String q, String part, String other, String same, @Nullable String language) {
+    assertThat(search(schema(3, language), List.of(part, other, same), q, "\"prefix\": true"))
+        .containsExactly(other, same, part);
   }
 
   @ParameterizedTest

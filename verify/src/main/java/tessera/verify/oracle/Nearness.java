@@ -5,8 +5,13 @@ import java.util.List;
 
 /** How well a listing has a query's words. The least is the best match. */
 record Nearness(
-    int wordsLacked, boolean typo, int outsideHeadline, int lettersLacked, boolean whole) {
-  static final Nearness PERFECT = new Nearness(0, false, 0, 0, false);
+    int wordsLacked,
+    boolean typo,
+    int outsideHeadline,
+    int lettersLacked,
+    boolean whole,
+    boolean allInHeadline) {
+  static final Nearness PERFECT = new Nearness(0, false, 0, 0, false, false);
 
   static final Comparator<Nearness> BEST_FIRST =
       Comparator.comparingInt(Nearness::wordsLacked)
@@ -15,22 +20,34 @@ record Nearness(
           .thenComparingInt(Nearness::lettersLacked)
           .thenComparing(nearness -> !nearness.whole);
 
-  /** Takes the query's words and whole words, and the listing's searched and headline terms. */
+  /**
+   * Takes the query's words, the phrases that count as each of its whole words, and the listing's
+   * searched and headline terms.
+   */
   static Nearness of(
-      List<Wanted> words, List<Term> wholeWords, List<Term> searched, List<Term> headline) {
+      List<Wanted> words,
+      List<List<List<Term>>> wholeWords,
+      List<Term> searched,
+      List<Term> headline) {
     List<Wanted> held = words.stream().filter(word -> word.isIn(searched)).toList();
     boolean typo = !held.stream().allMatch(word -> word.isExactlyIn(searched));
+    boolean allInHeadline = words.stream().allMatch(word -> word.isIn(headline));
     if (held.size() == words.size() && !typo) {
       boolean inHeadline = words.stream().allMatch(word -> word.isExactlyIn(headline));
-      boolean whole = inHeadline && !wholeWords.isEmpty() && headline.containsAll(wholeWords);
-      return new Nearness(0, false, inHeadline ? 0 : 1, 0, whole);
+      boolean whole =
+          inHeadline
+              && !wholeWords.isEmpty()
+              && wholeWords.stream()
+                  .allMatch(phrases -> phrases.stream().anyMatch(headline::containsAll));
+      return new Nearness(0, false, inHeadline ? 0 : 1, 0, whole, allInHeadline);
     }
     return new Nearness(
         words.size() - held.size(),
         typo,
         (int) held.stream().filter(word -> !word.isIn(headline)).count(),
         letters(words) - letters(held),
-        false);
+        false,
+        allInHeadline);
   }
 
   private static int letters(List<Wanted> words) {

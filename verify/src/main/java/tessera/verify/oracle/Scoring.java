@@ -14,6 +14,7 @@ import java.util.stream.IntStream;
 import tessera.index.schema.Field;
 import tessera.index.schema.FieldType;
 import tessera.index.schema.Schema;
+import tessera.index.text.ParsedQuery;
 import tessera.index.text.Plurals;
 import tessera.index.text.Tokens;
 import tools.jackson.databind.JsonNode;
@@ -37,6 +38,9 @@ final class Scoring {
   private final List<String> words;
   private final boolean unfinished;
 
+  /** How many words are matched, which are not those that are compared with a title. */
+  private final int wordCount;
+
   Scoring(JsonNode request, Schema schema) {
     this.request = request;
     this.schema = schema;
@@ -44,6 +48,10 @@ final class Scoring {
     typed = Tokens.of(q);
     words = typed.stream().map(Plurals::fold).toList();
     unfinished = request.path("prefix").asBoolean(false) && q.equals(q.stripTrailing());
+    ParsedQuery query =
+        schema.analysis().parse(q, request.path("prefix").asBoolean(false)).withWordForId();
+    int starts = query.starts().isEmpty() ? 0 : 1;
+    wordCount = starts + Set.copyOf(query.forms().subList(0, query.words().size() - starts)).size();
   }
 
   static boolean isAskedFor(JsonNode request) {
@@ -58,8 +66,10 @@ final class Scoring {
   ObjectNode score(Match match, List<Match> window) {
     ObjectNode parts = Json.object();
     DEFAULT_WEIGHTS.keySet().forEach(name -> parts.put(name, BigDecimal.ZERO));
-    if (!words.isEmpty()) {
+    if (wordCount > 0) {
       addNearness(match.nearness(), parts);
+    }
+    if (!words.isEmpty()) {
       addHeadline(match.item(), parts);
       addTitle(match.item(), parts);
     }
@@ -85,10 +95,9 @@ final class Scoring {
   }
 
   private void addNearness(Nearness nearness, ObjectNode parts) {
-    int count = Set.copyOf(words).size();
-    int halves = 2 * (count - nearness.wordsLacked()) - (nearness.typo() ? 1 : 0);
-    parts.put("words", share(Math.max(0, halves), 2L * count));
-    parts.put("headline", nearness.wordsLacked() + nearness.outsideHeadline() == 0 ? 1 : 0);
+    int halves = 2 * (wordCount - nearness.wordsLacked()) - (nearness.typo() ? 1 : 0);
+    parts.put("words", share(halves, 2L * wordCount));
+    parts.put("headline", nearness.allInHeadline() ? 1 : 0);
   }
 
   private void addHeadline(Item item, ObjectNode parts) {
@@ -124,7 +133,7 @@ final class Scoring {
       if (field.headline() && (!onlyText || field.type() == FieldType.TEXT)) {
         new Filters(schema)
             .values(item, field.name())
-            .forEach(value -> values.add(Tokens.of(value.stringValue())));
+            .forEach(value -> values.add(Tokens.of(schema.analysis().shown(value.stringValue()))));
       }
     }
     return values;

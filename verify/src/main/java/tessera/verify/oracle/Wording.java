@@ -7,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
+import java.util.stream.Stream;
 import tessera.index.schema.Field;
 import tessera.index.schema.Schema;
 import tessera.index.text.Alternative;
@@ -28,7 +29,9 @@ final class Wording {
 
   private static final int MAX_WORDS_GUESSED = 64;
 
-  final List<Term> wholeWords;
+  /** For each, the phrases of which a headline needs one. */
+  final List<List<List<Term>>> wholeWords = new ArrayList<>();
+
   private final ParsedQuery query;
   private final SynonymRules rules;
   private final Listings listings;
@@ -51,7 +54,6 @@ final class Wording {
             .analysis()
             .parse(request.path("q").asString(""), request.path("prefix").asBoolean(false))
             .withWordForId();
-    wholeWords = query.wholeWords().stream().map(vocabulary::word).toList();
     boolean applies = request.path("synonyms").asBoolean(true);
     rules = new SynonymRules(applies ? synonyms : MissingNode.getInstance(), schema.analysis());
     Map<String, Wanted> byWord = new LinkedHashMap<>();
@@ -65,6 +67,7 @@ final class Wording {
     distinct = List.copyOf(byWord.values());
     boolean extended = schema.analysis().isExtended() && !distinct.isEmpty();
     addAlternatives(extended, vocabulary);
+    query.wholeWords().forEach(whole -> addWhole(whole, schema.analysis().isRevised(), vocabulary));
     long exact = extended ? countExact() + listings.unheld().exactMatches() : 1;
     boolean typos = request.path("typos").asBoolean(false);
     boolean guesses = exact == 0 && inPlace.size() <= MAX_WORDS_GUESSED;
@@ -134,6 +137,19 @@ final class Wording {
     termsById
         .values()
         .forEach(term -> distinct.forEach(word -> word.addAlternative(List.of(term))));
+  }
+
+  private void addWhole(Alternative whole, boolean inAnyForm, Vocabulary vocabulary) {
+    List<List<Term>> phrases = new ArrayList<>();
+    phrases.add(whole.words().stream().map(vocabulary::word).toList());
+    if (inAnyForm) {
+      termsById.values().forEach(term -> phrases.add(List.of(term)));
+      Stream.concat(query.alternatives().stream(), rules.of(query.typed()).stream())
+          .filter(other -> other.from() <= whole.from() && other.to() >= whole.to())
+          .filter(other -> !other.words().equals(query.forms().subList(other.from(), other.to())))
+          .forEach(other -> phrases.add(other.words().stream().map(vocabulary::word).toList()));
+    }
+    wholeWords.add(phrases);
   }
 
   private long countExact() {

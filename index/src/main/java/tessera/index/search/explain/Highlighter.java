@@ -16,6 +16,9 @@ public record Highlighter(Analysis analysis, SoughtWords sought, Runnable checkp
   /** Analysis cannot be interrupted, and takes much memory for a text of a megabyte. */
   private static final int MAX_MARKED_CHARS = 10_000;
 
+  /** So many more are read, or half of a word might be taken for another word. */
+  private static final int CONTEXT_CHARS = 200;
+
   /** Appends {@code ,"highlights":[...]}, with an object for each hit. */
   public void write(List<Hit> hits, List<Field> fields, JsonOutput out) {
     StoredText text = new StoredText();
@@ -24,11 +27,15 @@ public record Highlighter(Analysis analysis, SoughtWords sought, Runnable checkp
     out.raw(",\"highlights\":[");
     for (int hit = 0; listings.next(); hit++) {
       BytesRef stored = listings.written();
+      Hit listing = hits.get(hit);
       out.commaUnlessFirst(hit).raw("{");
       for (int i = 0; i < fields.size(); i++) {
         Field field = fields.get(i);
         out.commaUnlessFirst(i).string(field.name()).raw(":");
-        out.strings(text.of(stored, field).stream().map(value -> html(value, field)).toList());
+        out.strings(
+            text.of(stored, field).stream()
+                .map(value -> html(value, marksIn(value, field, listing)))
+                .toList());
         out.requireRoom();
       }
       out.raw("}");
@@ -36,17 +43,17 @@ public record Highlighter(Analysis analysis, SoughtWords sought, Runnable checkp
     out.raw("]");
   }
 
-  private static String startOf(String text) {
-    if (text.length() <= MAX_MARKED_CHARS) {
-      return text;
+  private BitSet marksIn(String text, Field field, Hit hit) {
+    int end = 0;
+    for (int left = MAX_MARKED_CHARS; left > 0 && end < text.length(); left--) {
+      end += Character.charCount(text.codePointAt(end));
     }
-    // Half of a word might be taken for another word.
-    int space = text.lastIndexOf(' ', MAX_MARKED_CHARS);
-    return text.substring(0, space > 0 ? space : text.offsetByCodePoints(MAX_MARKED_CHARS, -1));
+    String start = text.substring(0, Math.min(text.length(), end + CONTEXT_CHARS));
+    return new Occurrences(start, end, field, analysis, checkpoint)
+        .of(words -> sought.formsAmong(words, hit.segment(), hit.doc()));
   }
 
-  private String html(String text, Field field) {
-    BitSet marked = new Occurrences(startOf(text), field, analysis, checkpoint).of(sought);
+  private static String html(String text, BitSet marked) {
     StringBuilder html = new StringBuilder(text.length() + 32);
     for (int at = 0; at < text.length(); at++) {
       if (marked.get(at) && (at == 0 || !marked.get(at - 1))) {

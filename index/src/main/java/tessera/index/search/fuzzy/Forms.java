@@ -74,9 +74,19 @@ final class Forms {
     named = listings;
   }
 
-  /** Adds those of a text's words that have a start, or that make up a whole phrase. */
-  void addAmong(Set<String> ofText, Set<String> found) {
-    phrases.stream().filter(ofText::containsAll).forEach(found::addAll);
+  /**
+   * Adds those of the words of one of a listing's texts that have a start, or are of a phrase that
+   * the listing has whole.
+   */
+  void addAmong(Set<String> ofText, Listing listing, Set<String> found) {
+    int term = 0;
+    for (List<String> phrase : phrases) {
+      List<String> here = phrase.stream().filter(ofText::contains).toList();
+      if (here.size() == phrase.size() || (!here.isEmpty() && has(listing, term, phrase.size()))) {
+        found.addAll(here);
+      }
+      term += phrase.size();
+    }
     if (!starts.isEmpty()) {
       ofText.stream().filter(word -> hasStartOf(Term.word(new BytesRef(word)))).forEach(found::add);
     }
@@ -128,6 +138,12 @@ final class Forms {
         holders.addPool(new IntsRef(new int[] {PostingList.posting(listing.doc, 1)}, 0, 1));
       }
     }
+  }
+
+  private boolean has(Listing listing, int firstTerm, int length) {
+    List<Postings> lists = listsOf(listing.segment, firstTerm, length);
+    return !lists.isEmpty()
+        && lists.stream().allMatch(list -> list.keep(new int[] {listing.doc}, 1) == 1);
   }
 
   /** Those of a phrase's words, or none if the segment lacks one. */

@@ -113,10 +113,9 @@ public final class MatchTiers {
 
   /** Null if the query has no whole words, or no exact match. */
   public @Nullable WholeMatches whole() {
-    List<String> words = query.parsed().wholeWords();
-    return words.isEmpty() || exact().isEmpty()
+    return query.parsed().wholeWords().isEmpty() || exact().isEmpty()
         ? null
-        : new WholeMatches(view, words, exact(), this::narrowed, batch);
+        : new WholeMatches(view, wording.wholeWords(), exact(), this::narrowed, batch);
   }
 
   /** Those that lack fewer words come first. */

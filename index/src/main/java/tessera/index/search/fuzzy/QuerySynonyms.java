@@ -31,11 +31,15 @@ final class QuerySynonyms {
   }
 
   /** As {@link Synonyms#forEachOf}. */
-  void forEach(Consumer<Alternative> found) {
+  void forEach(Consumer<Alternative> found, Consumer<Alternative> completed) {
     if (rules == null) {
       kept.of(KeptSynonyms.AS_TYPED).forEach(found);
+      kept.of(KeptSynonyms.COMPLETED).forEach(completed);
     } else {
-      rules.forEachOf(query, found.andThen(synonym -> kept.add(KeptSynonyms.AS_TYPED, synonym)));
+      rules.forEachOf(
+          query,
+          found.andThen(synonym -> kept.add(KeptSynonyms.AS_TYPED, synonym)),
+          completed.andThen(synonym -> kept.add(KeptSynonyms.COMPLETED, synonym)));
     }
   }
 

@@ -105,12 +105,13 @@ final class QueryTerm {
     return mayHaveTypos ? slips(batch).with(holders, index) : holders;
   }
 
-  /** Those of a text's words that count as having it. */
-  Set<String> formsAmong(Set<String> ofText, boolean loosely, DocBatch batch) {
+  /** Those of the words of one of a listing's texts that count towards having it. */
+  Set<String> formsAmong(
+      Set<String> ofText, Forms.Listing listing, boolean loosely, DocBatch batch) {
     Set<String> found = new HashSet<>();
-    exact.addAmong(ofText, found);
+    exact.addAmong(ofText, listing, found);
     if (loosely) {
-      guessed.addAmong(ofText, found);
+      guessed.addAmong(ofText, listing, found);
       for (String other : ofText) {
         if ((mayHaveTypos && slips(batch).includes(other))
             || (nearStarts != null && nearStarts.includes(other))) {

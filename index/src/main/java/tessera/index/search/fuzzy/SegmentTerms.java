@@ -98,6 +98,18 @@ public final class SegmentTerms {
     return !holders.isEmpty() && holders.keep(batch.docs, 1) == 1;
   }
 
+  /** Whether one listing's headline has every word, perhaps with typos. */
+  boolean hasAllLooselyInHeadline(int doc) {
+    for (int word = 0; word < words.size(); word++) {
+      UnionPostings holders = loose(word);
+      batch.docs[0] = doc;
+      if (holders.keepHeadline(batch.docs, 1) == 0) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   /** Whether any listing that is not deleted has a word with no typo. */
   boolean hasLiveHolder(int word) {
     UnionPostings holders = exact(word);

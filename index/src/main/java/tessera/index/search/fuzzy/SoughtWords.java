@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import tessera.index.search.plan.DocBatch;
+import tessera.index.segment.Segment;
 
 /** A query's distinct words, with all that each stands for in one search. */
 public final class SoughtWords {
@@ -32,8 +33,26 @@ public final class SoughtWords {
     return lacked;
   }
 
-  /** For each, those of a text's words that count as having it. There may be none. */
-  public List<Set<String>> formsAmong(Set<String> ofText) {
-    return words.stream().map(word -> word.formsAmong(ofText, loose, batch)).toList();
+  public int count() {
+    return words.size();
+  }
+
+  /** Whether typos count in this search, and with them a listing's headline has every word. */
+  public boolean areLooselyInHeadline(Segment segment, int doc) {
+    return loose && segments.get(indexOf(segment)).hasAllLooselyInHeadline(doc);
+  }
+
+  /** For each, those of the words of one of a listing's texts that count towards having it. */
+  public List<Set<String>> formsAmong(Set<String> ofText, Segment segment, int doc) {
+    Forms.Listing listing = new Forms.Listing(indexOf(segment), doc);
+    return words.stream().map(word -> word.formsAmong(ofText, listing, loose, batch)).toList();
+  }
+
+  private int indexOf(Segment segment) {
+    int index = 0;
+    while (!segments.get(index).live.segment().equals(segment)) {
+      index++;
+    }
+    return index;
   }
 }

@@ -3,17 +3,13 @@ package tessera.index.search.fuzzy;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiFunction;
-import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
-import tessera.index.postings.Postings;
 import tessera.index.search.plan.Demand;
 import tessera.index.search.plan.DocBatch;
 import tessera.index.search.plan.DocFilter;
 import tessera.index.search.plan.Matches;
 import tessera.index.search.plan.UnionPostings;
 import tessera.index.segment.IndexView;
-import tessera.index.segment.TermFinder;
-import tessera.index.terms.Term;
 
 /**
  * The exact matches that come first in {@code best_match}: their headline has every word, and the
@@ -34,32 +30,28 @@ public final class WholeMatches {
    */
   WholeMatches(
       IndexView view,
-      List<String> words,
+      List<Forms> words,
       List<Matches> exact,
       BiFunction<Integer, Demand, @Nullable Matches> narrowed,
       DocBatch batch) {
     this.batch = batch;
-    List<Term> terms = new ArrayList<>(words.size());
-    words.forEach(word -> terms.add(Term.word(new BytesRef(word))));
-    TermFinder finder = TermFinder.of(view, terms);
     for (Matches part : exact) {
       int index = 0;
       while (!view.segments().get(index).segment().equals(part.plan.live().segment())) {
         index++;
       }
-      finder.findEachIn(index);
-      List<UnionPostings> holders = new ArrayList<>(terms.size());
-      List<DocFilter> tests = new ArrayList<>(terms.size());
-      for (int term = 0; term < terms.size(); term++) {
-        Postings list = finder.postings(index, term);
-        if (list != null && list.hasHeadline()) {
-          holders.add(new UnionPostings(part.plan.live().segment().size(), batch));
-          holders.getLast().add(list);
-          tests.add(list::keepHeadline);
+      List<UnionPostings> holders = new ArrayList<>(words.size());
+      List<DocFilter> tests = new ArrayList<>(words.size());
+      for (Forms word : words) {
+        UnionPostings union = new UnionPostings(part.plan.live().segment().size(), batch);
+        word.addTo(union, index, batch);
+        if (!union.isEmpty() && union.mayHaveHeadline()) {
+          holders.add(union);
+          tests.add(union::keepHeadline);
         }
       }
       Matches candidates = null;
-      if (holders.size() == terms.size()) {
+      if (holders.size() == words.size()) {
         // Matches that are all known are just sifted. Of many, a rare whole word should lead.
         candidates =
             part.isComplete() ? part : narrowed.apply(index, new Demand(holders, List.of()));

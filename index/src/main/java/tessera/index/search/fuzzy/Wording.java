@@ -7,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tessera.index.postings.Postings;
 import tessera.index.search.plan.DocBatch;
@@ -64,7 +65,7 @@ final class Wording {
     Synonyms rules = leniency.synonyms() ? view.synonyms() : Synonyms.NONE;
     synonyms = new QuerySynonyms(this.query, rules, ofCursor);
     // They are not listed, since a long query that repeats a phrase may have millions.
-    synonyms.forEach(_ -> countAlternative());
+    synonyms.forEach(_ -> countAlternative(), _ -> countAlternative());
     hasSynonyms = alternativeCount > 0;
     this.query.ids().forEach(this::findListing);
   }
@@ -101,6 +102,34 @@ final class Wording {
 
   int wordCount() {
     return distinct.size();
+  }
+
+  /**
+   * The ways to have each of the query's {@linkplain ParsedQuery#wholeWords whole words}. Analysis
+   * 2 has only the word itself, since nodes of an earlier release may share its snapshots.
+   */
+  List<Forms> wholeWords() {
+    List<Forms> all = new ArrayList<>(query.wholeWords().size());
+    for (Alternative whole : query.wholeWords()) {
+      Forms forms = new Forms(view);
+      forms.add(whole.words());
+      if (view.schema().analysis().isRevised()) {
+        Consumer<Alternative> offer =
+            other -> {
+              countAlternative();
+              if (query.standsFor(whole, other)) {
+                forms.add(other.words());
+              }
+            };
+        forms.name(named);
+        query.alternatives().forEach(offer);
+        if (hasSynonyms) {
+          synonyms.forEach(offer, _ -> countAlternative());
+        }
+      }
+      all.add(forms);
+    }
+    return all;
   }
 
   /**
@@ -198,7 +227,7 @@ final class Wording {
     distinct.forEach(term -> term.exact.name(named));
     query.alternatives().forEach(this::addExact);
     if (hasSynonyms) {
-      synonyms.forEach(this::addExact);
+      synonyms.forEach(this::addExact, this::addExact);
     }
     for (Alternative start : query.completions()) {
       byPlace

@@ -34,7 +34,11 @@ final class Reranked implements Sequence {
     List<Entry> best = inner.first(size, matches, null);
     edge = best.size() < size ? null : best.getLast().place();
     List<Score> scored =
-        scorer.score(best.stream().map(Entry::hit).toList(), matches.query(), relevance);
+        scorer.score(
+            best.stream().map(Entry::hit).toList(),
+            matches.query(),
+            matches.tiers().soughtWords(),
+            relevance);
     for (int i = 0; i < best.size(); i++) {
       window.add(best.get(i).under(new SortKey(-scored.get(i).total(relevance), false)));
       scores.put(best.get(i).hit(), scored.get(i));

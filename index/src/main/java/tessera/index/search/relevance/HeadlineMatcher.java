@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import tessera.index.search.request.Signal;
+import tessera.index.text.Analysis;
 import tessera.index.text.Plurals;
 import tessera.index.text.Tokens;
 
@@ -28,6 +29,7 @@ final class HeadlineMatcher {
   private final @Nullable String start;
 
   private final int lastWord;
+  private final Analysis analysis;
 
   // Of the present listing.
   private final BitSet heldPairs = new BitSet();
@@ -35,7 +37,8 @@ final class HeadlineMatcher {
   private int titleTokens;
   private int titleTokensAsked;
 
-  HeadlineMatcher(String query, boolean prefix) {
+  HeadlineMatcher(String query, boolean prefix, Analysis analysis) {
+    this.analysis = analysis;
     List<String> tokens = Tokens.of(query);
     int previous = NONE;
     for (String token : tokens) {
@@ -65,7 +68,7 @@ final class HeadlineMatcher {
       return;
     }
     int previous = NONE;
-    for (String token : Tokens.of(takeStartOf(text))) {
+    for (String token : Tokens.of(analysis.shown(takeStartOf(text)))) {
       int word = words.hold(Plurals.fold(token));
       if (word != NONE) {
         forms.hold(token);

@@ -9,6 +9,7 @@ import tessera.index.schema.Field;
 import tessera.index.schema.FieldType;
 import tessera.index.search.collect.Hit;
 import tessera.index.search.fuzzy.Nearness;
+import tessera.index.search.fuzzy.SoughtWords;
 import tessera.index.search.plan.DocBatch;
 import tessera.index.search.plan.Membership;
 import tessera.index.search.request.Query;
@@ -24,12 +25,15 @@ public record Scorer(IndexView view, DocBatch batch, Runnable checkpoint) {
    *
    * @param window with the keys of {@code best_match}
    */
-  public List<Score> score(List<Hit> window, Query query, Relevance relevance) {
+  public List<Score> score(List<Hit> window, Query query, SoughtWords sought, Relevance relevance) {
     List<Score> scores = new ArrayList<>(window.size());
     window.forEach(_ -> scores.add(new Score()));
-    HeadlineMatcher matcher = new HeadlineMatcher(query.text(), query.leniency().prefix());
+    if (sought.count() > 0) {
+      addNearness(window, sought, scores);
+    }
+    HeadlineMatcher matcher =
+        new HeadlineMatcher(query.text(), query.leniency().prefix(), view.schema().analysis());
     if (matcher.wordCount() > 0) {
-      addNearness(window, matcher.wordCount(), scores);
       addHeadlines(window, matcher, scores);
     }
     addRanks(window, scores);
@@ -45,12 +49,17 @@ public record Scorer(IndexView view, DocBatch batch, Runnable checkpoint) {
   }
 
   /** It counts in half words, since that is what any typos cost. */
-  private static void addNearness(List<Hit> window, int wordCount, List<Score> scores) {
+  private static void addNearness(List<Hit> window, SoughtWords sought, List<Score> scores) {
     for (int i = 0; i < window.size(); i++) {
-      Nearness nearness = Nearness.of(window.get(i).key(), window.get(i).lowerTier());
-      int halves = 2 * (wordCount - nearness.wordsLacked()) - (nearness.hasTypo() ? 1 : 0);
-      scores.get(i).set(Signal.WORDS, Math.max(0, halves), 2L * wordCount);
-      scores.get(i).set(Signal.HEADLINE, nearness.hasAllInHeadline() ? 1 : 0, 1);
+      Hit hit = window.get(i);
+      Nearness nearness = Nearness.of(hit.key(), hit.lowerTier());
+      int halves = 2 * (sought.count() - nearness.wordsLacked()) - (nearness.hasTypo() ? 1 : 0);
+      scores.get(i).set(Signal.WORDS, halves, 2L * sought.count());
+      // The tier of an exact match leaves typos out of account.
+      boolean inHeadline =
+          nearness.hasAllInHeadline()
+              || (hit.lowerTier() && sought.areLooselyInHeadline(hit.segment(), hit.doc()));
+      scores.get(i).set(Signal.HEADLINE, inHeadline ? 1 : 0, 1);
     }
   }
 

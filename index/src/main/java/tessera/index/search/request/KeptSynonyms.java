@@ -20,7 +20,7 @@ import tessera.index.text.Analysis;
  * long   fingerprint of the rules
  * short  how many synonyms follow, or -1 if they were too many to keep
  *        for each:
- * short    the place of the word that had a typo, or -1
+ * short    the place of the word that had a typo, or {@link #AS_TYPED} or {@link #COMPLETED}
  * short    from, and
  * short    to, the places of the words that it stands for
  * short    the length of
@@ -30,6 +30,9 @@ import tessera.index.text.Analysis;
 public final class KeptSynonyms {
   /** In place of the word with a typo, for a synonym of the words as they were typed. */
   public static final int AS_TYPED = -1;
+
+  /** The same, for one of a phrase that they are the start of. */
+  public static final int COMPLETED = -2;
 
   /** A cursor must fit in a URL. */
   private static final int MAX_BYTES = 1_500;
@@ -62,7 +65,7 @@ public final class KeptSynonyms {
 
   public void add(int typo, Alternative synonym) {
     Kept one = new Kept(typo, synonym);
-    if (areAll() && kept.add(one)) {
+    if (areAll() && !kept.contains(new Kept(AS_TYPED, synonym)) && kept.add(one)) {
       bytes += synonym.to() > Short.MAX_VALUE ? MAX_BYTES + 1 : BYTES_OF_EACH + one.words().length;
     }
   }

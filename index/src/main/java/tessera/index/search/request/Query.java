@@ -183,7 +183,7 @@ public final class Query {
     fingerprint.add(order.code());
     leniency.addTo(fingerprint, parsed);
     parsed.alternatives().forEach(other -> fingerprint.add(other.words().hashCode()));
-    parsed.wholeWords().forEach(word -> fingerprint.add(word.hashCode()));
+    parsed.wholeWords().forEach(whole -> fingerprint.add(whole.words().getFirst().hashCode()));
     return fingerprint.value();
   }
 }
