@@ -24,10 +24,7 @@ final class GermanCompounds {
           "uhr", "hut", "rad", "tür", "tuer", "bad", "tee", "set", "box", "eis", "gas", "öl",
           "oel");
 
-  /**
-   * Most cuts before a vowel are inside a word ("Bettd-ecke"). So one is made only before the
-   * starts listed here, or after letters that seldom start a syllable.
-   */
+  /** Before these, and the commonest starts with a vowel, any {@link #END} will do. */
   private static final Pattern START =
       Pattern.compile(
           "(?:sch[lmnrw]?|s[ptkc]r?|pf[lr]?|[bcfgk][lr]|[dptw]r|pl|kn|[zst]w|[cprst]h|s[lmn]|qu"
@@ -42,6 +39,22 @@ final class GermanCompounds {
       Pattern.compile(
           "[aeiouyäöü]h?[lmnr]{0,2}(?:sch|ch|ck|pf|tz|ss|ff|tt|[pts]h|gd|[b-z])?s?[tz]?s?$");
 
+  /**
+   * Before any other vowel, the letters must be such as really end words. "Wolld" and "Handyh" are
+   * not, so a "Wolldecke" has no "Ecke", nor a "Handyhalter" an "Alter".
+   */
+  private static final Pattern END_BEFORE_VOWEL =
+      Pattern.compile(
+          "(?:[aeiouyäöü]h?(?:[lmnr]|ll|mm|nn|rr|l[bdfgkmptz]|n[dfgktz]|r[bdfgklmnptz]|[lnr]?s?ch"
+              + "|m[dpt]|m?pf|ck|tz|ss|ff|tt|pp|(?:ch|[fkpsx]|[lnr]s)t|[bdfgkpstvxz])|[eou]h)s?$"
+              + "|[^aeiouäöü][aeioy]$|(?:au|ee|ei|eu|ie)$");
+
+  /** The two letters are one sound, or the vowel starts an ending and no word. */
+  private static final Pattern INSIDE_WORD =
+      Pattern.compile(
+          "(?<=[ae])[iu]|(?<=ä)u|(?:isch|ung|erin|ier|ig|ik|ion|ität|iv|er|el|en|ell|ett|al|or|at|ur)"
+              + "(?:e[mnrs]?|s|nen)?$");
+
   /** An s may only link two words, as in "Arbeitsschuh". */
   private static final Pattern LINK = Pattern.compile("(?<=ung|heit|keit|ion|beit|tag|icht)s$");
 
@@ -54,15 +67,22 @@ final class GermanCompounds {
 
   private GermanCompounds() {}
 
-  /** What lies between any two cuts or ends. Takes small letters, with their umlauts. */
+  /**
+   * @param isDoubtful whether it is before a vowel, and is no likely {@link #START}
+   */
+  private record Cut(int at, boolean isDoubtful) {}
+
+  /**
+   * What lies between any two cuts or ends, unless both are doubtful. Takes small letters, with their umlauts.
+   */
   static List<String> partsOf(String word) {
-    List<Integer> cuts = word.length() > MAX_LETTERS ? List.of() : cutsOf(word);
+    List<Cut> cuts = word.length() > MAX_LETTERS ? List.of() : cutsOf(word);
     List<String> parts = new ArrayList<>();
     for (int first = 0; first < cuts.size(); first++) {
       for (int last = first + 1; last < cuts.size(); last++) {
-        String part = word.substring(cuts.get(first), cuts.get(last));
+        String part = word.substring(cuts.get(first).at, cuts.get(last).at);
         part = last < cuts.size() - 1 ? LINK.matcher(part).replaceFirst("") : part;
-        if (isLongEnough(part) && part.length() < word.length()) {
+        if (isLongEnough(part) && part.length() < word.length() && !(cuts.get(first).isDoubtful && cuts.get(last).isDoubtful)) {
           parts.add(part);
         }
       }
@@ -71,23 +91,30 @@ final class GermanCompounds {
   }
 
   /** With both its ends. */
-  private static List<Integer> cutsOf(String word) {
-    List<Integer> cuts = new ArrayList<>(List.of(0));
+  private static List<Cut> cutsOf(String word) {
+    List<Cut> cuts = new ArrayList<>(List.of(new Cut(0, false)));
     Matcher start = START.matcher(word).useTransparentBounds(true);
     Matcher suffix = SUFFIX.matcher(word).useTransparentBounds(true);
     Matcher end = END.matcher(word);
     for (int cut = 2; cut < word.length() - 1; cut++) {
       String last = word.substring(cut);
+      boolean isLikely = start.region(cut, word.length()).lookingAt() || SHORT_WORDS.contains(last);
       if ((cut >= MIN_FIRST_LETTERS || SHORT_WORDS.contains(word.substring(0, cut)))
           && isLongEnough(last)
-          && (start.region(cut, word.length()).lookingAt() || SHORT_WORDS.contains(last))
+          && (isLikely || mayStartWithVowel(word, cut))
           && !suffix.region(cut, word.length()).matches()
           && end.region(0, cut).find()) {
-        cuts.add(cut);
+        cuts.add(new Cut(cut, !isLikely));
       }
     }
-    cuts.add(word.length());
+    cuts.add(new Cut(word.length(), false));
     return cuts;
+  }
+
+  private static boolean mayStartWithVowel(String word, int cut) {
+    return "aeiouäöü".indexOf(word.charAt(cut)) >= 0
+        && END_BEFORE_VOWEL.matcher(word).region(0, cut).find()
+        && !INSIDE_WORD.matcher(word).useTransparentBounds(true).region(cut, word.length()).lookingAt();
   }
 
   private static boolean isLongEnough(String part) {

@@ -18,8 +18,13 @@ record Piece(Kind kind, int start, String text, String gap) {
     WORD,
     /** A run in a script that does not mark where its words end, such as Japanese. */
     UNSPACED,
+    /** From version 3 on, such a run in which some letter has a vowel or a tone as a mark. */
+    MARKED,
     EMOJI
   }
+
+  /** No letter has more, and a word's length has a limit. */
+  private static final int MAX_MARKS = 8;
 
   private static final String LINKS = "-./&+'";
 
@@ -27,10 +32,15 @@ record Piece(Kind kind, int start, String text, String gap) {
   static final Set<String> ELIDED =
       Set.of("l", "d", "qu", "un", "all", "dall", "dell", "nell", "sull");
 
-  /** The words of a query's run of an unspaced script. */
-  static List<String> pairsOf(String run) {
-    List<String> pairs = new ArrayList<>();
-    new Piece(Kind.UNSPACED, 0, run, "").queryWords(pairs::add);
+  /** The words of a query's run of an unspaced script, given its {@link #characters}. */
+  static List<String> pairsOf(List<String> characters) {
+    if (characters.size() < 2) {
+      return new ArrayList<>(characters);
+    }
+    List<String> pairs = new ArrayList<>(characters.size());
+    for (int i = 1; i < characters.size(); i++) {
+      pairs.add(characters.get(i - 1) + characters.get(i));
+    }
     return pairs;
   }
 
@@ -41,17 +51,26 @@ record Piece(Kind kind, int start, String text, String gap) {
         String owner = isPossessive() ? text.substring(0, text.length() - 2) : text;
         words.accept(Plurals.fold(owner.replace("'", "")));
       }
-      case UNSPACED -> grams(Math.min(2, text.codePointCount(0, text.length())), words);
+      case UNSPACED, MARKED -> pairsOf(characters()).forEach(words);
       case EMOJI -> words.accept(text);
     }
   }
 
-  /** Every run of so many characters. */
-  void grams(int size, Consumer<String> words) {
-    int[] characters = text.codePoints().toArray();
-    for (int i = 0; i + size <= characters.length; i++) {
-      words.accept(new String(characters, i, size));
+  boolean isUnspaced() {
+    return kind == Kind.UNSPACED || kind == Kind.MARKED;
+  }
+
+  /** In a {@link Kind#MARKED} run, a letter and its marks are one. */
+  List<String> characters() {
+    List<String> characters = new ArrayList<>(text.length());
+    for (int from = 0, to; from < text.length(); from = to) {
+      to = text.offsetByCodePoints(from, 1);
+      while (kind == Kind.MARKED && to < text.length() && to - from <= MAX_MARKS && Splitter.isUnspacedMark(text.charAt(to))) {
+        to++;
+      }
+      characters.add(text.substring(from, to));
     }
+    return characters;
   }
 
   int end() {

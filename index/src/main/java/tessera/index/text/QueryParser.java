@@ -59,7 +59,7 @@ final class QueryParser {
         query.typed(),
         starts,
         spellings.alternatives(),
-        starts.isEmpty() ? List.of() : QueryStarts.of(query),
+        starts.isEmpty() ? QueryStarts.ofUnspaced(query, unfinished) : QueryStarts.of(query),
         spellings.fallbacks(),
         query.links(),
         whole.isEmpty() ? wholeStart(words, starts) : whole,

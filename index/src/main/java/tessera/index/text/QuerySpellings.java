@@ -37,8 +37,8 @@ final class QuerySpellings {
         .ifPresent(this::addOfWords);
     Quantities.read(query.folded, pieces, this::addQuantity);
     for (int i = 0; i < pieces.size(); i++) {
-      if (pieces.get(i).kind() == Kind.UNSPACED) {
-        UnspacedRun run = new UnspacedRun(pieces.get(i).text(), query.firstWordOf(i));
+      if (pieces.get(i).isUnspaced()) {
+        UnspacedRun run = new UnspacedRun(pieces.get(i).characters(), query.firstWordOf(i));
         run.addBreaks(alternatives, fallbacks);
         if (unfinished && i == pieces.size() - 1) {
           run.addContinuations(alternatives);

@@ -14,6 +14,8 @@ final class QueryStarts {
   /** "3/1" is on the way to 3/16. */
   private static final Pattern HALF_FRACTION = Pattern.compile("(?<![\\w.,])\\d\\d?/\\d$");
 
+  private static final Pattern HALF_SIZE = Pattern.compile("x\\d\\d?/\\d$");
+
   private final QueryText query;
   private final List<Alternative> starts = new ArrayList<>(0);
 
@@ -33,7 +35,32 @@ final class QueryStarts {
       all.add(fraction.group(), fraction.group());
     }
     all.addJoins();
+    all.addSize();
     return all.starts;
+  }
+
+  /** The last letter of a run of Thai, or the like, may yet get its marks. */
+  static List<Alternative> ofUnspaced(QueryText query, boolean unfinished) {
+    Piece last = query.pieces().getLast();
+    int count = query.words().size();
+    return unfinished
+            && query.analysis.isRevised()
+            && last.isUnspaced()
+            && Splitter.takesMarks(last.text().codePointBefore(last.text().length()))
+        ? List.of(new Alternative(count - 1, count, List.of(query.words().getLast().word())))
+        : List.of();
+  }
+
+  /** "10x3/1" is on the way to 10x3/16, which from version 3 on is one word. */
+  private void addSize() {
+    List<Piece> pieces = query.pieces();
+    int last = pieces.size() - 1;
+    if (query.analysis.isRevised() && last > 0 && pieces.get(last - 1).gap().equals("/")) {
+      String size = pieces.get(last - 1).typed() + "/" + pieces.get(last).typed();
+      if (HALF_SIZE.matcher(size).find()) {
+        starts.add(new Alternative(query.firstWordOf(last - 1), query.words().size(), List.of(size)));
+      }
+    }
   }
 
   /** Takes the end of the query. */

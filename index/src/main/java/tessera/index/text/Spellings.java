@@ -78,8 +78,8 @@ final class Spellings {
       piece.queryWords(words);
       switch (piece.kind()) {
         case WORD -> spellings.takeApart(piece);
-        case UNSPACED -> {
-          piece.grams(1, words);
+        case UNSPACED, MARKED -> {
+          piece.characters().forEach(words);
           spellings.join();
         }
         case EMOJI -> spellings.join();

@@ -26,6 +26,7 @@ final class Splitter {
               "[[[:scx=Han:][:scx=Hiragana:][:scx=Katakana:][:sc=Hangul:][:lb=SA:]]"
                   + "&[[:L:][:M:][:N:]]]")
           .freeze();
+  private static final UnicodeSet TAKES_MARKS = new UnicodeSet("[:lb=SA:]").freeze();
   private static final UnicodeSet SPACED = new UnicodeSet("[[:L:][:M:][:N:]]").freeze();
   private static final UnicodeSet MARKS = new UnicodeSet("[:M:]").freeze();
   private static final UnicodeSet NEWER_MARKS = new UnicodeSet("[[:M:]-[:age=12.1:]]").freeze();
@@ -65,7 +66,22 @@ final class Splitter {
     }
     StringBuilder known = new StringBuilder(folded.length());
     folded.codePoints().forEach(c -> known.appendCodePoint(standInFor(c)));
-    return split(folded, known.toString());
+    List<Piece> pieces = split(folded, known.toString());
+    pieces.replaceAll(
+        piece ->
+            piece.kind() == Kind.UNSPACED && piece.text().chars().anyMatch(Splitter::isUnspacedMark)
+                ? new Piece(Kind.MARKED, piece.start(), piece.text(), piece.gap())
+                : piece);
+    return pieces;
+  }
+
+  /** Whether it is of Thai, Lao, Khmer, Burmese or a script like those. */
+  static boolean takesMarks(int c) {
+    return TAKES_MARKS.contains(c);
+  }
+
+  static boolean isUnspacedMark(int c) {
+    return takesMarks(c) && MARKS.contains(c);
   }
 
   static boolean isUnspaced(int c) {

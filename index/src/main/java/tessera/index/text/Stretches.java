@@ -17,7 +17,8 @@ import org.apache.lucene.util.BytesRefBuilder;
  * punctuation around it, and only the others go through the rules.
  *
  * <p>From version 2 on, rules also reach across the x of a size and a lone ampersand, and a plus or
- * a sharp after a word is more than punctuation. From version 3 on, they reach back from "plus".
+ * a sharp after a word is more than punctuation. From version 3 on, they reach back from "plus", and
+ * across an ampersand or an x that has a space on one side only.
  */
 final class Stretches {
   private static final long EACH_BYTE = 0x0101_0101_0101_0101L;
@@ -106,7 +107,7 @@ final class Stretches {
    * letter.
    */
   private void add(int from, int to, int wordFrom, int wordTo, boolean allLetters) {
-    if (analysis.isRevised() && isPlus(wordFrom)) {
+    if (analysis.isRevised() && reachesBack(wordFrom)) {
       plain = false;
     } else if (closesWithLetter) {
       emitStretch();
@@ -117,6 +118,16 @@ final class Stretches {
     }
     end = to;
     closesWithLetter = Ascii.isLetter(lowered[wordTo - 1]);
+  }
+
+  /** Whether the word at an index makes one with those before: "S24 Plus", "H& M", "3cm x4cm". */
+  private boolean reachesBack(int at) {
+    for (int before = at - 1; before >= 0 && !Ascii.isLetter(lowered[before]); before--) {
+      if (lowered[before] == '&') {
+        return true;
+      }
+    }
+    return isPlus(at) || (lowered[at] == 'x' && !plain && !Ascii.isLetter(lowered[at + 1]));
   }
 
   private boolean isPlus(int at) {

@@ -7,11 +7,11 @@ import java.util.List;
  * its one character.
  */
 final class UnspacedRun {
-  private final int[] characters;
+  private final List<String> characters;
   private final int firstWord;
 
-  UnspacedRun(String text, int firstWord) {
-    characters = text.codePoints().toArray();
+  UnspacedRun(List<String> characters, int firstWord) {
+    this.characters = characters;
     this.firstWord = firstWord;
   }
 
@@ -20,15 +20,16 @@ final class UnspacedRun {
    * then missing, and the pairs on either side stand in for it.
    */
   void addBreaks(List<Alternative> alternatives, List<Alternative> fallbacks) {
-    for (int cut = 1; cut < characters.length && characters.length > 2; cut++) {
-      int before = leastWordLength(characters[cut - 1]);
-      int after = leastWordLength(characters[cut]);
-      if (cut >= before && cut + after <= characters.length) {
+    int count = characters.size();
+    for (int cut = 1; cut < count; cut++) {
+      int before = leastWordLength(cut - 1, -1);
+      int after = leastWordLength(cut, 1);
+      if (cut >= before && cut + after <= count) {
         alternatives.add(around(cut, before, after));
-      } else if (cut == 1 && Scripts.isHan(characters[0])) {
+      } else if (count > 2 && cut == 1 && Scripts.isHan(letterAt(0))) {
         // A word of one character is likelier to be met by chance.
         fallbacks.add(around(cut, 1, 2));
-      } else if (cut == characters.length - 1 && Scripts.isHan(characters[cut])) {
+      } else if (count > 2 && cut == count - 1 && Scripts.isHan(letterAt(cut))) {
         fallbacks.add(around(cut, 2, 1));
       }
     }
@@ -36,23 +37,37 @@ final class UnspacedRun {
 
   /** What its last word may become, if it is Korean and still being typed. */
   void addContinuations(List<Alternative> alternatives) {
-    int last = characters.length - 1;
+    int last = characters.size() - 1;
     int word = firstWord + Math.max(0, last - 1);
-    String before = last == 0 ? "" : Character.toString(characters[last - 1]);
-    for (String rest : Hangul.continuations(characters[last])) {
-      alternatives.add(new Alternative(word, word + 1, Piece.pairsOf(before + rest)));
+    String before = last == 0 ? "" : characters.get(last - 1);
+    for (String rest : Hangul.continuations(letterAt(last))) {
+      List<String> longer = (before + rest).codePoints().mapToObj(Character::toString).toList();
+      alternatives.add(new Alternative(word, word + 1, Piece.pairsOf(longer)));
     }
   }
 
   /** The pairs of so many characters on each side of a cut, in place of the pair across it. */
   private Alternative around(int cut, int before, int after) {
-    List<String> words = Piece.pairsOf(new String(characters, cut - before, before));
-    words.addAll(Piece.pairsOf(new String(characters, cut, after)));
+    List<String> words = Piece.pairsOf(characters.subList(cut - before, cut));
+    words.addAll(Piece.pairsOf(characters.subList(cut, cut + after)));
     return new Alternative(firstWord + cut - 1, firstWord + cut, words);
   }
 
-  /** Kana and the letters of Thai carry less than a character of Chinese or Korean does. */
-  private static int leastWordLength(int character) {
-    return Scripts.isHan(character) || Hangul.isSyllable(character) ? 2 : 3;
+  /**
+   * How many characters make a word, from one on in some direction. Kana and the letters of Thai
+   * carry less than a character of Chinese or Korean does, and a mark counts as a letter here.
+   */
+  private int leastWordLength(int first, int step) {
+    int lacking = Scripts.isHan(letterAt(first)) || Hangul.isSyllable(letterAt(first)) ? 2 : 3;
+    int length = 0;
+    for (int at = first; lacking > 0; at += step, length++) {
+      String character = at >= 0 && at < characters.size() ? characters.get(at) : " ";
+      lacking -= character.codePointCount(0, character.length());
+    }
+    return length;
+  }
+
+  private int letterAt(int index) {
+    return characters.get(index).codePointAt(0);
   }
 }

@@ -1,5 +1,6 @@
 package tessera.index.text;
 
+import java.util.regex.Pattern;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tessera.index.text.AnalysisTest.VERSIONS;
@@ -28,6 +29,9 @@ class AnalysisPropertiesTest {
    * So that a build repeats. This one reaches an umlaut beside marks that case folding reorders.
    */
   private static final String SEED = "6094837547172826754";
+
+  private static final Pattern LOPSIDED_AMPERSAND = Pattern.compile("[^ ]&\\s|\\s&[^ ]");
+  private static final Pattern LOPSIDED_TIMES = Pattern.compile("(?i)[a-z] x[^a-z ]");
 
   /** Fragments that the rules act on, mixed with any character at all. */
   @Provide
@@ -119,15 +123,30 @@ class AnalysisPropertiesTest {
   void shortCutForPlainWordsChangesNothing(@ForAll("texts") String text) {
     assertThat(indexWords(Analysis.OLDEST, text)).isEqualTo(byTheRules(Analysis.OLDEST, text));
 
-    // The later rules also reach across gaps that no document promises, as in "H& M".
     for (Analysis later : VERSIONS.subList(1, VERSIONS.size())) {
-      String shown = later.shown(new BytesRef(text.replaceAll("\\p{Cs}", " "))).utf8ToString();
-      assertThat(indexWords(later, text)).isSubsetOf(byTheRules(later, shown));
+      String shown = later.shown(text.replaceAll("\\p{Cs}", " "));
+      Set<String> stored = new HashSet<>(indexWords(later, text));
+      Set<String> due = byTheRules(later, shown);
+      if (!later.isRevised()) {
+        due.removeIf(word -> !stored.contains(word) && isJoinThatVersion2Lacks(word, shown));
+      }
+      assertThat(stored).isEqualTo(due);
     }
 
     Set<String> asked = new LinkedHashSet<>();
     Splitter.split(Folding.fold(text)).forEach(piece -> piece.queryWords(asked::add));
     assertThat(queryWords(Analysis.OLDEST, text)).containsExactlyElementsOf(asked);
+  }
+
+  /** Its stored words are released, so it cannot be given those of "H& M" and "3cm x4cm". */
+  private static boolean isJoinThatVersion2Lacks(String word, String text) {
+    return (word.contains("&") && LOPSIDED_AMPERSAND.matcher(text).find())
+        || (word.matches(".*\\dx.*") && LOPSIDED_TIMES.matcher(text).find());
+  }
+
+  @Property(seed = SEED, tries = 30_000)
+  void shortCutForSymbolsChangesNothing(@ForAll("symbols") String text) {
+    shortCutForPlainWordsChangesNothing(text);
   }
 
   private static Set<String> byTheRules(Analysis analysis, String text) {
