@@ -175,9 +175,8 @@ class RelevanceTest extends ServerFixture {
   void aPartOfAScoreIsWhatTheManualSays(String title, String q, String part, String share)
       throws IOException {
     put(title, "teapot");
-    String search = "'q':'%s','sort':'relevance','scores':true,'match':'most','typos':true";
-    assertThat(answer(search.formatted(q) + ",'filter':{'id':'it'}").at("/scores/0/" + part))
-        .hasToString(share);
+    String search = "'q':'" + q + "','sort':'relevance','scores':true,'match':'most','typos':true";
+    assertThat(answer(search + ",'filter':{'id':'it'}").at("/scores/0/" + part)).hasToString(share);
   }
 
   /** Brackets stand for the marks. */

@@ -88,6 +88,16 @@ class EffortTest {
   }
 
   @Test
+  void theNewestAnalysisTakesSuchTags() {
+    rig.close();
+    rig = new Rig(directory.resolve("newest"));
+    rig.lead();
+    String text = "<br>" + "<?".repeat(490) + "soft warm coat ".repeat(60_000);
+
+    assertSaved(write("{'put':{'id':'a','description':'" + text + "'}}"));
+  }
+
+  @Test
   void fullBatchesOfOrdinaryWritesAreTaken() {
     String html =
         "<?xml version=1?><!--#echo--><p onclick=\\u0022a<b\\u0022>warm coat</p>".repeat(5);

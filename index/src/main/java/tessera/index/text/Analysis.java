@@ -85,9 +85,11 @@ public record Analysis(int version, List<Language> languages) {
   /** As {@link #indexWords(String, Language, Consumer)}, given UTF-8. */
   public void indexWords(BytesRef text, @Nullable Language language, Consumer<BytesRef> sink) {
     BytesRef shown = shown(text);
-    new Stretches(shown, this, sink).run();
+    Allowance allowance = new Allowance(shown.length);
+    new Stretches(shown, this, allowance, sink).run();
     if (language != null && isRevised()) {
-      Stems.index(shown.utf8ToString(), language, stem -> sink.accept(new BytesRef(stem)));
+      Stems.index(
+          shown.utf8ToString(), language, allowance, stem -> sink.accept(new BytesRef(stem)));
     } else if (language != null) {
       language.indexStems(shown.utf8ToString(), stem -> sink.accept(new BytesRef(stem)));
     }
@@ -134,12 +136,21 @@ public record Analysis(int version, List<Language> languages) {
     return new QueryParser(this, wellFormed(query), prefix).parse();
   }
 
-  /** Gives a stretch of a listing's text all its words. */
+  /** Gives a text with no HTML all its words, with no short cut. */
   void indexRules(String text, Consumer<String> words) {
-    addSpellings(text, words);
-    Folding.withUmlautsSpeltOut(text).ifPresent(speltOut -> addSpellings(speltOut, words));
-    if (isExtended()) {
-      ModelNames.addParts(isRevised() ? Folding.keepingCase(text) : text, words);
+    indexRules(
+        text, new Allowance(UnicodeUtil.calcUTF16toUTF8Length(text, 0, text.length())), words);
+  }
+
+  /** Gives a stretch of a listing's text all its words. */
+  void indexRules(String text, Allowance allowance, Consumer<String> words) {
+    addSpellings(text, allowance, words);
+    Folding.withUmlautsSpeltOut(text)
+        .ifPresent(speltOut -> addSpellings(speltOut, allowance, words));
+    if (isRevised()) {
+      ModelNames.addParts(Folding.keepingCase(text), allowance.always(words));
+    } else if (isExtended()) {
+      ModelNames.addParts(text, words);
     }
   }
 
@@ -160,13 +171,26 @@ public record Analysis(int version, List<Language> languages) {
     return isExtended() ? Symbols.SECOND.inQuery(pieces) : pieces;
   }
 
-  private void addSpellings(String text, Consumer<String> words) {
+  private void addSpellings(String text, Allowance allowance, Consumer<String> words) {
     String folded = fold(text);
     if (isRevised()) {
-      List<Piece> pieces = Symbols.THIRD.inListing(Splitter.splitByIcu(folded), words);
-      Spellings.revised(pieces, words);
-      Quantities.read(folded, pieces, quantity -> Spellings.of(quantity, pieces, words));
-      pieces.forEach(piece -> Plurals.hiddenStart(piece.typed()).ifPresent(words));
+      Consumer<String> always = allowance.always(words);
+      Consumer<String> extra = allowance.extra(words);
+      List<Piece> pieces = Symbols.THIRD.inListing(Splitter.splitByIcu(folded), always);
+      Spellings.revised(pieces, always);
+      pieces.forEach(piece -> Plurals.hiddenStart(piece.typed()).ifPresent(always));
+      Quantities.read(
+          folded,
+          pieces,
+          allowance::lasts,
+          quantity -> {
+            if (allowance.lasts()) {
+              Spellings.of(quantity, pieces, extra);
+            }
+            if (!allowance.lasts() && !quantity.isWritten()) {
+              always.accept(Plurals.fold(quantity.text()));
+            }
+          });
     } else if (isExtended()) {
       List<String> others =
           folded.length() > MAX_RESPELT_CHARS ? List.of() : Numbers.respellings(folded);

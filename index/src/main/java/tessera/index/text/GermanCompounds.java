@@ -65,34 +65,56 @@ final class GermanCompounds {
               + "|(?<=[aeu]k|[ep]las|[tr]as|[^e]is|kus|[mitrpb]a|[nhgml]e|[oy]p|[lr]i|an|uthen|iden"
               + "|[xiae]o|ero|ly)tisch)(?:e[mnrs]?)?");
 
-  private GermanCompounds() {}
-
   /**
    * @param isDoubtful whether it is before a vowel, and is no likely {@link #START}
    */
   private record Cut(int at, boolean isDoubtful) {}
 
-  /**
-   * What lies between any two cuts or ends, unless both are doubtful. Takes small letters, with their umlauts.
-   */
-  static List<String> partsOf(String word) {
-    List<Cut> cuts = word.length() > MAX_LETTERS ? List.of() : cutsOf(word);
+  private final String word;
+  private final List<Cut> cuts;
+
+  /** Takes small letters, with their umlauts. */
+  GermanCompounds(String word) {
+    this.word = word;
+    cuts = word.length() > MAX_LETTERS ? List.of() : cutsOf(word);
+  }
+
+  /** What lies after each cut, and before it. */
+  List<String> outerParts() {
     List<String> parts = new ArrayList<>();
-    for (int first = 0; first < cuts.size(); first++) {
-      for (int last = first + 1; last < cuts.size(); last++) {
-        String part = word.substring(cuts.get(first).at, cuts.get(last).at);
-        part = last < cuts.size() - 1 ? LINK.matcher(part).replaceFirst("") : part;
-        if (isLongEnough(part) && part.length() < word.length() && !(cuts.get(first).isDoubtful && cuts.get(last).isDoubtful)) {
-          parts.add(part);
+    for (Cut cut : cuts) {
+      parts.add(word.substring(cut.at));
+      addPart(0, cut.at, parts);
+    }
+    return parts;
+  }
+
+  /**
+   * What lies between two cuts, unless both are doubtful. Short parts are likelier, so come first.
+   */
+  List<String> middleParts() {
+    List<String> parts = new ArrayList<>();
+    for (int span = 1; span < cuts.size(); span++) {
+      for (int first = 0; first + span < cuts.size(); first++) {
+        Cut from = cuts.get(first);
+        Cut to = cuts.get(first + span);
+        if (!from.isDoubtful || !to.isDoubtful) {
+          addPart(from.at, to.at, parts);
         }
       }
     }
     return parts;
   }
 
-  /** With both its ends. */
+  private void addPart(int from, int to, List<String> parts) {
+    String part = LINK.matcher(word.substring(from, to)).replaceFirst("");
+    if (isLongEnough(part)) {
+      parts.add(part);
+    }
+  }
+
   private static List<Cut> cutsOf(String word) {
-    List<Cut> cuts = new ArrayList<>(List.of(new Cut(0, false)));
+    List<Cut> cuts = new ArrayList<>();
     Matcher start = START.matcher(word).useTransparentBounds(true);
     Matcher suffix = SUFFIX.matcher(word).useTransparentBounds(true);
     Matcher end = END.matcher(word);
@@ -107,14 +129,17 @@ final class GermanCompounds {
         cuts.add(new Cut(cut, !isLikely));
       }
     }
-    cuts.add(new Cut(word.length(), false));
     return cuts;
   }
 
   private static boolean mayStartWithVowel(String word, int cut) {
     return "aeiouäöü".indexOf(word.charAt(cut)) >= 0
         && END_BEFORE_VOWEL.matcher(word).region(0, cut).find()
-        && !INSIDE_WORD.matcher(word).useTransparentBounds(true).region(cut, word.length()).lookingAt();
+        && !INSIDE_WORD
+            .matcher(word)
+            .useTransparentBounds(true)
+            .region(cut, word.length())
+            .lookingAt();
   }
 
   private static boolean isLongEnough(String part) {

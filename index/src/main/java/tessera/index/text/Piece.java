@@ -65,7 +65,10 @@ record Piece(Kind kind, int start, String text, String gap) {
     List<String> characters = new ArrayList<>(text.length());
     for (int from = 0, to; from < text.length(); from = to) {
       to = text.offsetByCodePoints(from, 1);
-      while (kind == Kind.MARKED && to < text.length() && to - from <= MAX_MARKS && Splitter.isUnspacedMark(text.charAt(to))) {
+      while (kind == Kind.MARKED
+          && to < text.length()
+          && to - from <= MAX_MARKS
+          && Splitter.isUnspacedMark(text.charAt(to))) {
         to++;
       }
       characters.add(text.substring(from, to));

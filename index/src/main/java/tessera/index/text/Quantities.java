@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -64,20 +65,29 @@ final class Quantities {
     this.spellings = spellings;
   }
 
-  /** Takes linear time, since a quantity has few sides and groups. */
-  static void read(String folded, List<Piece> pieces, Consumer<Spelling> spellings) {
+  /**
+   * Takes linear time, since a quantity has few sides and groups.
+   *
+   * @param readsAll once it is false, each number is read by itself
+   */
+  static void read(
+      String folded, List<Piece> pieces, BooleanSupplier readsAll, Consumer<Spelling> spellings) {
     Quantities quantities = new Quantities(folded, pieces, spellings);
     for (int at = 0; at < folded.length(); ) {
-      at = Ascii.isDigitAt(folded, at) ? quantities.readFrom(at) : at + 1;
+      at = Ascii.isDigitAt(folded, at) ? quantities.readFrom(at, readsAll.getAsBoolean()) : at + 1;
     }
   }
 
   /** Returns the end of the first number. */
-  private int readFrom(int start) {
+  private int readFrom(int start, boolean readsAll) {
     boolean inWord = start > 0 && Ascii.isLetter(text.charAt(start - 1));
     List<Reading> readings = numbersAt(start, inWord);
     int next = readings.getFirst().end;
     if (inWord && text.charAt(start - 1) == 'x' && Ascii.isDigitAt(text, start - 2)) {
+      return next;
+    }
+    if (!readsAll) {
+      give(start, readings.getFirst());
       return next;
     }
     for (int sides = 1; !readings.isEmpty(); sides++) {

@@ -35,7 +35,7 @@ final class QuerySpellings {
         .map(speltOut -> query.analysis.queryPieces(query.analysis.fold(speltOut)))
         .filter(others -> others.size() == pieces.size())
         .ifPresent(this::addOfWords);
-    Quantities.read(query.folded, pieces, this::addQuantity);
+    Quantities.read(query.folded, pieces, () -> true, this::addQuantity);
     for (int i = 0; i < pieces.size(); i++) {
       if (pieces.get(i).isUnspaced()) {
         UnspacedRun run = new UnspacedRun(pieces.get(i).characters(), query.firstWordOf(i));

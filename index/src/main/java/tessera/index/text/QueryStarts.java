@@ -58,7 +58,8 @@ final class QueryStarts {
     if (query.analysis.isRevised() && last > 0 && pieces.get(last - 1).gap().equals("/")) {
       String size = pieces.get(last - 1).typed() + "/" + pieces.get(last).typed();
       if (HALF_SIZE.matcher(size).find()) {
-        starts.add(new Alternative(query.firstWordOf(last - 1), query.words().size(), List.of(size)));
+        starts.add(
+            new Alternative(query.firstWordOf(last - 1), query.words().size(), List.of(size)));
       }
     }
   }

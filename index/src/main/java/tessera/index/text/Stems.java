@@ -1,5 +1,6 @@
 package tessera.index.text;
 
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -52,7 +53,7 @@ final class Stems {
   private Stems() {}
 
   /** Those under which a listing's text is found. */
-  static void index(String text, Language language, Consumer<String> stems) {
+  static void index(String text, Language language, Allowance allowance, Consumer<String> stems) {
     Set<String> spellings = new LinkedHashSet<>();
     for (Piece piece : Splitter.splitByIcu(Folding.fold(text))) {
       if (hasStems(piece)) {
@@ -61,14 +62,33 @@ final class Stems {
     }
     language.stem(String.join(" ", spellings), (_, stem) -> stems.accept(stem));
     if (language == Language.GERMAN) {
-      // Compounds are cut with their umlauts, since "Tastatur" has no "Tür".
-      Splitter.splitByIcu(Folding.keepingAccents(text)).stream()
-          .filter(Stems::hasStems)
-          .map(Piece::typed)
-          .distinct()
-          .map(word -> Folding.fold(String.join(" ", GermanCompounds.partsOf(word))))
-          .filter(parts -> !parts.isEmpty())
-          .forEach(parts -> language.stem(parts, (_, stem) -> stems.accept(stem)));
+      addParts(text, allowance, allowance.extra(stems));
+    }
+  }
+
+  /** The outer parts of all words come first, since they matter most if the allowance ends. */
+  private static void addParts(String text, Allowance allowance, Consumer<String> stems) {
+    // Compounds are cut with their umlauts, since "Tastatur" has no "Tür".
+    List<String> words =
+        Splitter.splitByIcu(Folding.keepingAccents(text)).stream()
+            .filter(Stems::hasStems)
+            .map(Piece::typed)
+            .distinct()
+            .toList();
+    List<GermanCompounds> compounds = new ArrayList<>();
+    Consumer<List<String>> add =
+        parts -> {
+          if (!parts.isEmpty()) {
+            Language.GERMAN.stem(
+                Folding.fold(String.join(" ", parts)), (_, stem) -> stems.accept(stem));
+          }
+        };
+    for (int i = 0; i < words.size() && allowance.lasts(); i++) {
+      compounds.add(new GermanCompounds(words.get(i)));
+      add.accept(compounds.getLast().outerParts());
+    }
+    for (int i = 0; i < compounds.size() && allowance.lasts(); i++) {
+      add.accept(compounds.get(i).middleParts());
     }
   }
 

@@ -17,8 +17,8 @@ import org.apache.lucene.util.BytesRefBuilder;
  * punctuation around it, and only the others go through the rules.
  *
  * <p>From version 2 on, rules also reach across the x of a size and a lone ampersand, and a plus or
- * a sharp after a word is more than punctuation. From version 3 on, they reach back from "plus", and
- * across an ampersand or an x that has a space on one side only.
+ * a sharp after a word is more than punctuation. From version 3 on, they reach back from "plus",
+ * and across an ampersand or an x that has a space on one side only.
  */
 final class Stretches {
   private static final long EACH_BYTE = 0x0101_0101_0101_0101L;
@@ -31,6 +31,7 @@ final class Stretches {
   private final byte[] lowered;
 
   private final Analysis analysis;
+  private final Allowance allowance;
   private final Consumer<BytesRef> sink;
   private final BytesRef plainWord;
   private final BytesRefBuilder otherWord = new BytesRefBuilder();
@@ -43,7 +44,8 @@ final class Stretches {
   /** If so, {@link #plainWord} is its word, which is empty before the first token. */
   private boolean plain = true;
 
-  Stretches(BytesRef text, Analysis analysis, Consumer<BytesRef> sink) {
+  Stretches(BytesRef text, Analysis analysis, Allowance allowance, Consumer<BytesRef> sink) {
+    this.allowance = allowance;
     this.text = text;
     this.analysis = analysis;
     this.sink = sink;
@@ -165,7 +167,7 @@ final class Stretches {
   private void emitStretch() {
     if (!plain) {
       analysis.indexRules(
-          new String(text.bytes, text.offset + start, end - start, UTF_8), this::emit);
+          new String(text.bytes, text.offset + start, end - start, UTF_8), allowance, this::emit);
     } else if (plainWord.length > 0) {
       int from = plainWord.offset;
       int length = Plurals.foldedLength(lowered, from, from + plainWord.length);

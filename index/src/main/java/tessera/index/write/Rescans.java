@@ -19,6 +19,9 @@ public final class Rescans {
           "<\\?|<!--#|on[a-z]{1,24}+\\s*+=\\s*+(?:\"(?:\\\\\"|[^\"<])*+|'(?:\\\\'|[^'<])*+)(?=<)",
           Pattern.CASE_INSENSITIVE);
 
+  /** The first reads no HTML, and later ones read it once. */
+  private static final int RESCANNING_ANALYSIS = 2;
+
   /** Real pages have a few such tags, which cost little. */
   private static final int FREE_PASSES = 16;
 
@@ -26,7 +29,7 @@ public final class Rescans {
 
   /** At most how many characters analysis reads again, beyond a few passes. Nearly always 0. */
   public static long of(Listing listing, Schema schema) {
-    if (!schema.analysis().isExtended() || !mayHaveTags(listing.stored())) {
+    if (schema.analysis().version() != RESCANNING_ANALYSIS || !mayHaveTags(listing.stored())) {
       return 0;
     }
     var sum =

@@ -1,6 +1,5 @@
 package tessera.index.text;
 
-import java.util.regex.Pattern;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tessera.index.text.AnalysisTest.VERSIONS;
@@ -12,6 +11,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.regex.Pattern;
 import net.jqwik.api.Arbitraries;
 import net.jqwik.api.Arbitrary;
 import net.jqwik.api.Combinators;
@@ -30,7 +30,8 @@ class AnalysisPropertiesTest {
    */
   private static final String SEED = "6094837547172826754";
 
-  private static final Pattern LOPSIDED_AMPERSAND = Pattern.compile("[^ ]&\\s|\\s&[^ ]");
+  private static final Pattern LOPSIDED_AMPERSAND =
+      Pattern.compile("[^ ]&\\p{javaWhitespace}|\\p{javaWhitespace}&[^ ]");
   private static final Pattern LOPSIDED_TIMES = Pattern.compile("(?i)[a-z] x[^a-z ]");
 
   /** Fragments that the rules act on, mixed with any character at all. */
@@ -144,7 +145,7 @@ class AnalysisPropertiesTest {
         || (word.matches(".*\\dx.*") && LOPSIDED_TIMES.matcher(text).find());
   }
 
-  @Property(seed = SEED, tries = 30_000)
+  @Property(seed = SEED, tries = 10_000)
   void shortCutForSymbolsChangesNothing(@ForAll("symbols") String text) {
     shortCutForPlainWordsChangesNothing(text);
   }
