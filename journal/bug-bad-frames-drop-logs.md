@@ -1,17 +1,22 @@
 # One flipped bit in a frame made a node give up its log
 
-**Only partly fixed:** flipped bits are mended, but a whole sector lost on each of two nodes still needs `recover`.
-
 **Found by** the stress tester, a model. One bit in a frame on each of two nodes made both start empty, and the cluster waited though the third was whole.
 
 **Cause.** A frame holds its record's length, and belongs to no piece that a peer could supply. Without it, recovery could not find the record.
 
 **Fix.** The record needs no frame to be found: it ends with the checksum of all before it. Where a frame is bad and a record seems to follow, the node searches for that trailer in one pass, and
-writes the frame again. It needs no peer. If the record is damaged too, the node keeps the records before it and reports another disk id, as for [a lost file](bug-lost-log-file-unseen.md).
+writes the frame again. It needs no peer.
 
-**Tests.** `RecoveryTest.aDamagedFrameIsMendedFromItsRecord` and `aRecordThatIsLostWithItsFrameChangesTheDiskIdAndCostsNoEarlierRecord`. Both failed before.
+A lost sector takes records with their frames, and the trailer of the one before. A peer is asked for a piece by length and checksum, so none of those could be fetched. The node therefore searches on for the next sound
+record, whose frame fits only its own place. That record names its predecessor, and any log with that id has the same records before it. So the node asks for their lengths and checksums under that id (`Gap`), checks that they fill
+the gap exactly, and writes the frames. They are then ordinary damaged records. The request is an `AskChunk` under a new kind of name, which an earlier release answers as missing.
 
-**Cost.** After a torn write, a start reads the rest of that log file once. Not measured.
+The other way was to let such a node testify how far its log had gone, and count it as a witness if another log reached as far. That changes the rules of evidence, and still loses the later records when only the damaged nodes have them.
 
-**Left.** If two nodes each lose a whole sector of frames and records, the cluster still waits, and `recover` then loses nothing. Fetching records by position alone would need a new message, and a
-way to know that they are the right ones.
+**Tests.** `RecoveryTest.aDamagedFrameIsMendedFromItsRecord`, and `LostSectorTest`, of which six cases of seven failed before. An older test expected a node to cut its log at such a record. It does so only
+for the last one, and a second test shows an earlier one being asked for, and given up.
+
+**Cost.** After a torn write or at a gap, a start reads the rest of that log file once. Not measured.
+
+**Left.** If the loss reaches the end of a file, nothing says which records were there. The node keeps those before, and reports another disk id, as for [a lost file](bug-lost-log-file-unseen.md). A gap among records that
+the checkpoint has passed is fetched like any other, though it could be skipped, and cannot be given up.

@@ -17,6 +17,9 @@ A salvage also ends if a node with data turns up that was not asked for the lost
 
 The first build kept the old log only when it was given up for a conflict. An empty second node then held a copy of the salvage for good, and reported it as a better log, which ended the recovery.
 
+Giving up a record was not undone at first. Reading the old log for the salvage also synced it, which marked the shorter log as whole, so the node came back as a witness without those records.
+`RecoveryTest.anEarlierOneIsAskedFor…` showed that, and the salvage only reads.
+
 **Tests.** In `SalvageTest`: `aFailedSalvageIsUndone…`, `soIsOneWhoseNodeLosesPower`, `soIsOneDuringWhichANodeWithDataReturns` and `theSecondNodeOfAFailedSalvageGetsItsOwnLogBack`, which failed before, and
 `aSalvageThatHasSucceededOutlivesAPowerCutAtOnce`. The weakening is `SALVAGE_FOR_GOOD`.
 

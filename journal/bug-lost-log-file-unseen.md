@@ -13,4 +13,6 @@ after the disk id, so the note counts the losses, and the id that a node reports
 
 **Test.** `RecoveryTest.theLossOfTheNewestLogFileChangesTheDiskIdAndCostsNoOtherRecord`, which failed before.
 
+A later tester removed every log file of nodes that had no checkpoint yet. They started empty, as they must, but said so only in a warning. It is an error.
+
 **Cost.** One more sync for each log file, so one in 32 MiB. Not measured.

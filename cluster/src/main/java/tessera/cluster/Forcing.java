@@ -68,6 +68,9 @@ final class Forcing {
   private boolean salvaged;
   private int tries;
 
+  /** What to do if the claim fails, as it does when the best log does not continue this one. */
+  private String retry = "try again";
+
   Forcing(
       Parts parts,
       Survey survey,
@@ -213,6 +216,10 @@ final class Forcing {
                 .thenComparing(entry -> entry.getKey().equals(self.member())));
     String elsewhere =
         "; send the request to " + best.getKey().name() + " at " + best.getKey().http();
+    retry =
+        best.getKey().equals(self.member())
+            ? "try again"
+            : "try again, or" + elsewhere.substring(1);
     if (best.getValue().trouble() != null) {
       return best.getKey().equals(self.member()) && post.get() instanceof Mender
           ? objectionToSalvage()
@@ -262,18 +269,17 @@ final class Forcing {
   }
 
   private static String describe(Blob lost) {
-    String content =
-        PartId.parse(lost.name())
-            .map(
-                part ->
-                    switch (part.kind()) {
-                      case KEYS -> "idempotency keys";
-                      case VERSIONS -> "versions";
-                      case CHANGES -> "changes, without which their segment goes too";
-                      case SEGMENT, IMAGE -> "listings";
-                    })
-            .orElse("the log, without which all later writes go too");
-    return "%s (%d bytes of %s)".formatted(lost.name(), lost.lengthBytes(), content);
+    return PartId.parse(lost.name())
+        .map(
+            part ->
+                switch (part.kind()) {
+                  case KEYS -> "idempotency keys";
+                  case VERSIONS -> "versions";
+                  case CHANGES -> "changes, without which their segment goes too";
+                  case SEGMENT, IMAGE -> "listings";
+                })
+        .map(content -> "%s (%d bytes of %s)".formatted(lost.name(), lost.lengthBytes(), content))
+        .orElse(lost.name() + " (of the log, without which all later writes go too)");
   }
 
   private static String option(Stream<String> names) {
@@ -354,7 +360,7 @@ final class Forcing {
     } else {
       fail(
           Code.UNAVAILABLE,
-          "the takeover was given up, and the log of " + self.name() + " says why; try again");
+          "the takeover was given up, and the log of " + self.name() + " says why; " + retry);
     }
   }
 

@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -276,23 +277,50 @@ class RecoveryTest {
   }
 
   @Test
-  void aRecordThatIsLostWithItsFrameChangesTheDiskIdAndCostsNoEarlierRecord() throws IOException {
+  void aLastRecordThatIsLostWithItsFrameChangesTheDiskIdAndCostsNoEarlierRecord()
+      throws IOException {
     rig.save(put("a", 1));
     LogId kept = rig.store.last();
     rig.save(put("b", 1));
-    byte[] record = rig.store.read(kept.position().next()).bytes();
+    loseWithItsFrame(kept.position().next());
+
+    assertThat(rig.store.last()).isEqualTo(kept);
+    assertThat(rig.store.diskId()).isNotEqualTo(diskId);
+    assertThat(rig.lead().stock()).containsOnlyKeys("a");
+  }
+
+  @Test
+  void anEarlierOneIsAskedForAndCostsNoEarlierRecordIfItIsGivenUp() throws IOException {
+    rig.save(put("a", 1));
+    LogId kept = rig.store.last();
+    rig.save(put("b", 1));
     rig.save(put("c", 1));
+    loseWithItsFrame(kept.position().next());
+
+    assertThat(rig.store.repairs().wanted())
+        .extracting(Blob::name)
+        .containsExactly("records-4-4-1");
+    assertThat(rig.store.soundEnd().last()).isEqualTo(kept);
+    assertThat(rig.store.diskId()).isEqualTo(diskId);
+
+    rig.store.promise(new Epoch(10_000));
+    assertThat(rig.store.salvage(Set.of("records-4-4-1"))).isTrue();
+    assertThat(rig.store.diskId()).isNotEqualTo(diskId);
+    assertThat(rig.stock()).containsOnlyKeys("a");
+
+    rig.restart();
+    assertThat(rig.store.isWrecked()).as("whether the salvage is undone").isTrue();
+    assertThat(rig.store.diskId()).isEqualTo(diskId);
+  }
+
+  private void loseWithItsFrame(Position position) throws IOException {
+    byte[] record = rig.store.read(position).bytes();
     rig.store.close();
     String log = rig.files("log").getLast();
     int offset = offsetOf(record, log);
     flip(log, offset - 1);
     flip(log, offset + 1);
-
     rig.open();
-
-    assertThat(rig.store.last()).isEqualTo(kept);
-    assertThat(rig.store.diskId()).isNotEqualTo(diskId);
-    assertThat(rig.lead().stock()).containsOnlyKeys("a");
   }
 
   private void load() {

@@ -39,7 +39,7 @@ final class LogFile {
   private static final Logger LOG = LoggerFactory.getLogger(LogFile.class);
   private static final Pattern RECORD_NAME = Pattern.compile("record-(\\d{1,18})");
   private static final Stamp HEADER = new Stamp(0x474c5354, 1, 1); // "TSLG"
-  private static final int FRAME_BYTES = 2 * Integer.BYTES;
+  static final int FRAME_BYTES = 2 * Integer.BYTES;
   private static final int SEARCH_BYTES = 64 << 10;
   private static final long UNSIZED = -1;
   private static final long SEALED = 0;
@@ -165,7 +165,11 @@ final class LogFile {
 
   /** Puts right the frames and trailers, which belong to no piece that a peer could supply. */
   void restoreFraming() {
-    for (Extent record : records) {
+    restoreFraming(records);
+  }
+
+  void restoreFraming(List<Extent> ofRecords) {
+    for (Extent record : ofRecords) {
       long frameOffset = record.offset() - FRAME_BYTES;
       restore(
           frameOffset, frame(frameOffset, (int) record.lengthBytes() + LogRecord.TRAILER_BYTES));
@@ -183,13 +187,57 @@ final class LogFile {
     }
   }
 
+  /** A record whose bytes, less the trailer, are known to be sound. */
+  static LogRecord decode(Extent sound) {
+    int length = (int) sound.lengthBytes();
+    byte[] bytes =
+        Arrays.copyOf(sound.file().read(sound.offset(), length), length + LogRecord.TRAILER_BYTES);
+    System.arraycopy(
+        LogRecord.trailer(sound.checksum()), 0, bytes, length, LogRecord.TRAILER_BYTES);
+    return LogRecord.decode(bytes);
+  }
+
+  /**
+   * During recovery: the gap that follows the records accepted so far, if the next has lost its
+   * frame or its trailer and a sound one lies further on, before this position. Reads that far.
+   */
+  Optional<Gap> gap(long limit) {
+    int length = readableFrameLength(endOffset);
+    long magicOffset = endOffset + FRAME_BYTES + length - Integer.BYTES;
+    if (length > 0
+        && Layouts.wrap(file.salvage(magicOffset, Integer.BYTES)).getInt() == LogRecord.MAGIC) {
+      return Optional.empty();
+    }
+    for (long at = endOffset + 1; at + FRAME_BYTES <= file.length(); at += SEARCH_BYTES) {
+      byte[] bytes =
+          file.salvage(at, (int) Math.min(SEARCH_BYTES + FRAME_BYTES - 1, file.length() - at));
+      ByteBuffer words = Layouts.wrap(bytes);
+      for (int i = 0; i + FRAME_BYTES <= bytes.length; i++) {
+        long offset = at + i;
+        Optional<LogRecord> found =
+            words.getInt(i + Integer.BYTES) == check(offset, words.getInt(i))
+                ? recordAt(offset, readableFrameLength(offset))
+                : Optional.empty();
+        if (found.isPresent()) {
+          return Gap.Span.of(end(), found.get().previous())
+              .filter(span -> span.last().position().value() < limit)
+              .map(span -> new Gap(this, span, endOffset, offset));
+        }
+      }
+    }
+    return Optional.empty();
+  }
+
   /** During recovery: the sound record that follows those accepted so far, if there is one. */
   Optional<LogRecord> peek() {
-    int length = frameLength(endOffset);
+    return recordAt(endOffset, frameLength(endOffset));
+  }
+
+  private Optional<LogRecord> recordAt(long frameOffset, int length) {
     try {
       return length == 0
           ? Optional.empty()
-          : Optional.of(LogRecord.decode(file.read(endOffset + FRAME_BYTES, length)));
+          : Optional.of(LogRecord.decode(file.read(frameOffset + FRAME_BYTES, length)));
     } catch (CorruptDataException tornOrDamaged) {
       return Optional.empty();
     }

@@ -1,7 +1,6 @@
 package tessera.store.log;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -11,6 +10,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.index.io.CorruptDataException;
@@ -35,6 +35,8 @@ public final class LogRecovery {
   private final LogNote note;
   private final boolean lacksNewestFile;
   private Position knownCommitted = Position.START;
+  private boolean hasLostRecords;
+  private @Nullable Gap gap;
 
   public LogRecovery(Host host, long diskId, LogNote note) {
     this.note = note;
@@ -71,10 +73,27 @@ public final class LogRecovery {
   /**
    * Reads and syncs the records after a checkpoint. A torn tail is left behind. If a synced record
    * is damaged, so that a peer's copy can mend it, this throws {@link CorruptDataException}. If
-   * synced records have gone with their frames or their file, it notes the loss and keeps those
-   * before. So it does for a damaged record that it may give up.
+   * synced records have gone with their file, or with their frames and all after them, it notes the
+   * loss and keeps those before.
    */
-  public Log recover(LogId checkpoint, Set<String> mayGiveUp) {
+  public Log recover(LogId checkpoint) {
+    Log log = read(checkpoint, Set.of());
+    if (hasLostRecords) {
+      LOG.error(
+          "The log has lost synced records after {}, so this node is no witness to what it had{}",
+          log.last(),
+          lacksNewestFile ? ": its newest file is missing or empty" : "");
+      note.noteLoss();
+    }
+    log.syncNow();
+    return log;
+  }
+
+  /**
+   * Only reads, and stops short of a damaged record or a {@link Gap} that it may give up. A sync
+   * would mark that as the end, and the damage would pass for a torn tail ever after.
+   */
+  public Log read(LogId checkpoint, Set<String> mayGiveUp) {
     long wanted = checkpoint.position().next().value();
     while (chain.size() > 1 && chain.get(1).first() <= wanted) {
       chain.removeFirst();
@@ -87,37 +106,60 @@ public final class LogRecovery {
     long reached = chain.getFirst().first();
     long synced = checkpoint.position().value();
     boolean framed = false;
+    int lastScanned = 0;
     for (int i = 0; i < chain.size(); i++) {
       LogFile file = chain.get(i);
       long limit = limitOf(i);
-      synced = Math.max(synced, Math.min(file.syncedMark(), limit - 1));
-      if (file.first() == reached) {
+      try {
+        synced = Math.max(synced, Math.min(file.syncedMark(), limit - 1));
+        if (file.first() != reached) {
+          continue;
+        }
+        lastScanned = i;
         scan(file, limit, log);
         reached = file.end();
         framed = reached < limit && file.nextIsFramed();
-        if (reached < limit && file.nextIsUnshippable()) {
-          // A commit needs a standby's copy, so neither it nor any later record was acknowledged.
-          LOG.warn(
-              "Dropping the log from record {}: it is too large to send, so was never committed",
-              reached);
-          synced = reached - 1;
-          break;
+      } catch (CorruptDataException unreadable) {
+        if (file.first() > reached || !failAtGap(i, mayGiveUp)) {
+          throw unreadable;
         }
+        lastScanned = i;
+        reached = file.end();
+        synced = Math.max(synced, reached);
+        break;
       }
+      if (reached < limit && file.nextIsUnshippable()) {
+        // A commit needs a standby's copy, so neither it nor any later record was acknowledged.
+        LOG.warn(
+            "Dropping the log from record {}: it is too large to send, so was never committed",
+            reached);
+        synced = reached - 1;
+        break;
+      }
+    }
+    if ((reached <= synced || lacksNewestFile) && failAtGap(lastScanned, mayGiveUp)) {
+      framed = false;
     }
     boolean mendable = framed && !mayGiveUp.contains(LogFile.recordName(reached));
     if (reached <= synced && (mendable || reached < wanted)) {
       throw new CorruptDataException(LogFile.recordName(reached), "it was synced and is lost");
     }
-    if (reached <= synced || lacksNewestFile) {
-      LOG.error(
-          "The log has lost synced records after {}, so this node is no witness to what it had{}",
-          log.last(),
-          lacksNewestFile ? ": its newest file is missing or empty" : "");
-      note.noteLoss();
-    }
-    log.syncNow();
+    hasLostRecords = reached <= synced || lacksNewestFile;
     return log;
+  }
+
+  /** Throws if a file goes on after a gap, unless that may be given up. Gives whether it does. */
+  private boolean failAtGap(int index, Set<String> mayGiveUp) {
+    gap = chain.get(index).gap(limitOf(index)).orElse(null);
+    if (gap != null && !mayGiveUp.contains(gap.blob().name())) {
+      throw new CorruptDataException(gap.blob().name(), "they have lost their frames");
+    }
+    return gap != null;
+  }
+
+  /** The gap at which {@link #recover} has stopped, if it has. */
+  public Optional<Gap> gap() {
+    return Optional.ofNullable(gap);
   }
 
   /** The greatest position that a recovered record says was committed. */
@@ -149,18 +191,9 @@ public final class LogRecovery {
       }
     }
     return SoundEnd.of(
-        sound.isEmpty() ? checkpoint : decode(sound.lastEntry().getValue()).id(),
+        sound.isEmpty() ? checkpoint : LogFile.decode(sound.lastEntry().getValue()).id(),
         checkpoint.position(),
-        position -> decode(Objects.requireNonNull(sound.get(position.value()))));
-  }
-
-  private static LogRecord decode(Extent sound) {
-    int length = (int) sound.lengthBytes();
-    byte[] bytes =
-        Arrays.copyOf(sound.file().read(sound.offset(), length), length + LogRecord.TRAILER_BYTES);
-    System.arraycopy(
-        LogRecord.trailer(sound.checksum()), 0, bytes, length, LogRecord.TRAILER_BYTES);
-    return LogRecord.decode(bytes);
+        position -> LogFile.decode(Objects.requireNonNull(sound.get(position.value()))));
   }
 
   /** The position at which a file of the chain is superseded. */

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Optional;
 import tessera.store.Blob;
 import tessera.store.file.DataFile;
+import tessera.store.log.Gap;
 import tessera.store.part.Piece;
 
 /** What a store ought to have on its disk, as far as it knows. */
@@ -15,6 +16,14 @@ public interface Holdings {
   /** What it can give a peer: one of those, or a record that it no longer needs itself. */
   default Optional<Piece> offered(Blob blob) {
     return pieces().stream().filter(piece -> piece.blob().equals(blob)).findFirst();
+  }
+
+  /** Those of these records that its log holds, sound or not, in their order. */
+  List<Piece> records(List<String> names);
+
+  /** The gap in its log that keeps it from being recovered, if there is one. */
+  default Optional<Gap> gap() {
+    return Optional.empty();
   }
 
   /** Puts right the bytes of these files that it knows without a peer. */

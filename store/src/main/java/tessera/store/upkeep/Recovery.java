@@ -115,7 +115,7 @@ public final class Recovery {
     long diskId = identity.diskId();
     LogRecovery found = begin();
     Checkpoint checkpoint = newestCheckpoint(diskId, found, Losses.NONE);
-    Log log = found.recover(checkpoint.manifest().id(), Set.of());
+    Log log = found.recover(checkpoint.manifest().id());
     log.needs().forEach(this::recover);
     Ledger ledger = new Ledger(host, log, blobs, checkpoint.manifest(), kept::publish);
     ledger.commit(found.knownCommitted());
@@ -141,7 +141,7 @@ public final class Recovery {
       Losses losses = new Losses(mayGiveUp);
       LogRecovery found = begin();
       Manifest checkpoint = newestCheckpoint(identity.diskId(), found, losses).manifest();
-      Log log = found.recover(checkpoint.id(), mayGiveUp);
+      Log log = found.read(checkpoint.id(), mayGiveUp);
       Manifest left = new Salvage(log, this::recover, losses).from(checkpoint, epoch);
       if (left.isReadable()) {
         switchTo(left);
@@ -177,7 +177,8 @@ public final class Recovery {
     return new Wreck(
         host.directory(),
         Stream.concat(met.stream(), log.framed().stream()).toList(),
-        log.soundEnd(checkpointMet));
+        log.soundEnd(checkpointMet),
+        log.gap());
   }
 
   /** After {@link #recover} has failed: an empty ledger that touches no file, to stand in. */

@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -22,6 +23,7 @@ import tessera.store.file.DataFile;
 import tessera.store.file.Extent;
 import tessera.store.file.Host;
 import tessera.store.file.Lease;
+import tessera.store.log.Gap;
 import tessera.store.part.Piece;
 
 /**
@@ -42,6 +44,7 @@ public final class Repairs implements Blobs {
   private final Supplier<Holdings> holdings;
   private final Set<Piece> damaged = new LinkedHashSet<>();
   private final Set<String> examining = new HashSet<>();
+  private @Nullable Gap gap;
   private @Nullable Copy copy;
   private boolean writing;
 
@@ -86,7 +89,13 @@ public final class Repairs implements Blobs {
   /** As {@link #examine}, before it returns. Gives whether there is anything to mend. */
   public boolean examineNow(CorruptDataException report) {
     damaged.addAll(unsound(suspects(report.source())));
-    return !damaged.isEmpty();
+    gap =
+        holdings
+            .get()
+            .gap()
+            .filter(found -> found.blob().name().equals(report.source()))
+            .orElse(null);
+    return gap != null || !damaged.isEmpty();
   }
 
   /** Whether {@link #wanted} may yet grow. */
@@ -102,7 +111,8 @@ public final class Repairs implements Blobs {
     if (copy != null && !writing && !damaged.contains(copy.piece)) {
       dropCopy();
     }
-    return damaged.stream().map(Piece::blob).toList();
+    return Stream.concat(Stream.ofNullable(gap).map(Gap::blob), damaged.stream().map(Piece::blob))
+        .toList();
   }
 
   /**
@@ -113,7 +123,7 @@ public final class Repairs implements Blobs {
     for (Blob blob : wanted()) {
       String name = "%s.%08x".formatted(blob.name(), blob.checksum());
       Optional<DataFile> found = writing ? Optional.empty() : wholeFile(name, blob.lengthBytes());
-      if (found.isPresent()) {
+      if (found.isPresent() && !isGap(blob)) {
         dropCopy();
         copy = new Copy(findDamaged(blob).orElseThrow(), found.get());
         copy.receivedBytes = blob.lengthBytes();
@@ -140,18 +150,24 @@ public final class Repairs implements Blobs {
   /** Forgets all damage, because the store has given up what it was in. */
   public void forget() {
     damaged.clear();
+    gap = null;
     dropCopy();
   }
 
   @Override
   public boolean holds(Blob blob) {
-    return findDamaged(blob).isEmpty();
+    return !isGap(blob) && findDamaged(blob).isEmpty();
   }
 
   @Override
   public void read(Blob blob, long offset, int length, Consumer<Optional<byte[]>> done) {
     if (blobs.serves(blob)) {
       blobs.read(blob, offset, length, done);
+      return;
+    }
+    Optional<Gap.Span> span = Gap.Span.parse(blob.name());
+    if (span.isPresent()) {
+      describe(span.get(), done);
       return;
     }
     Optional<Extent> found = holdings.get().offered(blob).map(Piece::extent);
@@ -165,6 +181,11 @@ public final class Repairs implements Blobs {
 
   @Override
   public void write(Blob blob, byte[] bytes, Runnable done) {
+    if (gap != null && isGap(blob)) {
+      frame(gap, bytes);
+      host.jobs().later(done);
+      return;
+    }
     Copy target = writing ? null : copyOf(blob);
     if (target == null) {
       host.jobs().later(done);
@@ -216,6 +237,36 @@ public final class Repairs implements Blobs {
               }
               done.run();
             });
+  }
+
+  private void describe(Gap.Span span, Consumer<Optional<byte[]>> done) {
+    List<Piece> records = holdings.get().records(span.recordNames());
+    host.jobs()
+        .run(
+            Lane.COPY,
+            filesOf(records),
+            () -> span.describe(records.stream().map(Piece::extent).toList()),
+            done,
+            failure -> {
+              host.absorb(failure);
+              done.accept(Optional.empty());
+            });
+  }
+
+  /** On the loop, as the recovery is that follows it. */
+  private void frame(Gap lost, byte[] described) {
+    try {
+      if (lost.frame(described)) {
+        LOG.info("Framed {} from a peer's word", lost.blob().name());
+        gap = null;
+      }
+    } catch (DiskFullException full) {
+      host.absorb(full);
+    }
+  }
+
+  private boolean isGap(Blob blob) {
+    return gap != null && gap.blob().equals(blob);
   }
 
   private void overwrite(Piece piece, DataFile source) {

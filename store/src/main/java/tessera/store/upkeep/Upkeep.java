@@ -124,6 +124,11 @@ public final class Upkeep implements Holdings {
   }
 
   @Override
+  public List<Piece> records(List<String> names) {
+    return names.stream().flatMap(name -> ledger.log().record(name).stream()).toList();
+  }
+
+  @Override
   public void restoreOwnBytes(Collection<DataFile> files) {
     try {
       ledger.log().restoreFraming(files);

@@ -4,9 +4,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import tessera.store.Blob;
 import tessera.store.file.Directory;
 import tessera.store.file.Extent;
+import tessera.store.log.Gap;
 import tessera.store.log.SoundEnd;
 import tessera.store.part.PartId;
 import tessera.store.part.Piece;
@@ -16,9 +18,11 @@ public final class Wreck implements Holdings {
   private final Directory directory;
   private final List<Piece> pieces;
   private final SoundEnd soundEnd;
+  private final Optional<Gap> gap;
   private final Map<Blob, Piece> unmet = new HashMap<>();
 
-  Wreck(Directory directory, List<Piece> pieces, SoundEnd soundEnd) {
+  Wreck(Directory directory, List<Piece> pieces, SoundEnd soundEnd, Optional<Gap> gap) {
+    this.gap = gap;
     this.directory = directory;
     this.pieces = pieces;
     this.soundEnd = soundEnd;
@@ -35,6 +39,17 @@ public final class Wreck implements Holdings {
     return Holdings.super
         .offered(blob)
         .or(() -> Optional.of(blob).filter(this::hasFile).map(this::open));
+  }
+
+  @Override
+  public List<Piece> records(List<String> names) {
+    Set<String> wanted = Set.copyOf(names);
+    return pieces.stream().filter(piece -> wanted.contains(piece.blob().name())).toList();
+  }
+
+  @Override
+  public Optional<Gap> gap() {
+    return gap;
   }
 
   public SoundEnd soundEnd() {
