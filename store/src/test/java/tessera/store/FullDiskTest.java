@@ -1,5 +1,6 @@
 package tessera.store;
 
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tessera.index.Refusal.Code.TOO_STALE;
 import static tessera.index.Refusal.Code.UNAVAILABLE;
@@ -11,6 +12,7 @@ import java.time.Duration;
 import java.util.HexFormat;
 import java.util.Map;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -132,6 +134,20 @@ class FullDiskTest {
     primary.rest();
 
     assertThat(primary.store.stats().diskBytes()).isLessThan(fullBytes / 2);
+  }
+
+  @Test
+  void deletingLargeListingsTakesNoEffort() {
+    String large =
+        "{\"put\":{\"id\":\"k%d\",\"stock\":1,\"picture\":\"" + "x".repeat(130 << 10) + "\"}}\n";
+    primary.save(IntStream.rangeClosed(0, 30).mapToObj(large::formatted).collect(joining()));
+    // These leave the batch the effort of 24 changes of a large listing.
+    String patches = Rig.patch("k0", 1).repeat(1000);
+    String deletes =
+        IntStream.rangeClosed(1, 30).mapToObj(i -> Rig.delete("k" + i)).collect(joining());
+
+    assertThat(primary.write(patches + deletes, null)).isInstanceOf(WriteOutcome.Saved.class);
+    assertThat(primary.stock()).containsOnlyKeys("k0");
   }
 
   @Test

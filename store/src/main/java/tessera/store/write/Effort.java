@@ -33,6 +33,9 @@ final class Effort {
 
   /** What applying a line goes through. The segments are readers of the base's. */
   static long ofApplying(Batch.Line line, Change now, List<LiveSegment> segments) {
+    if (line.operation() instanceof Operation.Delete) {
+      return 0;
+    }
     if (now.inPlace()) {
       return segments.get(now.segment()).segment().isLarge(now.doc()) ? LARGE_LISTING_BYTES : 0;
     }
@@ -42,6 +45,12 @@ final class Effort {
   /** Counts a listing that has been read for a rule, and gives it back. */
   Listing read(Listing listing) {
     spend(listing.stored().length);
+    return listing;
+  }
+
+  /** The same for a delete, which reads its listing only for the values of newer patches. */
+  Listing readToDelete(Listing listing) {
+    spend(listing.stored().length > LARGE_LISTING_BYTES ? LARGE_LISTING_BYTES : 0);
     return listing;
   }
 

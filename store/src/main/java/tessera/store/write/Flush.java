@@ -16,6 +16,7 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import tessera.index.Refusal;
+import tessera.index.listing.Listing;
 import tessera.index.listing.Operation;
 import tessera.index.memory.HeapBudget;
 import tessera.index.memory.HeapLedger;
@@ -316,8 +317,7 @@ final class Flush {
       }
       Operation sent = line.operation();
       Operation admitted =
-          versions.admit(
-              line, lines.get(index), now.exists() ? () -> listings.listingOf(now) : null);
+          versions.admit(line, lines.get(index), now.exists() ? () -> listingFor(sent, now) : null);
       effort.handleVersions(versions.takeRowBytes());
       hasVersions |= sent.version() != Operation.UNVERSIONED;
       if (admitted == null) {
@@ -334,6 +334,11 @@ final class Flush {
                 .formatted(sent.line(), MAX_BATCH_RESULT_BYTES >> 20));
       }
       memory.expect(changes.sizeBytes() + versions.sizeBytes());
+    }
+
+    private Listing listingFor(Operation operation, Change now) {
+      Listing listing = listings.listingOf(now);
+      return operation instanceof Operation.Delete ? effort.readToDelete(listing) : listing;
     }
   }
 }
