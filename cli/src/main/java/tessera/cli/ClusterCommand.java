@@ -78,7 +78,8 @@ final class ClusterCommand {
         ClusterRecord first = asked;
         if (backup != null) {
           Map.Entry<String, Path> node = cluster.firstNode();
-          first = backup.restore(node.getKey(), node.getValue(), out);
+          first =
+              backup.restore(node.getKey(), node.getValue(), cluster.httpAddresses().size(), out);
           options.requireAgreement(asked.config(), first.config());
         }
         options.requireAgreement(

@@ -49,7 +49,7 @@ final class RestoreCommand implements Callable<Integer> {
       throw new Failure("the coordinators already hold a cluster; a restore needs new ones");
     }
     PrintWriter out = spec.commandLine().getOut();
-    ClusterRecord first = options.restore(name, data, out);
+    ClusterRecord first = options.restore(name, data, /* nodesPerDisk= */ 1, out);
     if (!Coordinators.await(() -> keeper.createIfAbsent(first), PATIENCE).equals(first)) {
       throw new Failure("another cluster was created on these coordinators meanwhile");
     }

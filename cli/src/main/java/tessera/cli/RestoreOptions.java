@@ -37,7 +37,7 @@ final class RestoreOptions {
   boolean clone;
 
   /** Fills an empty directory for the first node, and gives the cluster's first record. */
-  ClusterRecord restore(String nodeName, Path data, PrintWriter out)
+  ClusterRecord restore(String nodeName, Path data, int nodesPerDisk, PrintWriter out)
       throws IOException, InterruptedException {
     var shelf = new Shelf(from);
     Description backup = shelf.find(snapshot);
@@ -52,7 +52,7 @@ final class RestoreOptions {
         noteRestore(shelf, epoch, out);
       }
       long clusterId = clone ? ClusterOptions.newClusterId() : backup.clusterId();
-      return Restoration.install(data, backup.image(), epoch, clusterId, nodeName);
+      return Restoration.install(data, backup.image(), epoch, clusterId, nodeName, nodesPerDisk);
     } catch (IOException | InterruptedException | RuntimeException e) {
       for (Path made : entriesOf(data)) {
         PathUtils.delete(made);

@@ -31,7 +31,8 @@ final class StatusCommand implements Callable<Integer> {
   @Option(
       names = "--wait",
       paramLabel = "DURATION",
-      description = "First wait up to this long until the node serves and any node could be lost.")
+      description =
+          "First wait up to this long until the node serves and any machine could be lost.")
   @Nullable Duration wait;
 
   @Spec CommandSpec spec;
@@ -64,13 +65,16 @@ final class StatusCommand implements Callable<Integer> {
           complaint = target.address + " is not serving";
         } else {
           JsonNode cluster = target.ask(NodeClient::cluster);
-          if (cluster.path("can_fail_over").asBoolean()) {
+          JsonNode reason = cluster.path("cannot_fail_over_because");
+          if (!cluster.path("can_fail_over").asBoolean()) {
+            complaint =
+                "the cluster cannot fail over"
+                    + (reason.isString() ? ", because " + reason.asString() : "");
+          } else if (lacksASpare(cluster.path("coordinators"))) {
+            complaint = "a coordinator is down, and the others could not lose one";
+          } else {
             return;
           }
-          JsonNode reason = cluster.path("cannot_fail_over_because");
-          complaint =
-              "the cluster cannot fail over"
-                  + (reason.isString() ? ", because " + reason.asString() : "");
         }
       } catch (IOException silence) {
         complaint = Failure.describe(silence);
@@ -80,5 +84,11 @@ final class StatusCommand implements Callable<Integer> {
       }
       Thread.sleep(POLL);
     }
+  }
+
+  /** An ensemble that is in use and all shown as down only refuses to say how it is. */
+  private static boolean lacksASpare(JsonNode coordinators) {
+    long up = coordinators.valueStream().filter(each -> each.path("up").asBoolean()).count();
+    return up > 0 && up < coordinators.size() && 2 * (up - 1) <= coordinators.size();
   }
 }

@@ -30,7 +30,7 @@ class RestoreOptionsTest {
     Path data = Files.createSymbolicLink(directory.resolve("data"), disk);
 
     assertThatIOException()
-        .isThrownBy(() -> options.restore("a", data, new PrintWriter(Writer.nullWriter())))
+        .isThrownBy(() -> options.restore("a", data, 1, new PrintWriter(Writer.nullWriter())))
         .withMessageContaining("fails its checksum");
     assertThat(data).isSymbolicLink();
     assertThat(disk.toFile().list()).containsExactly("lost+found");

@@ -38,4 +38,8 @@ public record Limits(
       int nodesPerDisk) {
     this(maxLag, pinLease, maxPinAge, maxPinnedBytes, nodesPerDisk, Duration.ofDays(1));
   }
+
+  public Limits withNodesPerDisk(int nodes) {
+    return new Limits(maxLag, pinLease, maxPinAge, maxPinnedBytes, nodes, keepDeletes);
+  }
 }

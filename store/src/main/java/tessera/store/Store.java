@@ -310,6 +310,16 @@ public final class Store implements AutoCloseable {
     return writer;
   }
 
+  /** Opens the promised epoch as a forced one, under this configuration, and writes no more. */
+  public void openRestored(Config config) {
+    requireNoWriter();
+    Tail tail = Tail.open(host, ledger(), promised(), config, /* forced= */ true, () -> {});
+    if (!tail.staged().config().equals(config)) {
+      tail.append(new Edit.Configure(config), List.of());
+    }
+    tail.close();
+  }
+
   public Snapshots snapshots() {
     return kept;
   }

@@ -3,11 +3,29 @@ package tessera.store;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import tessera.index.Refusal;
 import tessera.index.schema.Schema;
 
 class ConfigChangeTest {
+  @Test
+  void aRestoredLogTakesTheNewClustersShareOfTheDisk(@TempDir Path directory) {
+    try (Rig rig = new Rig(directory)) {
+      rig.lead(Limits.DEFAULT.withNodesPerDisk(3), false).save(Rig.put("a", 1));
+      rig.restart();
+      rig.store.promise(rig.store.promised().next());
+      rig.store.openRestored(rig.store.config().orElseThrow().withLimits(Limits.DEFAULT));
+      rig.store.syncNow();
+      rig.restart();
+      rig.lead().save(Rig.put("b", 1));
+
+      assertThat(rig.store.config().orElseThrow().limits()).isEqualTo(Limits.DEFAULT);
+      assertThat(rig.stock()).containsOnlyKeys("a", "b");
+    }
+  }
+
   @Test
   void aReindexReachesAnAnalysisOnlyOnceEveryNodeReadsIt() {
     String second = Schema.listings().changedBy("{\"analysis\": 2}").toJson();

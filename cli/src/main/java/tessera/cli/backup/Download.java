@@ -13,7 +13,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import org.apache.lucene.store.RateLimiter;
 import tessera.client.Reply;
 import tessera.store.env.Disk;
 import tessera.store.env.FileDisk;
@@ -34,8 +33,7 @@ public final class Download implements AutoCloseable {
   private final Shelf shelf;
   private final FileDisk files;
   private final Node node;
-  private final RateLimiter pace;
-  private final long chunkBytes;
+  private final long bytesPerSecond;
   private long fetchedBytes;
 
   /** Holds the directory against other downloads until it is closed. */
@@ -43,8 +41,7 @@ public final class Download implements AutoCloseable {
     this.shelf = new Shelf(directory);
     this.files = FileDisk.open(directory);
     this.node = node;
-    this.pace = new RateLimiter.SimpleRateLimiter(bytesPerSecond / (double) (1 << 20));
-    this.chunkBytes = Math.min(Held.CHUNK_BYTES, bytesPerSecond);
+    this.bytesPerSecond = bytesPerSecond;
   }
 
   /** Checks what files it can before and after the node holds them, since that costs it disk. */
@@ -59,7 +56,7 @@ public final class Download implements AutoCloseable {
     ObjectNode started = (ObjectNode) node.post("/v1/backup", "").json();
     Description backup;
     List<Description.File> fetched = new ArrayList<>();
-    try (var held = new Held(node, started, RENEWAL)) {
+    try (var held = new Held(node, started, RENEWAL, bytesPerSecond)) {
       backup = describe(started);
       if (last.isPresent()) {
         requireToFollow(last.get(), backup);
@@ -68,10 +65,8 @@ public final class Download implements AutoCloseable {
         if (!sound.contains(file) && !shelf.isSound(file)) {
           fetch(held, file);
           fetched.add(file);
-        } else if (!held.startsAs(file, shelf.directory().resolve(file.nameOnShelf()))) {
-          throw new IOException(
-              "%s in %s is not this cluster's file of that name, so the backups there are of another history; use a new directory"
-                  .formatted(file.nameOnShelf(), shelf.directory()));
+        } else {
+          requireSame(held, file);
         }
       }
     }
@@ -114,6 +109,20 @@ public final class Download implements AutoCloseable {
     }
   }
 
+  private void requireSame(Held held, Description.File file) throws IOException {
+    switch (held.compare(file, shelf.directory().resolve(file.nameOnShelf()))) {
+      case SAME -> {}
+      case DAMAGED_ON_THE_NODE ->
+          throw new IOException(
+              file.name()
+                  + " is damaged on the node, and sound in the backups; try another node, or again once this one has mended it");
+      case OF_ANOTHER_HISTORY ->
+          throw new IOException(
+              "%s in %s is not this cluster's file of that name, so the backups there are of another history; use a new directory"
+                  .formatted(file.nameOnShelf(), shelf.directory()));
+    }
+  }
+
   private void fetch(Held held, Description.File file) throws IOException {
     String partial = file.nameOnShelf() + PARTIAL;
     Path path = shelf.directory().resolve(partial);
@@ -122,10 +131,9 @@ public final class Download implements AutoCloseable {
     }
     try (Disk.File to = files.open(partial).orElseGet(() -> files.create(partial))) {
       for (long offset; (offset = to.length()) < file.bytes(); ) {
-        byte[] chunk = held.read(file, offset, chunkBytes);
+        byte[] chunk = held.read(file, offset);
         to.write(offset, MemorySegment.ofArray(chunk));
         fetchedBytes += chunk.length;
-        pace.pause(chunk.length);
       }
     }
   }

@@ -7,21 +7,34 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Map;
+import java.util.zip.CRC32C;
+import org.apache.lucene.store.RateLimiter;
 import tessera.store.file.Checksums;
 import tools.jackson.databind.node.ObjectNode;
 
 /** The files of a backup, which a node holds until this is closed. */
 final class Held implements AutoCloseable {
-  static final int CHUNK_BYTES = 4 << 20;
+  private static final int CHUNK_BYTES = 4 << 20;
 
   private final Download.Node node;
   private final String id;
   private final boolean givesDigests;
   private final Thread renewing;
+  private final RateLimiter pace;
+  private final int readBytes;
+
+  /** How a file on the shelf relates to the node's of the same name, length and CRC32C. */
+  enum Likeness {
+    SAME,
+    DAMAGED_ON_THE_NODE,
+    OF_ANOTHER_HISTORY
+  }
 
   /** Takes from the node's first answer what describes the holding, and not the backup. */
-  Held(Download.Node node, ObjectNode started, Duration renewal) {
+  Held(Download.Node node, ObjectNode started, Duration renewal, long bytesPerSecond) {
     this.node = node;
+    this.pace = new RateLimiter.SimpleRateLimiter(bytesPerSecond / (double) (1 << 20));
+    this.readBytes = (int) Math.min(CHUNK_BYTES, bytesPerSecond);
     this.id = started.remove("id").stringValue();
     this.givesDigests = started.remove("digests") != null;
     String anyFile = started.path("files").path(0).path("name").asString("");
@@ -42,10 +55,39 @@ final class Held implements AutoCloseable {
     }
   }
 
-  byte[] read(Description.File file, long offset, long length) throws IOException {
-    return post(
-        "/v1/backup/read",
-        Map.of("id", id, "file", file.name(), "offset", offset, "length", length));
+  /** The next bytes from an offset, at the rate that is allowed. */
+  byte[] read(Description.File file, long offset) throws IOException {
+    return read(file, offset, readBytes);
+  }
+
+  private byte[] read(Description.File file, long offset, int length) throws IOException {
+    byte[] chunk =
+        post(
+            "/v1/backup/read",
+            Map.of("id", id, "file", file.name(), "offset", offset, "length", length));
+    pace.pause(chunk.length);
+    return chunk;
+  }
+
+  /** Where they differ the whole is read once more, since the node may be mending it. */
+  Likeness compare(Description.File file, Path sound) throws IOException {
+    if (startsAs(file, sound)) {
+      return Likeness.SAME;
+    }
+    var crc = new CRC32C();
+    boolean isSame = true;
+    try (InputStream in = Files.newInputStream(sound)) {
+      for (long offset = 0; offset < file.bytes(); ) {
+        byte[] chunk = read(file, offset);
+        crc.update(chunk);
+        isSame &= Arrays.equals(chunk, in.readNBytes(chunk.length));
+        offset += chunk.length;
+      }
+    }
+    if (crc.getValue() != file.crc32c()) {
+      return Likeness.DAMAGED_ON_THE_NODE;
+    }
+    return isSame ? Likeness.SAME : Likeness.OF_ANOTHER_HISTORY;
   }
 
   /**
@@ -56,9 +98,10 @@ final class Held implements AutoCloseable {
     if (Files.size(local) > file.bytes()) {
       return false;
     }
+    int step = givesDigests ? CHUNK_BYTES : readBytes;
     try (InputStream in = Files.newInputStream(local)) {
-      for (long offset = 0; offset < Files.size(local); offset += CHUNK_BYTES) {
-        byte[] chunk = in.readNBytes(CHUNK_BYTES);
+      for (long offset = 0; offset < Files.size(local); offset += step) {
+        byte[] chunk = in.readNBytes(step);
         if (!Arrays.equals(Checksums.sha256(chunk), digest(file, offset, chunk.length))) {
           return false;
         }

@@ -33,6 +33,8 @@ class DownloadTest {
 
   @TempDir Path directory;
   private boolean givesDigests = true;
+  private boolean hasRot;
+  private long bytesPerSecond = Long.MAX_VALUE;
 
   @Test
   void aBackupOfTheSameSnapshotReplacesNoneThatDiffers() throws IOException {
@@ -131,6 +133,32 @@ class DownloadTest {
     assertThat(shelf().backups()).containsExactly(first);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aFileThatHasRottedOnTheNodeIsNotCalledOfAnotherHistory(boolean digests) throws IOException {
+    givesDigests = digests;
+    Description first = take(1, 10, 5, "kettle", ALL);
+    hasRot = true;
+
+    assertThatIOException()
+        .isThrownBy(() -> take(1, 11, 6, "kettle", ALL))
+        .withMessageContaining("damaged on the node");
+    assertThat(shelf().backups()).containsExactly(first);
+  }
+
+  @Test
+  void whatANodeSendsOnlyToBeComparedKeepsToTheRate() throws IOException {
+    givesDigests = false;
+    String listing = "x".repeat(30_000);
+    take(1, 10, 5, listing, ALL);
+    bytesPerSecond = 20_000;
+    long startNanos = System.nanoTime();
+    take(1, 10, 5, listing, ALL);
+
+    assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+        .isGreaterThan(Duration.ofMillis(400));
+  }
+
   @Test
   void aPartialFileOfAnotherHistoryIsFetchedAgain() throws IOException {
     String name = take(1, 10, 5, "first", ALL).files().getFirst().nameOnShelf();
@@ -151,7 +179,11 @@ class DownloadTest {
           return new Reply(200, new byte[1]);
         };
     try (var _ =
-        new Held(node, Shelf.JSON.createObjectNode().put("id", "1"), Duration.ofMillis(1))) {
+        new Held(
+            node,
+            Shelf.JSON.createObjectNode().put("id", "1"),
+            Duration.ofMillis(1),
+            Long.MAX_VALUE)) {
       assertThat(List.of(requests.take(), requests.take())).containsOnly("/v1/backup/read");
     }
   }
@@ -170,7 +202,7 @@ class DownloadTest {
 
   private Description take(long epoch, long position, long seq, String listing, int keep)
       throws IOException {
-    Map<String, byte[]> files = new LinkedHashMap<>();
+    var files = new LinkedHashMap<String, byte[]>();
     files.put("segment-" + epoch + "-1", endingInItsChecksum(listing));
     files.put("image-" + epoch + "-" + position, ("at " + position).getBytes(UTF_8));
     ObjectNode started =
@@ -193,6 +225,9 @@ class DownloadTest {
                 .put("name", name)
                 .put("bytes", bytes.length)
                 .put("crc32c", Integer.toUnsignedLong(Checksums.of(bytes, bytes.length))));
+    if (hasRot) {
+      files.firstEntry().getValue()[0] ^= 1;
+    }
     Download.Node node =
         (path, json) ->
             new Reply(
@@ -200,7 +235,7 @@ class DownloadTest {
                 path.endsWith("/read")
                     ? read(files, Shelf.JSON.readTree(json))
                     : Shelf.JSON.writeValueAsBytes(started));
-    try (var download = new Download(directory, node, Long.MAX_VALUE)) {
+    try (var download = new Download(directory, node, bytesPerSecond)) {
       Description taken = download.take();
       download.keepNewest(taken, keep);
       return taken;

@@ -29,14 +29,16 @@ public final class Restoration {
   private final Epoch epoch;
   private final long clusterId;
   private final String nodeName;
+  private final int nodesPerDisk;
   private final CompletableFuture<ClusterRecord> result = new CompletableFuture<>();
 
-  private Restoration(Image image, Epoch epoch, long clusterId, String nodeName) {
+  private Restoration(Image image, Epoch epoch, long clusterId, String nodeName, int nodesPerDisk) {
     this.loop = new ThreadLoop("restore", /* indexMemoryBytes= */ 0, result::completeExceptionally);
     this.image = image;
     this.epoch = epoch;
     this.clusterId = clusterId;
     this.nodeName = nodeName;
+    this.nodesPerDisk = nodesPerDisk;
   }
 
   /**
@@ -44,11 +46,12 @@ public final class Restoration {
    * this one, so that no empty node can lead.
    *
    * @param epoch one that {@link tessera.store.log.Jump#restoredAfter} chose
+   * @param nodesPerDisk as the new cluster will run, which need not be as the old one did
    */
   public static ClusterRecord install(
-      Path data, Image image, Epoch epoch, long clusterId, String nodeName)
+      Path data, Image image, Epoch epoch, long clusterId, String nodeName, int nodesPerDisk)
       throws IOException, InterruptedException {
-    var restoration = new Restoration(image, epoch, clusterId, nodeName);
+    var restoration = new Restoration(image, epoch, clusterId, nodeName, nodesPerDisk);
     try (FileDisk disk = FileDisk.open(data);
         ThreadLoop loop = restoration.loop) {
       loop.execute(() -> restoration.open(disk));
@@ -76,9 +79,10 @@ public final class Restoration {
   private ClusterRecord install(Store store) {
     store.join(clusterId);
     store.install(image);
-    Config config = store.config().orElseThrow();
+    Config saved = store.config().orElseThrow();
+    Config config = saved.withLimits(saved.limits().withNodesPerDisk(nodesPerDisk));
     store.promise(epoch);
-    store.lead(config, /* forced= */ true, () -> {}).close();
+    store.openRestored(config);
     store.syncNow();
     // The log has the synonyms, which may be too many for a coordinator's record.
     return new ClusterRecord(

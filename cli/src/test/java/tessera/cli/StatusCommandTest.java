@@ -1,0 +1,49 @@
+package tessera.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.Writer;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class StatusCommandTest {
+  @ParameterizedTest
+  @CsvSource({"+++, 0", "++-, 1", "++++-, 0", "+++--, 1", "+, 0", "---, 0"})
+  void aWaitEndsOnlyWhenACoordinatorCouldBeStoppedToo(String up, int status) throws IOException {
+    byte[] answer =
+        up.chars()
+            .mapToObj(each -> "{\"address\":\"h:1\",\"up\":" + (each == '+') + "}")
+            .collect(
+                joining(",", "{\"serving\":true,\"can_fail_over\":true,\"coordinators\":[", "]}"))
+            .getBytes(UTF_8);
+    var node = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    node.createContext(
+        "/",
+        exchange -> {
+          try (exchange) {
+            exchange.sendResponseHeaders(200, answer.length);
+            exchange.getResponseBody().write(answer);
+          }
+        });
+    node.start();
+    try {
+      var nowhere = new PrintWriter(Writer.nullWriter());
+      String to = "--to=127.0.0.1:" + node.getAddress().getPort();
+      assertThat(
+              Main.commandLine()
+                  .setOut(nowhere)
+                  .setErr(nowhere)
+                  .execute("status", to, "--wait=1ms"))
+          .isEqualTo(status);
+    } finally {
+      node.stop(0);
+    }
+  }
+}
