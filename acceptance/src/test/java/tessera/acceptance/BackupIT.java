@@ -25,8 +25,10 @@ import tessera.bench.cluster.Await;
 import tessera.bench.faults.Clocks;
 import tessera.bench.workload.Workload;
 import tessera.cli.backup.Description;
+import tessera.cli.backup.Download;
 import tessera.cli.backup.Shelf;
 import tessera.client.NodeClient;
+import tessera.client.Reply;
 import tessera.index.schema.Schema;
 import tessera.verify.history.Answer;
 import tessera.verify.oracle.Json;
@@ -168,6 +170,29 @@ class BackupIT {
     } finally {
       tessera(0, "cluster", "down", "--dir", clone);
     }
+  }
+
+  @Test
+  void aBackupIsTakenThroughAnyNodes() throws Exception {
+    Path shelf = directory.resolve("backups");
+    try (Testbed bed = new Testbed(directory.resolve("old"), 1, Testbed.limits(5, 300, 0));
+        var one = new NodeClient(bed.cluster.nodes().getFirst().address().http());
+        var other = new NodeClient(bed.cluster.nodes().getLast().address().http())) {
+      bed.commit("{\"put\":{\"id\":\"x\"}}");
+      Download.Node balancer =
+          (path, json) -> {
+            Reply reply = (path.equals("/v1/backup") ? one : other).send("POST", path, json);
+            assertThat(reply.code()).as(path).isEmpty();
+            return reply;
+          };
+      // More than a node gives at a time, so each must have been ended. The later ones compare.
+      for (int i = 0; i < 3; i++) {
+        try (var download = new Download(shelf, balancer, Long.MAX_VALUE)) {
+          assertThat(download.take().listings()).isEqualTo(1);
+        }
+      }
+    }
+    assertThat(tessera(0, "backup", "verify", "--dir", shelf)).contains(": sound");
   }
 
   @ParameterizedTest

@@ -3,17 +3,26 @@ package tessera.cluster;
 import java.util.concurrent.CompletableFuture;
 import tessera.store.Backup;
 
-/** Lets a client copy one snapshot's files, however long that takes. Any thread may call it. */
+/**
+ * Lets a client copy one snapshot's files, however long that takes. One node holds them, and any
+ * node takes the requests. Any thread may call it.
+ */
 public interface Backups {
+  /** The most bytes that one read gives. */
+  int MAX_READ_BYTES = 4 << 20;
+
+  /** Names a backup, and the incarnation of the node that holds it. */
+  record Id(long holder, long number) {}
+
   /** A backup that this node keeps for as long as it is being read. */
-  record Started(long id, Backup.Contents contents) {}
+  record Started(Id id, Backup.Contents contents) {}
 
   /** Starts a backup that has every write acknowledged before now. */
   CompletableFuture<Started> start();
 
-  /** Up to {@code length} bytes of one of its files. */
-  CompletableFuture<byte[]> read(long id, String file, long offset, int length);
+  /** Up to {@code length} bytes of one of its files, or their SHA-256. */
+  CompletableFuture<byte[]> read(Id id, String file, long offset, int length, boolean digest);
 
   /** Safe to repeat. */
-  void end(long id);
+  void end(Id id);
 }

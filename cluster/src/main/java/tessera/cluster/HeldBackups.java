@@ -7,14 +7,20 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tessera.cluster.Backups.Started;
+import tessera.cluster.env.Message.AskBackup;
 import tessera.cluster.env.Self;
+import tessera.index.Refusal;
 import tessera.index.Refusal.Code;
 import tessera.store.Backup;
+import tessera.store.env.Loop.Lane;
+import tessera.store.file.Checksums;
 
 /** The backups that clients are reading from this node. Their state belongs to the loop. */
-final class HeldBackups implements Backups {
+final class HeldBackups {
   private static final Logger LOG = LoggerFactory.getLogger(HeldBackups.class);
   private static final int MOST = 2;
   private static final Duration IDLE_LIMIT = Duration.ofMinutes(1);
@@ -33,8 +39,8 @@ final class HeldBackups implements Backups {
     this.reads = reads;
   }
 
-  @Override
-  public CompletableFuture<Started> start() {
+  /** Any thread. */
+  CompletableFuture<Started> start() {
     return reads
         .read(FRESH)
         .thenCompose(
@@ -46,16 +52,8 @@ final class HeldBackups implements Backups {
             });
   }
 
-  @Override
-  public CompletableFuture<byte[]> read(long id, String file, long offset, int length) {
-    CompletableFuture<byte[]> result = new CompletableFuture<>();
-    self.loop().execute(() -> read(id, file, offset, length, result));
-    return result;
-  }
-
-  @Override
-  public void end(long id) {
-    self.loop().execute(() -> release(id));
+  boolean holds(long id) {
+    return held.containsKey(id);
   }
 
   private void hold(Optional<Backup> made, CompletableFuture<Started> result) {
@@ -73,31 +71,41 @@ final class HeldBackups implements Backups {
       long id = self.nextId();
       held.put(id, new Held(made.get(), self.now()));
       watch(id);
-      result.complete(new Started(id, made.get().contents()));
+      result.complete(
+          new Started(new Backups.Id(self.member().incarnation(), id), made.get().contents()));
     }
   }
 
-  private void read(long id, String file, long offset, int length, CompletableFuture<byte[]> to) {
-    Held found = held.computeIfPresent(id, (_, old) -> new Held(old.backup(), self.now()));
+  void read(AskBackup ask, Consumer<byte[]> done, Consumer<Refusal> refused) {
+    Held found =
+        held.computeIfPresent(ask.backup(), (_, old) -> new Held(old.backup(), self.now()));
     if (found == null) {
-      to.completeExceptionally(
+      refused.accept(
           Code.SNAPSHOT_EXPIRED.because(
-              "this node no longer has the backup: it was left unread, or the node restarted or"
+              "the node no longer has the backup: it was left unread, or the node restarted or"
                   + " ran short of disk"));
       return;
     }
     found
         .backup()
         .read(
-            file,
-            offset,
-            length,
-            bytes ->
-                bytes.ifPresentOrElse(
-                    to::complete,
-                    () ->
-                        to.completeExceptionally(
-                            Code.NOT_FOUND.because("the backup has no such file or offset"))));
+            ask.file(),
+            ask.offset(),
+            Math.clamp(ask.length(), 0, Backups.MAX_READ_BYTES),
+            bytes -> {
+              if (bytes.isEmpty()) {
+                refused.accept(Code.NOT_FOUND.because("the backup has no such file or offset"));
+              } else if (ask.digest()) {
+                self.loop()
+                    .offload(
+                        Lane.COPY,
+                        () -> Checksums.sha256(bytes.get()),
+                        done,
+                        failure -> refused.accept(Code.UNAVAILABLE.because(failure.toString())));
+              } else {
+                done.accept(bytes.get());
+              }
+            });
   }
 
   private void watch(long id) {
@@ -117,7 +125,7 @@ final class HeldBackups implements Backups {
     }
   }
 
-  private void release(long id) {
+  void release(long id) {
     Optional.ofNullable(held.remove(id)).ifPresent(gone -> gone.backup().release());
   }
 }

@@ -86,6 +86,7 @@ public final class Node implements Network.Listener, AutoCloseable {
   private final Parts parts;
   private final FileService files;
   private final Reads reads;
+  private final RelayedBackups backups;
   private final Intake intake;
   private final Writes writes;
   private final Census census;
@@ -122,6 +123,7 @@ public final class Node implements Network.Listener, AutoCloseable {
             new Fetcher(self, store.blobs(), this::post));
     files = new FileService(self);
     reads = new Reads(self, freshness, latest);
+    backups = new RelayedBackups(self, new HeldBackups(self, reads));
     intake =
         new Intake(
             self,
@@ -131,14 +133,7 @@ public final class Node implements Network.Listener, AutoCloseable {
     Operator operator = new Operator(parts, census, this::post);
     service =
         new NodeService(
-            parts,
-            this::post,
-            reads,
-            writes,
-            fitness,
-            operator,
-            new HeldBackups(self, reads),
-            this::onDamage);
+            parts, this::post, reads, writes, fitness, operator, backups, this::onDamage);
     post = firstPost();
   }
 
@@ -210,6 +205,9 @@ public final class Node implements Network.Listener, AutoCloseable {
       case AskChunk ask -> files.onAskChunk(from, ask);
       case AskListing ask -> files.onAskListing(from, ask);
       case AskImage ask -> files.onAskImage(from, ask);
+      case Message.AskBackup ask -> backups.onAsk(from, ask);
+      case Message.BackupBytes answer -> backups.onBytes(answer);
+      case Message.EndBackup end -> backups.onEnd(end);
       case Chunk chunk when post instanceof Mender mender -> mender.onChunk(from, chunk);
       case Chunk chunk -> parts.fetcher().onChunk(from, chunk);
       case Leaving _ -> self.noteLeaving(from);

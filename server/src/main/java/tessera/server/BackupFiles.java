@@ -1,8 +1,10 @@
 package tessera.server;
 
+import static tessera.cluster.Backups.MAX_READ_BYTES;
 import static tessera.index.Refusal.Code.INVALID_REQUEST;
 
-import java.util.concurrent.CompletableFuture;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import tessera.cluster.Backups;
 import tessera.cluster.Service;
 import tessera.index.Json;
@@ -11,13 +13,12 @@ import tessera.server.http.Exchange;
 import tessera.server.http.Response;
 import tessera.store.Backup;
 import tessera.store.Blob;
-import tessera.store.file.Checksums;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Answers {@code tessera backup}. */
 final class BackupFiles {
-  private static final int MAX_CHUNK_BYTES = 4 << 20;
+  private static final Pattern ID = Pattern.compile("([0-9a-f]{1,16})-([0-9a-f]{1,16})");
 
   private final Service service;
 
@@ -32,35 +33,35 @@ final class BackupFiles {
 
   void read(Exchange exchange) {
     Arguments arguments = Arguments.of(exchange);
-    long id = takeId(arguments);
+    Backups.Id id = takeId(arguments);
     String file = arguments.takeText("file");
     long offset = arguments.takeNumber("offset", Long.MAX_VALUE).orElse(0);
-    int length = (int) arguments.takeNumber("length", MAX_CHUNK_BYTES).orElse(MAX_CHUNK_BYTES);
+    int length = (int) arguments.takeNumber("length", MAX_READ_BYTES).orElse(MAX_READ_BYTES);
     boolean digest = arguments.takeFlag("digest");
     arguments.refuseRest();
     if (file == null) {
       throw INVALID_REQUEST.because("file: must name one of the backup's files");
     }
-    CompletableFuture<byte[]> read = service.backups().read(id, file, offset, length);
     exchange.respondWhen(
-        digest ? read.thenApplyAsync(Checksums::sha256) : read,
+        service.backups().read(id, file, offset, length, digest),
         bytes -> Response.of("application/octet-stream", bytes, bytes.length));
   }
 
   void end(Exchange exchange) {
     Arguments arguments = Arguments.of(exchange);
-    long id = takeId(arguments);
+    Backups.Id id = takeId(arguments);
     arguments.refuseRest();
     service.backups().end(id);
     exchange.respond(Response.json(Json.MAPPER.createObjectNode()));
   }
 
-  private static long takeId(Arguments arguments) {
-    try {
-      return Long.parseUnsignedLong(String.valueOf(arguments.takeText("id")), 16);
-    } catch (NumberFormatException e) {
+  private static Backups.Id takeId(Arguments arguments) {
+    Matcher id = ID.matcher(String.valueOf(arguments.takeText("id")));
+    if (!id.matches()) {
       throw INVALID_REQUEST.because("id: must be the one that the start of a backup gave");
     }
+    return new Backups.Id(
+        Long.parseUnsignedLong(id.group(1), 16), Long.parseUnsignedLong(id.group(2), 16));
   }
 
   private static Response describe(Backups.Started started) {
@@ -68,7 +69,7 @@ final class BackupFiles {
     ObjectNode json =
         Json.MAPPER
             .createObjectNode()
-            .put("id", Long.toHexString(started.id()))
+            .put("id", "%x-%x".formatted(started.id().holder(), started.id().number()))
             .put("digests", true)
             .put("snapshot", contents.snapshot().seq())
             .put("token", contents.snapshot().encode())

@@ -8,6 +8,7 @@ import tessera.cluster.ClusterStatus;
 import tessera.cluster.Role;
 import tessera.cluster.group.Member;
 import tessera.cluster.group.Roster;
+import tessera.index.Refusal;
 import tessera.store.Blob;
 import tessera.store.ConfigChange;
 import tessera.store.Formats;
@@ -36,7 +37,7 @@ public sealed interface Message {
     return switch (this) {
       case Append _ -> Channel.LOG;
       case Forward _, Reconfigure _ -> Channel.WRITES;
-      case Chunk _ -> Channel.BULK;
+      case Chunk _, BackupBytes _ -> Channel.BULK;
       default -> Channel.CONTROL;
     };
   }
@@ -228,6 +229,15 @@ public sealed interface Message {
   record AskImage(long id) implements Message {}
 
   record Imaged(long id, Image image, Formats formats) implements Message {}
+
+  /** A client's read of a backup that the receiver holds. Earlier releases are never asked. */
+  record AskBackup(long id, long backup, String file, long offset, int length, boolean digest)
+      implements Message {}
+
+  record BackupBytes(long id, byte[] bytes, Refusal.@Nullable Code refusal, String detail)
+      implements Message {}
+
+  record EndBackup(long backup) implements Message {}
 
   // The census.
 
