@@ -59,9 +59,10 @@ final class Probation {
     for (Map.Entry<Member, Opinion> entry : opinions.entrySet()) {
       Member node = entry.getKey();
       LogId end = parts.coordination().worthOf(entry.getValue());
-      boolean better =
-          end.compareTo(adopted) > 0 && !entry.getValue().log().last().epoch().equals(self.epoch());
-      if (better || parts.fallback().hasOverlooked(node, entry.getValue())) {
+      // An earlier release reports a copy of this node's salvage as its own log.
+      if (!self.store().contains(entry.getValue().log().last())
+          && (end.compareTo(adopted) > 0
+              || parts.fallback().hasOverlooked(node, entry.getValue()))) {
         giveUp(node.name() + " is back, with a log that ends at " + end);
         return;
       }
