@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.apache.lucene.util.BytesRef;
+import org.jsoup.nodes.DataNode;
 import org.jsoup.nodes.Element;
 import org.jsoup.nodes.Entities;
 import org.jsoup.nodes.Node;
@@ -30,8 +31,6 @@ final class Html {
 
   private static final Set<String> UNSHOWN =
       names("script style template title iframe noembed noframes datalist rp");
-  private static final Pattern NOT_DISPLAYED =
-      Pattern.compile("(?:^|;)\\s*+display\\s*+:\\s*+none\\b", Pattern.CASE_INSENSITIVE);
 
   /** Text does not run on into or out of these. Any other element, known or not, is inline. */
   private static final Set<String> APART =
@@ -50,7 +49,7 @@ final class Html {
   private final Deque<Element> recentBlocks = new ArrayDeque<>();
 
   /** The copies of a tag share the string of its style, which may be long. */
-  private final IdentityHashMap<String, Boolean> hidingStyles = new IdentityHashMap<>();
+  private final IdentityHashMap<String, Display> styles = new IdentityHashMap<>();
 
   private Html() {}
 
@@ -88,8 +87,8 @@ final class Html {
    */
   private void reduce(Element element) {
     if (element.attributesSize() > 0) {
-      boolean hidden = isHidden(element);
-      element.clearAttributes().attr("hidden", hidden);
+      Display display = displayOf(element);
+      element.clearAttributes().attr("style", display.style);
     }
     if (APART.contains(element.normalName()) && element.firstElementChild() != null) {
       recentBlocks.addLast(element);
@@ -115,15 +114,17 @@ final class Html {
           public FilterResult head(Node node, int depth) {
             if (node instanceof TextNode text) {
               shown.append(text.getWholeText());
+            } else if (node instanceof DataNode text) {
+              shown.append(text.getWholeData());
             }
-            return node instanceof Element element && isHidden(element)
+            return node instanceof Element element && displayOf(element) == Display.NONE
                 ? FilterResult.SKIP_ENTIRELY
                 : tail(node, depth);
           }
 
           @Override
           public FilterResult tail(Node node, int depth) {
-            if (APART.contains(node.normalName())) {
+            if (node instanceof Element element && isApart(element)) {
               shown.append(' ');
             }
             return FilterResult.CONTINUE;
@@ -132,12 +133,26 @@ final class Html {
     return shown.toString();
   }
 
-  private boolean isHidden(Element element) {
-    return UNSHOWN.contains(element.normalName())
-        || element.hasAttr("hidden")
-        || (element.hasAttr("style")
-            && hidingStyles.computeIfAbsent(
-                element.attr("style"), style -> NOT_DISPLAYED.matcher(style).find()));
+  private boolean isApart(Element element) {
+    Element parent = element.parent();
+    return (parent != null && displayOf(parent) == Display.FLEX)
+        || switch (displayOf(element)) {
+          case USUAL -> APART.contains(element.normalName());
+          case INLINE -> element.tag().isEmpty() && APART.contains(element.normalName());
+          case NONE -> false;
+          case BLOCK, FLEX -> true;
+        };
+  }
+
+  private Display displayOf(Element element) {
+    if (UNSHOWN.contains(element.normalName())) {
+      return Display.NONE;
+    }
+    Display own =
+        element.hasAttr("style")
+            ? styles.computeIfAbsent(element.attr("style"), Display::of)
+            : Display.USUAL;
+    return own == Display.USUAL && element.hasAttr("hidden") ? Display.NONE : own;
   }
 
   private static Set<String> names(String list) {
