@@ -10,7 +10,7 @@
 | `PatchesTest.theIndexListsEverySnapshotsPatchesByValue` | A third of the steps, and no bound on catching up | **Fixed.** It has 30,000 steps and a small budget again, and counts the look-ups that are not ready. |
 | The benchmark's `Sample` | Any lenient or empty answer with an unknown word, and a whole answer for one unwatched hit | Open. It needs each unwatched hit to be fetched at its snapshot. |
 | The race with Lucene | It runs under analysis 1 only. | Open |
-| `AnalysisPropertiesTest.shortCutForPlainWordsChangesNothing` | A subset of the rules' words, from analysis 2 on | Open |
+| `AnalysisPropertiesTest.shortCutForPlainWordsChangesNothing` | A subset of the rules' words, from analysis 2 on | **Fixed.** It demands equality. That showed two joins which the short cut dropped, "H& M" and "3cm x4cm", and 1.5 million random texts showed no third. Analysis 3 has both. The words of analysis 2 are released, so just those two are excused there. |
 
 Two further models read the tests that changed with log format 3. Of the six checks that they found eased, five were made as strict again at once: three of the text and of reads, `CellsTest` on a table that only looks like an export,
 and the weakening of a failed recovery's truncation by itself. The sixth is strict too. The simulator's `ForcedRecovery` emptied any node that stood aside and was ever damaged, whatever the refusal said.

@@ -16,7 +16,7 @@
 simulator repeats. A flush that has done a quarter of that takes no further batch.
 
 - A precondition decodes each field once. A condition with no value counts towards the limit on values: two million of them were also a danger to the heap.
-- `Rescans` bounds what the reader of HTML will read again, before it runs. Sixteen passes are free. That reader's words are a released format, so it could not be cut short or replaced.
+- `Rescans` bounds what the reader of HTML will read again, before it runs. Sixteen passes are free. Only analysis 2 has that reader, so only it is bounded. That reader's words are a released format, so it could not be cut short or replaced.
 - Writing the test showed another product. Each line decoded its id's row of versions, which may be 1 MiB, and the flush held them all. Rows over 1 KiB are read when their line is applied, and counted.
 - In a write by filter the first eight steps for each listing are not counted, since the number of listings has its own limit.
 

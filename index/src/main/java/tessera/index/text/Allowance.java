@@ -14,10 +14,10 @@ import java.util.function.Consumer;
  * decide the stored words, so they are part of the version.
  */
 final class Allowance {
-  private static final int PER_BYTE = 40;
+  private static final int PER_BYTE = 15;
 
   /** A title may be all one size or one compound, so the start of a text has more. */
-  private static final int PER_EARLY_BYTE = 190;
+  private static final int PER_EARLY_BYTE = 215;
 
   private static final int EARLY_BYTES = 10_000;
 

@@ -74,8 +74,23 @@ final class Quantities {
       String folded, List<Piece> pieces, BooleanSupplier readsAll, Consumer<Spelling> spellings) {
     Quantities quantities = new Quantities(folded, pieces, spellings);
     for (int at = 0; at < folded.length(); ) {
-      at = Ascii.isDigitAt(folded, at) ? quantities.readFrom(at, readsAll.getAsBoolean()) : at + 1;
+      if (!Ascii.isDigitAt(folded, at)) {
+        at++;
+      } else {
+        at = readsAll.getAsBoolean() ? quantities.readFrom(at, true) : quantities.readAlone(at);
+      }
     }
+  }
+
+  /** Passes over a number that has no other spelling. Returns its end. */
+  private int readAlone(int start) {
+    int end = start;
+    while (Ascii.isDigitAt(text, end)) {
+      end++;
+    }
+    boolean isPlain =
+        text.charAt(start) != '0' && (end == text.length() || "./'".indexOf(text.charAt(end)) < 0);
+    return isPlain ? end : readFrom(start, false);
   }
 
   /** Returns the end of the first number. */

@@ -22,6 +22,9 @@ public final class Document {
   /** How often a listing's bytes stand on the heap at once, on their way into a log record. */
   public static final int BUILD_COPIES = 5;
 
+  /** No text's {@link #buildBytes} are known to be more than so many times its own. */
+  public static final int WORST_GROWTH = 1_000;
+
   /** If every term is new: its share of {@link Occurrences}, and of what sorts the terms. */
   private static final int OCCURRENCE_BYTES = 64;
 

@@ -31,7 +31,7 @@ class AnalysisPropertiesTest {
   private static final String SEED = "6094837547172826754";
 
   private static final Pattern LOPSIDED_AMPERSAND =
-      Pattern.compile("[^ ]&\\p{javaWhitespace}|\\p{javaWhitespace}&[^ ]");
+      Pattern.compile("[^ ]&[\\p{javaWhitespace}^]|[\\p{javaWhitespace}^]&[^ ]");
   private static final Pattern LOPSIDED_TIMES = Pattern.compile("(?i)[a-z] x[^a-z ]");
 
   /** Fragments that the rules act on, mixed with any character at all. */

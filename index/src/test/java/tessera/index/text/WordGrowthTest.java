@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.Stream;
 import net.jqwik.api.Arbitraries;
 import net.jqwik.api.Arbitrary;
 import net.jqwik.api.Example;
@@ -20,9 +21,6 @@ import tessera.index.write.Document;
 
 /** No text takes more heap to index than the budgets allow for. */
 class WordGrowthTest {
-  /** What a flush allows for a listing that it has not analysed. */
-  private static final int WORST_GROWTH = 300;
-
   private static final Schema GERMAN =
       Schema.listings()
           .changedBy("{\"fields\":{\"description\":{\"type\":\"text\",\"language\":\"de\"}}}");
@@ -63,14 +61,26 @@ class WordGrowthTest {
   }
 
   @Property(seed = "1", tries = 150)
-  void anyPatternIsWithinTheWorstGrowth(
+  void randomPatternsAreWellWithinTheWorstGrowth(
       @ForAll("patterns") String pattern, @ForAll boolean isOneValue) {
     List<String> values = new ArrayList<>();
     Random random = new Random(1);
     for (int i = 0; i < (isOneValue ? 1 : 100); i++) {
       values.add(text(pattern, isOneValue ? 4_000 : 40, random));
     }
-    assertThat(growthOf(values)).isLessThan(WORST_GROWTH);
+    assertThat(growthOf(values)).isLessThan(300);
+  }
+
+  /** The worst that a search by hill climbing has found, for analysis 2 and for 3. */
+  @Example
+  void theWorstKnownPatternsAreWithinIt() {
+    Random random = new Random(1);
+    for (String pattern : List.of("#.#0Ü#m x 0###.#0'", " #.#0ü#.#0Ü#'#\uFDFA")) {
+      List<String> values = Stream.generate(() -> text(pattern, 200, random)).limit(20).toList();
+      for (Schema schema : List.of(GERMAN, GERMAN.changedBy("{\"analysis\":2}"))) {
+        assertThat(growthOf(values, schema)).as(pattern).isLessThan(Document.WORST_GROWTH);
+      }
+    }
   }
 
   @Example
@@ -92,12 +102,16 @@ class WordGrowthTest {
   }
 
   private static long growthOf(List<String> values) {
+    return growthOf(values, GERMAN);
+  }
+
+  private static long growthOf(List<String> values, Schema schema) {
     String line =
         "{\"put\":{\"id\":\"a\",\"description\":%s}}"
             .formatted(Json.MAPPER.writeValueAsString(values));
     byte[] utf8 = line.getBytes(UTF_8);
-    var put = (Operation.Put) Operations.parse(utf8, GERMAN).getFirst();
-    return Document.of(put.listing(), GERMAN).buildBytes() / utf8.length;
+    var put = (Operation.Put) Operations.parse(utf8, schema).getFirst();
+    return Document.of(put.listing(), schema).buildBytes() / utf8.length;
   }
 
   private static String text(String pattern, int length, Random random) {

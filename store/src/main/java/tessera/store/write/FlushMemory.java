@@ -12,12 +12,12 @@ import tessera.index.write.Document;
 
 /**
  * Keeps a flush within the heap. Bytes say little about that: prose takes some 17 times its size to
- * index, and a run of characters that each fold into several words takes 300 times.
+ * index, and numbers and umlauts with many spellings take 900 times.
  */
 final class FlushMemory {
   private static final long BATCH_BYTES = HeapBudget.OF_THIS_JVM.indexingBytes();
 
-  private static final int WORST_GROWTH = 300;
+  private static final int WORST_GROWTH = Document.WORST_GROWTH;
 
   /** So little is safe whatever it holds, and is left for the builders to analyse in parallel. */
   private static final long UNSEEN_BYTES = BATCH_BYTES / 2 / WORST_GROWTH;
