@@ -9,8 +9,10 @@
 | A backup of `cluster up`, restored on real machines, gave each a third of its disk for pins. | The log carries `nodesPerDisk`, and nothing changed it. | A restore logs the new cluster's. | `ConfigChangeTest.aRestoredLogTakesTheNewClustersShareOfTheDisk` |
 | `status --wait` returned while a restarted coordinator was still down, so a rolling restart could stop a second. | It asked only whether the cluster could fail over. | It also waits until the coordinators are all up, or could lose one. | `StatusCommandTest` |
 
+The first was also found as `take-blames-the-backups`. That `take` still fails: with the node's copy damaged, nothing proves that the shelf's is of this history.
+
 Each test failed without its fix. An ensemble that does not answer `srvr` is shown as all down, and is not waited for.
 
-A fifth lead was that `restore` reads a segment's trailer onto its heap of 256 MiB. That [is done in pieces](bug-late-patches-unbounded.md), which `LargeTrailerTest` checks on a heap of 80 MiB, so nothing was changed.
+A fifth lead, of `restore`'s heap, has [its own entry](bug-old-patches-fill-heap.md).
 
 **Cost.** One more record in a restored log.

@@ -32,7 +32,7 @@ final class StatusCommand implements Callable<Integer> {
       names = "--wait",
       paramLabel = "DURATION",
       description =
-          "First wait up to this long until the node serves and any machine could be lost.")
+          "First wait up to this long until the node is ready and any machine could be lost.")
   @Nullable Duration wait;
 
   @Spec CommandSpec spec;
@@ -63,6 +63,8 @@ final class StatusCommand implements Callable<Integer> {
       try {
         if (!target.ask(NodeClient::status).path("serving").asBoolean()) {
           complaint = target.address + " is not serving";
+        } else if (!isReady()) {
+          complaint = target.address + " is not ready for shoppers";
         } else {
           JsonNode cluster = target.ask(NodeClient::cluster);
           JsonNode reason = cluster.path("cannot_fail_over_because");
@@ -83,6 +85,13 @@ final class StatusCommand implements Callable<Integer> {
         throw new Failure("after " + Units.format(patience) + ", " + complaint);
       }
       Thread.sleep(POLL);
+    }
+  }
+
+  /** A balancer sends a node nothing until then, so the next must not be stopped before. */
+  private boolean isReady() throws IOException {
+    try (NodeClient client = target.connect()) {
+      return client.ready().isOk();
     }
   }
 

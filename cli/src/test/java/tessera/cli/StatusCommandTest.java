@@ -10,6 +10,7 @@ import java.io.PrintWriter;
 import java.io.Writer;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -17,6 +18,15 @@ class StatusCommandTest {
   @ParameterizedTest
   @CsvSource({"+++, 0", "++-, 1", "++++-, 0", "+++--, 1", "+, 0", "---, 0"})
   void aWaitEndsOnlyWhenACoordinatorCouldBeStoppedToo(String up, int status) throws IOException {
+    assertThat(statusOfAWait(up, 200)).isEqualTo(status);
+  }
+
+  @Test
+  void aWaitGoesOnWhileTheNodeIsOutOfTheRotation() throws IOException {
+    assertThat(statusOfAWait("+++", 503)).isEqualTo(1);
+  }
+
+  private static int statusOfAWait(String up, int readiness) throws IOException {
     byte[] answer =
         up.chars()
             .mapToObj(each -> "{\"address\":\"h:1\",\"up\":" + (each == '+') + "}")
@@ -28,7 +38,8 @@ class StatusCommandTest {
         "/",
         exchange -> {
           try (exchange) {
-            exchange.sendResponseHeaders(200, answer.length);
+            boolean asksReadiness = exchange.getRequestURI().getPath().equals("/health/ready");
+            exchange.sendResponseHeaders(asksReadiness ? readiness : 200, answer.length);
             exchange.getResponseBody().write(answer);
           }
         });
@@ -36,12 +47,7 @@ class StatusCommandTest {
     try {
       var nowhere = new PrintWriter(Writer.nullWriter());
       String to = "--to=127.0.0.1:" + node.getAddress().getPort();
-      assertThat(
-              Main.commandLine()
-                  .setOut(nowhere)
-                  .setErr(nowhere)
-                  .execute("status", to, "--wait=1ms"))
-          .isEqualTo(status);
+      return Main.commandLine().setOut(nowhere).setErr(nowhere).execute("status", to, "--wait=1ms");
     } finally {
       node.stop(0);
     }

@@ -1,11 +1,15 @@
 package tessera.store;
 
+import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import java.nio.file.AccessDeniedException;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import tessera.store.env.Disk;
 import tessera.store.env.DiskFullException;
 
@@ -17,6 +21,11 @@ final class QuotaDisk implements Disk {
   private boolean hidden;
 
   boolean hasInodes = true;
+
+  /** Files of another user's. */
+  final Set<String> unwritable = new HashSet<>();
+
+  final Set<String> unreadable = new HashSet<>();
 
   /** What a store is next opened with. */
   long mostOpenFiles = Long.MAX_VALUE;
@@ -63,7 +72,20 @@ final class QuotaDisk implements Disk {
   }
 
   @Override
+  public Optional<File> openToRead(String name) {
+    deny(unreadable, name);
+    return disk.openToRead(name);
+  }
+
+  private static void deny(Set<String> names, String name) {
+    if (names.contains(name)) {
+      throw new UncheckedIOException(new AccessDeniedException(name));
+    }
+  }
+
+  @Override
   public Optional<File> open(String name) {
+    deny(unwritable, name);
     return disk.open(name).map(file -> new Metered(name, file));
   }
 

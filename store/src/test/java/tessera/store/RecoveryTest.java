@@ -133,6 +133,28 @@ class RecoveryTest {
     assertThat(rig.damage).isNotEmpty();
   }
 
+  @Test
+  void aBackupsFileThatIsAnotherUsersMendsOnceItCanBeRead() throws IOException {
+    load();
+    Blob segment = rig.store.largeBlobs().getFirst();
+    String rescue = "%s.%08x".formatted(segment.name(), segment.checksum());
+    rig.store.close();
+    Files.move(rig.path.resolve(segment.name()), rig.path.resolve(rescue));
+    rig.quota.unwritable.add(rescue);
+    rig.quota.unreadable.add(rescue);
+    rig.open();
+
+    rig.store.repairs().lookInDirectory();
+    rig.loop.settle();
+    assertThat(rig.store.repairs().wanted()).containsExactly(segment);
+
+    rig.quota.unreadable.clear();
+    rig.store.repairs().lookInDirectory();
+    rig.loop.settle();
+    assertThat(rig.store.repairs().wanted()).isEmpty();
+    assertThat(rig.path.resolve(rescue)).doesNotExist();
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {-1, 0, 5000})
   void aSegmentThatIsGoneOrCutShortIsMendedFromACopy(int lengthLeft) throws IOException {

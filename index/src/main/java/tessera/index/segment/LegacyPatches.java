@@ -6,6 +6,7 @@ import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.apache.lucene.store.ByteArrayDataInput;
 import org.apache.lucene.store.ByteBuffersDataOutput;
@@ -33,11 +34,29 @@ public final class LegacyPatches {
 
   private LegacyPatches() {}
 
+  /** A piece, and where the next starts: in a run that has so many docs left after that one. */
+  private record Piece(PatchSet overlays, int offset, int ordinal, int left, int doc) {}
+
   /** The same patches as overlays. It reads the segment only if they are not that already. */
   public static PatchSet upgrade(PatchSet set, LiveSegment live) {
     return set.isLegacy()
-        ? Reading.of(List.of(live), read -> decode(set, read.getFirst().segment()))
+        ? next(set, new Piece(PatchSet.EMPTY, 0, 0, 0, 0), live, Integer.MAX_VALUE).overlays
         : set;
+  }
+
+  /**
+   * As {@link #upgrade}, for all of a segment's patches, which as overlays may not fit the heap.
+   */
+  public static void upgradeInPieces(PatchSet set, LiveSegment live, Consumer<PatchSet> pieces) {
+    if (!set.isLegacy()) {
+      pieces.accept(set);
+      return;
+    }
+    var piece = new Piece(PatchSet.EMPTY, 0, 0, 0, 0);
+    while (piece.offset < set.bytes().length || piece.left > 0) {
+      piece = next(set, piece, live, PatchSet.PIECE_BYTES);
+      pieces.accept(piece.overlays);
+    }
   }
 
   /**
@@ -50,29 +69,42 @@ public final class LegacyPatches {
         : Reading.of(List.of(live), read -> encode(read.getFirst()));
   }
 
-  private static PatchSet decode(PatchSet set, Segment segment) {
+  private static Piece next(PatchSet set, Piece last, LiveSegment live, int mostBytes) {
+    return Reading.of(
+        List.of(live), read -> decode(set, last, read.getFirst().segment(), mostBytes));
+  }
+
+  private static Piece decode(PatchSet set, Piece last, Segment segment, int mostBytes) {
     Schema schema = segment.schema();
     PatchSet.Builder overlays = new PatchSet.Builder();
     ByteArrayDataInput in = new ByteArrayDataInput(set.bytes());
+    in.setPosition(last.offset);
+    int ordinal = last.ordinal;
+    int left = last.left;
+    int doc = last.doc;
     try {
-      while (!in.eof()) {
-        Field field = schema.fields().get(in.readVInt());
-        int count = in.readVInt();
-        skipDrift(in);
-        for (int doc = 0; count > 0; count--) {
-          doc = Objects.checkIndex(doc + in.readVInt(), segment.size());
-          int cell = in.readZInt();
-          long value = segment.numbers(field).get(doc) + (cell >> MOVE_SHIFT);
-          BigDecimal number =
-              BigDecimal.valueOf(value, field.places())
-                  .setScale(cell & ((1 << DECIMALS_BITS) - 1), RoundingMode.UNNECESSARY);
-          overlays.add(doc, Overlay.setting(field, number.toPlainString(), schema));
+      while ((left > 0 || !in.eof()) && overlays.sizeBytes() < mostBytes) {
+        if (left <= 0) {
+          ordinal = Objects.checkIndex(in.readVInt(), schema.fields().size());
+          left = in.readVInt();
+          doc = 0;
+          skipDrift(in);
+          continue;
         }
+        Field field = schema.fields().get(ordinal);
+        doc = Objects.checkIndex(doc + in.readVInt(), segment.size());
+        int cell = in.readZInt();
+        long value = segment.numbers(field).get(doc) + (cell >> MOVE_SHIFT);
+        BigDecimal number =
+            BigDecimal.valueOf(value, field.places())
+                .setScale(cell & ((1 << DECIMALS_BITS) - 1), RoundingMode.UNNECESSARY);
+        overlays.add(doc, Overlay.setting(field, number.toPlainString(), schema));
+        left--;
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    return overlays.build();
+    return new Piece(overlays.build(), in.getPosition(), ordinal, left, doc);
   }
 
   private static void skipDrift(ByteArrayDataInput in) throws IOException {

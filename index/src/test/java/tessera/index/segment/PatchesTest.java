@@ -249,6 +249,31 @@ class PatchesTest {
     assertThat(LegacyPatches.downgrade(live.newest()).bytes()).isEqualTo(both);
   }
 
+  @Test
+  void manyPatchesOfLogFormatOneAreTranslatedInPieces() {
+    List<Listing> listings =
+        IntStream.range(0, 30_000)
+            .mapToObj(id -> RandomListings.parse("{\"id\":" + id + ",\"price\":1,\"stock\":0}"))
+            .toList();
+    LiveSegment source = open(listings);
+    var all = new PatchSet.Builder();
+    for (int doc = 0; doc < listings.size(); doc++) {
+      all.add(doc, Overlay.of(patch("\"price\":" + doc + ".5,\"stock\":" + doc), SCHEMA));
+    }
+    source.patches().apply(all.build());
+    PatchSet legacy = LegacyPatches.downgrade(source.newest());
+
+    LiveSegment live = open(listings);
+    List<PatchSet> pieces = new ArrayList<>();
+    LegacyPatches.upgradeInPieces(legacy, live, pieces::add);
+    pieces.forEach(live.patches()::apply);
+
+    assertThat(pieces.stream().mapToInt(piece -> piece.bytes().length))
+        .hasSizeGreaterThan(2)
+        .allMatch(length -> length < PatchSet.PIECE_BYTES + 100);
+    assertThat(LegacyPatches.downgrade(live.newest()).bytes()).isEqualTo(legacy.bytes());
+  }
+
   private static PatchIndex indexOf(State state) {
     return Objects.requireNonNull(state.live.patches().column(STOCK.ordinal())).index();
   }

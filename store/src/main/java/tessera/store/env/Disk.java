@@ -21,6 +21,11 @@ public interface Disk {
 
   Optional<File> open(String name);
 
+  /** For a file that somebody else has put here, and that may not be ours to write. */
+  default Optional<File> openToRead(String name) {
+    return open(name);
+  }
+
   /** Atomically replaces {@code to}. */
   void rename(String from, String to);
 

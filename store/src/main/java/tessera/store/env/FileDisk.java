@@ -108,21 +108,30 @@ public final class FileDisk implements Disk, AutoCloseable {
       // Truncating instead would pull the pages from under whoever has the old file mapped.
       delete(name);
       FileCalls.runNeedingRoom(path, () -> Files.createFile(path));
-      return openExisting(path);
+      return openExisting(path, "rw");
     }
   }
 
   @Override
   public Optional<File> open(String name) {
+    return open(name, "rw");
+  }
+
+  @Override
+  public Optional<File> openToRead(String name) {
+    return open(name, "r");
+  }
+
+  private Optional<File> open(String name, String mode) {
     Path path = resolve(name);
     synchronized (lockFor(name)) {
-      return Files.notExists(path) ? Optional.empty() : Optional.of(openExisting(path));
+      return Files.notExists(path) ? Optional.empty() : Optional.of(openExisting(path, mode));
     }
   }
 
-  private File openExisting(Path path) {
+  private File openExisting(Path path, String mode) {
     return FileCalls.get(
-        path, () -> new ChannelFile(path, new RandomAccessFile(path.toFile(), "rw"), writtenBytes));
+        path, () -> new ChannelFile(path, new RandomAccessFile(path.toFile(), mode), writtenBytes));
   }
 
   @Override

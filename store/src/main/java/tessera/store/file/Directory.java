@@ -60,6 +60,11 @@ public final class Directory {
     return track(name, file);
   }
 
+  /** Takes over somebody else's file, which is only read, until a sweep removes its name. */
+  public DataFile adopt(String name, Disk.File file) {
+    return track(name, file);
+  }
+
   /** Creates a file. Whoever has an older one of that name open goes on reading the older. */
   public DataFile create(String name) {
     disk.delete(name);
@@ -239,7 +244,9 @@ public final class Directory {
     // Of several with one name, only the newest is sure to be the file that has it now.
     for (DataFile file : dead.reversed()) {
       if (settled.add(file.name())) {
-        if (file.usedBytes() > Disposal.LEAST_STEP_BYTES && disk.hasOneLink(file.name())) {
+        if (file.usedBytes() > Disposal.LEAST_STEP_BYTES
+            && OURS.matcher(file.name()).matches()
+            && disk.hasOneLink(file.name())) {
           large.add(file);
         }
         disk.delete(file.name());

@@ -127,7 +127,7 @@ public record StoredSegment(Part part, Extent extent, LiveSegment live, @Nullabl
   /** As {@link #delete}, for patches. */
   public StoredSegment patch(PatchSet patches) {
     requireNewest();
-    live.patches().apply(LegacyPatches.upgrade(patches, live));
+    LegacyPatches.upgradeInPieces(patches, live, live.patches()::apply);
     return newest();
   }
 

@@ -1,5 +1,6 @@
 package tessera.store.upkeep;
 
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -45,6 +46,7 @@ public final class Repairs implements Blobs {
   private final Set<Piece> damaged = new LinkedHashSet<>();
   private final Set<String> examining = new HashSet<>();
   private @Nullable Gap gap;
+  private final Set<String> unreadable = new HashSet<>();
   private @Nullable Copy copy;
   private boolean writing;
 
@@ -133,13 +135,20 @@ public final class Repairs implements Blobs {
     }
   }
 
-  /** One that is still being copied in is left alone. */
+  /** One that is still being copied in is left alone, and so is one that cannot be read. */
   private Optional<DataFile> wholeFile(String name, long lengthBytes) {
-    try (Disk.File file = disk.open(name).orElse(null)) {
-      return file != null && file.length() == lengthBytes
-          ? Optional.of(host.directory().open(name))
-          : Optional.empty();
+    try {
+      Optional<Disk.File> file = disk.openToRead(name);
+      if (file.isPresent() && file.get().length() == lengthBytes) {
+        return Optional.of(host.directory().adopt(name, file.get()));
+      }
+      file.ifPresent(Disk.File::close);
+    } catch (UncheckedIOException refused) {
+      if (unreadable.add(name)) {
+        LOG.error("Let this node's user read {}: {}", name, String.valueOf(refused.getCause()));
+      }
     }
+    return Optional.empty();
   }
 
   /** See {@link Holdings#doWithout}. The pieces leave {@link #wanted} a little later. */
