@@ -69,6 +69,19 @@ public record Tuning(
     return bulkStepListings * INLINE_BYTES_PER_LISTING;
   }
 
+  /** The most listings that a bulk batch selects and works through while other writes wait. */
+  public int bulkInlineListings() {
+    return 8 * bulkStepListings;
+  }
+
+  /**
+   * The most listings over which a bulk batch lays overlays if it can index them ahead instead.
+   * Every node's loop applies each overlay, which takes some 0.5 µs.
+   */
+  public int bulkOverlayListings() {
+    return 64 * bulkStepListings;
+  }
+
   /** The size of the pieces in which records travel. It is less where log files are tiny. */
   public int pieceBytes() {
     return (int) Math.min(SizeLimits.PIECE_BYTES, logFileBytes / 8);

@@ -12,6 +12,8 @@ import java.util.concurrent.PriorityBlockingQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import tessera.index.memory.HeapBudget;
+import tessera.index.memory.HeapLedger;
 import tessera.store.env.Loop;
 
 /**
@@ -25,6 +27,7 @@ public final class SteppedLoop implements Loop {
       new PriorityBlockingQueue<>(
           16, Comparator.comparingLong(Task::dueNanos).thenComparingLong(Task::order));
   private final Map<Lane, Queue<Runnable>> heldUp = new EnumMap<>(Lane.class);
+  private final HeapLedger heap = new HeapLedger(HeapBudget.OF_THIS_JVM);
   private final AtomicLong order = new AtomicLong();
 
   /** What a store is next opened with. */
@@ -46,6 +49,11 @@ public final class SteppedLoop implements Loop {
   @Override
   public long indexMemoryBytes() {
     return indexMemoryBytes;
+  }
+
+  @Override
+  public HeapLedger heap() {
+    return heap;
   }
 
   @Override
@@ -91,6 +99,12 @@ public final class SteppedLoop implements Loop {
 
   void letGo(Lane lane) {
     List.copyOf(heldUp.remove(lane)).forEach(this::execute);
+    settle();
+  }
+
+  /** Runs the jobs that have been held up, and holds up those that they lead to. */
+  void runHeld(Lane lane) {
+    List.copyOf(heldUp.put(lane, new ArrayDeque<>())).forEach(this::execute);
     settle();
   }
 

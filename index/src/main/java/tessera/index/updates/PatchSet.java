@@ -2,6 +2,7 @@ package tessera.index.updates;
 
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -119,6 +120,16 @@ public record PatchSet(byte[] bytes) {
     byte[] rest = Arrays.copyOfRange(bytes, length - 1, bytes.length);
     rest[0] = MARK;
     return Optional.of(new PatchSet(rest));
+  }
+
+  /** The patches of all other docs. */
+  public PatchSet without(BitSet docs) {
+    if (isEmpty() || docs.isEmpty()) {
+      return this;
+    }
+    Builder kept = new Builder();
+    forEach((doc, overlay) -> kept.add(doc, docs.get(doc) ? Overlay.EMPTY : overlay));
+    return kept.build();
   }
 
   void forEach(Visitor visitor) {

@@ -18,7 +18,8 @@ public final class Rows {
   public static final Schema SCHEMA =
       Schema.parse("{\"fields\": {\"rank\": {\"type\": \"integer\"}}, \"rank\": \"rank\"}");
 
-  private static final Comparator<Row> RANK_ORDER =
+  /** That of their positions. */
+  public static final Comparator<Row> RANK_ORDER =
       (a, b) ->
           a.rank != b.rank ? Long.compare(b.rank, a.rank) : Arrays.compareUnsigned(a.id, b.id);
 

@@ -79,6 +79,8 @@ public interface Loop {
     /** Reading and writing files for peers. */
     COPY,
     /** Checkpoints, scrubbing, unmapping and deleting. */
-    UPKEEP
+    UPKEEP,
+    /** The draft of a large write by filter. */
+    DRAFT
   }
 }

@@ -71,6 +71,7 @@ public final class Merges {
   private final Strain strain = new Strain();
   private final Arrears arrears;
   private final DeadWeights weights;
+  private Set<PartId> held = Set.of();
   private long resumeNanos;
   private volatile boolean closed;
 
@@ -150,10 +151,14 @@ public final class Merges {
     }
   }
 
-  /** Logs the merges that are ready. No flush may be between its look-ups and its record. */
-  public void logReady() {
+  /**
+   * Logs the merges that are ready. No flush may be between its look-ups and its record. Those of
+   * the {@code held} parts wait, since something else names positions in them.
+   */
+  public void logReady(Set<PartId> held) {
+    this.held = held;
     for (Merge merge : List.copyOf(merges)) {
-      if (merge.stage() != Stage.READY || !tail.isSound()) {
+      if (merge.stage() != Stage.READY || !tail.isSound() || isHeld(merge)) {
         continue;
       }
       if (isOutdated(merge)) {
@@ -173,6 +178,10 @@ public final class Merges {
     closed = true;
     merges.stream().filter(merge -> !merge.hasJob()).forEach(Merge::release);
     merges.clear();
+  }
+
+  private boolean isHeld(Merge merge) {
+    return merge.inputs().stream().anyMatch(held::contains);
   }
 
   private void log(Merge merge) {
@@ -266,7 +275,10 @@ public final class Merges {
         .ifPresent(inputs -> start(policy, inputs));
   }
 
-  /** Starts the merges that are due among these parts, and returns them all as candidates. */
+  /**
+   * Starts the merges that are due among these parts, and returns them as candidates. It leaves out
+   * the inputs of merges that are held, which no refusal of writes would hasten.
+   */
   private List<Candidate> plan(MergePolicy policy, List<? extends Stored> parts, boolean idle) {
     List<Candidate> candidates = candidates(parts);
     if (host.jobs().nanos() - resumeNanos >= 0) {
@@ -277,7 +289,12 @@ public final class Merges {
       }
       chosen.forEach(inputs -> start(policy, inputs));
     }
-    return candidates;
+    Set<PartId> waiting =
+        merges.stream()
+            .filter(this::isHeld)
+            .flatMap(merge -> merge.inputs().stream())
+            .collect(toSet());
+    return candidates.stream().filter(part -> !waiting.contains(part.id())).toList();
   }
 
   /**

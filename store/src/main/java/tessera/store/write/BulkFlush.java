@@ -6,20 +6,21 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tessera.index.listing.Operation;
 import tessera.index.memory.HeapBudget;
-import tessera.index.segment.LiveSegment;
 import tessera.index.segment.Reading;
 import tessera.index.write.Document;
+import tessera.index.write.Rows;
 import tessera.store.Tuning;
 import tessera.store.keys.KeyRuns;
 import tessera.store.keys.Receipt;
@@ -46,8 +47,29 @@ final class BulkFlush {
     }
   }
 
-  /** What one job made: a share's changes, and the inline parts that go with them. */
-  record Made(BulkShare share, Map<Part, byte[]> parts, Prebuilt.@Nullable Reuse reuse) {}
+  /**
+   * What one job made of its share.
+   *
+   * @param prebuiltDocs those of the {@link Prebuilt} that it keeps
+   * @param matched for each line with a filter, what it adds to the count
+   * @param missing by line, the ids that the answer lists
+   */
+  record Made(
+      Map<Part, byte[]> parts,
+      List<Edit.Removal> removals,
+      List<Edit.Patching> patchings,
+      int[] prebuiltDocs,
+      int[] matched,
+      Map<Integer, String> missing,
+      Map<Integer, String> stale) {
+    static Made ofCounts(int[] matched) {
+      return new Made(Map.of(), List.of(), List.of(), new int[0], matched, Map.of(), Map.of());
+    }
+
+    Made with(List<Edit.Removal> otherRemovals, List<Edit.Patching> otherPatchings, int[] docs) {
+      return new Made(parts, otherRemovals, otherPatchings, docs, matched, missing, stale);
+    }
+  }
 
   /** All that is to be logged and answered. */
   record Result(Edit.Commit commit, List<byte[]> payload, Receipt receipt) {}
@@ -81,10 +103,30 @@ final class BulkFlush {
       PartId segmentId = newId.apply(PartId.Kind.SEGMENT);
       PartId versionsId = newId.apply(PartId.Kind.VERSIONS);
       jobs.add(
-          () ->
-              Reading.of(
-                  prebuilt == null ? List.of() : List.of(prebuilt.live()),
-                  readers -> run(share, readers, segmentId, versionsId)));
+          () -> {
+            List<Document> documents = new ArrayList<>();
+            Made made = run(share, documents::add, versionsId);
+            if (!documents.isEmpty()) {
+              byte[] segment = ListingChanges.build(documents, base);
+              made.parts.put(Part.inline(segmentId, segment), segment);
+            }
+            return made;
+          });
+    }
+    return jobs;
+  }
+
+  /** The same for a {@link BulkDraft}. They index nothing. */
+  List<Callable<BulkDraft.Piece>> draftJobs(Targets targets, Function<PartId.Kind, PartId> newId) {
+    List<Callable<BulkDraft.Piece>> jobs = new ArrayList<>();
+    for (BulkShare share : BulkShare.of(targets, Prebuild.MAX_JOBS, tuning, servedMillis)) {
+      PartId versionsId = newId.apply(PartId.Kind.VERSIONS);
+      jobs.add(
+          () -> {
+            List<Id> toIndex = new ArrayList<>();
+            Made made = run(share, each -> toIndex.add(new Id(each.listing().id())), versionsId);
+            return new BulkDraft.Piece(made, share.rows, toIndex);
+          });
     }
     return jobs;
   }
@@ -98,18 +140,14 @@ final class BulkFlush {
     for (Made each : made) {
       segments.addAll(each.parts.keySet());
       payload.addAll(each.parts.values());
-      each.share.removals.edits().forEach(removals::add);
-      each.share.rowRemovals.edits().forEach(removals::add);
-      patchings.addAll(each.share.patchings.edits());
+      removals.addAll(each.removals);
+      patchings.addAll(each.patchings);
     }
     if (prebuilt != null) {
-      List<Prebuilt.Reuse> reuses =
-          made.stream().map(each -> Objects.requireNonNull(each.reuse)).toList();
       segments.add(prebuilt.file().part());
-      removals.add(prebuilt.removal(reuses));
-      prebuilt.patchings(reuses).forEach(patchings::add);
+      removals.add(prebuilt.removal(made.stream().map(Made::prebuiltDocs)));
     }
-    Receipt receipt = receipt(made.stream().map(Made::share).toList());
+    Receipt receipt = receipt(made);
     Optional<Part> keys = Optional.empty();
     if (batch.key != null) {
       payload.add(KeyRuns.build(new TreeMap<>(Map.of(batch.key, receipt)), servedMillis));
@@ -122,37 +160,51 @@ final class BulkFlush {
         receipt);
   }
 
-  private Made run(BulkShare share, List<LiveSegment> ahead, PartId segmentId, PartId versionsId)
+  private Made run(BulkShare share, Consumer<Document> toIndex, PartId versionsId)
       throws IOException {
-    List<Document> documents = new ArrayList<>();
     BulkShare.Indexer inline =
         listing -> {
-          documents.add(Document.of(listing, base.schema()));
-          if (indexingBytes.addAndGet(documents.getLast().buildBytes()) > mostIndexingBytes) {
+          Document document = Document.of(listing, base.schema());
+          if (indexingBytes.addAndGet(document.buildBytes()) > mostIndexingBytes) {
             throw new TooMuchToIndex();
           }
-          share.hold(documents.getLast().buildBytes());
+          share.hold(document.buildBytes());
+          toIndex.accept(document);
         };
-    Prebuilt.Reuse reuse =
-        prebuilt == null ? null : new Prebuilt.Reuse(prebuilt, ahead.getFirst(), base, inline);
-    share.run(reuse == null ? inline : reuse);
-    Map<Part, byte[]> parts = new LinkedHashMap<>();
-    if (!documents.isEmpty()) {
-      byte[] segment = ListingChanges.build(documents, base);
-      parts.put(Part.inline(segmentId, segment), segment);
+    List<Edit.Patching> patchings = new ArrayList<>();
+    int[] prebuiltDocs = {};
+    if (prebuilt == null) {
+      share.run(inline);
+    } else {
+      Prebuilt.Reuse reuse =
+          Reading.of(
+              List.of(prebuilt.live()),
+              readers -> {
+                var own = new Prebuilt.Reuse(prebuilt, readers.getFirst(), base, inline);
+                share.run(own);
+                return own;
+              });
+      reuse.patchings().forEach(patchings::add);
+      prebuiltDocs = reuse.keptDocs();
     }
+    patchings.addAll(share.patchings.edits());
+    Map<Part, byte[]> parts = new LinkedHashMap<>();
     if (!share.rows.isEmpty()) {
+      share.rows.sort(Rows.RANK_ORDER);
       byte[] rows = Versioning.build(share.rows, base.config().formats().segment());
       parts.put(Part.inline(versionsId, rows), rows);
     }
-    return new Made(share, parts, reuse);
+    List<Edit.Removal> removals =
+        Stream.concat(share.removals.edits(), share.rowRemovals.edits()).toList();
+    return new Made(
+        parts, removals, patchings, prebuiltDocs, share.matched, share.missing, share.stale);
   }
 
-  private Receipt receipt(List<BulkShare> shares) {
+  private Receipt receipt(List<Made> shares) {
     SortedMap<Integer, String> missing = new TreeMap<>();
     SortedMap<Integer, String> stale = new TreeMap<>();
     int[] matched = new int[shares.getFirst().matched.length];
-    for (BulkShare share : shares) {
+    for (Made share : shares) {
       missing.putAll(share.missing);
       stale.putAll(share.stale);
       Arrays.setAll(matched, line -> matched[line] + share.matched[line]);

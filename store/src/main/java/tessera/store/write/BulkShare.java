@@ -28,9 +28,6 @@ import tessera.store.write.Targets.Target;
  * kept of it is what the commit needs.
  */
 final class BulkShare {
-  /** The overlays of one commit. Where each listing's would pass its share, it is indexed again. */
-  private static final int OVERLAY_BYTES = 32 << 20;
-
   // So much for each listing is no Effort, since the number of listings has a limit of its own.
   private static final int FREE_LINES = 8;
   private static final int FREE_CONDITIONS = 32;
@@ -173,9 +170,14 @@ final class BulkShare {
           || !indexer.addIfKnown(target.id(), readers.get(original.segment()), original.doc())) {
         return false;
       }
-      matched[0]++;
+      count(target, 0);
       removals.add(original.segment(), original.doc());
       return true;
+    }
+
+    private void count(Target target, int filter) {
+      matched[filter]++;
+      targets.noteMatch(target, filter);
     }
 
     private Change apply(Target target) {
@@ -187,7 +189,7 @@ final class BulkShare {
         if (where == null) {
           now = apply(line, now, true);
         } else if (selects(++filter, where, target, now)) {
-          matched[filter]++;
+          count(target, filter);
           now = apply(line.of(target.id()), now, false);
         }
       }
@@ -239,7 +241,7 @@ final class BulkShare {
     }
 
     private void keep(Change change, Indexer indexer) {
-      if (change.inPlace() && change.sizeBytes() <= OVERLAY_BYTES / targets.size()) {
+      if (change.inPlace() && change.sizeBytes() <= targets.mostOverlayBytes()) {
         patchings.add(change);
         overlayBytes += change.sizeBytes();
         return;

@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -38,10 +39,11 @@ import tessera.store.part.PartId;
 /**
  * Commits the batches that select listings by a filter, each in a flush of its own.
  *
- * <p>Deletes and overlays are quick enough for other writes to wait. A flush that finds much to
- * index is given up instead: a {@link Prebuild} does that work while writes go on, its file is
- * copied ahead as a merge's is, and the batch is then flushed again with its help. Nothing is
- * logged before that one record, so a takeover finds the batch whole or not at all.
+ * <p>Other writes wait only for a short one. A flush that finds many listings gives up its turn,
+ * makes a {@link BulkDraft} beside the others, and needs its next turn only to bring that up to
+ * date. One that finds much to index is given up: a {@link Prebuild} does that work while writes go
+ * on, its file is copied ahead as a merge's is, and the batch is then flushed again with its help.
+ * Nothing is logged before that one record, so a takeover finds the batch whole or not at all.
  */
 final class BulkWriter {
   private static final int MAX_QUEUED = 1_000;
@@ -49,6 +51,9 @@ final class BulkWriter {
 
   /** A batch whose listings keep changing while it is built is refused after so many builds. */
   private static final int MAX_BUILDS = 3;
+
+  /** After so many drafts that could not be used, a batch is flushed without one. */
+  private static final int MAX_DRAFTS = 10;
 
   private static final Duration FIRST_GRACE = Duration.ofMillis(250);
 
@@ -60,7 +65,15 @@ final class BulkWriter {
     @Nullable Prebuilt prebuilt;
     @Nullable Lease lease;
 
-    /** That of its flush. */
+    @Nullable BulkDraft draft;
+    int drafts;
+
+    /** It has proved large, and so waits while another has a draft. */
+    boolean isLarge;
+
+    Overlays overlays = Overlays.FEW;
+
+    /** That of its draft and its flush. */
     HeapLedger.@Nullable Account heap;
 
     /** A build waits until the state in which the flush was given up is committed. */
@@ -79,6 +92,14 @@ final class BulkWriter {
       this.number = number;
       this.request = request;
     }
+  }
+
+  private enum Overlays {
+    FEW,
+    /** So many would hold up every node, so the listings are indexed ahead instead. */
+    AVOIDED,
+    /** That has failed, and holding up the nodes is better than a refusal. */
+    UNAVOIDABLE
   }
 
   private enum Stage {
@@ -102,6 +123,9 @@ final class BulkWriter {
 
   /** The senders that are being asked about a client, and until when the queue waits for each. */
   private final Map<String, Long> askedUntilNanos = new HashMap<>();
+
+  /** The one task that has a draft. It is queued once that is finished. */
+  private @Nullable Task drafter;
 
   /** The one task that has the right to build, and those that wait for it. */
   private @Nullable Task builder;
@@ -141,13 +165,35 @@ final class BulkWriter {
   }
 
   boolean isEmpty() {
-    return flushing == null && builder == null && queue.isEmpty();
+    return flushing == null && builder == null && drafter == null && queue.isEmpty();
+  }
+
+  /** The parts that no merge may replace now. */
+  Set<PartId> heldParts() {
+    return draft().map(BulkDraft::parts).orElse(Set.of());
+  }
+
+  /** Served time may not pass this now. */
+  long latestMillis() {
+    return draft().map(BulkDraft::datedMillis).orElse(Long.MAX_VALUE);
+  }
+
+  /** Hears of each batch without a filter that is logged. */
+  void note(Batch batch) {
+    draft().ifPresent(draft -> draft.note(batch.lines.stream().map(Batch.Line::id).toList()));
+  }
+
+  private Optional<BulkDraft> draft() {
+    return Optional.ofNullable(drafter).map(task -> task.draft);
   }
 
   void giveUpBuilds() {
     Refusal refusal = UNAVAILABLE.because("the primary has changed");
     awaitingBuild.forEach(task -> refuse(task, refusal));
     awaitingBuild.clear();
+    if (drafter != null && draft().filter(BulkDraft::isFinished).isEmpty()) {
+      refuse(drafter, refusal);
+    }
     if (builder != null && stage != Stage.QUEUED) {
       refuse(builder, refusal);
     }
@@ -190,6 +236,9 @@ final class BulkWriter {
   private @Nullable Task nextInTurn() {
     var voices = voices();
     for (Task task : queue) {
+      if (task.isLarge && drafter != null && !task.equals(drafter)) {
+        continue;
+      }
       Long untilNanos =
           !task.confirmed
                   && voices.getOrDefault(task.request.batch().key, task).request.done()
@@ -335,7 +384,7 @@ final class BulkWriter {
                 }
               }
             })
-        .start(task.request.batch(), caches);
+        .start(task.request.batch(), task.overlays == Overlays.AVOIDED, caches);
   }
 
   private void offer(Task task, @Nullable Prebuilt prebuilt) {
@@ -352,6 +401,16 @@ final class BulkWriter {
   }
 
   private void fail(Task task, Exception failure) {
+    if (task.overlays == Overlays.AVOIDED
+        && (failure instanceof Refusal
+            || failure instanceof DiskFullException
+            || (failure instanceof BulkFlush.TooMuchToIndex && task.builds > 0))) {
+      task.overlays = Overlays.UNAVOIDABLE;
+      task.builds = 0;
+      setAside(task);
+      queue.addFirst(task);
+      return;
+    }
     switch (failure) {
       case BulkFlush.TooMuchToIndex _ -> needsBuild(task);
       case Refusal refusal -> refuse(task, refusal);
@@ -374,9 +433,13 @@ final class BulkWriter {
     answers.refuseJudged(task.request, refusal);
   }
 
-  /** Those that waited for it are flushed afresh, since some may be repeats of it. */
   private void end(Task task) {
     task.ended = true;
+    setAside(task);
+  }
+
+  /** Those that waited for its build are flushed afresh, since some may be repeats of it. */
+  private void setAside(Task task) {
     dropPrebuilt(task);
     if (task.equals(builder)) {
       builder = null;
@@ -385,11 +448,21 @@ final class BulkWriter {
     }
   }
 
-  /** A file that a record has named stays. */
-  private void dropPrebuilt(Task task) {
+  private void dropDraft(Task task) {
     if (task.heap != null) {
       task.heap.close();
+      task.heap = null;
     }
+    if (task.draft != null) {
+      task.draft.close();
+      task.draft = null;
+      drafter = null;
+    }
+  }
+
+  /** A file that a record has named stays. */
+  private void dropPrebuilt(Task task) {
+    dropDraft(task);
     if (task.prebuilt != null && task.lease != null) {
       blobs.dropIfSpare(task.prebuilt.file().blob());
       task.lease.release();
@@ -410,7 +483,10 @@ final class BulkWriter {
     Run(Task task) {
       this.task = task;
       batch = task.request.batch();
-      heap = host.jobs().heap().open(batch.heapBytes);
+      if (task.draft != null && !task.draft.suits(base)) {
+        dropDraft(task);
+      }
+      heap = task.heap != null ? task.heap : host.jobs().heap().open(batch.heapBytes);
       task.heap = heap;
       uses =
           task.prebuilt == null
@@ -426,9 +502,78 @@ final class BulkWriter {
     }
 
     private void select() {
-      step(
-          () -> Targets.find(base, batch, caches, heap),
-          targets -> steps(flush.jobs(targets, tail::newPartId), this::assemble));
+      BulkDraft draft = task.draft;
+      if (draft == null) {
+        step(() -> Targets.find(base, batch, caches, heap), this::plan);
+      } else {
+        step(() -> draft.restIn(base, caches), rest -> apply(rest.targets(), rest.kept()));
+      }
+    }
+
+    private void plan(Targets targets) {
+      if (task.overlays == Overlays.FEW
+          && targets.size() - targets.namedCount() > host.tuning().bulkOverlayListings()) {
+        task.overlays = Overlays.AVOIDED;
+      }
+      if (task.overlays == Overlays.AVOIDED) {
+        targets.indexAll();
+      }
+      task.isLarge = targets.size() - targets.namedCount() > host.tuning().bulkInlineListings();
+      if (!task.isLarge || (drafter == null && task.drafts == MAX_DRAFTS)) {
+        apply(targets, List.of());
+        return;
+      }
+      if (drafter == null) {
+        startDraft(targets);
+      } else {
+        dropDraft(task);
+        queue.addFirst(task);
+      }
+      flushing = null;
+      onGap.run();
+    }
+
+    private void startDraft(Targets targets) {
+      targets.dropNamed();
+      var draft =
+          new BulkDraft(targets, task.prebuilt, servedMillis.getAsLong(), host.jobs().heap());
+      drafter = task;
+      task.draft = draft;
+      task.drafts++;
+      host.jobs()
+          .runAll(
+              Lane.DRAFT,
+              uses,
+              new BulkFlush(base, batch, task.prebuilt, host.tuning(), draft.datedMillis())
+                  .draftJobs(targets, tail::newPartId),
+              pieces -> {
+                if (!task.ended) {
+                  draft.finish(pieces);
+                  queue.addFirst(task);
+                  onGap.run();
+                }
+              },
+              failure -> {
+                if (!task.ended) {
+                  fail(task, failure);
+                  onGap.run();
+                }
+              });
+    }
+
+    private void apply(Targets targets, List<Callable<BulkFlush.Made>> drafted) {
+      List<Callable<BulkFlush.Made>> jobs = new ArrayList<>(flush.jobs(targets, tail::newPartId));
+      jobs.addAll(drafted);
+      if (drafter == null || task.equals(drafter)) {
+        steps(jobs, this::assemble);
+      } else {
+        step(
+            targets::ids,
+            ids -> {
+              draft().ifPresent(others -> others.note(ids));
+              steps(jobs, this::assemble);
+            });
+      }
     }
 
     private void assemble(List<BulkFlush.Made> made) {

@@ -65,7 +65,8 @@ public final class EpochWriter implements Writer {
     this.blobs = blobs;
     this.servedMillis = tail.staged().servedMillis();
     this.answers = new Answers(host, tail, clusterId);
-    this.flusher = new Flusher(host, tail, answers, () -> servedMillis, this::advance);
+    this.flusher =
+        new Flusher(host, tail, answers, () -> servedMillis, this::logged, this::advance);
     this.merges = new Merges(host, tail, blobs, this::advance);
     this.reconfigurer = new Reconfigurer(host, tail, clusterId);
     this.rereading = new Rereading(host, tail, answers, this::submit);
@@ -267,7 +268,7 @@ public final class EpochWriter implements Writer {
     if (phase != Phase.SERVING || flusher.isFlushing() || bulk.isFlushing()) {
       return;
     }
-    merges.logReady();
+    merges.logReady(bulk.heldParts());
     reconfigurer.logQueued();
     if (reconfigurer.logNextSchema()) {
       flusher.takeAll().forEach(rereading::add);
@@ -278,6 +279,10 @@ public final class EpochWriter implements Writer {
       flusher.refuseAll("the primary found damaged data");
       bulk.refuseQueued("the primary found damaged data");
     }
+  }
+
+  private void logged(Batch batch) {
+    bulk.note(batch);
   }
 
   /** Bulk batches and the others take turns, so that neither kind can shut the other out. */
@@ -307,7 +312,7 @@ public final class EpochWriter implements Writer {
             && !host.room().takesOnlyDeletes()
             && !merges.isBehind();
     if (takesPuts && (committedSinceTick || tail.isCommitted())) {
-      servedMillis += TICK.toMillis();
+      servedMillis = Math.min(servedMillis + TICK.toMillis(), bulk.latestMillis());
     }
     committedSinceTick = false;
     logPendingGroup();

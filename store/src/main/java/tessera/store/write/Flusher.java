@@ -37,6 +37,7 @@ final class Flusher {
   private final Tail tail;
   private final Answers answers;
   private final LongSupplier servedMillis;
+  private final Consumer<Batch> onLogged;
   private final Runnable onGap;
   private final Deque<Request> queue = new ArrayDeque<>();
   private long queuedLines;
@@ -54,7 +55,14 @@ final class Flusher {
   private int flushedAlone;
 
   /** {@code onGap} runs when a flush has ended, and when the next has come due. */
-  Flusher(Host host, Tail tail, Answers answers, LongSupplier servedMillis, Runnable onGap) {
+  Flusher(
+      Host host,
+      Tail tail,
+      Answers answers,
+      LongSupplier servedMillis,
+      Consumer<Batch> onLogged,
+      Runnable onGap) {
+    this.onLogged = onLogged;
     this.host = host;
     this.tail = tail;
     this.answers = answers;
@@ -211,6 +219,7 @@ final class Flusher {
                     "this batch's index comes to " + tooLarge.getMessage() + "; split it"));
         return;
       }
+      requests.forEach(request -> onLogged.accept(request.batch()));
       if (flush.takesSeq()) {
         sweptMillis = flush.sweptMillis();
       }

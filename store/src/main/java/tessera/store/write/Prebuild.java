@@ -46,7 +46,7 @@ import tessera.store.part.StoredSegment;
  */
 final class Prebuild {
   /** It takes no more cores than this from other writes. */
-  private static final int MAX_JOBS = 4;
+  static final int MAX_JOBS = 4;
 
   /** The runs are larger than the listings were, and then the output holds them again. */
   private static final int ROOM_FACTOR = 3;
@@ -83,7 +83,7 @@ final class Prebuild {
     cleanups.add(new Lease(base.files())::release);
   }
 
-  void start(Batch batch, Derived caches) {
+  void start(Batch batch, boolean indexesAll, Derived caches) {
     HeapLedger.Account heap = host.jobs().heap().open(batch.heapBytes);
     cleanups.add(heap::close);
     host.jobs()
@@ -91,7 +91,12 @@ final class Prebuild {
             Lane.MERGE,
             List.of(),
             () -> Targets.find(base, batch, caches, heap),
-            targets -> index(targets, ROOM_FACTOR * (targets.sizeBytes() + batch.sizeBytes)),
+            targets -> {
+              if (indexesAll) {
+                targets.indexAll();
+              }
+              index(targets, ROOM_FACTOR * (targets.sizeBytes() + batch.sizeBytes));
+            },
             this::fail);
   }
 

@@ -13,12 +13,14 @@ import tessera.index.listing.Listing;
 import tessera.index.listing.Overlay;
 import tessera.index.segment.LiveSegment;
 import tessera.index.segment.PatchPolicy;
+import tessera.index.segment.Reading;
 import tessera.index.updates.PatchSet;
 import tessera.index.updates.Patches;
 import tessera.store.blob.SealedFile;
 import tessera.store.log.Edit;
 import tessera.store.manifest.Manifest;
 import tessera.store.part.Editions;
+import tessera.store.part.PartId;
 
 /**
  * A segment with what a bulk batch made of its listings in an earlier state. Other writes have gone
@@ -32,6 +34,7 @@ record Prebuilt(SealedFile file, LiveSegment live, Map<Patches, Integer> seenSta
   /** What one job keeps of it. */
   static final class Reuse implements BulkShare.Indexer {
     private final Map<Patches, Integer> seenStamps;
+    private final PartId part;
     private final BulkShare.Indexer otherwise;
     private final LiveSegment reader;
     private final Manifest base;
@@ -41,6 +44,7 @@ record Prebuilt(SealedFile file, LiveSegment live, Map<Patches, Integer> seenSta
     private final PatchSet.Builder patches = new PatchSet.Builder();
 
     Reuse(Prebuilt of, LiveSegment reader, Manifest base, BulkShare.Indexer otherwise) {
+      this.part = of.file.part().id();
       this.seenStamps = of.seenStamps;
       this.otherwise = otherwise;
       this.reader = reader;
@@ -69,6 +73,17 @@ record Prebuilt(SealedFile file, LiveSegment live, Map<Patches, Integer> seenSta
       return own >= 0;
     }
 
+    /** Once. */
+    int[] keptDocs() {
+      return kept.build().toArray();
+    }
+
+    /** Once. */
+    Stream<Edit.Patching> patchings() {
+      return Stream.of(new Edit.Patching(part, patches.build()))
+          .filter(patching -> !patching.patches().isEmpty());
+    }
+
     /** Keeps the doc that can stand for this listing, and returns false if there is none. */
     private boolean keep(Listing listing) {
       int doc = reader.find(listing.id());
@@ -92,16 +107,19 @@ record Prebuilt(SealedFile file, LiveSegment live, Map<Patches, Integer> seenSta
   }
 
   /** Its docs that no job kept. */
-  Edit.Removal removal(List<Reuse> reuses) {
+  Edit.Removal removal(Stream<int[]> kept) {
     BitSet unused = new BitSet();
     unused.set(0, live.segment().size());
-    reuses.forEach(reuse -> reuse.kept.build().forEach(unused::clear));
+    kept.flatMapToInt(IntStream::of).forEach(unused::clear);
     return new Edit.Removal(file.part().id(), unused.stream().toArray());
   }
 
-  Stream<Edit.Patching> patchings(List<Reuse> reuses) {
-    return reuses.stream()
-        .map(reuse -> new Edit.Patching(file.part().id(), reuse.patches.build()))
-        .filter(patching -> !patching.patches().isEmpty());
+  /** For a job. */
+  IntStream docsOf(List<Id> ids) {
+    int[] docs =
+        Reading.of(
+            List.of(live),
+            readers -> ids.stream().mapToInt(id -> readers.getFirst().find(id.bytes())).toArray());
+    return IntStream.of(docs).filter(doc -> doc >= 0);
   }
 }
