@@ -1,6 +1,6 @@
 # Through HAProxy or Varnish with their defaults, a late write undid a newer one
 
-**Fixed for Varnish, and for HAProxy wherever its request differs from a direct client's.**
+**Fixed for Varnish. For HAProxy no rule on the node can do it: two attempts failed, and the second shows why.**
 
 **Found by** a model tester of [the fix for late requests](bug-late-request-applied.md). A client timed out, closed, and deleted the listing elsewhere. Then the proxy delivered its put.
 The same script, pointed at Varnish while this was being fixed, showed it there too.
@@ -17,26 +17,21 @@ The same script, pointed at Varnish while this was being fixed, showed it there 
 | Node's fetch | `host, connection: keep-alive, ..., user-agent` | `host, ..., user-agent` | `Host, Connection: close, ..., user-agent` |
 | Node's http | `Host, Connection: keep-alive, Content-Length` | `host, content-length` | `Host, Connection: close, Content-Length` |
 
-So HAProxy does leave a mark: names in lower case, and no `Connection`.
+**Fix for Varnish.** A write or an administrative request with `X-Varnish` is refused unless it has a deadline or `Tessera-Proxy-Safe: departures`.
+A key is not enough: it is forgotten after ten minutes, and it does nothing if the client went on to a newer write without repeating the first.
 
-**Fix.** A write or an administrative request with that mark (`ProxyMarks`), or with `X-Varnish`, is refused unless it has a deadline or `Tessera-Proxy-Safe: departures`. The message names `option abortonclose` and `return (pipe)`.
-`deploy/haproxy.cfg` sends the word. A key is not enough: it is forgotten after ten minutes, and it does nothing if the client went on to a newer write without repeating the first.
+**What failed: knowing HAProxy by its heads.** The table suggests a mark: names in lower case, and no `Connection`. That was built, narrowed to a `host` before `user-agent`, and made the tester's script hold.
+A model tester of the fix then ran some twenty libraries straight at a node. AsyncHttpClient 3.0.1 and Armeria 1.31.3 had every write refused, and Vert.x 4.5.11 every `DELETE`, all with their defaults.
+HAProxy with `option http-server-close` was not recognised, and still lost the delete. So the rule broke plain use to cover a part of a proxy's misconfiguration, and it was undone.
 
-**What is left, and why.** Some libraries write lower case and no `Connection` themselves, such as Rust's hyper and Reactor Netty. From memory, since neither was at hand to capture, they put `host` after `user-agent`.
-Refusing all their writes would break direct programs that gain nothing, so the mark needs `host` first, or before `user-agent`, or a forwarding header. A client that sends `User-Agent`, then `Host`, arrives through HAProxy as
-
-    DELETE /v1/listings/1 HTTP/1.1
-    user-agent: shop
-    host: h1:7400
-
-and a direct client of those libraries may send just these bytes, on a connection that is just as open. No rule on the node can refuse one and apply the other.
+**Why no rule can work.** Vert.x sends no `user-agent`. Its `DELETE` is a lower-case `host` and nothing else, which is what HAProxy makes of a bare request. The connection is just as open in both cases.
+A node that applies one applies the other. A table of libraries by `user-agent` would only move the line. What protects is outside the node: `option abortonclose`, which `deploy/haproxy.cfg` has, or a deadline, which the Java client sends.
 
 **What failed: asking whether the client is there.** The node can send `100 Continue` before it applies. HAProxy passes it on, the departed client's kernel resets, and at a *second* one HAProxy resets the node's connection:
 0.2 ms after it, on loopback. But Node's fetch fails on an interim answer that it did not ask for (`bad response`), and the node cannot know how long to wait, since the round trip that matters is beyond the proxy.
 A redirect that carries a deadline would prove presence, but to a client that does not follow redirects it is a refusal that may pass for a success.
 
-**Tests.** `ProxiedTest.behindAProxyThatHidesDeparturesAChangeNeedsADeadline` failed before, and `clientsOwnHeadsAreNotTakenForAProxys` guards the other side. `ProxyIT` has the real proxies.
-The tester's script holds, since the late request is refused. So does its copy for Varnish, with the defaults and with the manual's `return (pipe)`.
+**Tests.** `ProxiedTest.behindAProxyThatHidesDeparturesAChangeNeedsADeadline` failed before. `clientsOwnHeadsAreNotTakenForAProxys` has the heads that were wrongly refused. `ProxyIT` has the real Varnish.
+The tester's script, pointed at Varnish, holds with the defaults and with the manual's `return (pipe)`.
 
-**Cost.** Behind these proxies, a program without deadlines cannot write until the proxy is set as the manual says. That includes the Java clients of earlier releases, an HAProxy that has `option abortonclose` but not the word, and
-any other proxy or client that writes heads as HAProxy does. A few look-ups of headers for each write, not measured.
+**Cost.** Behind Varnish, a program without deadlines cannot write until the proxy is set as the manual says. That includes the Java clients of earlier releases. A few look-ups of headers for each write, not measured.

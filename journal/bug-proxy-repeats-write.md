@@ -9,8 +9,8 @@
 **Fix.** A node refuses a PUT or DELETE that bears a proxy's mark and has no `Idempotency-Key` (`Proxies`). The same goes for the changes of configuration that use those methods, which take no key. `deploy/nginx.conf` and `deploy/haproxy.cfg` repeat no write that a node has seen.
 Having nginx add a key and repeat was tried, and [was wrong](bug-nginx-hides-first-try.md).
 
-**nginx under HTTP/1.1.** It was first thought to leave no mark. But it writes `Host` and `Connection: close` ahead of the client's own headers, which none of [the clients that were compared](bug-late-through-haproxy.md) does.
-That is a mark if a `User-Agent`, `Accept` or `Accept-Encoding` follows. Without one the head is what a request written by hand looks like, so it passes.
+**What failed: knowing nginx under HTTP/1.1.** It writes `Host` and `Connection: close` ahead of the client's own headers, which none of [the clients that were compared](bug-late-through-haproxy.md) does, so that was taken for a mark.
+A model tester then found that PHP's streams and aiohttp write the same, and had their direct PUTs, gets and exports refused. It was undone.
 
 **What is left, and why.** With `proxy_set_header Connection ""` as well, curl's request reached a bare socket as
 
@@ -22,7 +22,6 @@ That is a mark if a `User-Agent`, `Accept` or `Accept-Encoding` follows. Without
 which is byte for byte what curl sent to it directly. A repeat is then also the same as a second, intended request, and the first node, being paused, cannot say whether its answer left. So a node could refuse it only by refusing every
 `curl -X DELETE`. Guessing from the port in `Host` would refuse clients behind plain port mappings, and miss this one.
 
-**Tests.** `ProxiedTest` failed before. `ProxyIT.whatItsDefaultsMakeUnsafeIsRefused` uses real proxies, and `ShippedProxiesIT` runs both files under TLS through a pause and a death. `nginxIsKnownWithOnlyItsVersionOfHttpSet` is in both classes, and failed before in `ProxiedTest`.
-The tester's scripts need PUTs without a key to pass through nginx, so they cannot run: those are refused.
+**Tests.** `ProxiedTest` failed before. `ProxyIT.whatItsDefaultsMakeUnsafeIsRefused` uses real proxies, and `ShippedProxiesIT` runs both files under TLS through a pause and a death. The first script needs PUTs without a key to pass through nginx, so it cannot run: they are refused.
 
 **Cost.** Such requests through a proxy that does not repeat are refused too, until it sends `Tessera-Proxy-Safe: repeats`. A few more header look-ups for those routes, not measured.

@@ -12,5 +12,5 @@
 
 **Cost.** Ordinary ids in paths are refused too behind a proxy that leaves a mark, until it sends `Tessera-Proxy-Safe: paths`.
 
-**What is left, and why.** nginx with only `proxy_http_version 1.1` [has a mark too](bug-proxy-repeats-write.md), and the tester's script for it holds. With `proxy_set_header Connection ""` as well, the head is byte for byte a direct
+**What is left, and why.** nginx with `proxy_http_version 1.1` [has no mark that a direct client lacks](bug-proxy-repeats-write.md). With `proxy_set_header Connection ""` as well, the head is byte for byte a direct
 client's, and the path is the other listing's. Refusing to store such ids would not help, since a `DELETE` of one that does not exist is rewritten all the same.

@@ -70,10 +70,6 @@ final class Proxy implements AutoCloseable {
       this.arguments = arguments;
       this.config = config;
     }
-
-    String config() {
-      return config;
-    }
   }
 
   private final Kind kind;

@@ -109,20 +109,9 @@ class ProxyIT {
   }
 
   @Test
-  void nginxIsKnownWithOnlyItsVersionOfHttpSet() throws Exception {
-    String config = Kind.NGINX.config().replace("proxy_pass", "proxy_http_version 1.1; proxy_pass");
-    try (var proxy = new Proxy(Kind.NGINX, config, directory, node())) {
-      assertThat(curl("-XDELETE", proxy.url("/v1/listings/a%2F..%2F1")).toString())
-          .contains("?id=");
-      assertThat(curl("-XDELETE", byParameter(proxy, "1")).toString()).contains("Idempotency-Key");
-    }
-  }
-
-  @ParameterizedTest
-  @EnumSource(names = {"HAPROXY", "VARNISH"})
-  void whereDeparturesAreHiddenOnlyAChangeWithADeadlinePasses(Kind kind) throws Exception {
+  void whereDeparturesAreHiddenOnlyAChangeWithADeadlinePasses() throws Exception {
     String batch = "{\"put\": {\"id\": \"late\"}}";
-    try (Proxy proxy = proxy(kind);
+    try (Proxy proxy = proxy(Kind.VARNISH);
         var java = new NodeClient("127.0.0.1:" + proxy.port())) {
       assertThat(curl("-d", batch, proxy.url("/v1/writes")).toString())
           .contains("Tessera-Deadline");
@@ -173,11 +162,7 @@ class ProxyIT {
   }
 
   private Proxy proxy(Kind kind) throws IOException, InterruptedException {
-    return new Proxy(kind, directory, node());
-  }
-
-  private static String node() {
-    return bed.cluster.node(replica).address().http();
+    return new Proxy(kind, directory, bed.cluster.node(replica).address().http());
   }
 
   private static String deadline() {

@@ -79,12 +79,9 @@ final class Proxies {
   private static final Hazard DEPARTURES =
       new Hazard(
           "departures",
-          exchange ->
-              !exchange.hasDeadline()
-                  && (exchange.marks().showVarnish() || exchange.marks().showHaproxy()),
-          "this change looks as if it came through HAProxy or Varnish, which may deliver it after"
-              + " its client has left and made later ones (unless they have option abortonclose, or"
-              + " return (pipe)); give it a Tessera-Deadline");
+          exchange -> !exchange.hasDeadline() && exchange.marks().showVarnish(),
+          "Varnish may deliver a change after its client has left and made later ones, unless its"
+              + " vcl_recv ends in return (pipe); give it a Tessera-Deadline");
 
   private Proxies() {}
 

@@ -80,33 +80,17 @@ class ProxiedTest extends ServerFixture {
     ok(call("GET /v1/" + target, "", VARNISH, "Tessera-Proxy-Safe: bodies"));
   }
 
-  /** The heads are those of curl, Python's http.client and urllib, through HAProxy. */
-  @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "host: localhost|user-agent: curl|accept: */*",
-        "host: localhost|accept-encoding: identity",
-        "accept-encoding: identity|host: localhost|user-agent: Python-urllib",
-        "accept: */*|host: localhost|x-forwarded-for: 10.0.0.1",
-        "Host: localhost|X-Varnish: 2"
-      })
-  void behindAProxyThatHidesDeparturesAChangeNeedsADeadline(String head) throws IOException {
+  @Test
+  void behindAProxyThatHidesDeparturesAChangeNeedsADeadline() throws IOException {
+    String head = "Host: localhost|" + VARNISH;
     for (String path : List.of("/v1/writes", "/v1/cluster/handover", "/v1/config/reindex")) {
-      assertInvalid(send("POST " + path, head + "|idempotency-key: k"), "abortonclose");
+      assertInvalid(send("POST " + path, head + "|idempotency-key: k"), "return (pipe)");
     }
     assertThat(service.newestSeq()).isZero();
     ok(send("POST /v1/search", head));
     String patch = "PATCH /v1/listings?id=a";
     ok(send(patch, head + "|tessera-deadline: " + Long.MAX_VALUE));
     ok(send(patch, head + "|tessera-proxy-safe: departures"));
-  }
-
-  @Test
-  void nginxIsKnownWithOnlyItsVersionOfHttpSet() throws IOException {
-    String head = "Host: localhost|Connection: close|Accept-Encoding: identity";
-    assertInvalid(send("PUT /v1/listings/a", head), "?id=");
-    assertInvalid(send("PUT /v1/listings?id=a", head), "Idempotency-Key");
-    ok(send("PUT /v1/listings?id=a", head + "|Idempotency-Key: k"));
   }
 
   @ParameterizedTest
@@ -118,6 +102,9 @@ class ProxiedTest extends ServerFixture {
         "Host: localhost|Connection: keep-alive|User-Agent: Mozilla",
         "host: localhost|connection: keep-alive|accept: */*|user-agent: node",
         "accept: */*|host: localhost",
+        "host: localhost|accept: */*|user-agent: AHC/2.1",
+        "host: localhost",
+        "Host: localhost|Connection: close|Accept: application/json",
         "user-agent: any|host: localhost|accept: */*"
       })
   void clientsOwnHeadsAreNotTakenForAProxys(String head) throws IOException {
