@@ -302,6 +302,9 @@ class FilesIT {
       client.write(List.of(Operation.remove("removed", "grams")));
       assertThat(Launcher.tessera(1, "import", file, "--patch", to)).contains("2 rows rejected");
 
+      String again = "\"$0\" export --misfits grams $1 | \"$0\" import - --patch $1";
+      assertThat(new ProcessBuilder("sh", "-c", again, TESSERA, to).start().waitFor()).isZero();
+
       Files.writeString(file, "id,specs.colour\nidle,red\n");
       Launcher.tessera(0, "import", file, "--patch", to);
       assertThat(client.getAll(List.of("idle", "patched", "removed"), Query.all().fresh()))

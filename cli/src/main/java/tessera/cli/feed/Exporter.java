@@ -34,7 +34,7 @@ public final class Exporter {
   public long run(Query query, int parts, Output output) throws IOException, InterruptedException {
     output.start(layout);
     copyParts(query, parts, output);
-    output.write(layout.end());
+    output.write(written.get() + deletes.get() > 0 ? layout.end() : layout.endOfNone());
     output.finish();
     return written.get();
   }

@@ -13,7 +13,8 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.StringNode;
 
 /** An export's text: its start, runs of listings with a separator between them, and its end. */
-public record Layout(String start, Items items, String separator, String end, Cuts cuts) {
+public record Layout(
+    String start, Items items, String separator, String end, String endOfNone, Cuts cuts) {
   /** Tells spreadsheets that the file is UTF-8. */
   private static final String BYTE_ORDER_MARK = "\uFEFF";
 
@@ -26,10 +27,21 @@ public record Layout(String start, Items items, String separator, String end, Cu
   public static Layout of(Format format, Lines lines, List<String> columns) throws IOException {
     return switch (format) {
       case NDJSON ->
-          new Layout("", listings -> joined(listings, lines, "\n") + "\n", "", "", Cuts.IN_A_LINE);
+          new Layout(
+              "",
+              listings -> joined(listings, lines, "\n") + "\n",
+              "",
+              "",
+              lines.none(),
+              Cuts.IN_A_LINE);
       case JSON ->
           new Layout(
-              "[\n", listings -> joined(listings, lines, ",\n"), ",\n", "\n]\n", Cuts.ANYWHERE);
+              "[\n",
+              listings -> joined(listings, lines, ",\n"),
+              ",\n",
+              "\n]\n",
+              "\n]\n",
+              Cuts.ANYWHERE);
       case CSV -> table(',', lines, lines.vouchedFor(columns));
       case TSV -> table('\t', lines, lines.vouchedFor(columns));
       case XML -> throw new IOException("XML is only imported: export NDJSON, JSON, CSV or TSV");
@@ -52,6 +64,7 @@ public record Layout(String start, Items items, String separator, String end, Cu
     return new Layout(
         BYTE_ORDER_MARK + start,
         listings -> rows(listings, separator, lines, columns),
+        "",
         "",
         "",
         Cuts.IN_QUOTES);

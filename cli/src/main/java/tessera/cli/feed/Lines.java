@@ -27,6 +27,11 @@ public final class Lines {
     this.misfit = misfit;
   }
 
+  /** NDJSON of no listings. An import refuses an empty pipe, and misfits are only for an import. */
+  String none() {
+    return misfit == null ? "" : "\n";
+  }
+
   /** A table's columns, with one more if an import would doubt what they are for. */
   List<String> vouchedFor(List<String> columns) {
     return names.doubtfulAmong(columns).isEmpty()

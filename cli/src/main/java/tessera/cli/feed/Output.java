@@ -2,20 +2,13 @@ package tessera.cli.feed;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
-import static java.nio.file.attribute.PosixFilePermission.OWNER_READ;
-import static java.nio.file.attribute.PosixFilePermission.OWNER_WRITE;
 
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
-import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.PosixFileAttributeView;
-import java.nio.file.attribute.PosixFileAttributes;
-import java.nio.file.attribute.PosixFilePermissions;
-import java.util.Set;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -55,26 +48,9 @@ public final class Output implements AutoCloseable {
       out = new FileOutputStream(name.toFile(), /* append= */ true);
       pipe = new Pipe(out, Redirect.appendTo(name.toFile()));
     } else {
-      out = exists ? openLike(file, partial) : new FileOutputStream(partial.toFile());
+      out = exists ? FileAccess.openLike(file, partial) : new FileOutputStream(partial.toFile());
       pipe = null;
     }
-  }
-
-  /** A file that is to replace another is open to nobody to whom that is closed. */
-  private static FileOutputStream openLike(Path old, Path draft) throws IOException {
-    PosixFileAttributes like = Files.readAttributes(old, PosixFileAttributes.class);
-    Files.deleteIfExists(draft);
-    Files.createFile(draft, PosixFilePermissions.asFileAttribute(Set.of(OWNER_READ, OWNER_WRITE)));
-    var out = new FileOutputStream(draft.toFile());
-    var view = Files.getFileAttributeView(draft, PosixFileAttributeView.class);
-    try {
-      view.setGroup(like.group());
-      view.setPermissions(like.permissions());
-      view.setOwner(like.owner());
-    } catch (FileSystemException notAllowed) {
-      // It stays ours, and is open to no other group.
-    }
-    return out;
   }
 
   /** Whether the name is {@code -}, or one such as {@code /dev/stdout}. */

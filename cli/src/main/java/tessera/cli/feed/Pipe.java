@@ -33,12 +33,20 @@ final class Pipe implements Closeable {
    */
   Pipe(FileOutputStream out, Redirect same) throws IOException {
     this.out = out;
-    sizeBytes = out.getChannel().size();
     sentry =
         new ProcessBuilder("/bin/sh", "-c", "read -r never || printf %s \"$0\"", Output.SPOILER)
             .redirectOutput(same)
             .redirectError(Redirect.DISCARD)
             .start();
+    // A channel would close the stream if a signal has come already.
+    boolean interrupted = Thread.interrupted();
+    try {
+      sizeBytes = out.getChannel().size();
+    } finally {
+      if (interrupted) {
+        Thread.currentThread().interrupt();
+      }
+    }
   }
 
   /** Holds back what follows the last of the cuts. */

@@ -3,6 +3,7 @@ package tessera.cli.feed;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assumptions.assumeThat;
 
 import java.io.FileOutputStream;
 import java.io.IOException;
@@ -11,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -83,6 +85,41 @@ class ExportsTest {
     assertThat(Files.readString(file)).isEqualTo(all.toString());
     assertThat(writes.subList(0, writes.size() - 1))
         .allMatch(write -> write.length() <= 4096 && !write.matches("(?s).*[}\n]"));
+  }
+
+  @Test
+  void aPipeIsSpoiltThoughTheSignalCameBeforeItWasOpened() throws IOException {
+    Path file = directory.resolve("piped");
+    byte[] spoiler = Output.SPOILER.getBytes(UTF_8);
+    Thread.currentThread().interrupt();
+    try (var pipe = new Pipe(new FileOutputStream(file.toFile()), Redirect.DISCARD)) {
+      pipe.write(spoiler, Cuts.IN_A_LINE.in(spoiler));
+      pipe.end();
+    } finally {
+      assertThat(Thread.interrupted()).isTrue();
+    }
+    assertThat(file).hasBinaryContent(spoiler);
+  }
+
+  @Test
+  void aFileThatIsReplacedKeepsItsAccessList() throws IOException {
+    Path file = Files.writeString(directory.resolve("a.json"), "old");
+    // As after chmod 600 and setfacl -m u:1234:r.
+    byte[] list =
+        HexFormat.of()
+            .parseHex(
+                "02000000"
+                    + "01000600ffffffff"
+                    + "02000400d2040000"
+                    + "04000000ffffffff"
+                    + "10000400ffffffff"
+                    + "20000000ffffffff");
+    assumeThat(FileAccess.setList(file, list)).as("the file system has access lists").isTrue();
+    try (var output = new Output(file)) {
+      output.finish();
+    }
+    assertThat(file).isEmptyFile();
+    assertThat(FileAccess.listOf(file)).isEqualTo(list);
   }
 
   @Test
