@@ -18,6 +18,7 @@ import tessera.store.blob.Recipes;
 import tessera.store.env.Disk;
 import tessera.store.env.DiskFullException;
 import tessera.store.env.Loop;
+import tessera.store.file.Capacity;
 import tessera.store.file.Directory;
 import tessera.store.file.Host;
 import tessera.store.file.Identity;
@@ -535,9 +536,8 @@ public final class Store implements AutoCloseable {
     return host.room().isShort();
   }
 
-  /** What it takes on the disk and could still take, measured at one moment. */
-  public long capacityBytes() {
-    return host.room().capacityBytes();
+  public Capacity capacity() {
+    return host.room().capacity();
   }
 
   /** Whether the segments that it last recovered are still being loaded. Any thread. */

@@ -88,16 +88,10 @@ class FullDiskTest {
   void aQuotaIsLearntWhenItIsMetAndForgottenWhenItIsRaised() {
     primary.quota.hideLimit();
     primary.quota.leaveFree(400 << 10);
-    int listings = 0;
-    for (int refusals = 0; refusals < 5; ) {
-      if (primary.write(puts(listings, 100, 1), null) instanceof WriteOutcome.Saved) {
-        listings += 100;
-        primary.logMerges();
-      } else {
-        refusals++;
-        primary.rest();
-      }
-    }
+    int listings = fillFrom(0);
+    // A quota is learnt only to within the write that met it. The first probe finds the rest.
+    primary.loop.pass(Duration.ofMinutes(1));
+    listings = fillFrom(listings);
     // The probes of these minutes must find that the quota is still there.
     for (int minute = 0; minute < 3; minute++) {
       assertThat(primary.store.stats().freeBytes()).isLessThan(200 << 10);
@@ -171,6 +165,21 @@ class FullDiskTest {
     replica.restart();
 
     assertThat(replica.store.promised()).isEqualTo(new Epoch(5));
+  }
+
+  /** Puts listings until five batches have been refused, and returns how many there are. */
+  private int fillFrom(int first) {
+    int listings = first;
+    for (int refusals = 0; refusals < 5; ) {
+      if (primary.write(puts(listings, 100, 1), null) instanceof WriteOutcome.Saved) {
+        listings += 100;
+        primary.logMerges();
+      } else {
+        refusals++;
+        primary.rest();
+      }
+    }
+    return listings;
   }
 
   private boolean tryToAppend(LogRecord record) {

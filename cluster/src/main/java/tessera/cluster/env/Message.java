@@ -55,14 +55,16 @@ public sealed interface Message {
    * @param held the offers that the child holds
    * @param settled the offers for which nobody in its subtree need be waited for
    * @param diskBytes from a child of the primary: what its store takes and could still take
+   * @param logBytes with that: what its log files take
    */
   record Report(
       @Nullable Position oldestUsed,
       @Nullable List<Long> read,
       List<Blob> held,
       List<Blob> settled,
-      @Nullable Long diskBytes) {
-    public static final Report EMPTY = new Report(null, null, List.of(), List.of(), null);
+      @Nullable Long diskBytes,
+      @Nullable Long logBytes) {
+    public static final Report EMPTY = new Report(null, null, List.of(), List.of(), null, null);
   }
 
   /**

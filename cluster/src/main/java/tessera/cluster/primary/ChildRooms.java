@@ -3,11 +3,14 @@ package tessera.cluster.primary;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.function.LongPredicate;
 import tessera.cluster.env.Self;
 import tessera.cluster.group.Member;
 import tessera.cluster.ship.Child;
 import tessera.cluster.ship.Children;
+import tessera.store.file.Capacity;
 
 /**
  * Which of the primary's children have too little disk to be its standbys. A primary keeps to its
@@ -39,17 +42,27 @@ final class ChildRooms {
     shortages.values().removeIf(shortage -> self.passed(REMEMBERED, shortage.seenAt));
     long now = self.now();
     for (Child child : children.all()) {
-      Long diskBytes = child.report().diskBytes();
-      if (diskBytes == null) {
+      OptionalLong diskBytes = roomOf(child);
+      if (diskBytes.isEmpty()) {
         continue;
       }
-      if (isEnough.test(diskBytes)) {
+      if (isEnough.test(diskBytes.getAsLong())) {
         shortages.remove(child.member());
       } else {
         shortages.merge(
             child.member(), new Shortage(now, now), (old, _) -> new Shortage(old.since, now));
       }
     }
+  }
+
+  /** What the primary's store may take in all if a child is to hold the same, if that says. */
+  OptionalLong roomOf(Child child) {
+    Long diskBytes = child.report().diskBytes();
+    if (diskBytes == null) {
+      return OptionalLong.empty();
+    }
+    long logBytes = Objects.requireNonNullElse(child.report().logBytes(), 0L);
+    return OptionalLong.of(new Capacity(diskBytes, logBytes).forLikeOf(self.store().capacity()));
   }
 
   boolean isShort(Member node) {

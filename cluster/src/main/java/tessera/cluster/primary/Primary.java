@@ -3,7 +3,6 @@ package tessera.cluster.primary;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.stream.Stream;
@@ -64,6 +63,7 @@ public final class Primary implements Post {
   private final Store store;
   private final Writer writer;
   private final Standbys standbys;
+  private final ChildRooms rooms;
   private final StandbyChoice choice;
   private final Stragglers stragglers;
   private final Fatigue fatigue;
@@ -103,7 +103,7 @@ public final class Primary implements Post {
             initial.withFormats(initial.formats().min(self.reads().newest())),
             forced,
             this::onAppend);
-    var rooms = new ChildRooms(self, parts.children(), writer::wouldFitIn);
+    this.rooms = new ChildRooms(self, parts.children(), writer::wouldFitIn);
     this.choice = new StandbyChoice(self, parts.children(), rooms, recruits);
     this.formats = new FormatChoice(parts, writer);
     this.groups = new GroupLog(parts, writer, nodes);
@@ -209,10 +209,7 @@ public final class Primary implements Post {
     commit();
     // A commit needs only one standby. Nothing is assumed of one whose release does not say.
     writer.fitRoomTo(
-        countedStandbys()
-            .mapToLong(
-                child -> Objects.requireNonNullElse(child.report().diskBytes(), Long.MAX_VALUE))
-            .max());
+        countedStandbys().mapToLong(child -> rooms.roomOf(child).orElse(Long.MAX_VALUE)).max());
     stragglers.judge(
         mindsStandbys() ? countedStandbys().toList() : List.of(),
         merges.waitsOvertime() && writer.areMergesBehind());

@@ -28,6 +28,7 @@ import tessera.cluster.group.Member;
 import tessera.cluster.post.Parts;
 import tessera.cluster.post.Post;
 import tessera.store.Blob;
+import tessera.store.file.Capacity;
 import tessera.store.log.Position;
 
 /** Follows the log through a parent, probes for freshness, and stands ready to take over. */
@@ -225,9 +226,11 @@ public final class Replica implements Post {
             : to.offers();
     boolean mayStandBy =
         role() == Role.STANDBY || self.primary().filter(to.parent()::equals).isPresent();
-    Long diskBytes = mayStandBy ? self.store().capacityBytes() : null;
+    Capacity capacity = self.store().capacity();
+    Long diskBytes = mayStandBy ? capacity.totalBytes() : null;
+    Long logBytes = mayStandBy ? capacity.logBytes() : null;
     List<Long> read = pin.isPresent() ? pins.unansweredReads() : null;
-    return new Report(pin.orElse(null), read, held, settled, diskBytes);
+    return new Report(pin.orElse(null), read, held, settled, diskBytes, logBytes);
   }
 
   private void onPulse(Member from, Pulse pulse) {

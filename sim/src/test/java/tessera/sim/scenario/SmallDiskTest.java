@@ -13,6 +13,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import tessera.cluster.Caller;
 import tessera.cluster.ClusterStatus;
 import tessera.cluster.Service;
 import tessera.cluster.group.Roster;
@@ -21,6 +22,7 @@ import tessera.sim.cluster.Layout;
 import tessera.sim.cluster.Machine;
 import tessera.store.Inventory;
 import tessera.store.Limits;
+import tessera.store.Tuning;
 import tessera.store.write.WriteOutcome;
 import tessera.store.write.WriteOutcome.Saved;
 
@@ -78,6 +80,32 @@ class SmallDiskTest extends Scenario {
     }
     assertThat(segmentBytes()).isGreaterThan(DISK_BYTES * 2 / 3);
 
+    assertDeletesMakeRoom();
+  }
+
+  @Test
+  void soDoesOneWhoseStandbysKeepLogFilesThatThePrimaryDoesNot() {
+    start(Layout.of(3).with(new Tuning(ofMillis(10), 512 << 10, 8 << 10, 4, 32 << 10)));
+    cluster.machines().forEach(machine -> machine.disk().fill(DISK_BYTES));
+    // A row of versions and a key stay in the log. A restart ends the file that has each.
+    cluster.await(p.call(node -> node.write(line("{'put':{'id':'v'},'version':1}"), null)));
+    restart(s1);
+    growTo(600 << 10);
+    cluster.await(p.call(node -> node.write(line("{'put':{'id':'w'}}"), "once")));
+    restart(s1);
+    cluster.await(p.call(node -> node.handOver(s1.name(), Caller.PATIENT)));
+    cluster.awaitHealthy();
+    p = s1;
+
+    for (int refusals = 0; refusals < 50; ) {
+      WriteOutcome outcome = grow();
+      refusals = outcome instanceof Saved ? 0 : refusals + 1;
+      assertThat(outcome instanceof Saved || refusalOf(outcome) == Code.UNAVAILABLE)
+          .as("%s", outcome)
+          .isTrue();
+    }
+
+    assertThat(segmentBytes()).isGreaterThan(DISK_BYTES * 2 / 3);
     assertDeletesMakeRoom();
   }
 
@@ -203,6 +231,16 @@ class SmallDiskTest extends Scenario {
     }
     cluster.runFor(ofSeconds(10));
     assertThat(grow()).isInstanceOf(Saved.class);
+  }
+
+  private void restart(Machine machine) {
+    cluster.runFor(ofSeconds(1));
+    machine.restart();
+    cluster.awaitHealthy();
+  }
+
+  private static byte[] line(String json) {
+    return json.replace('\'', '"').getBytes(UTF_8);
   }
 
   private void startOnSmallDisks() {

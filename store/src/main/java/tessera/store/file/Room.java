@@ -47,7 +47,8 @@ public final class Room {
   /** The part of the free space that such a standby lacks. */
   private long withheldBytes;
 
-  private long capacityBytes;
+  private long logBytes;
+  private Capacity capacity = new Capacity(0, 0);
   private boolean createsFiles = true;
   private boolean spent;
   private boolean ranOut;
@@ -64,7 +65,7 @@ public final class Room {
     reservations.forEach(Reservation::refresh);
     long underQuotaBytes = leftOf(quotaBytes.orElse(Long.MAX_VALUE));
     freeBytes = Math.clamp(underQuotaBytes, 0, disk.freeBytes());
-    capacityBytes = filesBytes + ballastBytes + freeBytes;
+    capacity = new Capacity(filesBytes + ballastBytes + freeBytes, logBytes);
     long onStandbyBytes = leftOf(standbyBytes.orElse(Long.MAX_VALUE));
     withheldBytes = freeBytes - Math.clamp(onStandbyBytes, 0, freeBytes);
     long missingBytes = marginBytes + 2 * checkpointBytes - ballastBytes;
@@ -85,6 +86,11 @@ public final class Room {
     this.filesBytes = filesBytes;
     this.headroomBytes = headroomBytes;
     this.passingBytes = passingBytes;
+  }
+
+  /** See {@link Capacity#logBytes}. It counts from the next {@link #refresh}. */
+  public void setLogBytes(long sizeBytes) {
+    logBytes = sizeBytes;
   }
 
   /** See {@link #standbyBytes}. It counts from the next {@link #refresh}. */
@@ -112,9 +118,14 @@ public final class Room {
     return freeBytes;
   }
 
-  /** What the store took and could still take, both as of the last {@link #refresh}. */
-  public long capacityBytes() {
-    return capacityBytes;
+  /** As of the last {@link #refresh}. */
+  public Capacity capacity() {
+    return capacity;
+  }
+
+  /** What the store may take in all, here and on a standby. */
+  public long sharedCapacityBytes() {
+    return capacity.totalBytes() - withheldBytes;
   }
 
   /** The free space of which old snapshots may take a share. */
@@ -144,6 +155,16 @@ public final class Room {
   /** Whether that is so whatever the standbys have. */
   public boolean isShort() {
     return spent || !createsFiles || freeBytes < neededBytes();
+  }
+
+  /** Whether a primary takes only deletes, and its standbys have less room than it has. */
+  public boolean isShortOnStandbys() {
+    return takesOnlyDeletes() && withheldBytes > marginBytes;
+  }
+
+  /** The largest output for which there is room once merges have ended and their inputs gone. */
+  public long mergeableLaterBytes() {
+    return Math.max(0, usableBytes() + passingBytes - 2L * marginBytes);
   }
 
   /** How much more must be free for the disk not to be short. */
@@ -191,9 +212,15 @@ public final class Room {
   /**
    * The largest output for which a further merge has room. While writes are taken it leaves them
    * their margin, and as much again for those that come meanwhile, so that it does not stop them.
+   * Once they have stopped, it takes the margin only if no room is about to come back, since
+   * deletes and checkpoints need it.
    */
   public long mergeableBytes() {
-    long leftBytes = takesOnlyDeletes() ? leastBytes() : 2L * marginBytes;
+    long returningBytes = unwrittenBytes() + passingBytes - checkpointBytes;
+    long leftBytes =
+        takesOnlyDeletes()
+            ? Math.clamp(returningBytes, leastBytes(), marginBytes)
+            : 2L * marginBytes;
     return spent ? 0 : Math.max(0, usableBytes() - unwrittenBytes() - leftBytes);
   }
 

@@ -120,8 +120,9 @@ public final class Log {
    * only once the log has left it.
    */
   public void leaveFileOver(long sizeBytes) {
-    if (files.getLast().file().usedBytes() > sizeBytes) {
-      files.getLast().seal();
+    LogFile file = files.getLast();
+    if (file.end() > file.first() && file.file().usedBytes() > sizeBytes) {
+      file.seal();
     }
   }
 

@@ -21,6 +21,11 @@ final class DiskWatch {
   private final Host host;
   private final Ledger ledger;
   private final QuotaProbe quotaProbe;
+
+  /** Those of the log, and those that it has left and that are still on the disk. */
+  private final Set<DataFile> logFiles = new HashSet<>();
+
+  private boolean wasShortOnStandbys;
   private boolean warned;
   private long lastShortNanos;
 
@@ -41,13 +46,27 @@ final class DiskWatch {
         newest.parts().stream().mapToLong(each -> each.part().lengthBytes()).max().orElse(0),
         filesBytes,
         Math.max(0, filesBytes - lastingBytes));
+    room.setLogBytes(logBytes(newest));
     room.refresh(ballastMayGrow);
     room.setCreatesFiles(host.directory().createsFiles());
-    if (room.takesOnlyDeletes()) {
+    if (room.isShortOnStandbys() && !wasShortOnStandbys) {
+      // However small this file is, a standby may keep a large one for the parts in it.
+      ledger.log().leaveFileOver(0);
+    } else if (room.takesOnlyDeletes()) {
       ledger.log().leaveFileOver(room.marginBytes() / 4);
     }
+    wasShortOnStandbys = room.isShortOnStandbys();
     quotaProbe.consider();
     report(room);
+  }
+
+  private long logBytes(Manifest newest) {
+    logFiles.addAll(ledger.log().files());
+    newest.parts().stream()
+        .filter(part -> !part.hasOwnFile())
+        .forEach(part -> logFiles.add(part.extent().file()));
+    logFiles.removeIf(DataFile::isSwept);
+    return logFiles.stream().mapToLong(DataFile::usedBytes).sum();
   }
 
   private void report(Room room) {
