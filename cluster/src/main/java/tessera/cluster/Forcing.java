@@ -124,11 +124,6 @@ final class Forcing {
           "the cluster is not waiting for any node, so nothing need be given up");
       return;
     }
-    if (isTakingOver()
-        || (!salvaged && parts.fallback().isKept() && !parts.fallback().isKeptForAnother())) {
-      fail(Code.UNAVAILABLE, "a takeover or another recovery is under way on this node");
-      return;
-    }
     if (opinions.entrySet().stream()
         .anyMatch(entry -> parts.fallback().hasOverlooked(entry.getKey(), entry.getValue()))) {
       fail(Code.UNAVAILABLE, "a node with data is back, so nothing was given up; try again");
@@ -139,10 +134,15 @@ final class Forcing {
       // It may have a piece that another node lacks.
       startedAt = self.now();
     }
+    boolean busy =
+        isTakingOver()
+            || (!salvaged && parts.fallback().isKept() && !parts.fallback().isKeptForAnother());
     // A node that stands aside may be about to mend its log.
-    boolean complete = silent.isEmpty() && witnesses.size() == opinions.size();
+    boolean complete = !busy && silent.isEmpty() && witnesses.size() == opinions.size();
     if (!complete && !self.passed(ROLL_CALL, startedAt)) {
       self.loop().schedule(BETWEEN_POLLS, () -> callRoll(absentees));
+    } else if (busy) {
+      fail(Code.UNAVAILABLE, "on this node another recovery or a takeover has begun");
     } else if (!silent.isEmpty()) {
       fail(
           Code.UNAVAILABLE,

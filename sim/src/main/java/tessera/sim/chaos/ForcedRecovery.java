@@ -51,7 +51,7 @@ record ForcedRecovery(Cluster cluster) {
     }
   }
 
-  /** Each refusal must be true, must have changed nothing, and may come only once. */
+  /** Each refusal must be true, must have changed nothing, and may come only once from a node. */
   private void forceAsTheRefusalsAdvise() {
     Epoch before = cluster.coordinator().roster().epoch();
     Machine through = cluster.world().dice().pick(cluster.running());
@@ -62,7 +62,7 @@ record ForcedRecovery(Cluster cluster) {
         return;
       } catch (Refusal refusal) {
         if (cluster.coordinator().roster().epoch().isAfter(before)
-            || !refusals.add(refusal.detail())) {
+            || !refusals.add(through + ": " + refusal.detail())) {
           throw cluster.stuck("a forced recovery failed: " + refusal.detail());
         }
         cluster.runFor(Duration.ofSeconds(1));
