@@ -41,6 +41,10 @@ final class Intake {
   private final Parsing parsing;
   private final Timeliness timeliness;
   private final WriteBudget budget = new WriteBudget();
+
+  /** Batches with a filter may wait for minutes, so once parsed they take no room from the rest. */
+  private final WriteBudget bulkBudget = new WriteBudget();
+
   private final Backlog backlog = new Backlog();
 
   Intake(Self self, Supplier<Optional<Primary>> primary) {
@@ -63,14 +67,16 @@ final class Intake {
       reply.accept(answer(write.id(), STANDBY_BEHIND));
       return;
     }
-    if (backlog.sheds(self.now()) || !budget.tryTake(write.body())) {
+    WriteBudget.Share share =
+        backlog.sheds(self.now()) ? null : budget.tryTake(write.body()).orElse(null);
+    if (share == null) {
       reply.accept(answer(write.id(), WriteBudget.SPENT));
       return;
     }
     // This node's own clients' bodies have been counted by its server.
     HeapLedger.Account body = self.loop().heap().open();
     if (!sender.equals(self.name()) && !body.resize(write.body().length)) {
-      budget.giveBack(write.body());
+      share.giveBack();
       reply.accept(answer(write.id(), WriteBudget.SPENT));
       return;
     }
@@ -79,7 +85,7 @@ final class Intake {
     Consumer<Message> finish =
         message -> {
           backlog.remove(entry, self.now());
-          budget.giveBack(write.body());
+          share.giveBack();
           body.close();
           lines.close();
           reply.accept(message);
@@ -89,6 +95,7 @@ final class Intake {
           if (batch.isBulk()) {
             // Its wait says nothing of how far behind the other writes are.
             backlog.remove(entry, self.now());
+            share.giveBack();
             submitBulk(sender, write, batch, finish, reply);
           } else {
             submit(write.id(), batch, finish);
@@ -151,11 +158,18 @@ final class Intake {
       Consumer<Message> finish,
       Consumer<Message> reply) {
     long id = write.id();
+    WriteBudget.Share share = bulkBudget.tryTake(write.body()).orElse(null);
+    if (share == null) {
+      finish.accept(answer(id, WriteBudget.SPENT));
+      return;
+    }
+    reply.accept(new Working(id));
     Message.Stamp wantedAt = write.wantedAt() == null ? null : timeliness.now();
     CompletableFuture<Message> answer = new CompletableFuture<>();
     Consumer<Message> end =
         message -> {
           answer.complete(message);
+          share.giveBack();
           finish.accept(wasGivenUp(message) ? new Bounced(id) : message);
         };
     Requester requester =

@@ -1,5 +1,6 @@
 package tessera.cluster;
 
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import tessera.index.Refusal.Code;
 import tessera.store.SizeLimits;
@@ -19,15 +20,27 @@ final class WriteBudget {
     return body.length + OVERHEAD_BYTES;
   }
 
-  boolean tryTake(byte[] body) {
+  /** Nothing, if there is no room for this batch. */
+  Optional<Share> tryTake(byte[] body) {
+    var share = new Share(costBytes(body));
     if (takenBytes.addAndGet(costBytes(body)) > SizeLimits.UNANSWERED_BATCH_BYTES) {
-      giveBack(body);
-      return false;
+      share.giveBack();
+      return Optional.empty();
     }
-    return true;
+    return Optional.of(share);
   }
 
-  void giveBack(byte[] body) {
-    takenBytes.addAndGet(-costBytes(body));
+  /** What one batch has taken. */
+  final class Share {
+    private final AtomicLong heldBytes;
+
+    private Share(long bytes) {
+      heldBytes = new AtomicLong(bytes);
+    }
+
+    /** Safe to repeat. */
+    void giveBack() {
+      takenBytes.addAndGet(-heldBytes.getAndSet(0));
+    }
   }
 }

@@ -58,9 +58,21 @@ final class Writes {
   /** A primary that has not vouched for this long is sent nothing, which keeps outcomes certain. */
   private static final Duration DOUBTED = Duration.ofSeconds(1);
 
-  /** A batch or a change of the configuration, as its message under any id. */
+  /**
+   * A batch or a change of the configuration, as its message under any id.
+   *
+   * @param onQueued runs when the primary has it among the batches with filters, which it bounds
+   */
   private record Write(
-      LongFunction<Message> request, Caller caller, long arrivedAt, Consumer<WriteOutcome> done) {}
+      LongFunction<Message> request,
+      Caller caller,
+      long arrivedAt,
+      Runnable onQueued,
+      Consumer<WriteOutcome> done) {
+    Write asIfArrivedAt(long now) {
+      return new Write(request, caller, now, onQueued, done);
+    }
+  }
 
   private static final class Sent {
     Write write;
@@ -101,7 +113,8 @@ final class Writes {
 
   /** Any thread. */
   CompletableFuture<WriteOutcome> write(byte[] body, @Nullable String key, Caller caller) {
-    if (!budget.tryTake(body)) {
+    WriteBudget.Share share = budget.tryTake(body).orElse(null);
+    if (share == null) {
       return CompletableFuture.completedFuture(WriteBudget.SPENT);
     }
     CompletableFuture<WriteOutcome> result = new CompletableFuture<>();
@@ -109,8 +122,9 @@ final class Writes {
     send(
         id -> new Forward(id, body, key, before),
         caller,
+        share::giveBack,
         outcome -> {
-          budget.giveBack(body);
+          share.giveBack();
           result.complete(outcome);
         });
     return result;
@@ -124,7 +138,7 @@ final class Writes {
       return CompletableFuture.completedFuture(refused(refusal));
     }
     CompletableFuture<WriteOutcome> result = new CompletableFuture<>();
-    send(id -> new Reconfigure(id, change, Stamp.NONE), caller, result::complete);
+    send(id -> new Reconfigure(id, change, Stamp.NONE), caller, () -> {}, result::complete);
     return result;
   }
 
@@ -138,8 +152,8 @@ final class Writes {
       Sent one = sent.get(id);
       if (one != null) {
         // If it is bounced later, it is held as long as one that had just arrived.
-        one.write =
-            new Write(one.write.request(), one.write.caller(), self.now(), one.write.done());
+        one.write = one.write.asIfArrivedAt(self.now());
+        one.write.onQueued().run();
         one.deadline = self.now() + TIMEOUT.toNanos();
       }
     } else if (reply instanceof Bounced bounced) {
@@ -237,9 +251,15 @@ final class Writes {
     return self.primary().filter(primary -> !self.isUnreachable(primary));
   }
 
-  private void send(LongFunction<Message> request, Caller caller, Consumer<WriteOutcome> done) {
+  private void send(
+      LongFunction<Message> request,
+      Caller caller,
+      Runnable onQueued,
+      Consumer<WriteOutcome> done) {
     caller.confirm(
-        () -> self.loop().execute(() -> route(new Write(request, caller, self.now(), done))),
+        () ->
+            self.loop()
+                .execute(() -> route(new Write(request, caller, self.now(), onQueued, done))),
         refusal -> done.accept(refused(refusal)));
   }
 
