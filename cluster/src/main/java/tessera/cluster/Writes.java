@@ -47,7 +47,11 @@ final class Writes {
   /** A primary that has bounced one batch is spared the others for this long. */
   private static final Duration AFTER_BOUNCE = Duration.ofMillis(100);
 
+  /** It does not run while a batch is crossing, which may be this one or one ahead of it. */
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
+
+  /** After this long it runs regardless, or a lost batch would wait for ever on a busy link. */
+  private static final Duration LONGEST_CROSSING = Duration.ofMinutes(20);
 
   /** How long an answer may still come from a primary that has been deposed or has hung up. */
   private static final Duration LAST_WORDS = Duration.ofMillis(200);
@@ -95,6 +99,7 @@ final class Writes {
   private List<Write> held = new ArrayList<>();
   private @Nullable Member bouncedBy;
   private long bouncedAt;
+  private long crossingNanosAtTick;
 
   /** The last that a primary gave. */
   private volatile Stamp stamp = Stamp.NONE;
@@ -198,6 +203,8 @@ final class Writes {
     watchForHandover();
     long now = self.now();
     Optional<Member> primary = primary();
+    long crossedNanos = self.crossingNanos() - crossingNanosAtTick;
+    crossingNanosAtTick += crossedNanos;
     List<Write> inDoubt = new ArrayList<>();
     for (Iterator<Sent> all = sent.values().iterator(); all.hasNext(); ) {
       Sent one = all.next();
@@ -205,6 +212,8 @@ final class Writes {
         Duration grace =
             wasHandedOver() && !self.isUnreachable(one.to) ? LAST_WORDS_AFTER_HANDOVER : LAST_WORDS;
         one.deadline = Math.min(one.deadline, now + grace.toNanos());
+      } else if (!self.passed(LONGEST_CROSSING, one.write.arrivedAt())) {
+        one.deadline = Math.min(one.deadline + crossedNanos, now + TIMEOUT.toNanos());
       }
       if (now >= one.deadline) {
         all.remove();

@@ -24,6 +24,12 @@ public interface Network {
    */
   void sendUnordered(String peerAddress, Envelope envelope);
 
+  /**
+   * For about how long, in all, this node's messages on the channel of writes have been in the
+   * middle of arriving at a peer. It grows as fast as the clock while a slow link is kept full.
+   */
+  long crossingNanos();
+
   /** What a peer's machine does with a new connection. */
   enum Door {
     /** A process listens there, though it may stand still. */

@@ -266,6 +266,11 @@ public final class Self {
     }
   }
 
+  /** See {@link Network#crossingNanos}. */
+  public long crossingNanos() {
+    return environment.network().crossingNanos();
+  }
+
   public void knock(Member at, Consumer<Network.Door> done) {
     environment.network().knock(at.peer(), done);
   }

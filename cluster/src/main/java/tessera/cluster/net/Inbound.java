@@ -77,13 +77,15 @@ final class Inbound extends ByteToMessageDecoder {
   public void channelActive(ChannelHandlerContext context) {
     Runnable signOfLife =
         () -> {
+          boolean awaitsRest = partial != null && context.channel().config().isAutoRead();
+          stalledBeats += awaitsRest ? 1 : 0;
           if (context.channel().isWritable()) {
-            var _ = context.writeAndFlush(context.alloc().buffer(1).writeByte(0));
+            int sign = awaitsRest && stalledBeats <= Link.MAX_SILENT_BEATS ? Link.MID_FRAME : 0;
+            var _ = context.writeAndFlush(context.alloc().buffer(1).writeByte(sign));
           }
           if (partial != null
               && partial.body.length > UNCOUNTED_BYTES
-              && context.channel().config().isAutoRead()
-              && ++stalledBeats > STALL_MILLIS / Link.BEAT_MILLIS) {
+              && stalledBeats > STALL_MILLIS / Link.BEAT_MILLIS) {
             var _ = context.close();
           }
         };

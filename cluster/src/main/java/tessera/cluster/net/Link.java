@@ -35,13 +35,16 @@ final class Link extends SimpleChannelInboundHandler<ByteBuf> {
   /** How often the other end shows a sign of life. */
   static final long BEAT_MILLIS = 250;
 
+  /** The sign of life of a receiver at which a frame is arriving. Any other is zero. */
+  static final byte MID_FRAME = 1;
+
   static final long MAX_BACKLOG_BYTES = 64 << 20;
 
   private static final Logger LOG = LoggerFactory.getLogger(Link.class);
   private static final int MAX_UNENCODED_MESSAGES = 16_384;
 
   /** Counted in beats and not by the clock, so that a pause of this process blames no peer. */
-  private static final int MAX_SILENT_BEATS = 8;
+  static final int MAX_SILENT_BEATS = 8;
 
   /** No longer than TCP waits to repeat its first packet, after which it backs off. */
   private static final int CONNECT_TIMEOUT_MILLIS = 1000;
@@ -58,6 +61,7 @@ final class Link extends SimpleChannelInboundHandler<ByteBuf> {
   private final EventLoop thread;
   private final Codec<Envelope> codec;
   private final long maxIdleBeats;
+  private final Runnable onMidFrame;
   private final Consumer<End> onEnd;
   private final AtomicInteger unencoded = new AtomicInteger();
   private final Queue<ByteBuf> awaitingConnection = new ArrayDeque<>();
@@ -73,12 +77,14 @@ final class Link extends SimpleChannelInboundHandler<ByteBuf> {
       EventLoop thread,
       Codec<Envelope> codec,
       Duration idle,
+      Runnable onMidFrame,
       Consumer<End> onEnd) {
     this.peer = peer;
     this.encryption = encryption;
     this.thread = thread;
     this.codec = codec;
     this.maxIdleBeats = idle.toMillis() / BEAT_MILLIS;
+    this.onMidFrame = onMidFrame;
     this.onEnd = onEnd;
   }
 
@@ -190,6 +196,11 @@ final class Link extends SimpleChannelInboundHandler<ByteBuf> {
   @Override
   protected void channelRead0(ChannelHandlerContext context, ByteBuf signsOfLife) {
     silentBeats = 0;
+    while (signsOfLife.isReadable()) {
+      if (signsOfLife.readByte() == MID_FRAME) {
+        onMidFrame.run();
+      }
+    }
   }
 
   @Override

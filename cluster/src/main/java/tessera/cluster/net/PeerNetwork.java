@@ -51,6 +51,7 @@ public final class PeerNetwork implements Network, AutoCloseable {
   private final Executor loop;
   private final Duration idleLimit;
   private final LongAdder receivedBytes = new LongAdder();
+  private final LongAdder crossingBeats = new LongAdder();
   private final EventLoopGroup receivers = threads("peer-in", 2);
   private final EventLoopGroup senders = threads("peer-out", Message.Channel.values().length);
 
@@ -139,6 +140,11 @@ public final class PeerNetwork implements Network, AutoCloseable {
   }
 
   @Override
+  public long crossingNanos() {
+    return MILLISECONDS.toNanos(crossingBeats.sum() * Link.BEAT_MILLIS);
+  }
+
+  @Override
   public void knock(String peerAddress, Consumer<Door> done) {
     Thread.startVirtualThread(
         () -> {
@@ -161,6 +167,7 @@ public final class PeerNetwork implements Network, AutoCloseable {
             senderFor(route),
             CODEC,
             idleLimit,
+            route.channel == Message.Channel.WRITES ? crossingBeats::increment : () -> {},
             end -> ended(route, end));
     link.open(justFailed.contains(route) ? RECONNECT_DELAY : Duration.ZERO);
     return link;

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
 import java.util.concurrent.BlockingQueue;
@@ -56,6 +57,28 @@ class InboundTest {
       pass(Link.BEAT_MILLIS);
     }
     assertThat(channel.isOpen()).isFalse();
+  }
+
+  @Test
+  void itTellsTheSenderOnlyWhileItIsArriving() {
+    assertThat(nextSignOfLife()).isZero();
+    channel.writeInbound(Unpooled.wrappedBuffer(frame, 0, 100));
+    assertThat(nextSignOfLife()).isEqualTo(Link.MID_FRAME);
+    for (int beat = 0; beat < Link.MAX_SILENT_BEATS; beat++) {
+      pass(Link.BEAT_MILLIS);
+    }
+    assertThat(nextSignOfLife()).isZero();
+    channel.writeInbound(Unpooled.wrappedBuffer(frame, 100, 100));
+    assertThat(nextSignOfLife()).isEqualTo(Link.MID_FRAME);
+  }
+
+  private byte nextSignOfLife() {
+    channel.releaseOutbound();
+    pass(Link.BEAT_MILLIS);
+    ByteBuf sign = channel.readOutbound();
+    byte value = sign.readByte();
+    sign.release();
+    return value;
   }
 
   private void pass(long millis) {

@@ -109,6 +109,21 @@ class PeerNetworkTest {
   }
 
   @Test
+  void theTimeThatABatchSpendsOnASlowLinkIsCounted() throws Exception {
+    Peer a = new Peer();
+    Peer b = new Peer();
+    try (var link = new CuttableLink(b.address)) {
+      link.delay(Duration.ofMillis(100));
+      assertThat(a.network.crossingNanos()).isZero();
+      for (int id = 0; a.network.crossingNanos() == 0; id++) {
+        a.send(link.address(), new Forward(id, new byte[MIB], null, null));
+        b.next();
+      }
+      assertThat(b.network.crossingNanos()).isZero();
+    }
+  }
+
+  @Test
   void aKnockTellsAProcessThatStandsStillFromOneThatHasEnded() throws Exception {
     Address address = Loopback.freeAddress();
     try (var neverAccepts = new ServerSocket()) {

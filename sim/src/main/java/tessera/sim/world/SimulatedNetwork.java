@@ -35,6 +35,7 @@ public final class SimulatedNetwork {
     public long payloadBytes() {
       return switch (message()) {
         case Message.Append append -> append.dataBytes();
+        case Message.Forward batch -> batch.body().length;
         case Message.Chunk chunk ->
             chunk.bytes().length + (chunk.recipe() == null ? 0 : chunk.recipe().steps().length);
         default -> 0;
@@ -46,11 +47,26 @@ public final class SimulatedNetwork {
 
   private record Endpoint(Loop loop, Network.Listener listener) {}
 
+  /** The time that a sender's batches need on throttled links, and when the last has crossed. */
+  private record Crossing(long totalNanos, long untilNanos) {
+    static final Crossing NONE = new Crossing(0, 0);
+
+    long spentNanos(long nowNanos) {
+      return totalNanos - Math.max(0, untilNanos - nowNanos);
+    }
+
+    Crossing extendedTo(long endNanos, long nowNanos) {
+      long until = Math.max(untilNanos, endNanos);
+      return new Crossing(spentNanos(nowNanos) + until - nowNanos, until);
+    }
+  }
+
   private final World world;
   private final Dice dice;
   private final Map<String, Endpoint> endpoints = new TreeMap<>();
   private final List<String> refusing = new ArrayList<>();
   private final Map<Link, Long> lastArrivalNanos = new HashMap<>();
+  private final Map<String, Crossing> crossings = new HashMap<>();
   private final List<Rule> rules = new ArrayList<>();
   private Consumer<Packet> observer = _ -> {};
   private long latencyNanos = 200_000;
@@ -73,6 +89,11 @@ public final class SimulatedNetwork {
       @Override
       public void sendUnordered(String to, Envelope envelope) {
         SimulatedNetwork.this.send(new Packet(address, to, envelope, unordered++ % STRIPES));
+      }
+
+      @Override
+      public long crossingNanos() {
+        return crossingOf(address).spentNanos(world.nanos());
       }
 
       @Override
@@ -146,7 +167,9 @@ public final class SimulatedNetwork {
     return new Rule(chosen, (_, packet) -> transmit(packet, delay.toNanos()));
   }
 
-  /** Makes the packets share one link of this many bytes a second, of records and of files. */
+  /**
+   * Makes the packets share one link of this many bytes a second, of batches, records and files.
+   */
   public Rule throttle(Predicate<Packet> chosen, long bytesPerSecond) {
     long[] freeNanos = {0};
     return new Rule(
@@ -154,8 +177,16 @@ public final class SimulatedNetwork {
         (_, packet) -> {
           long busyNanos = packet.payloadBytes() * 1_000_000_000 / bytesPerSecond;
           freeNanos[0] = Math.max(freeNanos[0], world.nanos()) + busyNanos;
+          if (packet.message().channel() == Message.Channel.WRITES) {
+            crossings.put(
+                packet.from(), crossingOf(packet.from()).extendedTo(freeNanos[0], world.nanos()));
+          }
           transmit(packet, freeNanos[0] - world.nanos());
         });
+  }
+
+  private Crossing crossingOf(String sender) {
+    return crossings.getOrDefault(sender, Crossing.NONE);
   }
 
   public void liftAll() {
