@@ -86,8 +86,12 @@ final class MergeGate {
     return waitsOvertime;
   }
 
+  /** A holder that has stopped taking the log would leave commits to one that lacks the file. */
   private boolean isOnAStandby(Blob offer) {
-    return counted().anyMatch(child -> child.report().held().contains(offer));
+    List<Child> current =
+        counted().filter(child -> child.keepsUpWithin(Stragglers.MOST_BEHIND)).toList();
+    return (current.isEmpty() ? counted() : current.stream())
+        .anyMatch(child -> child.report().held().contains(offer));
   }
 
   private boolean isAwaitedByStandby(Blob offer, boolean patient) {

@@ -37,6 +37,7 @@ import tessera.store.log.Edit;
 import tessera.store.log.LogId;
 import tessera.store.log.LogRecord;
 import tessera.store.log.Position;
+import tessera.store.write.WriteOutcome.Saved;
 
 /** A merge's file travels ahead of its record, and no log names a file that its node lacks. */
 class FilesTest extends Scenario {
@@ -69,6 +70,31 @@ class FilesTest extends Scenario {
     p.cutPower();
     takeOver(s1);
     assertRecoversWith("batch1-0");
+  }
+
+  @Test
+  void aMergeWhoseFileOnlyAPausedStandbyHasHoldsNoWriteUp() {
+    start(3);
+    var copies = hold(sentTo(s1).and(onChannel(Channel.BULK)));
+    drop(sentTo(s2).and(onChannel(Channel.BULK)));
+    while (copies.caught() == 0) {
+      saveBatch();
+    }
+    cluster.runFor(ofMillis(300));
+    copies.lift();
+    awaitSent(
+        "s1 reports the file",
+        sentBy(s1)
+            .and(Scenario::isHeartbeat)
+            .and(packet -> !((Message.Probe) packet.message()).report().held().isEmpty()));
+    s1.pause();
+
+    for (int i = 0; i < 40; i++) {
+      var outcome = cluster.put(p, "during" + i);
+      cluster.runFor(ofMillis(100));
+      assertThat(outcome).as("write %d", i).isCompletedWithValueMatching(Saved.class::isInstance);
+    }
+    assertRecoversWith("during39");
   }
 
   @Test
