@@ -33,6 +33,9 @@ final class Inode {
   /** The sectors that cannot be read. A mapping shows zeros for them, as does a power cut. */
   private final BitSet unreadable = new BitSet();
 
+  /** The sectors that a failed sync has left in the cache as if they had been written. */
+  private final BitSet stranded = new BitSet();
+
   Inode(Content durable) {
     this.durable = durable;
     this.visible = durable.copy();
@@ -67,6 +70,16 @@ final class Inode {
   void write(int offset, byte[] bytes) {
     unreadable.clear(offset / Sectors.BYTES, (offset + bytes.length) / Sectors.BYTES);
     change(new Change.Write(offset, bytes), offset, offset + bytes.length);
+    int endSector = Math.ceilDiv(offset + bytes.length, Sectors.BYTES);
+    for (int sector = offset / Sectors.BYTES; sector < endSector; sector++) {
+      if (stranded.get(sector)) {
+        stranded.clear(sector);
+        int start = sector * Sectors.BYTES;
+        byte[] whole = new byte[Math.min(Sectors.BYTES, visible.length() - start)];
+        visible.read(start, MemorySegment.ofArray(whole));
+        unsynced.add(new Change.Write(start, whole));
+      }
+    }
   }
 
   void setLength(int length) {
@@ -103,6 +116,16 @@ final class Inode {
   void sync() {
     unsynced.forEach(change -> change.applyTo(durable));
     unsynced.clear();
+  }
+
+  /** As in Linux, no later sync writes these sectors unless they are written to again. */
+  void failSync() {
+    for (Change change : unsynced) {
+      if (change instanceof Change.Write(int offset, byte[] bytes)) {
+        stranded.set(offset / Sectors.BYTES, Math.ceilDiv(offset + bytes.length, Sectors.BYTES));
+      }
+    }
+    unsynced.removeIf(Change.Write.class::isInstance);
   }
 
   /** What the medium would hold if the power failed now. */

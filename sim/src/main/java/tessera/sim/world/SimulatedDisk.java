@@ -64,7 +64,7 @@ public final class SimulatedDisk implements Disk {
   private final List<Inode> orphans = new ArrayList<>();
 
   private long capacityBytes = ROOMY_BYTES;
-  private boolean failsNextSync;
+  private @Nullable String failingPrefix;
   private boolean hasFailedSync;
   private long operations;
   private long failAtOperation = Long.MAX_VALUE;
@@ -164,9 +164,17 @@ public final class SimulatedDisk implements Disk {
     failAtOperation = operations + n;
   }
 
-  /** Makes the next sync of a file throw, having synced nothing. */
+  /**
+   * Makes the next sync of a file throw. What it should have written can still be read, until the
+   * power fails.
+   */
   public void failNextSync() {
-    failsNextSync = true;
+    failNextSyncOf("");
+  }
+
+  /** The same, for the next file whose name starts so. */
+  public void failNextSyncOf(String prefix) {
+    failingPrefix = prefix;
   }
 
   /** Whether a sync has failed under the present process. */
@@ -176,7 +184,7 @@ public final class SimulatedDisk implements Disk {
 
   /** Calls off the failures that have not happened yet. */
   public void keepPower() {
-    failsNextSync = false;
+    failingPrefix = null;
     failAtOperation = Long.MAX_VALUE;
   }
 
@@ -351,9 +359,10 @@ public final class SimulatedDisk implements Disk {
     public void sync() {
       requireOpen();
       countOperation();
-      if (failsNextSync) {
-        failsNextSync = false;
+      if (failingPrefix != null && name.startsWith(failingPrefix)) {
+        failingPrefix = null;
         hasFailedSync = true;
+        inode.failSync();
         throw new FailedSync(name);
       }
       inode.sync();

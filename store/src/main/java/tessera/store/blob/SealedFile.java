@@ -30,6 +30,7 @@ public record SealedFile(
 
   /** The same, for a file whose checksum nobody knows, since no record names it. */
   static SealedFile sealUnnamed(DataFile file, Directory directory) {
+    file.writeEndAgain();
     SealedFile sealed = seal(file, directory);
     // A round is put to use before a record has said which checksum it should have.
     if (sealed.round != null) {

@@ -29,11 +29,10 @@ public final class Identity {
   public Identity(Disk disk) {
     file = disk.open(NAME).orElseGet(() -> disk.create(NAME));
     try {
-      // Writing it back mends a bad slot, and syncs a change that a killed process left unsynced.
+      // Writing it back mends a bad slot, and saves what a kill or a failed sync left cached.
       Optional<long[]> first = SLOT.decodeAt(file, 0);
       if (first.isPresent()) {
-        file.sync();
-        write(SECOND_SLOT, first.get());
+        store(first.get());
       } else {
         SLOT.decodeAt(file, SECOND_SLOT).ifPresent(values -> write(0, values));
       }

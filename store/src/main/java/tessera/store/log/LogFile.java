@@ -22,8 +22,8 @@ import tessera.store.file.Stamp;
 import tessera.store.part.Piece;
 
 /**
- * One file of the log. No byte of a record is ever overwritten or cut off: a file ends where the
- * name of a later one says that that one begins.
+ * One file of the log. No byte of a record is ever changed or cut off: a file ends where the name
+ * of a later one says that that one begins.
  *
  * <pre>
  * name   = "log-" diskId:hex "-" number "-" firstPosition
@@ -269,6 +269,14 @@ final class LogFile {
     long offset = endOffset + FRAME_BYTES;
     records.add(new Extent(file, offset, length - LogRecord.TRAILER_BYTES, record.checksum()));
     endOffset = offset + length;
+  }
+
+  /** During recovery: see {@link DataFile#writeAgain}. */
+  void writeAgainAfter(long position) {
+    long from = Math.max(position + 1, name.first);
+    if (from < end()) {
+      file.writeAgain(extentOf(from).offset() - FRAME_BYTES, endOffset);
+    }
   }
 
   /** Forgets the records from this position on, and takes no more. */

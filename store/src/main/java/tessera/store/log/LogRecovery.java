@@ -35,6 +35,7 @@ public final class LogRecovery {
   private final LogNote note;
   private final boolean lacksNewestFile;
   private Position knownCommitted = Position.START;
+  private long knownSynced;
   private boolean hasLostRecords;
   private @Nullable Gap gap;
 
@@ -85,6 +86,7 @@ public final class LogRecovery {
           lacksNewestFile ? ": its newest file is missing or empty" : "");
       note.noteLoss();
     }
+    chain.forEach(file -> file.writeAgainAfter(knownSynced));
     log.syncNow();
     return log;
   }
@@ -144,6 +146,7 @@ public final class LogRecovery {
     if (reached <= synced && (mendable || reached < wanted)) {
       throw new CorruptDataException(LogFile.recordName(reached), "it was synced and is lost");
     }
+    knownSynced = synced;
     hasLostRecords = reached <= synced || lacksNewestFile;
     return log;
   }

@@ -248,6 +248,7 @@ public final class Recovery {
       DataFile file = host.directory().open(name);
       Optional<Extent> body = CheckpointCodec.verify(file);
       if (body.isPresent()) {
+        file.writeEndAgain();
         file.sync();
         checkpointMet = CheckpointCodec.idIn(body.get().bytes());
         Manifest manifest = CheckpointCodec.read(body.get().bytes(), locator(log), losses);
