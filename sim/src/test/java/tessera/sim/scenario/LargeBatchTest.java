@@ -61,8 +61,8 @@ class LargeBatchTest extends Scenario {
     p.loop().stall(Lane.MERGE);
     List<CompletableFuture<WriteOutcome>> renames = new ArrayList<>();
     for (int i = 0; i < 16; i++) {
-      String rename = "{'patch_where':{'id':{'exists':true}},'set':{'title':'renamed%d'}}";
-      renames.add(write(r, rename.formatted(i), 4 * MIB + 64 * 1024));
+      String rename = "{'patch_where':{'id':{'exists':true}},'set':{'title':'renamed" + i + "'}}";
+      renames.add(write(r, rename, 4 * MIB + 64 * 1024));
       cluster.runFor(ofMillis(300));
     }
 
