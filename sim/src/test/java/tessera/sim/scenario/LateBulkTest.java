@@ -40,6 +40,18 @@ class LateBulkTest extends Scenario {
   }
 
   @Test
+  void anotherBodyUnderItsKeyDoesNotKeepATryWhoseClientHasLeft() {
+    CompletableFuture<WriteOutcome> first = abandonARename();
+    var other = write(s1, RENAME.replace("'stock':1", "'stock':2"), "key", Caller.PATIENT);
+    cluster.runFor(ofSeconds(2));
+    p.loop().unstall(Lane.MERGE);
+
+    assertThat(cluster.await(first)).isNotInstanceOf(Saved.class);
+    assertThat(cluster.await(other)).isInstanceOf(Saved.class);
+    assertThat(renamedOnce()).isZero();
+  }
+
+  @Test
   void theBatchesOfANodeThatHasDiedLetOthersPass() {
     start(4);
     saveBatch();

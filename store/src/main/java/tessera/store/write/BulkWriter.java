@@ -102,6 +102,13 @@ final class BulkWriter {
     UNAVOIDABLE
   }
 
+  /** What the tries of one batch have in common. */
+  private record Sameness(@Nullable RequestKey key, long digest) {
+    static Sameness of(Task task) {
+      return new Sameness(task.request.batch().key, task.request.batch().digest);
+    }
+  }
+
   private enum Stage {
     DUE,
     BUILDING,
@@ -241,7 +248,7 @@ final class BulkWriter {
       }
       Long untilNanos =
           !task.confirmed
-                  && voices.getOrDefault(task.request.batch().key, task).request.done()
+                  && voices.getOrDefault(Sameness.of(task), task).request.done()
                       instanceof Requester requester
               ? askedUntilNanos.get(requester.sender())
               : null;
@@ -265,22 +272,20 @@ final class BulkWriter {
   }
 
   /**
-   * The latest try under each key. It speaks for the others, or a batch that outlasts each try
+   * The latest try of each keyed batch. It speaks for the others, or a batch that outlasts each try
    * would never commit.
    */
-  private Map<@Nullable RequestKey, Task> voices() {
-    Map<@Nullable RequestKey, Task> voices = new HashMap<>();
+  private Map<Sameness, Task> voices() {
+    Map<Sameness, Task> voices = new HashMap<>();
     Stream.concat(queue.stream(), awaitingBuild.stream())
         .filter(task -> task.request.batch().key != null)
         .forEach(
-            task ->
-                voices.merge(
-                    task.request.batch().key, task, (a, b) -> a.number > b.number ? a : b));
+            task -> voices.merge(Sameness.of(task), task, (a, b) -> a.number > b.number ? a : b));
     return voices;
   }
 
   private void confirm(Task task) {
-    Task voice = voices().getOrDefault(task.request.batch().key, task);
+    Task voice = voices().getOrDefault(Sameness.of(task), task);
     if (!(voice.request.done() instanceof Requester requester)) {
       task.confirmed = true;
       return;
