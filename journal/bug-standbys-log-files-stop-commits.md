@@ -10,6 +10,9 @@ The primary took its own files from a standby's capacity, and so did not see tha
 **Fix.** A child also reports what its log files take, and the primary takes any excess over its own from the child's capacity (`Capacity`). So it stops in time, and moves the small parts out of its old log files, which frees the standbys' too.
 When a shortage of the standbys begins it also leaves its present file, whose parts may lie at the end of a large one there.
 
+With that the tester's script held, but the standbys still kept their two files. The primary had been given those parts with an image, as files of their own, and saw nothing to move.
+It goes by where the log put a part, not by where it lies on this node.
+
 Holding the primary to a standby's free space was rejected on paper. That figure is too high by the merges that are still to be copied, and too low whenever the primary has swept a merge's inputs first.
 
 **A second fault** came to light through the changed timing, in `deletesThatFreeNothingLeaveTheRoomThatOthersNeed`. On a short disk two merges together took all but a quarter of the margin. A checkpoint then spent the ballast,
@@ -17,7 +20,7 @@ and a delete was refused. A merge takes the margin only if no other room is abou
 
 **Wrong guess.** Having every node leave its log files a margin before it is short changed many runs, and was not needed.
 
-**Tests.** `SmallDiskTest.soDoesOneWhoseStandbysKeepLogFilesThatThePrimaryDoesNot` failed before, and passes under seeds 1 to 12.
+**Tests.** `SmallDiskTest.soDoesOneWhoseStandbysKeepLogFilesThatThePrimaryDoesNot` failed before, with a primary that was restarted and with one that was copied. The tester's script holds.
 `FullDiskTest.aQuotaIsLearntWhenItIsMetAndForgottenWhenItIsRaised` was changed. It took the first estimate of a quota to be exact, but here that was 22 KiB low, and the probe rightly found the rest. It fills again after the first probe, and asserts what it did.
 
 **Cost.** One more member in a report, which earlier releases ignore and do not send. Within a log file or two of a full disk, puts may be refused for a moment while a standby has yet to delete such a file. Speed was not measured.

@@ -83,8 +83,9 @@ class SmallDiskTest extends Scenario {
     assertDeletesMakeRoom();
   }
 
-  @Test
-  void soDoesOneWhoseStandbysKeepLogFilesThatThePrimaryDoesNot() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void soDoesOneWhoseStandbysKeepLogFilesThatThePrimaryDoesNot(boolean itWasCopied) {
     start(Layout.of(3).with(new Tuning(ofMillis(10), 512 << 10, 8 << 10, 4, 32 << 10)));
     cluster.machines().forEach(machine -> machine.disk().fill(DISK_BYTES));
     // A row of versions and a key stay in the log. A restart ends the file that has each.
@@ -92,7 +93,15 @@ class SmallDiskTest extends Scenario {
     restart(s1);
     growTo(600 << 10);
     cluster.await(p.call(node -> node.write(line("{'put':{'id':'w'}}"), "once")));
-    restart(s1);
+    if (itWasCopied) {
+      cluster.runFor(ofSeconds(1));
+      s1.kill();
+      s1.wipe();
+      s1.start();
+      cluster.awaitHealthy();
+    } else {
+      restart(s1);
+    }
     cluster.await(p.call(node -> node.handOver(s1.name(), Caller.PATIENT)));
     cluster.awaitHealthy();
     p = s1;

@@ -71,9 +71,12 @@ public final class Tail {
     return ledger.staged();
   }
 
-  /** Whether a part lies in a file that the log has left, all of which it keeps on the disk. */
+  /**
+   * Whether a part lies in a file that the log has left, all of which it keeps on the disk. One
+   * that came here with an image has a file of its own, but still lies so on the other nodes.
+   */
   public boolean isStranded(Stored part) {
-    return !part.hasOwnFile() && !ledger.log().isWritingTo(part.extent().file());
+    return part.part().inline() && !ledger.log().isWritingTo(part.extent().file());
   }
 
   public PartId newPartId(PartId.Kind kind) {
