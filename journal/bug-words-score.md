@@ -9,6 +9,6 @@
 **Fix.** Both are counted as they are matched. Three faults beside it are mended too. A title is compared without its HTML. `headline` is 1 for a title with a typo, even if the description has the word exactly.
 And a value that does not fit its field is neither scored nor highlighted, as it is not indexed.
 
-**Tests.** Eight cases of `RelevanceTest.aPartOfAScoreIsWhatTheManualSays` failed before. The oracle had copied the mistake, and has the right count. The value that does not fit has no test of its own.
+**Tests.** Eight cases of `RelevanceTest.aPartOfAScoreIsWhatTheManualSays` failed before. The oracle had copied the mistake, and has the right count. `OperationsTest.aMisfitHasNoTextToScoreOrMark` has the value that does not fit.
 
 **Cost.** Scores differ from those of earlier releases, under every analysis. The releases refuse each other's cursors for `relevance` [already](bug-foreign-cursor-taken.md). Speed and recall were not measured again.

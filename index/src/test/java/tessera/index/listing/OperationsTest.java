@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.Random;
 import java.util.function.IntFunction;
+import org.apache.lucene.util.BytesRef;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -253,6 +254,15 @@ class OperationsTest {
                 .getFirst()
                 .id())
         .isEqualTo("-0".getBytes(UTF_8));
+  }
+
+  @Test
+  void aMisfitHasNoTextToScoreOrMark() {
+    var put = (Operation.Put) parse("{\"put\":{\"id\":\"a\",\"note\":[\"oak\",{}]}}").getFirst();
+    Schema schema = SCHEMA.with("{\"note\":{\"type\":\"text\"}}");
+    BytesRef stored = new BytesRef(put.listing().under(schema).packed());
+
+    assertThat(new StoredText().of(stored, schema.field("note").orElseThrow())).isEmpty();
   }
 
   @Test
