@@ -26,6 +26,6 @@ Each was settled by reading the code. One was a fault of the product and one of 
 
 The lost log file and the rise of the formats had been settled by the fixes of those bugs.
 
-**Tests.** `SchemaCommandTest`, and `OpenApiTest`, which no longer excuses `OPTIONS /` and compares the parameters of a search with its members. `OpenApiIT` uses the new parts through a generated client. Prose has no test.
+**Tests.** `SchemaCommandTest`, whose first form passed without the fix since it read the file as a stored schema, and `OpenApiTest`, which no longer excuses `OPTIONS /` and compares the parameters of a search with its members. `OpenApiIT` uses the new parts through a generated client. Prose has no test.
 
 **Cost.** A client that is generated again has wider types for `ranges` and a bucket's `value`.
