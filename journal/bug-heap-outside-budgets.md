@@ -33,7 +33,7 @@ whose limit on bodies let in one large batch at a time. Of seven floods of valid
 **Fix.** One `HeapLedger` of half the heap. Heads, bodies, arguments, answers in the making, connections past a quarter of their limit, large frames from peers, parsed lines, flushes, selections by filter and runs of a re-index all draw from it.
 
 - A batch is charged line by line for all that its indexing will take, and holds that until it is answered. Its flush pays only for what patches add. So a put that was let in is not refused later.
-- Nothing waits for room while it holds any. A request gets `overloaded`, which no key remembers. Work that is optional, as analysing ahead is, stops. A re-index spills smaller runs. A frame waits unread.
+- A request that finds no room gets `overloaded`, which no key remembers. Work that is optional, as analysing ahead is, stops. A re-index spills smaller runs. A frame waits unread.
 - A test holds the largest request of each kind to fit by itself, so that every such 429 can pass.
 - With the ledger, caches and old snapshots, the sum is 509 MiB at 512 MiB. For that, three caches were halved on heaps under 1 GiB.
 
@@ -41,7 +41,7 @@ whose limit on bodies let in one large batch at a time. Of seven floods of valid
 | --- | --- |
 | Smaller fixed shares | Even at 1 GiB, with the largest batch halved and most other budgets too, the sum left the collector no room. Ordinary batches would be refused. |
 | Refuse large requests while the last collection left the heap nearly full | Refusing allocates nothing, so no collection would come to end it. |
-| Let a parser wait for room | Two that each hold half would wait for each other, and short batches behind both. |
+| Let every parser wait for room | Two that each hold half would wait for each other, and short batches behind both. |
 
 **Tests.** `SmallHeapIT.batchesThatFitOnlyOneByOneEndNoNode` is the first flood; with a ledger of unlimited size it ended a node. `HeapLedgerTest` and `InboundTest` cover the steps, `BudgetsTest` the sum, and every random run of the simulator
 ends by requiring each ledger to be empty. All seven floods, and five of them at once, then left the nodes up at 512 MiB, as did the six floods. From a single writer no batch got 429.

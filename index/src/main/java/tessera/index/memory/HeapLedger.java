@@ -2,14 +2,19 @@ package tessera.index.memory;
 
 import static tessera.index.Refusal.Code.OVERLOADED;
 
+import java.time.Duration;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The part of the heap that requests and a primary's indexing share. Each kind has a limit of its
  * own, but those add up to more than any heap, so all draw from here as well. Thread-safe.
  *
- * <p>Nothing waits for room while it holds some, and the largest of each kind fits by itself. So a
- * refusal passes once others have ended.
+ * <p>The largest of each kind fits by itself. Batches that grow side by side could still refuse
+ * each other for ever, so one at a time may wait for room. It is then the <i>senior</i>, and no
+ * other large account gets what it may yet need.
  */
 public final class HeapLedger {
   public static final HeapLedger OF_THIS_JVM = new HeapLedger(HeapBudget.OF_THIS_JVM);
@@ -17,11 +22,22 @@ public final class HeapLedger {
   /** Only accounts that are no larger may take the last of it. */
   private static final long SMALL_BYTES = 1 << 20;
 
+  private static final long POLL_NANOS = 2_000_000;
+
   private final HeapBudget budget;
   private final AtomicLong takenBytes = new AtomicLong();
 
+  private final Duration patience;
+  private final AtomicReference<@Nullable Account> senior = new AtomicReference<>();
+
   public HeapLedger(HeapBudget budget) {
+    this(budget, Duration.ofSeconds(4));
+  }
+
+  /** The senior waits no longer than {@code patience} at a time. */
+  public HeapLedger(HeapBudget budget, Duration patience) {
     this.budget = budget;
+    this.patience = patience;
   }
 
   public long takenBytes() {
@@ -37,15 +53,21 @@ public final class HeapLedger {
     return new Account(prepaidBytes);
   }
 
-  private long limitFor(long accountBytes) {
-    return accountBytes <= SMALL_BYTES ? budget.ledgerBytes() : budget.ledgerBytesForLarge();
+  private long limitFor(Account account, long accountBytes) {
+    if (accountBytes <= SMALL_BYTES) {
+      return budget.ledgerBytes();
+    }
+    Account first = senior.get();
+    long keptBytes =
+        first == null || first.equals(account) ? 0 : budget.batchBytes() - first.coveredBytes;
+    return budget.ledgerBytesForLarge() - Math.max(0, keptBytes);
   }
 
-  private boolean change(long fromBytes, long toBytes) {
+  private boolean change(Account account, long fromBytes, long toBytes) {
     long moreBytes = toBytes - fromBytes;
     while (moreBytes != 0) {
       long before = takenBytes.get();
-      if (moreBytes > 0 && before + moreBytes > limitFor(toBytes)) {
+      if (moreBytes > 0 && before + moreBytes > limitFor(account, toBytes)) {
         return false;
       } else if (takenBytes.compareAndSet(before, before + moreBytes)) {
         break;
@@ -65,7 +87,7 @@ public final class HeapLedger {
     }
 
     public synchronized boolean resize(long bytes) {
-      if (isClosed || !change(owedFor(coveredBytes), owedFor(bytes))) {
+      if (isClosed || !change(this, owedFor(coveredBytes), owedFor(bytes))) {
         return false;
       }
       coveredBytes = bytes;
@@ -91,6 +113,23 @@ public final class HeapLedger {
       if (!tryCover(bytes)) {
         throw OVERLOADED.because("too little of the heap is free while other large requests run");
       }
+    }
+
+    /**
+     * As {@link #cover}, but waits for room unless another is the senior. Its thread must not be
+     * one that others need to end. Call {@link #stopGrowing} afterwards.
+     */
+    public void await(long bytes) {
+      if (!tryCover(bytes) && (senior.compareAndSet(null, this) || equals(senior.get()))) {
+        for (long left = patience.toNanos(); left > 0 && !tryCover(bytes); left -= POLL_NANOS) {
+          LockSupport.parkNanos(POLL_NANOS);
+        }
+      }
+      cover(bytes);
+    }
+
+    public void stopGrowing() {
+      senior.compareAndSet(this, null);
     }
 
     /** Safe to repeat. A job that outlives it gets no more. */

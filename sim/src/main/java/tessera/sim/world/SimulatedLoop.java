@@ -35,7 +35,7 @@ public final class SimulatedLoop implements Loop {
   private final List<Runnable> waiting = new ArrayList<>();
   private final Set<Lane> stalled = EnumSet.noneOf(Lane.class);
   private final List<Arena> arenas = new ArrayList<>();
-  private final HeapLedger heap = new HeapLedger(new HeapBudget(HEAP_BYTES));
+  private final HeapLedger heap = new HeapLedger(new HeapBudget(HEAP_BYTES), Duration.ZERO);
   private Runnable afterEachTask = () -> {};
   private Runnable onPowerCut = this::end;
   private Runnable onFailedSync = this::end;

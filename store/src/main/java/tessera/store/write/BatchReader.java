@@ -46,7 +46,11 @@ final class BatchReader {
 
   /** Throws the batch's refusal, which is {@code overloaded} if the heap has no room for it. */
   List<Batch.Line> read(byte[] ndjson) {
-    Operations.parse(ndjson, schema, this::expect, this::add);
+    try {
+      Operations.parse(ndjson, schema, this::expect, this::add);
+    } finally {
+      heap.stopGrowing();
+    }
     var _ = heap.resize(heapBytes());
     return lines;
   }
@@ -58,7 +62,7 @@ final class BatchReader {
   /** Less than half of what indexing will take is in use yet. */
   private void expect(int lineBytes) {
     long readingBytes = READING_GROWTH * Math.min(lineBytes, Operations.MAX_LISTING_BYTES);
-    heap.cover(Math.min(heapBytes() / 2 + readingBytes, HeapBudget.OF_THIS_JVM.batchBytes()));
+    heap.await(Math.min(heapBytes() / 2 + readingBytes, HeapBudget.OF_THIS_JVM.batchBytes()));
   }
 
   private void add(Operation operation) {
@@ -85,7 +89,7 @@ final class BatchReader {
       otherBytes += LINE_BYTES + (long) FILTER_VALUE_BYTES * rule.valueCount();
     }
     otherBytes += LINE_BYTES + plain.id().length;
-    heap.cover(heapBytes());
+    heap.await(heapBytes());
     lines.add(document != null && document.isSwollen() ? line.with(null, rule) : line);
   }
 
