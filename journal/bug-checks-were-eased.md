@@ -6,8 +6,8 @@
 | --- | --- | --- |
 | The history checker, on refusals | A refusal at any time, if any schema of the run refuses the value. A node that enforced a replaced schema passed. | **Fixed.** Only a schema that may have been in force while the try was in flight excuses it. `CheckerTest.refusals` plants one that is replaced and one that is yet to come. A batch with an `if` or an `add` that does not fit every schema is still not checked. |
 | `PatchesTest.theIndexListsEverySnapshotsPatchesByValue` | A third of the steps, and no bound on catching up | **Fixed.** It has 30,000 steps and a small budget again, and counts the look-ups that are not ready. |
-| The benchmark's `Sample` | Any lenient or empty answer with an unknown word, and a whole answer for one unwatched hit | **Fixed.** The oracle answers for each thing that may be true of the unwatched listings, and the answer must equal one of those. Unwatched hits are fetched at their snapshot and confirmed; only their totals and facets go unchecked, and a run fails if over 2% of its answers are such. All four cases of `SampledSearchTest` fail with the old check. A first test on the `market` workload met no such hit in 964 searches, so the cases are built by hand. |
-| The race with Lucene | It runs under analysis 1 only. | **Fixed.** Lucene's side has no other, so `RaceTest` also compares the newest analysis with an oracle of the whole catalogue. It found nothing. |
+| The benchmark's `Sample` | Any lenient or empty answer with an unknown word, and a whole answer for one unwatched hit | **Fixed.** The oracle answers for each thing that may be true of the unwatched listings, and the answer must equal one of those. Unwatched hits are fetched at their snapshot and confirmed; only their totals, their facets and the start of a second page go unchecked, and a run fails if over 2% of its answers are such. All four cases of `SampledSearchTest` fail with the old check. A first test on the `market` workload met no such hit in 964 searches, so the cases are built by hand. |
+| The race with Lucene | It runs under analysis 1 only. | **Fixed.** Lucene's side has no other, so `RaceTest` also compares analyses 2 and 3 with an oracle of the whole catalogue. It found nothing. |
 | `AnalysisPropertiesTest.shortCutForPlainWordsChangesNothing` | A subset of the rules' words, from analysis 2 on | **Fixed.** It demands equality. That showed two joins which the short cut dropped, "H& M" and "3cm x4cm", and 1.5 million random texts showed no third. Analysis 3 has both. The words of analysis 2 are released, so just those two are excused there. |
 
 Two further models read the tests that changed with log format 3. Of the six checks that they found eased, five were made as strict again at once: three of the text and of reads, `CellsTest` on a table that only looks like an export,

@@ -57,11 +57,14 @@ class ProxyIT {
     try (Proxy proxy = proxy(kind)) {
       String get = proxy.url("/v1/listings?id=" + kind + "&" + FRESH);
       String search = proxy.url("/v1/search?filter=%7B%22id%22:%22" + kind + "%22%7D&" + FRESH);
-      assertThat(curl("-H", BODILESS, get).path("code").asString()).isEqualTo("not_found");
+      assertThat(curl("-H", forVarnish(kind, BODILESS), get).path("code").asString())
+          .isEqualTo("not_found");
       for (int stock = 1; stock <= 2; stock++) {
         bed.commit("{\"put\": {\"id\": \"%s\", \"stock\": %d}}".formatted(kind, stock));
-        assertThat(curl("-H", BODILESS, get).at("/listing/stock").asInt(0)).isEqualTo(stock);
-        assertThat(curl("-H", BODILESS, search).at("/hits/0/stock").asInt(0)).isEqualTo(stock);
+        assertThat(curl("-H", forVarnish(kind, BODILESS), get).at("/listing/stock").asInt(0))
+            .isEqualTo(stock);
+        assertThat(curl("-H", forVarnish(kind, BODILESS), search).at("/hits/0/stock").asInt(0))
+            .isEqualTo(stock);
       }
     }
   }
@@ -75,12 +78,21 @@ class ProxyIT {
         String body = Json.object().put("title", id).toString();
         String key = "Idempotency-Key: " + UUID.randomUUID();
         assertThat(
-                curl("-XPUT", "-H", key, "-H", deadline(), "-d", body, byParameter(proxy, id))
+                curl(
+                        "-XPUT",
+                        "-H",
+                        key,
+                        "-H",
+                        forVarnish(kind, deadline()),
+                        "-d",
+                        body,
+                        byParameter(proxy, id))
                     .has("seq"))
             .isTrue();
       }
       for (String id : ids) {
-        JsonNode answer = curl("-H", BODILESS, byParameter(proxy, id) + "&" + FRESH);
+        JsonNode answer =
+            curl("-H", forVarnish(kind, BODILESS), byParameter(proxy, id) + "&" + FRESH);
         assertThat(answer.at("/listing/title").asString("")).isEqualTo(id);
       }
     }
@@ -163,6 +175,11 @@ class ProxyIT {
 
   private Proxy proxy(Kind kind) throws IOException, InterruptedException {
     return new Proxy(kind, directory, bed.cluster.node(replica).address().http());
+  }
+
+  /** Through the others, a header that curl sends anyway. */
+  private static String forVarnish(Kind kind, String header) {
+    return kind == Kind.VARNISH ? header : "Accept: */*";
   }
 
   private static String deadline() {

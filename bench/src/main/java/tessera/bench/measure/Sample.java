@@ -44,11 +44,7 @@ final class Sample {
   private record Written(List<Update> updates, Ack ack, long sentAt, long answeredAt) {}
 
   private record Read(
-      Query query, Answer answer, Optional<CompletableFuture<Answer>> listingsOfHits) {
-    boolean wasServed() {
-      return answer.served() && listingsOfHits.map(gets -> gets.join().served()).orElse(true);
-    }
-  }
+      Query query, Answer answer, Optional<CompletableFuture<Answer>> listingsOfHits) {}
 
   /** The watched listings that an export gave, before it ended or was left. */
   record Export(String request, long snapshot, List<String> listings, boolean whole) {}
@@ -189,7 +185,7 @@ final class Sample {
 
   synchronized List<Optional<String>> checkKeptReads() {
     return Stream.concat(
-            reads.stream().filter(Read::wasServed).toList().parallelStream().map(this::fault),
+            reads.stream().toList().parallelStream().map(this::fault),
             exports.stream().toList().parallelStream().map(this::fault))
         .toList();
   }
@@ -225,7 +221,7 @@ final class Sample {
 
   private Optional<String> fault(Read read) {
     Query query = read.query;
-    if (!read.wasServed()) {
+    if (!read.answer.served()) {
       return Optional.of(query.argument() + " was refused");
     }
     var actual = (ObjectNode) read.answer.body().get();
@@ -247,12 +243,14 @@ final class Sample {
   }
 
   private boolean isRightGuess(SampledSearch search, JsonNode actual, Read read) {
-    if (read.listingsOfHits.isEmpty() || !search.mayFindOthers()) {
+    Optional<Answer> fetched =
+        read.listingsOfHits.map(CompletableFuture::join).filter(Answer::served);
+    if (fetched.isEmpty() || !search.mayFindOthers()) {
       return false;
     }
     var ofHits = new Oracle(oracle.schemaAt(search.snapshot()));
     ofHits.setSynonyms(search.snapshot() < synonymsSince ? Json.object().arrayNode() : synonyms, 0);
-    JsonNode listings = read.listingsOfHits.get().join().body().get().path("listings");
+    JsonNode listings = fetched.get().body().get().path("listings");
     for (JsonNode listing : listings) {
       ofHits.apply(Update.put(listing.toString()).line().getBytes(UTF_8));
     }

@@ -16,8 +16,11 @@ import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tessera.bench.search.lucene.TunedLucene;
 import tessera.index.schema.Schema;
+import tessera.index.text.Analysis;
 import tessera.verify.oracle.Json;
 import tessera.verify.oracle.Oracle;
 import tools.jackson.databind.JsonNode;
@@ -39,10 +42,13 @@ class RaceTest {
   }
 
   /** Lucene's side has only the oldest analysis. */
-  @Test
-  void underTheNewestAnalysisTheAnswersAreTheOracles(@TempDir Path home) throws IOException {
-    Contestant tessera = new TesseraIndex(catalogue, Schema.listings(), home);
-    var oracle = new Oracle(Schema.listings());
+  @ParameterizedTest
+  @ValueSource(ints = {2, Analysis.VERSION})
+  void underLaterAnalysesTheAnswersAreTheOracles(int analysis, @TempDir Path home)
+      throws IOException {
+    Schema schema = Schema.listings().changedBy("{\"analysis\":" + analysis + "}");
+    Contestant tessera = new TesseraIndex(catalogue, schema, home);
+    var oracle = new Oracle(schema);
     IntStream.range(0, catalogue.listings())
         .mapToObj(n -> aged((ObjectNode) Json.parse(catalogue.workload().listing(n))))
         .flatMap(Optional::stream)

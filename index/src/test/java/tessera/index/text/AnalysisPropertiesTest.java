@@ -145,7 +145,7 @@ class AnalysisPropertiesTest {
         || (word.matches(".*\\dx.*") && LOPSIDED_TIMES.matcher(text).find());
   }
 
-  @Property(seed = SEED, tries = 10_000)
+  @Property(seed = SEED, tries = 30_000)
   void shortCutForSymbolsChangesNothing(@ForAll("symbols") String text) {
     shortCutForPlainWordsChangesNothing(text);
   }
