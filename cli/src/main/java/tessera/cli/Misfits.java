@@ -1,7 +1,5 @@
 package tessera.cli;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.io.PrintWriter;
 import java.util.ArrayList;
 import java.util.List;
@@ -30,7 +28,7 @@ final class Misfits {
     try (ExportStream listings = tessera.export(Query.all().fresh().fields(field))) {
       for (Listing listing : listings) {
         values += listing.json().has(field) ? 1 : 0;
-        Optional<String> fault = faultOf(listing, schema);
+        Optional<String> fault = faultOf(listing.toString(), field, schema);
         if (fault.isPresent() && ++misfits <= MAX_LISTED) {
           examples.add("  " + Json.excerpt(listing.id()) + ": " + fault.get());
         }
@@ -51,13 +49,8 @@ final class Misfits {
     }
   }
 
-  /** A value fits just if a write could give it. */
-  private static Optional<String> faultOf(Listing listing, Schema schema) {
-    try {
-      Operations.parse(("{\"put\":" + listing + "}").getBytes(UTF_8), schema);
-      return Optional.empty();
-    } catch (Refusal misfit) {
-      return Optional.of(misfit.detail().replaceFirst("^line 1: ", ""));
-    }
+  static Optional<String> faultOf(String listing, String field, Schema schema) {
+    return Operations.misfitIn(listing, schema.field(field).orElseThrow(), schema)
+        .map(Refusal::detail);
   }
 }

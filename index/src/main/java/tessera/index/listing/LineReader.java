@@ -80,7 +80,27 @@ final class LineReader implements AutoCloseable {
     }
   }
 
-  /** Whether a write could give this JSON, which is not null, as the field's value. */
+  /** Why a stored listing's value for this field does not {@linkplain #fits fit}. */
+  static Optional<Refusal> misfitIn(BytesRef listing, Field field, Schema schema) {
+    try (LineReader reader = new LineReader(listing, schema)) {
+      JsonParser parser = reader.parser;
+      parser.nextToken();
+      for (String name = parser.nextName(); name != null; name = parser.nextName()) {
+        if (parser.nextToken() != JsonToken.VALUE_NULL && name.equals(field.name())) {
+          reader.check(field);
+          break;
+        }
+        parser.skipChildren();
+      }
+      return Optional.empty();
+    } catch (Refusal misfit) {
+      return Optional.of(misfit);
+    } catch (JacksonException misfit) {
+      return Optional.of(Json.refusal(misfit).at(field(field.name())));
+    }
+  }
+
+  /** Whether this stored JSON, which is not null, is indexed as the field's value. */
   static boolean fits(BytesRef value, Field field, Schema schema) {
     try (LineReader reader = new LineReader(value, schema)) {
       reader.parser.nextToken();

@@ -8,6 +8,7 @@ import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
@@ -16,6 +17,7 @@ import org.apache.lucene.util.StringHelper;
 import tessera.index.ByteSearch;
 import tessera.index.Json;
 import tessera.index.Refusal;
+import tessera.index.schema.Field;
 import tessera.index.schema.Schema;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.ObjectReadContext;
@@ -34,6 +36,11 @@ public final class Operations {
   private static final BytesRef BYTE_ORDER_MARK = new BytesRef("\uFEFF");
 
   private Operations() {}
+
+  /** Why the value that an exported listing has for this field is not indexed, if it is not. */
+  public static Optional<Refusal> misfitIn(String listing, Field field, Schema schema) {
+    return LineReader.misfitIn(new BytesRef(listing), field, schema);
+  }
 
   /** Returns at least one operation, or throws a {@link Refusal} naming line and field. */
   public static List<Operation> parse(byte[] ndjson, Schema schema) {
