@@ -10,4 +10,4 @@
 
 **Test.** `DownloadTest.aHoldIsRenewedWhileNothingIsRead`, which times out without the thread.
 
-**Cost.** A command that hangs on its own disk keeps its hold until it is ended, or the node is short of disk.
+**Cost.** A command that hung on its own disk kept its hold. So the thread and its test [were replaced](bug-hung-take-keeps-its-hold.md).

@@ -59,6 +59,9 @@ record DescriptionFile(long snapshot, int number) {
           .filter(this::agreesWithItself);
     } catch (JacksonException | Refusal | DateTimeException | IllegalArgumentException damaged) {
       return Optional.empty();
+    } catch (IOException failure) {
+      Shelf.requireDamage(failure);
+      return Optional.empty();
     }
   }
 

@@ -19,9 +19,11 @@ final class Held implements AutoCloseable {
   private final Download.Node node;
   private final String id;
   private final boolean givesDigests;
-  private final Thread renewing;
+  private final String anyFile;
+  private final Duration renewal;
   private final RateLimiter pace;
   private final int readBytes;
+  private long renewedNanos = System.nanoTime();
 
   /** How a file on the shelf relates to the node's of the same name, length and CRC32C. */
   enum Likeness {
@@ -37,21 +39,22 @@ final class Held implements AutoCloseable {
     this.readBytes = (int) Math.min(CHUNK_BYTES, bytesPerSecond);
     this.id = started.remove("id").stringValue();
     this.givesDigests = started.remove("digests") != null;
-    String anyFile = started.path("files").path(0).path("name").asString("");
-    this.renewing = Thread.ofVirtual().start(() -> renew(anyFile, renewal));
+    this.anyFile = started.path("files").path(0).path("name").asString("");
+    this.renewal = renewal;
   }
 
   /**
    * The node lets go when it is left unread, and checking one of the shelf's files may take long.
+   * Call it as such work proceeds, so that a command whose own disk hangs loses its hold.
    */
-  private void renew(String file, Duration period) {
-    try {
-      while (true) {
-        Thread.sleep(period);
-        post("/v1/backup/read", Map.of("id", id, "file", file, "length", 1));
+  void renew() {
+    if (System.nanoTime() - renewedNanos >= renewal.toNanos()) {
+      try {
+        post("/v1/backup/read", Map.of("id", id, "file", anyFile, "length", 1));
+      } catch (IOException | RuntimeException failed) {
+        // If the node has let go, the next read says so.
       }
-    } catch (InterruptedException | IOException | RuntimeException over) {
-      // If the node has let go, the next read says so.
+      renewedNanos = System.nanoTime();
     }
   }
 
@@ -122,7 +125,6 @@ final class Held implements AutoCloseable {
   /** An interrupted backup must be ended too, or it takes one of the node's few places. */
   @Override
   public void close() throws IOException {
-    renewing.interrupt();
     boolean interrupted = Thread.interrupted();
     try {
       post("/v1/backup/end", Map.of("id", id));

@@ -5,6 +5,8 @@ import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.nio.channels.ClosedByInterruptException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -154,8 +156,48 @@ public record Shelf(Path directory) {
 
   /** Whether a file is here, whole and unchanged. */
   public boolean isSound(Description.File file) throws IOException {
+    return isSound(file, () -> {});
+  }
+
+  boolean isSound(Description.File file, Runnable onProgress) throws IOException {
     Path path = directory.resolve(file.nameOnShelf());
-    return Files.exists(path) && copy(path, file, OutputStream.nullOutputStream());
+    try {
+      return Files.exists(path) && copy(path, file, discarding(onProgress));
+    } catch (IOException failure) {
+      requireDamage(failure);
+      return false;
+    }
+  }
+
+  static boolean isReadable(Path path, Runnable onProgress) throws IOException {
+    try (InputStream in = Files.newInputStream(path)) {
+      in.transferTo(discarding(onProgress));
+      return true;
+    } catch (IOException failure) {
+      requireDamage(failure);
+      return false;
+    }
+  }
+
+  /** A file that opens and cannot be read is damaged. Any other failure is thrown again. */
+  static void requireDamage(IOException failure) throws IOException {
+    if (failure instanceof FileSystemException || failure instanceof ClosedByInterruptException) {
+      throw failure;
+    }
+  }
+
+  private static OutputStream discarding(Runnable onWrite) {
+    return new OutputStream() {
+      @Override
+      public void write(int oneByte) {
+        onWrite.run();
+      }
+
+      @Override
+      public void write(byte[] bytes, int offset, int length) {
+        onWrite.run();
+      }
+    };
   }
 
   /** Copies a backup's files into a node's directory, checking each. */

@@ -14,6 +14,7 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.concurrent.LinkedBlockingQueue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -169,22 +170,60 @@ class DownloadTest {
     assertThat(directory.resolve(name)).hasBinaryContent(endingInItsChecksum("other"));
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"", Download.PARTIAL})
+  void aFileThatCannotBeReadIsFetchedAgain(String suffix) throws IOException {
+    Description.File file = take(1, 10, 5, "kettle".repeat(2_000), ALL).files().getFirst();
+    Files.delete(directory.resolve(file.nameOnShelf()));
+    makeUnreadable(file.nameOnShelf() + suffix);
+    assertThat(shelf().isSound(file)).isFalse();
+
+    take(1, 11, 6, "kettle".repeat(2_000), ALL);
+
+    assertAllSound();
+  }
+
+  @Test
+  void aDescriptionThatCannotBeReadCountsAsDamaged() throws IOException {
+    makeUnreadable("backup-5.json");
+    Description next = take(1, 11, 6, "kettle", ALL);
+
+    assertThat(shelf().contents().damaged()).containsExactly("backup-5.json");
+    assertThat(shelf().find(null)).isEqualTo(next);
+  }
+
+  /** As with a bad sector, it can be opened and a read fails. */
+  private void makeUnreadable(String name) throws IOException {
+    Files.createSymbolicLink(directory.resolve(name), directory);
+  }
+
   @Test
   @Timeout(60)
-  void aHoldIsRenewedWhileNothingIsRead() throws Exception {
+  void aHoldIsNotRenewedByACommandThatStandsStill() throws Exception {
     var requests = new LinkedBlockingQueue<String>();
+    try (var _ = holdNoting(requests)) {
+      Thread.sleep(200);
+      assertThat(requests).isEmpty();
+    }
+  }
+
+  private static Held holdNoting(Queue<String> requests) {
     Download.Node node =
         (path, _) -> {
           requests.add(path);
           return new Reply(200, new byte[1]);
         };
-    try (var _ =
-        new Held(
-            node,
-            Shelf.JSON.createObjectNode().put("id", "1"),
-            Duration.ofMillis(1),
-            Long.MAX_VALUE)) {
-      assertThat(List.of(requests.take(), requests.take())).containsOnly("/v1/backup/read");
+    return new Held(
+        node, Shelf.JSON.createObjectNode().put("id", "1"), Duration.ZERO, Long.MAX_VALUE);
+  }
+
+  @Test
+  void aHoldIsRenewedWhileAFileOfTheShelfIsChecked() throws IOException {
+    Description.File file = take(1, 10, 5, "kettle".repeat(20_000), ALL).files().getFirst();
+    var requests = new LinkedBlockingQueue<String>();
+    try (var held = holdNoting(requests)) {
+      assertThat(shelf().isSound(file, held::renew)).isTrue();
+      assertThat(requests).hasSizeGreaterThan(1).containsOnly("/v1/backup/read");
     }
   }
 
