@@ -100,13 +100,25 @@ public final class FieldVersions {
   }
 
   /**
-   * After a put or a delete that was admitted. A field of just that version still counts as newer,
-   * since the operation leaves it as it is.
+   * After a put that was admitted. A field of just that version still counts as newer, since the
+   * put leaves it as it is.
    */
-  public FieldVersions afterWhole(long version) {
+  public FieldVersions afterPut(long version) {
     SortedMap<String, Newer> next = new TreeMap<>(newer);
     next.values().removeIf(field -> field.version < version);
     return new FieldVersions(version, next);
+  }
+
+  /** After a delete that was admitted. No put can come that needs a field of just that version. */
+  public FieldVersions afterDelete(long version) {
+    SortedMap<String, Newer> next = new TreeMap<>(newer);
+    next.values().removeIf(field -> field.version <= version);
+    return new FieldVersions(version, next);
+  }
+
+  /** The greatest version of any field. */
+  public long newest() {
+    return newer.values().stream().mapToLong(Newer::version).reduce(whole, Math::max);
   }
 
   /** With the newer fields' values, from the listing that is about to be replaced or deleted. */

@@ -162,6 +162,23 @@ class SmallDiskTest extends Scenario {
     assertThat(p.store().config().orElseThrow().schemaSince()).isZero();
   }
 
+  @Test
+  void soIsOneWhoseFirstRewriteNeverFits() {
+    start(3);
+    for (; segmentBytes() < DISK_BYTES / 5; listings += BATCH) {
+      write(i -> noted(listings + i));
+    }
+    cluster.runFor(A_WHILE);
+    cluster.machines().forEach(machine -> machine.disk().fill(7 * segmentBytes() / 2));
+
+    assertThat(cluster.await(cluster.addFields(p, "{\"notes\":{\"type\":\"text\"}}")))
+        .isInstanceOf(Saved.class);
+
+    cluster.await("it is given up", () -> p.store().config().orElseThrow().nextSchema() == null);
+    assertThat(p.store().config().orElseThrow().schemaSince()).isZero();
+    cluster.save(W);
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void nodesWithRoomTakeThePlacesOfTwoFullOnes(boolean thePrimaryIsOne) {

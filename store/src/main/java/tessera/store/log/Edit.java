@@ -85,7 +85,7 @@ public sealed interface Edit {
 
     @Override
     public int logFormat() {
-      if (!rounds.isEmpty()) {
+      if (!rounds.isEmpty() || (output.isEmpty() && kind() == PartId.Kind.KEYS)) {
         return Formats.LOG;
       }
       return patches.hasOverlays() ? Formats.SECOND_LOG : Formats.FIRST_LOG;

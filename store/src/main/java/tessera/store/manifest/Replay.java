@@ -154,7 +154,7 @@ final class Replay {
       require(Manifest.liveCount(family) == liveCount, "changes the number of listings");
     } else {
       require(retire(keyRuns, isInput) == merge.inputs().size(), "merges unknown keys");
-      keyRuns.add(openKeys(merge.output().orElseThrow()));
+      merge.output().ifPresent(part -> keyRuns.add(openKeys(part)));
     }
     turnoverBytes += record.bytes().length;
     turnoverBytes += merge.rounds().stream().mapToLong(Part::lengthBytes).sum();

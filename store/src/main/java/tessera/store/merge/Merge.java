@@ -57,6 +57,7 @@ final class Merge {
   private final List<Runnable> cleanups = new ArrayList<>();
   private final List<Part> rounds = new ArrayList<>();
   private final Pursuit pursuit = new Pursuit();
+  private final List<DataFile> written = new ArrayList<>();
   private Stage stage = Stage.RUNNING;
   private Optional<Part> output = Optional.empty();
   private List<byte[]> payload = List.of();
@@ -107,6 +108,13 @@ final class Merge {
     return pursuit.isPacing()
         && stage == Stage.OFFERED
         && pursuit.holdsUpWrites(lateBytes(staged), host.jobs().nanos());
+  }
+
+  /** What its files and its scratch files have come to. */
+  long writtenBytes() {
+    return Stream.concat(written.stream(), rewrite.spills().stream())
+        .mapToLong(DataFile::usedBytes)
+        .sum();
   }
 
   boolean hasJob() {
@@ -245,6 +253,7 @@ final class Merge {
   private DataFile createFile(PartId id, Reservation room) {
     DataFile file = host.directory().create(id.name());
     room.isFor(file);
+    written.add(file);
     cleanups.add(new Lease(List.of(file))::release);
     return file;
   }

@@ -69,6 +69,7 @@ public final class Merges {
   private final List<Merge> merges = new ArrayList<>();
   private final Growth growth;
   private final Strain strain = new Strain();
+  private final ReindexRoom reindexRoom = new ReindexRoom();
   private final Arrears arrears;
   private final DeadWeights weights;
   private Set<PartId> held = Set.of();
@@ -90,7 +91,8 @@ public final class Merges {
   /** Starts the merges that are due, and if the store is idle, those that tidy it. */
   public void plan(long pinnedLimitBytes, boolean idle) {
     Manifest committed = tail.committed();
-    weights.review(committed.segments());
+    weights.review(committed.allSegments());
+    reindexRoom.review(committed);
     long floorBytes = Math.max(1, host.tuning().inlineMergeBytes() / 64);
     long allowedBytes = pinnedLimitBytes / 4;
     MergePolicy ofSegments =
@@ -122,6 +124,22 @@ public final class Merges {
   public boolean isBehind() {
     return arrears.areTooHigh()
         || merges.stream().anyMatch(merge -> merge.holdsUpWrites(tail.staged()));
+  }
+
+  /** See {@link ReindexRoom#isExhausted}. */
+  public boolean nextSchemaLacksRoom() {
+    Manifest staged = tail.staged();
+    if (staged.nextSchema() == null) {
+      return false;
+    }
+    Set<PartId> busy = inputs();
+    long waitingBytes =
+        staged.awaitingNextSchema().stream()
+            .filter(segment -> !busy.contains(segment.id()))
+            .mapToLong(weights::liveBytes)
+            .max()
+            .orElse(0);
+    return reindexRoom.isExhausted(staged, host.room(), waitingBytes);
   }
 
   /** The parts that are being merged. */
@@ -258,7 +276,7 @@ public final class Merges {
   }
 
   private int roomFactor() {
-    return tail.committed().nextSchema() == null ? 1 : ReindexRoom.REWRITE_FACTOR;
+    return reindexRoom.factor(tail.committed());
   }
 
   private List<Candidate> candidates(List<? extends Stored> parts) {
@@ -342,7 +360,14 @@ public final class Merges {
     Merge merge = new Merge(host, rewrite, tail.newPartId(kind), tier, tail.committed());
     merges.add(merge);
     Runnable done = finishing(merge, room);
-    Consumer<Exception> failed = failing(merge, room);
+    long liveBytes = inputs.stream().mapToLong(Candidate::liveBytes).sum();
+    Consumer<Exception> learning =
+        failure -> {
+          if (failure instanceof DiskFullException && kind == PartId.Kind.SEGMENT && !closed) {
+            reindexRoom.ranOut(tail.committed(), liveBytes, merge.writtenBytes());
+          }
+        };
+    Consumer<Exception> failed = learning.andThen(failing(merge, room));
     if (inputs.stream().allMatch(input -> input.liveBytes() == 0)
         || !needsFile(kind, rewrite.inputs())) {
       merge.runInline(host.tuning().lateChangesBytes(), done, failed);

@@ -3,6 +3,7 @@ package tessera.store.merge;
 import static tessera.index.Refusal.Code.UNAVAILABLE;
 
 import java.util.LongSummaryStatistics;
+import org.jspecify.annotations.Nullable;
 import tessera.index.schema.Schema;
 import tessera.store.file.Room;
 import tessera.store.manifest.Manifest;
@@ -10,9 +11,14 @@ import tessera.store.manifest.Manifest;
 /** Whether the primary's disk can hold a second edition of every segment. */
 public final class ReindexRoom {
   /** A rewrite holds two editions, and the scratch file from which it makes the second. */
-  static final int REWRITE_FACTOR = 3;
+  private static final int REWRITE_FACTOR = 3;
 
-  private ReindexRoom() {}
+  /** The next schema, if a rewrite for it has needed more than that. */
+  private @Nullable Schema outgrownBy;
+
+  private int learntFactor;
+
+  ReindexRoom() {}
 
   /** Refuses a change of the schema that would stall for want of room, having filled the disk. */
   public static void require(Manifest staged, Room room) {
@@ -31,19 +37,49 @@ public final class ReindexRoom {
     }
   }
 
+  /** The room that a merge of segments must be given, as a multiple of its inputs. */
+  int factor(Manifest state) {
+    Schema next = state.nextSchema();
+    return next == null ? 1 : next.equals(outgrownBy) ? learntFactor : REWRITE_FACTOR;
+  }
+
   /**
-   * Whether the disk is short for the sake of the next schema. Its index may prove far larger than
-   * the one in force, by which it was judged.
+   * Learns from a merge that ran out of room. If it took more than it was given, so would the next,
+   * and each would stop the writes.
    */
-  public static boolean isExhausted(Manifest staged, Room room) {
-    Schema next = staged.nextSchema();
-    return next != null
-        && room.lackingBytes() > 0
-        && room.lackingBytes()
-            <= staged.segments().stream()
-                .filter(segment -> segment.hasEdition(next))
-                .mapToLong(
-                    segment -> segment.part().lengthBytes() - segment.bytes().file().byteSize())
-                .sum();
+  void ranOut(Manifest state, long inputBytes, long writtenBytes) {
+    if (state.nextSchema() != null && inputBytes > 0 && writtenBytes > inputBytes * factor(state)) {
+      learntFactor = Math.toIntExact(Math.ceilDiv(writtenBytes, inputBytes) + 1);
+      outgrownBy = state.nextSchema();
+    }
+  }
+
+  /** Forgets what was learnt of a change that has ended. */
+  void review(Manifest state) {
+    if (state.nextSchema() == null) {
+      outgrownBy = null;
+    }
+  }
+
+  /**
+   * Whether the next schema's own index has left the disk short, or has left no room for a rewrite
+   * that it needs. It may prove far larger than the one in force, by which it was judged.
+   *
+   * @param waitingBytes the largest input that is still to be rewritten, and is not being so
+   */
+  boolean isExhausted(Manifest state, Room room, long waitingBytes) {
+    Schema next = state.nextSchema();
+    if (next == null) {
+      return false;
+    }
+    long editionsBytes =
+        state.segments().stream()
+            .filter(segment -> segment.hasEdition(next))
+            .mapToLong(segment -> segment.part().lengthBytes() - segment.bytes().file().byteSize())
+            .sum();
+    long rewriteLacksBytes = waitingBytes * factor(state) - room.mergeableLaterBytes();
+    return (room.lackingBytes() > 0 && room.lackingBytes() <= editionsBytes)
+        || (rewriteLacksBytes > 0
+            && (next.equals(outgrownBy) || rewriteLacksBytes <= editionsBytes));
   }
 }

@@ -61,12 +61,15 @@ final class BulkShare {
   private final int from;
   private final int to;
   private final int stepSize;
+  private final HeldRoom heldRoom;
   private final long servedMillis;
   private final long maxRowBytes;
   private final Effort effort = new Effort();
   private long rowBytes;
 
-  private BulkShare(Targets targets, int index, int count, int stepSize, long servedMillis) {
+  private BulkShare(
+      Targets targets, int index, int count, int stepSize, HeldRoom heldRoom, long servedMillis) {
+    this.heldRoom = heldRoom;
     this.targets = targets;
     this.stepSize = stepSize;
     this.servedMillis = servedMillis;
@@ -81,11 +84,12 @@ final class BulkShare {
   }
 
   /** At least one share, and no more than so many. */
-  static List<BulkShare> of(Targets targets, int most, Tuning tuning, long servedMillis) {
+  static List<BulkShare> of(
+      Targets targets, int most, Tuning tuning, HeldRoom heldRoom, long servedMillis) {
     int stepSize = tuning.bulkStepListings();
     int count = Math.clamp(targets.size() / stepSize, 1, most);
     return IntStream.range(0, count)
-        .mapToObj(index -> new BulkShare(targets, index, count, stepSize, servedMillis))
+        .mapToObj(index -> new BulkShare(targets, index, count, stepSize, heldRoom, servedMillis))
         .toList();
   }
 
@@ -132,7 +136,8 @@ final class BulkShare {
       updater = new Updater(base, readers);
       // The deletes of one moment expire in one commit, so each step's get a moment of their own.
       int laterMillis = first < targets.namedCount() ? 0 : first / stepSize;
-      versioning = Versioning.withoutSweep(base, servedMillis, servedMillis + laterMillis);
+      versioning =
+          Versioning.withoutSweep(base, heldRoom, servedMillis, servedMillis + laterMillis);
       versions = versioning.new Pending();
     }
 

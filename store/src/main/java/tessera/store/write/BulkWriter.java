@@ -497,7 +497,14 @@ final class BulkWriter {
           task.prebuilt == null
               ? base.files()
               : base.filesAnd(task.prebuilt.file().extent().file());
-      flush = new BulkFlush(base, batch, task.prebuilt, host.tuning(), servedMillis.getAsLong());
+      flush =
+          new BulkFlush(
+              base,
+              batch,
+              task.prebuilt,
+              host.tuning(),
+              HeldRoom.of(host.room()),
+              servedMillis.getAsLong());
     }
 
     void start() {
@@ -549,7 +556,13 @@ final class BulkWriter {
           .runAll(
               Lane.DRAFT,
               uses,
-              new BulkFlush(base, batch, task.prebuilt, host.tuning(), draft.datedMillis())
+              new BulkFlush(
+                      base,
+                      batch,
+                      task.prebuilt,
+                      host.tuning(),
+                      HeldRoom.of(host.room()),
+                      draft.datedMillis())
                   .draftJobs(targets, tail::newPartId),
               pieces -> {
                 if (!task.ended) {

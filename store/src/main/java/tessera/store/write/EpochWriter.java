@@ -49,6 +49,7 @@ public final class EpochWriter implements Writer {
   private final Merges merges;
   private final Reconfigurer reconfigurer;
   private final Rereading rereading;
+  private final StalledKeys stalledKeys = new StalledKeys();
   private boolean forcingReclaims;
   private boolean lastWasBulk;
   private Phase phase = Phase.WAITING;
@@ -68,7 +69,7 @@ public final class EpochWriter implements Writer {
     this.flusher =
         new Flusher(host, tail, answers, () -> servedMillis, this::logged, this::advance);
     this.merges = new Merges(host, tail, blobs, this::advance);
-    this.reconfigurer = new Reconfigurer(host, tail, clusterId);
+    this.reconfigurer = new Reconfigurer(host, tail, clusterId, merges::nextSchemaLacksRoom);
     this.rereading = new Rereading(host, tail, answers, this::submit);
     this.bulk =
         new BulkWriter(host, tail, blobs, answers, rereading, () -> servedMillis, this::advance);
@@ -269,6 +270,9 @@ public final class EpochWriter implements Writer {
       return;
     }
     merges.logReady(bulk.heldParts());
+    if (tail.isSound()) {
+      stalledKeys.expiry(tail.staged()).ifPresent(this::tryToLog);
+    }
     reconfigurer.logQueued();
     if (reconfigurer.logNextSchema()) {
       flusher.takeAll().forEach(rereading::add);
@@ -300,19 +304,18 @@ public final class EpochWriter implements Writer {
 
   /**
    * Served time is counted in ticks, and only while writes can commit. So neither a pause nor a
-   * lost standby nor a full disk nor a jump of the clock ages a key or a delete.
+   * lost standby nor a jump of the clock ages a key or a delete, and a full disk ages only keys.
    */
   private void tick() {
     if (phase == Phase.CLOSED) {
       return;
     }
-    boolean takesPuts =
-        phase == Phase.SERVING
-            && reachable
-            && !host.room().takesOnlyDeletes()
-            && !merges.isBehind();
-    if (takesPuts && (committedSinceTick || tail.isCommitted())) {
-      servedMillis = Math.min(servedMillis + TICK.toMillis(), bulk.latestMillis());
+    if (phase == Phase.SERVING && reachable && (committedSinceTick || tail.isCommitted())) {
+      if (host.room().takesOnlyDeletes()) {
+        stalledKeys.age(tail.staged(), TICK);
+      } else if (!merges.isBehind()) {
+        servedMillis += TICK.toMillis();
+      }
     }
     committedSinceTick = false;
     logPendingGroup();

@@ -179,7 +179,8 @@ final class Flusher {
           new Flush(
               tail.staged(),
               requests.stream().map(Request::batch).toList(),
-              new Versioning(tail.staged(), servedMillis.getAsLong(), sweptMillis),
+              new Versioning(
+                  tail.staged(), HeldRoom.of(host.room()), servedMillis.getAsLong(), sweptMillis),
               heap);
     }
 

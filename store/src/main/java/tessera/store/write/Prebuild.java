@@ -112,7 +112,9 @@ final class Prebuild {
     DataFile output;
     try {
       output = leased(host.directory().create(outputId.name()));
-      for (BulkShare share : BulkShare.of(targets, MAX_JOBS, host.tuning(), base.servedMillis())) {
+      for (BulkShare share :
+          BulkShare.of(
+              targets, MAX_JOBS, host.tuning(), HeldRoom.of(host.room()), base.servedMillis())) {
         DataFile spill = leased(host.directory().createScratch());
         Reindexing again =
             next == null

@@ -9,6 +9,7 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Queue;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -42,11 +43,13 @@ final class Reconfigurer {
   private final Host host;
   private final Tail tail;
   private final long clusterId;
+  private final BooleanSupplier nextSchemaLacksRoom;
   private final Queue<Queued> queued = new ArrayDeque<>();
   private final Queue<Logged> logged = new ArrayDeque<>();
   private OptionalLong exhaustedSince = OptionalLong.empty();
 
-  Reconfigurer(Host host, Tail tail, long clusterId) {
+  Reconfigurer(Host host, Tail tail, long clusterId, BooleanSupplier nextSchemaLacksRoom) {
+    this.nextSchemaLacksRoom = nextSchemaLacksRoom;
     this.host = host;
     this.tail = tail;
     this.clusterId = clusterId;
@@ -62,7 +65,7 @@ final class Reconfigurer {
 
   /** Call it between flushes: one that is under way has chosen its seqs and its schema. */
   void logQueued() {
-    giveUpNextSchemaIfItStopsWrites();
+    giveUpNextSchemaIfItLacksRoom();
     while (!queued.isEmpty() && tail.isSound()) {
       log(queued.remove());
     }
@@ -123,9 +126,9 @@ final class Reconfigurer {
     host.jobs().later(() -> done.accept(new WriteOutcome.Refused(code, detail)));
   }
 
-  /** It could never be finished, and until it was cancelled only deletes would be taken. */
-  private void giveUpNextSchemaIfItStopsWrites() {
-    if (!ReindexRoom.isExhausted(tail.staged(), host.room())) {
+  /** It could never be finished, and until it was cancelled it could stop all but deletes. */
+  private void giveUpNextSchemaIfItLacksRoom() {
+    if (!nextSchemaLacksRoom.getAsBoolean()) {
       exhaustedSince = OptionalLong.empty();
       return;
     }
@@ -133,7 +136,7 @@ final class Reconfigurer {
     exhaustedSince = OptionalLong.of(exhaustedSince.orElse(now));
     if (now - exhaustedSince.getAsLong() >= EXHAUSTED.toNanos()) {
       LOG.error(
-          "Giving up the change of the schema, whose index has filled the disk. Add space, and ask for it again");
+          "Giving up the change of the schema, whose index does not fit the disk. Add space, and ask for it again");
       exhaustedSince = OptionalLong.empty();
       queued.add(new Queued(new ConfigChange.CancelFields(), _ -> {}));
     }

@@ -29,6 +29,13 @@ final class VersionTable {
   /** A look-up holds no larger row, since one batch may name 10,000 of a MiB each. */
   private static final int MAX_HELD_ROW_BYTES = 1024;
 
+  /** What a row takes beside its stored bytes, roughly. */
+  private static final int ROW_OVERHEAD_BYTES = 32;
+
+  // One commit sweeps no further moment once it has so many of either.
+  private static final int ENOUGH_SWEPT_ROWS = 4096;
+  private static final int ENOUGH_SWEPT_MOMENTS = 256;
+
   /** An id's versions, and where the manifest has its row. */
   record Entry(int segment, int position, FieldVersions versions, long deletedMillis) {
     static final Entry NONE = new Entry(IdFinder.NOWHERE, 0, FieldVersions.NONE, NOT_DELETED);
@@ -51,7 +58,7 @@ final class VersionTable {
    */
   record Found(Entry entry, int unreadBytes) {}
 
-  /** The rows of one moment's deletes, which have expired. */
+  /** The rows of the deletes up to a moment, which have expired. */
   record Expired(long deletedMillis, List<Entry> entries) {}
 
   private final List<LiveSegment> segments;
@@ -60,7 +67,11 @@ final class VersionTable {
   /** A delete before this time has expired, whether or not its row has been swept away. */
   private final long keptFromMillis;
 
+  private final long partsBytes;
+  private OptionalLong absentBytes = OptionalLong.empty();
+
   VersionTable(Manifest manifest, long servedMillis) {
+    partsBytes = manifest.versions().stream().mapToLong(each -> each.part().lengthBytes()).sum();
     segments = manifest.versions().stream().map(StoredSegment::live).toList();
     schema = manifest.schema();
     keptFromMillis =
@@ -92,10 +103,43 @@ final class VersionTable {
 
   /**
    * The earliest deletes after {@code sweptMillis}, if they have expired. Served time moves in
-   * ticks, so these are the deletes of one tick: few enough for one commit.
+   * ticks, and the deletes of one tick are few enough for one commit.
    */
   Expired nextExpired(long sweptMillis) {
-    return Reading.of(segments, readers -> nextExpired(sweptMillis, readers));
+    return Reading.of(segments, readers -> nextMoments(sweptMillis, readers));
+  }
+
+  /** Whether the unexpired rows of absent listings take at least so much. One thread. */
+  boolean holdsForAbsent(long sizeBytes) {
+    if (partsBytes < sizeBytes) {
+      return false;
+    }
+    if (absentBytes.isEmpty()) {
+      absentBytes =
+          OptionalLong.of(
+              Reading.briefly(
+                  segments, readers -> readers.stream().mapToLong(this::absentBytesOf).sum()));
+    }
+    return absentBytes.getAsLong() >= sizeBytes;
+  }
+
+  private long absentBytesOf(LiveSegment live) {
+    int rows = firstAtOrBefore(Math.max(NOT_DELETED, keptFromMillis - 1), live.segment());
+    return live.segment().storedBytes(0, rows) + (long) ROW_OVERHEAD_BYTES * rows;
+  }
+
+  private Expired nextMoments(long sweptMillis, List<LiveSegment> readers) {
+    List<Entry> entries = new ArrayList<>();
+    long millis = sweptMillis;
+    for (int i = 0; i < ENOUGH_SWEPT_MOMENTS && entries.size() < ENOUGH_SWEPT_ROWS; i++) {
+      Expired next = nextMoment(millis, readers);
+      if (next.deletedMillis == millis) {
+        break;
+      }
+      millis = next.deletedMillis;
+      entries.addAll(next.entries);
+    }
+    return new Expired(millis, entries);
   }
 
   private Map<Id, Found> find(List<Id> ids, List<LiveSegment> readers) {
@@ -123,7 +167,7 @@ final class VersionTable {
     return entries;
   }
 
-  private Expired nextExpired(long sweptMillis, List<LiveSegment> readers) {
+  private Expired nextMoment(long sweptMillis, List<LiveSegment> readers) {
     OptionalLong next =
         readers.stream()
             .map(LiveSegment::segment)

@@ -34,15 +34,20 @@ import tessera.store.write.VersionTable.Found;
 /**
  * The versions of one flush: what each line may still change, and the rows that result. A line
  * without a version always applies and leaves the versions as they are, but a put or a delete still
- * stops or starts the time for which they are kept.
+ * stops or starts the time for which they are kept. The exception is a delete whose listing has
+ * large patched values, for which there is no {@link HeldRoom}.
  */
 final class Versioning {
+  /** So much of a listing's patched values is held at its delete, however full the disk is. */
+  private static final int SMALL_HELD_BYTES = 1 << 10;
+
   /** An entry that has changed, and its row's bytes. */
   private record Written(Entry entry, byte[] bytes) {}
 
   private final VersionTable table;
   private final Schema schema;
   private final int format;
+  private final HeldRoom heldRoom;
 
   /** The time that its deletes get. */
   private final long deletedMillis;
@@ -53,11 +58,13 @@ final class Versioning {
   private long acceptedBytes;
 
   /** The rows of deletes up to {@code sweptMillis} are gone already. */
-  Versioning(Manifest base, long servedMillis, long sweptMillis) {
-    this(base, servedMillis, servedMillis, sweptMillis);
+  Versioning(Manifest base, HeldRoom heldRoom, long servedMillis, long sweptMillis) {
+    this(base, heldRoom, servedMillis, servedMillis, sweptMillis);
   }
 
-  private Versioning(Manifest base, long servedMillis, long deletedMillis, long sweptMillis) {
+  private Versioning(
+      Manifest base, HeldRoom heldRoom, long servedMillis, long deletedMillis, long sweptMillis) {
+    this.heldRoom = heldRoom;
     this.table = new VersionTable(base, servedMillis);
     this.schema = base.schema();
     this.format = base.config().formats().segment();
@@ -66,8 +73,9 @@ final class Versioning {
   }
 
   /** For a part of a flush, which leaves the expired rows to the next. */
-  static Versioning withoutSweep(Manifest base, long servedMillis, long deletedMillis) {
-    return new Versioning(base, servedMillis, deletedMillis, Long.MAX_VALUE);
+  static Versioning withoutSweep(
+      Manifest base, HeldRoom heldRoom, long servedMillis, long deletedMillis) {
+    return new Versioning(base, heldRoom, servedMillis, deletedMillis, Long.MAX_VALUE);
   }
 
   /** What the base has for those of the lines that need it. Calls may overlap. */
@@ -182,11 +190,12 @@ final class Versioning {
       if (!now.versions().admits(operation.version())) {
         return null;
       }
-      FieldVersions next = holding(now.versions().afterWhole(operation.version()), listing);
       if (operation instanceof Operation.Put put) {
+        FieldVersions next = holding(now.versions().afterPut(put.version()), listing);
         write(line, now.with(next.withoutValues(), NOT_DELETED));
         return next.hasNewerFields() ? next.amended(put, schema) : put;
       }
+      FieldVersions next = holding(now.versions().afterDelete(operation.version()), listing);
       write(line, now.with(next, deletedMillis));
       return operation;
     }
@@ -221,6 +230,11 @@ final class Versioning {
             "line %d: the patches that wait for this listing's put would pass %d bytes"
                 .formatted(patch.line(), Operations.MAX_LISTING_BYTES));
       }
+      if (lacksHeldRoom()) {
+        throw Refusal.Code.UNAVAILABLE.because(
+            "line %d: the listing is absent, and the disk has no room for more patches that wait for their puts; put it first, or lower --keep-deletes"
+                .formatted(patch.line()));
+      }
       write(line, now.with(next, deletedMillis));
     }
 
@@ -229,8 +243,18 @@ final class Versioning {
       if (isPut && listing == null) {
         write(line, now.with(now.versions().withoutValues(), NOT_DELETED));
       } else if (!isPut && listing != null) {
-        write(line, now.with(holding(now.versions(), listing), deletedMillis));
+        FieldVersions next = holding(now.versions(), listing);
+        if (next.heldBytes() > SMALL_HELD_BYTES && lacksHeldRoom()) {
+          // It came after the patches. With their version, it admits no put that needs their
+          // values.
+          next = next.afterDelete(next.newest());
+        }
+        write(line, now.with(next, deletedMillis));
       }
+    }
+
+    private boolean lacksHeldRoom() {
+      return table.holdsForAbsent(heldRoom.sizeBytes());
     }
 
     /** Those of a deleted listing hold their values already. */

@@ -1,0 +1,138 @@
+package tessera.store;
+
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+import static tessera.store.Rig.put;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HexFormat;
+import java.util.Random;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tessera.store.write.WriteOutcome;
+import tessera.store.write.WriteOutcome.Saved;
+
+/** Served time stands still on a short disk, and yet what only expires does not keep it so. */
+class ExpiringDataTest {
+  private static final int DISK_BYTES = 400 << 10;
+
+  private final Random random = new Random(1);
+  private Rig rig;
+
+  @BeforeEach
+  void lead(@TempDir Path directory) {
+    rig = new Rig(directory.resolve("primary")).lead();
+    rig.quota.leaveFree(DISK_BYTES);
+    rig.rest();
+  }
+
+  @AfterEach
+  void close() {
+    rig.close();
+  }
+
+  @Test
+  void patchesThatWaitForTheirPutsLeaveRoomForThose() {
+    int batches = fill(n -> write(lines(4, i -> patch("k" + (4 * n + i))), null));
+
+    assertThat(batches * 4 * 2000).isBetween(DISK_BYTES / 5, DISK_BYTES / 3);
+    rig.save(json(lines(40, i -> "{'put':{'id':'k%d','stock':1},'version':1}".formatted(i))));
+    rig.rest();
+    assertThat(write(patch("another"), null)).isInstanceOf(Saved.class);
+  }
+
+  @Test
+  void deletingListingsThatPatchesMadeLargeFreesTheirRoom() {
+    String put = "{'put':{'id':'k%d','stock':1},'version':%d}\n";
+    int listings = fill(n -> write(put.formatted(n, 1) + patch("k" + n), null));
+    assertThat(rig.store.stats().shortOfDisk()).isTrue();
+
+    assertThat(write("{'delete_where':{'stock':1}}", null)).isInstanceOf(Saved.class);
+    rig.rest();
+
+    assertThat(rig.store.stats().diskBytes()).isLessThan(DISK_BYTES / 4);
+    // Without the patch's value, a put that is older than the patch must not bring it back.
+    Saved late = (Saved) write(put.formatted(0, 2) + put.formatted(listings - 1, 4), null);
+    assertThat(late.stale()).containsExactly("k0");
+    assertThat(rig.stock()).containsOnlyKeys("k" + (listings - 1));
+  }
+
+  @Test
+  void keysLastTheirTimeOnAShortDiskAndThenGo() {
+    String first = Rig.delete("a");
+    WriteOutcome answer = write(first, "first");
+    fill(n -> write(lines(20, _ -> "{'delete':{'id':'%s'}}".formatted(noise(50))), "key" + n));
+
+    rig.loop.pass(Duration.ofMinutes(5));
+    assertThat(write(first, "first")).isEqualTo(answer);
+    assertThat(write(put("a", 1), null)).isNotInstanceOf(Saved.class);
+
+    rig.loop.pass(Duration.ofMinutes(7));
+    rig.rest();
+    assertThat(write(put("a", 1), null)).isInstanceOf(Saved.class);
+    rig.restart();
+    assertThat(rig.lead().stock()).containsOnlyKeys("a");
+  }
+
+  @Test
+  void aLowerLimitAndOneBatchFreeADiskOfRememberedDeletes() {
+    fill(
+        _ -> {
+          rig.loop.pass(Duration.ofMillis(250));
+          return write(
+              lines(10, _ -> "{'delete':{'id':'%s'},'version':1}".formatted(noise(50))), null);
+        });
+    assertThat(rig.store.stats().shortOfDisk()).isTrue();
+
+    rig.writer.reconfigure(
+        new ConfigChange.SetLimits(null, null, null, null, Duration.ofSeconds(1)), _ -> {});
+    rig.loop.settle();
+    rig.save(Rig.delete("none"));
+    rig.rest();
+
+    assertThat(rig.store.stats().diskBytes()).isLessThan(DISK_BYTES / 2);
+  }
+
+  /** Writes batches until rests do not help, and returns how many were saved. */
+  private int fill(IntFunction<WriteOutcome> batch) {
+    int saved = 0;
+    for (int refusals = 0; refusals < 2; ) {
+      if (batch.apply(saved) instanceof Saved) {
+        saved++;
+        refusals = 0;
+        rig.logMerges();
+      } else {
+        refusals++;
+        rig.rest();
+      }
+    }
+    return saved;
+  }
+
+  private WriteOutcome write(String lines, String key) {
+    return rig.write(json(lines), key);
+  }
+
+  private String patch(String id) {
+    return "{'patch':{'id':'%s','details':'%s'},'version':3}".formatted(id, noise(1000));
+  }
+
+  private String noise(int length) {
+    byte[] bytes = new byte[length];
+    random.nextBytes(bytes);
+    return HexFormat.of().formatHex(bytes);
+  }
+
+  private static String lines(int count, IntFunction<String> line) {
+    return IntStream.range(0, count).mapToObj(line).collect(joining("\n"));
+  }
+
+  private static String json(String text) {
+    return text.replace('\'', '"');
+  }
+}
