@@ -17,7 +17,9 @@ enum Display {
   /** Text does not run on into it or out of it. */
   BLOCK("display:block"),
   /** Nor into or out of any of its children. */
-  FLEX("display:flex");
+  FLEX("display:flex"),
+  /** As a block, but it names no display, and so does not show an element that is hidden. */
+  OUT_OF_LINE("float:left");
 
   private static final Pattern DECLARATION =
       Pattern.compile(
@@ -47,7 +49,10 @@ enum Display {
     boolean leavesTheLine =
         values.getOrDefault("float", "").matches("left|right|inline-.*")
             || values.getOrDefault("position", "").matches("absolute|fixed");
-    return leavesTheLine && display != NONE && display != FLEX ? BLOCK : display;
+    if (!leavesTheLine || display == NONE || display == FLEX) {
+      return display;
+    }
+    return display == USUAL ? OUT_OF_LINE : BLOCK;
   }
 
   private static Display named(String value) {

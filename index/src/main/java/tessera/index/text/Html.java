@@ -140,7 +140,7 @@ final class Html {
           case USUAL -> APART.contains(element.normalName());
           case INLINE -> element.tag().isEmpty() && APART.contains(element.normalName());
           case NONE -> false;
-          case BLOCK, FLEX -> true;
+          case BLOCK, FLEX, OUT_OF_LINE -> true;
         };
   }
 
@@ -152,7 +152,8 @@ final class Html {
         element.hasAttr("style")
             ? styles.computeIfAbsent(element.attr("style"), Display::of)
             : Display.USUAL;
-    return own == Display.USUAL && element.hasAttr("hidden") ? Display.NONE : own;
+    boolean isUndeclared = own == Display.USUAL || own == Display.OUT_OF_LINE;
+    return isUndeclared && element.hasAttr("hidden") ? Display.NONE : own;
   }
 
   private static Set<String> names(String list) {
