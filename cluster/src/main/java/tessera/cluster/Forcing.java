@@ -146,7 +146,7 @@ final class Forcing {
     } else if (!silent.isEmpty()) {
       fail(
           Code.UNAVAILABLE,
-          "%s must answer %s, or be stopped: a node that runs may have the best log. Then try again; or, to go on without its writes, add %s"
+          "%s must answer %s, or be stopped: a node that runs may have the best log. Then try again; or, if it will never take a write again, go on without its writes by adding %s"
               .formatted(
                   String.join(" and ", silent),
                   self.name(),

@@ -1,5 +1,6 @@
 package tessera.cluster.env;
 
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -7,6 +8,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import tessera.cluster.Role;
 import tessera.cluster.env.Message.Opinion;
 import tessera.cluster.group.Member;
 import tessera.store.log.LogId;
@@ -17,12 +20,17 @@ import tessera.store.log.LogId;
  * knew. So each of those must answer, and with its data, since an emptied disk has forgotten.
  */
 final class Alibis {
+  private static final Duration AT_WORK = Duration.ofSeconds(1);
+
   private final Self self;
   private final Set<String> answered = new HashSet<>();
   private final Set<String> withData = new HashSet<>();
 
   /** The nodes that a primary's log names, by the name of that primary. */
   private final Map<String, List<String>> knownTo = new HashMap<>();
+
+  /** The primary, if it vouches. One that has stood still does not until it has seen the record. */
+  private @Nullable Member atWork;
 
   Alibis(Self self) {
     this.self = self;
@@ -31,6 +39,10 @@ final class Alibis {
   /** Takes an opinion whose roster and epoch this node has learned. */
   void heard(Member from, Opinion opinion) {
     answered.add(from.name());
+    if (self.primary().equals(Optional.of(from))) {
+      boolean vouches = opinion.role() == Role.PRIMARY && opinion.lagNanos() < AT_WORK.toNanos();
+      atWork = vouches ? from : null;
+    }
     if (!opinion.log().last().equals(LogId.START)) {
       withData.add(from.name());
     }
@@ -43,6 +55,9 @@ final class Alibis {
 
   /** The nodes that may know of a later history than this primary's. */
   List<String> missingFor(Member primary) {
+    if (primary.equals(atWork)) {
+      return List.of();
+    }
     List<String> known = knownTo.get(primary.name());
     if (known == null) {
       return List.of(primary.name());
@@ -58,5 +73,6 @@ final class Alibis {
     answered.clear();
     withData.clear();
     knownTo.clear();
+    atWork = null;
   }
 }

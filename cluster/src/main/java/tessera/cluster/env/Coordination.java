@@ -134,14 +134,11 @@ public final class Coordination {
     return lost ? ofBeingNewest(answered) : new Evidence(self.roster(), answered);
   }
 
-  /**
-   * A primary that has run all along is, or lately was, at work, so nobody was to force its place.
-   */
   private Evidence ofBeingNewest(Collection<Member> answered) {
     Evidence evidence = Evidence.ofBeingNewest(known(), answered);
     return known()
         .primary()
-        .filter(primary -> evidence.suffices() && !answered.contains(primary))
+        .filter(primary -> evidence.suffices())
         .map(primary -> Evidence.lacking(alibis.missingFor(primary)))
         .orElse(evidence);
   }

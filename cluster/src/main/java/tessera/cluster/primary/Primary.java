@@ -72,6 +72,7 @@ public final class Primary implements Post {
   private final PinLeases pins;
   private final FormatChoice formats;
   private final GroupLog groups;
+  private final Lapse lapse;
   private final Distances distances;
   private final SentTimes confirmations;
   private final Pace confirming;
@@ -88,6 +89,7 @@ public final class Primary implements Post {
     this.self = parts.self();
     this.store = self.store();
     Roster roster = claim.record().roster();
+    this.lapse = new Lapse(parts);
     this.pins = new PinLeases(self);
     this.distances = new Distances(self, parts.polls());
     this.confirmations = new SentTimes(self.loop());
@@ -165,7 +167,10 @@ public final class Primary implements Post {
 
   /** The writer, if a batch given to it now can be expected to commit. */
   public Optional<Writer> writer() {
-    return isListed() && handover == null && !self.passed(UNCONFIRMED, confirmedAt)
+    return isListed()
+            && handover == null
+            && !self.passed(UNCONFIRMED, confirmedAt)
+            && !lapse.isInDoubt()
         ? Optional.of(writer)
         : Optional.empty();
   }
@@ -193,6 +198,11 @@ public final class Primary implements Post {
 
   @Override
   public void tick() {
+    if (lapse.isBeyondSettling()) {
+      parts.host().stepDown("the group has stood still, and the coordinators' record is lost");
+      return;
+    }
+    lapse.tick();
     regroup();
     writer.setReachable(
         writer().isPresent() && !self.passed(LATELY, confirmedAt) && !isOutrunningAStandby());
@@ -230,6 +240,9 @@ public final class Primary implements Post {
 
   @Override
   public void onMessage(Member from, Message message) {
+    if (standbys.counts(from) && (message instanceof Ack || message instanceof Confirmed)) {
+      lapse.heardStandby();
+    }
     switch (message) {
       case Ack _ when isListed() -> commit();
       case Ack _ -> regroup();
@@ -293,7 +306,7 @@ public final class Primary implements Post {
    * epoch.
    */
   private void commit() {
-    if (closed) {
+    if (closed || lapse.isInDoubt()) {
       return;
     }
     Position acknowledged =
@@ -316,7 +329,7 @@ public final class Primary implements Post {
    */
   private void vouch(long id) {
     OptionalLong ageNanos = confirmations.ageNanos(id);
-    if (ageNanos.isPresent()) {
+    if (ageNanos.isPresent() && !lapse.isInDoubt()) {
       confirmedAt = self.now();
       try (Snapshot newest = store.snapshots().newest()) {
         parts.freshness().vouched(new Vouch(newest.token(), ageNanos.getAsLong()));
@@ -395,6 +408,7 @@ public final class Primary implements Post {
           roster.standbys().stream().map(Member::name).toList());
       if (!started) {
         started = true;
+        lapse.start();
         endProbation();
         commit(standbys.opening());
         writer.start();

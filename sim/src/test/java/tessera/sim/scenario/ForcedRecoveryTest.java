@@ -25,6 +25,8 @@ import tessera.sim.cluster.Machine;
 import tessera.store.Formats;
 import tessera.store.Token;
 import tessera.store.log.Epoch;
+import tessera.store.write.WriteOutcome;
+import tessera.store.write.WriteOutcome.Saved;
 
 /** A forced recovery issues no seq that an earlier history issued, even one that no node knows. */
 class ForcedRecoveryTest extends Scenario {
@@ -179,6 +181,37 @@ class ForcedRecoveryTest extends Scenario {
     cluster.runFor(A_WHILE.multipliedBy(3));
 
     assertThat(roster()).isEqualTo(before);
+  }
+
+  @Test
+  void aGroupThatWasGivenUpAcknowledgesNothingWhenItWakes() {
+    start(5);
+    List<Machine> group = List.of(p, s1, s2);
+    group.forEach(Machine::pause);
+    cluster.runFor(A_WHILE);
+    cluster.await(r.call(service -> service.forceRecovery(Set.of(p.name(), s1.name(), s2.name()))));
+    cluster.save(W);
+    var slowToReconnect = cutFromCoordinator(p, s1, s2);
+    world.after(ofSeconds(2), slowToReconnect::lift);
+
+    group.forEach(Machine::resume);
+    WriteOutcome late = cluster.await(cluster.put(p, "late"));
+
+    assertRecoversWith(W);
+    assertThat(late instanceof Saved && !cluster.holds(p, "late")).as("saved and lost").isFalse();
+  }
+
+  @Test
+  void aGroupThatWakesWhileTheCoordinatorsAreDownGoesOn() {
+    start(3);
+    cutFromCoordinator(p, s1, s2);
+    cluster.machines().forEach(Machine::pause);
+    cluster.runFor(A_WHILE);
+
+    cluster.machines().forEach(Machine::resume);
+    cluster.runFor(A_WHILE);
+
+    cluster.save(W);
   }
 
   private void assertRefusedForS1() {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static tessera.sim.cluster.Cluster.around;
 
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import tessera.cluster.Service;
 import tessera.index.Refusal.Code;
@@ -124,6 +125,25 @@ class LostRecordTest extends Scenario {
     assertThat(waitingFor(s1)).containsExactly(r.name());
 
     boot(r, newcomer);
+    assertRecoversWith(W);
+  }
+
+  @Test
+  void soDoesOneThatHasOnlyStoodStill() {
+    start(5);
+    List<Machine> group = List.of(p, s1, s2);
+    List<Machine> others = cluster.replicas();
+    group.forEach(Machine::pause);
+    cluster.runFor(A_WHILE);
+    cluster.await(r.call(service -> service.forceRecovery(Set.of(p.name(), s1.name(), s2.name()))));
+    cluster.save(W);
+    others.forEach(Machine::kill);
+    cluster.coordinator().loseAll();
+
+    group.forEach(Machine::resume);
+
+    assertNobodyLeads();
+    assertThat(waitingFor(p)).contains(r.name());
     assertRecoversWith(W);
   }
 
