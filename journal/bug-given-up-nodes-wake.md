@@ -9,7 +9,8 @@
 **Fix.** A primary that has heard no standby for 3 s, by a clock that runs through pauses, commits and vouches for nothing until it has read the record (`Lapse`). No recovery passes a silent node sooner than that.
 If the record is lost it steps down. If the coordinators do not answer for 8 s it goes on, since writes must not depend on them.
 
-**Tests.** `ForcedRecoveryTest.aGroupThatWasGivenUpAcknowledgesNothingWhenItWakes`, which failed before, and `aGroupThatWakesWhileTheCoordinatorsAreDownGoesOn`.
+**Tests.** `ForcedRecoveryTest.aGroupThatWasGivenUpAcknowledgesNothingWhenItWakes`, which failed before, and `aGroupThatWakesWhileTheCoordinatorsAreDownGoesOn`. Two weakenings of
+freshness were no longer caught, since this rule covers their scenarios too, so they take it out as well.
 
 **Cost.** One read of the record after such a silence, and 8 s more without service if the coordinators are down then. Not measured.
 
