@@ -10,4 +10,4 @@
 
 **Test.** `DownloadTest.aHoldIsRenewedWhileNothingIsRead`, which times out without the thread.
 
-**Cost.** A command that hung on its own disk kept its hold. So the thread and its test [were replaced](bug-hung-take-keeps-its-hold.md).
+**Cost.** A command that hung on its own disk kept its hold, until the renewals [were bounded](bug-hung-take-keeps-its-hold.md).

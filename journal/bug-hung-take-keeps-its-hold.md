@@ -6,8 +6,11 @@
 
 **Cause.** The renewals came from a thread of their own, which shows that the process lives and not that it gets anywhere.
 
-**Fix.** The thread is gone. The only long work without reads is checking a file of the directory, and that renews the hold as its bytes arrive.
+**Fix.** The thread stops renewing after ten minutes in which nothing was read from the node or from a file of the directory.
 
-**Test.** `DownloadTest.aHoldIsNotRenewedByACommandThatStandsStill`. `aHoldIsRenewedWhileAFileOfTheShelfIsChecked` replaces the test of the thread.
+**A wrong first fix** dropped the thread, and renewed only as bytes were checked. A disk that stood still for one minute then cost the backup.
+That is just how the earlier bug's script shows it, with an `open` that takes 65 s, as reading the script afterwards made plain.
 
-**Cost.** A `take` whose disk stands still for a minute fails, and must be run again. It then goes on from its partial files.
+**Test.** `DownloadTest.aHoldIsRenewedOnlySoOftenWithoutProgress`.
+
+**Cost.** A `take` whose disk stands still for eleven minutes fails, and must be run again. It then goes on from its partial files.

@@ -62,7 +62,7 @@ public final class Download implements AutoCloseable {
         requireToFollow(last.get(), backup);
       }
       for (Description.File file : backup.files()) {
-        if (!sound.contains(file) && !shelf.isSound(file, held::renew)) {
+        if (!sound.contains(file) && !shelf.isSound(file, held::noteProgress)) {
           fetch(held, file);
           fetched.add(file);
         } else {
@@ -126,7 +126,8 @@ public final class Download implements AutoCloseable {
   private void fetch(Held held, Description.File file) throws IOException {
     String partial = file.nameOnShelf() + PARTIAL;
     Path path = shelf.directory().resolve(partial);
-    if (Files.exists(path) && !(Shelf.isReadable(path, held::renew) && held.startsAs(file, path))) {
+    if (Files.exists(path)
+        && !(Shelf.isReadable(path, held::noteProgress) && held.startsAs(file, path))) {
       files.delete(partial);
     }
     try (Disk.File to = files.open(partial).orElseGet(() -> files.create(partial))) {

@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.zip.CRC32C;
 import org.apache.lucene.store.RateLimiter;
 import tessera.store.file.Checksums;
@@ -16,14 +17,16 @@ import tools.jackson.databind.node.ObjectNode;
 final class Held implements AutoCloseable {
   private static final int CHUNK_BYTES = 4 << 20;
 
+  /** After so many without progress the command's own disk hangs, and the node may let go. */
+  static final int MOST_IDLE_RENEWALS = 40;
+
   private final Download.Node node;
   private final String id;
   private final boolean givesDigests;
-  private final String anyFile;
-  private final Duration renewal;
+  private final Thread renewing;
   private final RateLimiter pace;
   private final int readBytes;
-  private long renewedNanos = System.nanoTime();
+  private final AtomicInteger idlePeriods = new AtomicInteger();
 
   /** How a file on the shelf relates to the node's of the same name, length and CRC32C. */
   enum Likeness {
@@ -39,23 +42,29 @@ final class Held implements AutoCloseable {
     this.readBytes = (int) Math.min(CHUNK_BYTES, bytesPerSecond);
     this.id = started.remove("id").stringValue();
     this.givesDigests = started.remove("digests") != null;
-    this.anyFile = started.path("files").path(0).path("name").asString("");
-    this.renewal = renewal;
+    String anyFile = started.path("files").path(0).path("name").asString("");
+    this.renewing = Thread.ofVirtual().start(() -> renew(anyFile, renewal));
   }
 
   /**
    * The node lets go when it is left unread, and checking one of the shelf's files may take long.
-   * Call it as such work proceeds, so that a command whose own disk hangs loses its hold.
    */
-  void renew() {
-    if (System.nanoTime() - renewedNanos >= renewal.toNanos()) {
-      try {
-        post("/v1/backup/read", Map.of("id", id, "file", anyFile, "length", 1));
-      } catch (IOException | RuntimeException failed) {
-        // If the node has let go, the next read says so.
+  private void renew(String file, Duration period) {
+    try {
+      while (true) {
+        Thread.sleep(period);
+        if (idlePeriods.incrementAndGet() <= MOST_IDLE_RENEWALS) {
+          post("/v1/backup/read", Map.of("id", id, "file", file, "length", 1));
+        }
       }
-      renewedNanos = System.nanoTime();
+    } catch (InterruptedException | IOException | RuntimeException over) {
+      // If the node has let go, the next read says so.
     }
+  }
+
+  /** Call it as any long work proceeds that asks nothing of the node. */
+  void noteProgress() {
+    idlePeriods.set(0);
   }
 
   /** The next bytes from an offset, at the rate that is allowed. */
@@ -68,6 +77,7 @@ final class Held implements AutoCloseable {
         post(
             "/v1/backup/read",
             Map.of("id", id, "file", file.name(), "offset", offset, "length", length));
+    noteProgress();
     pace.pause(chunk.length);
     return chunk;
   }
@@ -114,6 +124,7 @@ final class Held implements AutoCloseable {
   }
 
   private byte[] digest(Description.File file, long offset, int length) throws IOException {
+    noteProgress();
     return givesDigests
         ? post(
             "/v1/backup/read",
@@ -125,6 +136,7 @@ final class Held implements AutoCloseable {
   /** An interrupted backup must be ended too, or it takes one of the node's few places. */
   @Override
   public void close() throws IOException {
+    renewing.interrupt();
     boolean interrupted = Thread.interrupted();
     try {
       post("/v1/backup/end", Map.of("id", id));

@@ -14,8 +14,9 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -199,31 +200,40 @@ class DownloadTest {
 
   @Test
   @Timeout(60)
-  void aHoldIsNotRenewedByACommandThatStandsStill() throws Exception {
+  void aHoldIsRenewedWhileNothingIsRead() throws Exception {
     var requests = new LinkedBlockingQueue<String>();
-    try (var _ = holdNoting(requests)) {
-      Thread.sleep(200);
-      assertThat(requests).isEmpty();
-    }
-  }
-
-  private static Held holdNoting(Queue<String> requests) {
     Download.Node node =
         (path, _) -> {
           requests.add(path);
           return new Reply(200, new byte[1]);
         };
-    return new Held(
-        node, Shelf.JSON.createObjectNode().put("id", "1"), Duration.ZERO, Long.MAX_VALUE);
+    try (var _ =
+        new Held(
+            node,
+            Shelf.JSON.createObjectNode().put("id", "1"),
+            Duration.ofMillis(1),
+            Long.MAX_VALUE)) {
+      assertThat(List.of(requests.take(), requests.take())).containsOnly("/v1/backup/read");
+    }
   }
 
   @Test
-  void aHoldIsRenewedWhileAFileOfTheShelfIsChecked() throws IOException {
-    Description.File file = take(1, 10, 5, "kettle".repeat(20_000), ALL).files().getFirst();
-    var requests = new LinkedBlockingQueue<String>();
-    try (var held = holdNoting(requests)) {
-      assertThat(shelf().isSound(file, held::renew)).isTrue();
-      assertThat(requests).hasSizeGreaterThan(1).containsOnly("/v1/backup/read");
+  @Timeout(60)
+  void aHoldIsRenewedOnlySoOftenWithoutProgress() throws Exception {
+    Description.File file = take(1, 10, 5, "kettle", ALL).files().getFirst();
+    var renewals = new Semaphore(0);
+    Download.Node node =
+        (_, _) -> {
+          renewals.release();
+          return new Reply(200, new byte[1]);
+        };
+    ObjectNode started = Shelf.JSON.createObjectNode().put("id", "1");
+    try (var held = new Held(node, started, Duration.ofMillis(1), Long.MAX_VALUE)) {
+      renewals.acquire(Held.MOST_IDLE_RENEWALS);
+      assertThat(renewals.tryAcquire(200, TimeUnit.MILLISECONDS)).isFalse();
+
+      assertThat(shelf().isSound(file, held::noteProgress)).isTrue();
+      renewals.acquire(Held.MOST_IDLE_RENEWALS);
     }
   }
 
