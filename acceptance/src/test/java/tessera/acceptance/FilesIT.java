@@ -2,8 +2,10 @@ package tessera.acceptance;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
+import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.net.InetAddress;
@@ -13,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -244,31 +247,42 @@ class FilesIT {
     assertThat(run("export", "large.csv.gz").output).contains("Exported 200 listings");
   }
 
+  /** The rejections fill its standard error, which holds the import until the nodes are paused. */
   @Test
   void anImportThatIsStoppedInAnOutageSaysWhereToGoOn(@TempDir Path data) throws Exception {
-    Path file = directory.resolve("in.ndjson");
-    Files.write(file, IntStream.range(0, 300_000).mapToObj("{\"id\":%d}"::formatted).toList());
+    List<String> rows = new ArrayList<>();
+    String padded = "{\"id\":%d,\"pad\":\"" + "x".repeat(1000) + "\"}";
+    IntStream.range(0, 2000).forEach(n -> rows.add(padded.formatted(n)));
+    // It is sent only once the first row is acknowledged.
+    rows.add("{\"id\":0,\"pad\":\"again\"}");
+    rows.addAll(Collections.nCopies(20_000, "bad"));
+    int lineInOutage = rows.size() + 1;
+    rows.addAll(List.of("{\"id\":\"late\"}", "bad"));
+    Path file = Files.write(directory.resolve("in.ndjson"), rows);
     try (LocalCluster own = LocalCluster.create(data, 1, Testbed.limits(15, 300, 0));
         Tessera client = Tessera.connect(own.nodes().getFirst().address().http())) {
       String to = "--to=" + own.nodes().getFirst().address().http();
       Process importing = new ProcessBuilder(TESSERA, "import", file.toString(), to).start();
-      while (importing.isAlive() && client.get("50000").isEmpty()) {
-        Thread.sleep(10);
-      }
+      Eventually.holds(() -> assertThat(client.get("0").toString()).contains("again"));
       for (var node : own.nodes()) {
         node.pause();
       }
+      BufferedReader errors = importing.errorReader();
+      String last = "line " + rows.size() + ":";
+      assertThat(errors.lines().anyMatch(line -> line.startsWith(last))).isTrue();
       importing.toHandle().destroy();
-      String said = new String(importing.getErrorStream().readAllBytes(), UTF_8);
+      String said = errors.readAllAsString();
       for (var node : own.nodes()) {
         node.resume();
       }
 
       assertThat(said).contains("--from-line", "interrupted");
       int line = Integer.parseInt(said.replaceFirst("(?s).*--from-line (\\d+).*", "$1"));
+      assertThat(line).isBetween(2, lineInOutage);
       try (ExportStream export = client.export(Query.all().fresh())) {
-        assertThat(export.stream().filter(each -> Integer.parseInt(each.id()) < line - 1).count())
-            .isEqualTo(line - 1);
+        assertThat(export.stream().map(Listing::id).collect(toSet()))
+            .containsAll(
+                IntStream.range(0, Math.min(2000, line - 1)).mapToObj(n -> "" + n).toList());
       }
     }
   }
