@@ -194,11 +194,7 @@ final class Shop implements AutoCloseable {
 
   private ObjectNode nextSearch() {
     ObjectNode request = (ObjectNode) lines.search.apply(searches.getAndIncrement());
-    // The last release counted within the filters for "most", and gave totals only for the facets
-    // that ignore their own filter.
-    if (asksOnlyWhatBothAnswer && (request.has("filter") || request.has("exclude"))) {
-      request.remove("match");
-    }
+    // The first release gave totals only for the facets that ignore their own filter.
     if (asksOnlyWhatBothAnswer && request.get("facets") instanceof ArrayNode facets) {
       for (int i = 0; i < facets.size(); i++) {
         JsonNode given = facets.get(i);

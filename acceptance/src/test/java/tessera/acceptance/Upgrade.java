@@ -62,6 +62,9 @@ abstract class Upgrade {
     shop = new Shop(cluster.nodes.stream().map(cluster::address).toList(), Shop.Lines.of(workload));
     // Nodes come and go from here on, so their pins may go unheard.
     shop.driver.history().add(new History.Fault(0, Long.MAX_VALUE));
+    if (commit.equals(Release.FIRST)) {
+      shop.driver.history().noteFirstRelease();
+    }
     shop.load();
     versioned = shop.write("versioned", VERSIONED);
     shop.driver.setSynonyms(synonyms(workload));

@@ -29,7 +29,7 @@ public sealed interface ConfigChange {
   record RaiseFormats(Formats formats) implements ConfigChange {
     @Override
     public Config applyTo(Config config, long nextSeq) {
-      return config.withFormats(config.formats().max(formats));
+      return config.raisedTo(formats);
     }
   }
 

@@ -1,5 +1,6 @@
 package tessera.store;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tessera.index.Refusal.Code.INVALID_REQUEST;
 import static tessera.index.Refusal.Code.LAGGING;
@@ -14,10 +15,16 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import org.apache.lucene.util.BytesRefBuilder;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import tessera.index.Json;
+import tessera.index.search.Searcher;
+import tessera.index.search.request.SearchRequest;
 import tessera.store.log.Epoch;
 import tessera.store.log.LogId;
 import tessera.store.log.Position;
@@ -38,6 +45,44 @@ class SnapshotsTest {
   void close() {
     assertThat(rig.damage).isEmpty();
     rig.close();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 1", "2, 0"})
+  void mostAnswersAsTheClustersLastReleaseDidUntilAReindex(int release, int matches) {
+    rig.formats = new Formats(release, release, 3 + release, release);
+    rig.schema = Rig.SCHEMA.changedBy("{\"analysis\":1}");
+    rig.lead();
+    var lines = new StringBuilder("{\"put\":{\"id\":\"y\",\"title\":\"blue kettle\"}}\n");
+    for (int n = 0; n < 12; n++) {
+      lines.append("{\"put\":{\"id\":%d,\"title\":\"red kettle\"}}\n".formatted(n));
+    }
+    rig.save(lines.toString());
+    assertThat(mostWithinAFilter()).isEqualTo(matches);
+
+    Formats newest = Formats.Range.THIS_RELEASE.newest();
+    rig.writer.reconfigure(new ConfigChange.RaiseFormats(newest), _ -> {});
+    rig.rest();
+    assertThat(rig.store.config().orElseThrow().formats()).isEqualTo(newest);
+    assertThat(mostWithinAFilter()).isEqualTo(matches);
+    rig.restart();
+    rig.lead().save(Rig.put("z", 1));
+    assertThat(mostWithinAFilter()).isEqualTo(matches);
+
+    rig.writer.reconfigure(new ConfigChange.Reindex("{}"), _ -> {});
+    rig.rest();
+    assertThat(mostWithinAFilter()).isZero();
+  }
+
+  private int mostWithinAFilter() {
+    String body = "{\"q\":\"red kettle\",\"match\":\"most\",\"filter\":{\"id\":\"y\"}}";
+    var json = new BytesRefBuilder();
+    try (Snapshot newest = rig.store.snapshots().newest()) {
+      var request = SearchRequest.parse(Json.read(body.getBytes(UTF_8)), newest.index().schema());
+      var _ = new Searcher().search(newest.index(), request, null, () -> {}, json);
+    }
+    return Integer.parseInt(
+        json.get().utf8ToString().replaceFirst(".*\"total\":\\{\"value\":(\\d+).*", "$1"));
   }
 
   @Test

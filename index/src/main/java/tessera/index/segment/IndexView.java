@@ -10,9 +10,19 @@ import tessera.index.text.Synonyms;
  * All that a read needs of one snapshot. Each id is live in at most one segment; largest first.
  *
  * @param derived what searches keep about the whole index, which its snapshots share
+ * @param countsWithinFilters whether {@code most} gives up words by the matches that pass the
+ *     filters
  */
 public record IndexView(
-    Schema schema, List<LiveSegment> segments, Synonyms synonyms, Derived derived) {
+    Schema schema,
+    List<LiveSegment> segments,
+    Synonyms synonyms,
+    Derived derived,
+    boolean countsWithinFilters) {
+  public IndexView(Schema schema, List<LiveSegment> segments, Synonyms synonyms, Derived derived) {
+    this(schema, segments, synonyms, derived, false);
+  }
+
   public IndexView(Schema schema, List<LiveSegment> segments, Synonyms synonyms) {
     this(schema, segments, synonyms, new Derived());
   }
@@ -23,7 +33,7 @@ public record IndexView(
 
   /** The same snapshot, through other readers of its segments. */
   public IndexView with(List<LiveSegment> readers) {
-    return new IndexView(schema, readers, synonyms, derived);
+    return new IndexView(schema, readers, synonyms, derived, countsWithinFilters);
   }
 
   /** False if a search may have to wait for the disk before it has found its hits. */

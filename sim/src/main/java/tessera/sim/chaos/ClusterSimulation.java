@@ -75,6 +75,8 @@ public final class ClusterSimulation {
     Clients clients = new Clients(cluster);
     if (rollout == null) {
       clients.allowDependentLines();
+    } else {
+      clients.noteFirstRelease();
     }
     Storm storm = new Storm(cluster, clients);
     storm.start();

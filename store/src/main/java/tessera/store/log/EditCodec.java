@@ -33,6 +33,7 @@ import tessera.store.part.PartId;
  * EPOCH   = 5 jump:i8
  * GROUP   = 6 bytes
  * MERGE   = 7 partId... part? rounds:part... positions patches         if it has rounds
+ * CONFIG  = 8 as 4                                                     if the log skipped format 2
  *
  * part      = partId length crc32c:i32 inline:i8
  * partId    = kind:i8 epoch number
@@ -48,6 +49,7 @@ public final class EditCodec {
   private static final byte EPOCH = 5;
   private static final byte GROUP = 6;
   private static final byte MERGE_WITH_ROUNDS = 7;
+  private static final byte CONFIG_PAST_SECOND_RELEASE = 8;
 
   private EditCodec() {}
 
@@ -79,7 +81,7 @@ public final class EditCodec {
       case COMMIT -> readCommit(in);
       case MERGE, MERGE_WITH_ROUNDS -> readMerge(in, type == MERGE_WITH_ROUNDS);
       case RECLAIM -> new Edit.Reclaim(new Position(in.readVLong()), in.readVLong());
-      case CONFIG -> new Edit.Configure(readConfig(in));
+      case CONFIG, CONFIG_PAST_SECOND_RELEASE -> new Edit.Configure(readConfig(in, type != CONFIG));
       case EPOCH -> new Edit.Lead(Jump.read(in));
       case GROUP -> new Edit.Group(Prefixed.bytes(in));
       default -> throw new IOException("unknown record type " + type);
@@ -148,7 +150,7 @@ public final class EditCodec {
 
   private static void writeConfig(DataOutput out, Config config) throws IOException {
     Limits limits = config.limits();
-    out.writeByte(CONFIG);
+    out.writeByte(config.skippedSecondRelease() == null ? CONFIG : CONFIG_PAST_SECOND_RELEASE);
     out.writeString(config.schema());
     out.writeVLong(config.schemaSince());
     out.writeString(Objects.requireNonNullElse(config.nextSchema(), ""));
@@ -167,7 +169,7 @@ public final class EditCodec {
     out.writeVInt(formats.analysis());
   }
 
-  private static Config readConfig(DataInput in) throws IOException {
+  private static Config readConfig(DataInput in, boolean skippedSecondRelease) throws IOException {
     String schema = Prefixed.text(in);
     long schemaSince = in.readVLong();
     String nextSchema = Prefixed.text(in);
@@ -183,7 +185,8 @@ public final class EditCodec {
             in.readVLong(),
             in.readVInt(),
             Duration.ofNanos(in.readVLong())),
-        new Formats(in.readVInt(), in.readVInt(), in.readVInt(), in.readVInt()));
+        new Formats(in.readVInt(), in.readVInt(), in.readVInt(), in.readVInt()),
+        skippedSecondRelease);
   }
 
   private static void writePart(DataOutput out, Optional<Part> part) throws IOException {

@@ -44,7 +44,8 @@ public final class State {
             manifest.schema(),
             manifest.segments().stream().map(StoredSegment::live).toList(),
             manifest.synonyms(),
-            derived);
+            derived,
+            manifest.config().isFromFirstRelease() && !manifest.schema().analysis().isExtended());
   }
 
   public Manifest manifest() {

@@ -28,6 +28,7 @@ public final class Checker {
     this.threads = threads;
     this.oracle = new Oracle(rules.schema(), history.schemaChanges());
     oracle.holdNoPatchesAt(history.seqsOfEarlierReleases());
+    oracle.setFromFirstRelease(history.isFromFirstRelease());
     history.synonymChanges().forEach(change -> oracle.setSynonyms(change.rules(), change.seq()));
   }
 

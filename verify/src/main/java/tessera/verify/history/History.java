@@ -32,6 +32,7 @@ public final class History {
   /** The batch of this seq was applied by an earlier release, which holds no patch for its put. */
   public record ByEarlierRelease(long seq) {}
 
+  private volatile boolean isFromFirstRelease;
   private final Queue<ByEarlierRelease> byEarlierReleases = new ConcurrentLinkedQueue<>();
   private final Queue<SynonymChange> synonymChanges = new ConcurrentLinkedQueue<>();
   private final Queue<SchemaChange> schemaChanges = new ConcurrentLinkedQueue<>();
@@ -69,6 +70,15 @@ public final class History {
 
   public void add(ByEarlierRelease batch) {
     byEarlierReleases.add(batch);
+  }
+
+  /** The first release made the cluster, and the second never ran it. */
+  public void noteFirstRelease() {
+    isFromFirstRelease = true;
+  }
+
+  public boolean isFromFirstRelease() {
+    return isFromFirstRelease;
   }
 
   public Set<Long> seqsOfEarlierReleases() {

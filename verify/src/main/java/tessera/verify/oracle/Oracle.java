@@ -79,6 +79,7 @@ public final class Oracle {
   private final List<Versions> byNumber = new ArrayList<>();
   private final NavigableMap<Long, JsonNode> synonymsBySeq = new TreeMap<>();
   private final Set<Long> seqsThatHoldNoPatch = new HashSet<>();
+  private boolean isFromFirstRelease;
   private long seq;
 
   public Oracle(Schema schema) {
@@ -110,6 +111,11 @@ public final class Oracle {
   /** These batches forget a versioned patch of an absent listing, as earlier releases did. */
   public void holdNoPatchesAt(Set<Long> seqs) {
     seqsThatHoldNoPatch.addAll(seqs);
+  }
+
+  /** Until a re-index, such a cluster counts the matches of {@code most} within the filters. */
+  public void setFromFirstRelease(boolean is) {
+    isFromFirstRelease = is;
   }
 
   public Schema schemaAt(long snapshot) {
@@ -385,7 +391,8 @@ public final class Oracle {
         rules == null ? MissingNode.getInstance() : rules.getValue(),
         schema,
         vocabulary,
-        new Snapshot(snapshot, others));
+        new Snapshot(snapshot, others),
+        isFromFirstRelease && !schema.analysis().isExtended());
   }
 
   private Line line(ObjectNode line) {

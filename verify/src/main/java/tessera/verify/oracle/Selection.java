@@ -23,6 +23,7 @@ final class Selection {
   private final Wording wording;
   private final List<Wanted> words;
   private final boolean most;
+  private final boolean countsWithinFilters;
   private final Analysis analysis;
 
   /** Once a word is given up, more are until so many listings have the rest. */
@@ -38,7 +39,9 @@ final class Selection {
       JsonNode synonyms,
       Schema schema,
       Vocabulary vocabulary,
-      Listings listings) {
+      Listings listings,
+      boolean countsWithinFilters) {
+    this.countsWithinFilters = countsWithinFilters;
     this.vocabulary = vocabulary;
     searchedFields = schema.fields().stream().filter(Field::searched).toList();
     headlineFields = searchedFields.stream().filter(Field::headline).toList();
@@ -105,7 +108,8 @@ final class Selection {
 
   /** Takes every listing that might match. */
   List<Match> select(Stream<Item> candidates) {
-    List<Item> items = candidates.toList();
+    List<Item> items =
+        candidates.filter(item -> !countsWithinFilters || holdsForAll(item)).toList();
     int mayLack = most ? wordsGivenUp(items) : 0;
     return items.stream()
         .filter(item -> holdsForAll(item) && (words.isEmpty() || lacked(item) <= mayLack))
@@ -113,7 +117,7 @@ final class Selection {
         .toList();
   }
 
-  /** The filters have no say in this, so they can only take matches away. */
+  /** Where the filters have no say in this, they can only take matches away. */
   private int wordsGivenUp(List<Item> items) {
     return givenUpFor(ENOUGH_MATCHES, items) == 0 ? 0 : givenUpFor(candidates, items);
   }

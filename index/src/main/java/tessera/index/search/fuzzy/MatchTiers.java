@@ -195,7 +195,7 @@ public final class MatchTiers {
    * lack fewer. A search that has enough under its filters has enough without, so it never asks.
    */
   private boolean mayLack(int missing) {
-    if (!query.isFiltered()) {
+    if (!query.isFiltered() || view.countsWithinFilters()) {
       return true;
     }
     MatchTiers all = unfiltered();
