@@ -11,7 +11,7 @@ newest patch. It came after that patch, so this is an order in which the operati
 
 Two other ways were rejected. Dropping the values and keeping the versions lets a late put make a listing that lacks a member which both put and patch had. Dropping the fields' versions too lets an older value undo a newer.
 
-**Test.** `ExpiringDataTest.deletingListingsThatPatchesMadeLargeFreesTheirRoom` fails without the fix.
+**Test.** `ExpiringDataTest.deletingListingsThatPatchesMadeLargeFreesTheirRoom` fails without the fix. In the tester's script 60 MiB fall to 35, and puts are taken.
 
 **Cost.** In that one case a delete without a version changes the versions, and a put that is not newer than the last patch is answered `stale`, where it would have brought the listing back.
 A versioned delete that is older than the patches must still hold their values. A newer one frees them.

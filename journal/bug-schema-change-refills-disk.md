@@ -12,6 +12,6 @@ on a disk that is not short; by the code, that one waited for ever. A disk that 
 
 Giving up at the third failure was considered. But three failures take 3 s, while the inputs of earlier rewrites stay for a lease, so changes that fit would have been given up.
 
-**Test.** `SmallDiskTest.soIsOneWhoseFirstRewriteNeverFits` fails without the fix.
+**Test.** `SmallDiskTest.soIsOneWhoseFirstRewriteNeverFits` fails without the fix. In the tester's script the change was given up after 15 s, and 24 patches were refused in the first 7.
 
-**Cost.** The first such rewrite still fills the disk for a moment, and a new primary learns the multiple anew. The multiple is rounded up, so a change that would barely fit may be given up.
+**Cost.** The first such rewrites still stop the writes while they run, and a new primary learns the multiple anew. The multiple is rounded up, so a change that would barely fit may be given up.

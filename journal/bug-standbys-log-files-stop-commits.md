@@ -21,7 +21,8 @@ and a delete was refused. A merge takes the margin only if no other room is abou
 **Wrong guess.** Having every node leave its log files a margin before it is short changed many runs, and was not needed.
 
 **Tests.** `SmallDiskTest.soDoesOneWhoseStandbysKeepLogFilesThatThePrimaryDoesNot` failed before, with a primary that was restarted and with one that was copied. The tester's script holds.
-`FullDiskTest.aQuotaIsLearntWhenItIsMetAndForgottenWhenItIsRaised` was changed. It took the first estimate of a quota to be exact, but here that was 22 KiB low, and the probe rightly found the rest. It fills again after the first probe, and asserts what it did.
+`FullDiskTest.aQuotaIsLearntWhenItIsMetAndForgottenWhenItIsRaised` was changed. It took the first estimate of a quota to be exact, but here that was 22 KiB low, and the probe rightly found the rest. It asserts at every tick that the first probe keeps the quota to within 32 KiB, fills that, and then asserts what it did before.
+A first rewrite of it only filled again, which a model reviewer found too weak. This one fails if the probe leaves out the error of the estimate.
 
 **Cost.** One more member in a report, which earlier releases ignore and do not send. Within a log file or two of a full disk, puts may be refused for a moment while a standby has yet to delete such a file. Speed was not measured.
 

@@ -88,10 +88,18 @@ class FullDiskTest {
   void aQuotaIsLearntWhenItIsMetAndForgottenWhenItIsRaised() {
     primary.quota.hideLimit();
     primary.quota.leaveFree(400 << 10);
-    int listings = fillFrom(0);
-    // A quota is learnt only to within the write that met it. The first probe finds the rest.
-    primary.loop.pass(Duration.ofMinutes(1));
-    listings = fillFrom(listings);
+    int underEstimate = fillFrom(0);
+    StoreStats first = primary.store.stats();
+    assertThat(first.shortOfDisk()).isTrue();
+    // A quota is learnt only to within the write that met it. The first probe finds just the rest.
+    long writeBytes = 32 << 10;
+    for (int tick = 0; tick < 240; tick++) {
+      primary.loop.pass(Duration.ofMillis(250));
+      assertThat(primary.store.stats().freeBytes()).isLessThan(first.freeBytes() + writeBytes);
+    }
+    assertThat(primary.store.stats().freeBytes()).isGreaterThanOrEqualTo(first.freeBytes());
+    int listings = fillFrom(underEstimate);
+    assertThat(primary.store.stats().diskBytes()).isLessThan(first.diskBytes() + writeBytes);
     // The probes of these minutes must find that the quota is still there.
     for (int minute = 0; minute < 3; minute++) {
       assertThat(primary.store.stats().freeBytes()).isLessThan(200 << 10);
