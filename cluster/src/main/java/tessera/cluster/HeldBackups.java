@@ -33,6 +33,7 @@ final class HeldBackups {
   private final Self self;
   private final Reads reads;
   private final Map<Long, Held> held = new TreeMap<>();
+  private int beginning;
 
   HeldBackups(Self self, Reads reads) {
     this.self = self;
@@ -47,7 +48,7 @@ final class HeldBackups {
             caughtUp -> {
               caughtUp.close();
               CompletableFuture<Started> result = new CompletableFuture<>();
-              self.loop().execute(() -> self.store().backUp(made -> hold(made, result)));
+              self.loop().execute(() -> begin(result));
               return result;
             });
   }
@@ -56,17 +57,25 @@ final class HeldBackups {
     return held.containsKey(id);
   }
 
-  private void hold(Optional<Backup> made, CompletableFuture<Started> result) {
-    if (made.isEmpty()) {
-      result.completeExceptionally(
-          Code.UNAVAILABLE.because("this node is short of disk or is copying; ask another"));
-    } else if (held.size() == MOST) {
-      made.get().release();
+  /** The limit is checked first, since an image is as large as a checkpoint. */
+  private void begin(CompletableFuture<Started> result) {
+    if (held.size() + beginning < MOST) {
+      beginning++;
+      self.store().backUp(made -> hold(made, result));
+    } else {
       result.completeExceptionally(
           Code.OVERLOADED.because(
               "this node is already sending "
                   + MOST
                   + " backups; one whose client has died lapses in a minute"));
+    }
+  }
+
+  private void hold(Optional<Backup> made, CompletableFuture<Started> result) {
+    beginning--;
+    if (made.isEmpty()) {
+      result.completeExceptionally(
+          Code.UNAVAILABLE.because("this node is short of disk or is copying; ask another"));
     } else {
       long id = self.nextId();
       held.put(id, new Held(made.get(), self.now()));

@@ -363,14 +363,15 @@ public final class Store implements AutoCloseable {
    * reclaimed.
    */
   public void image(Consumer<Optional<Image>> done) {
-    upkeep.image(done);
+    upkeep.image(/* isForPeer= */ true, done);
   }
 
   /** As {@link #image}, but its blobs stay until the backup is released. */
   public void backUp(Consumer<Optional<Backup>> done) {
     Manifest manifest = ledger().committed();
     Lease meanwhile = new Lease(manifest.files());
-    image(
+    upkeep.image(
+        /* isForPeer= */ false,
         made -> {
           done.accept(
               made.filter(image -> blobs.holds(image.checkpoint()))
@@ -554,7 +555,7 @@ public final class Store implements AutoCloseable {
         newest.segments().size(),
         merges,
         host.directory().usedBytes() + host.room().ballastBytes() + identity.sizeBytes(),
-        kept.pinnedBytes(),
+        upkeep.pinnedBytes(),
         host.room().freeBytes(),
         isShortOfDisk());
   }

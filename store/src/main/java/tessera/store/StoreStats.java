@@ -4,7 +4,7 @@ package tessera.store;
  * A store's figures.
  *
  * @param merges installed since this process started
- * @param pinnedBytes segments and log that only older snapshots need
+ * @param pinnedBytes files that only older snapshots need, or that wait for a checkpoint
  * @param shortOfDisk whether it would take only deletes, as a primary
  */
 public record StoreStats(

@@ -9,6 +9,8 @@ import java.util.HexFormat;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import tessera.store.env.Loop.Lane;
+import tessera.store.log.Position;
 import tessera.store.read.Snapshot;
 
 /** What the newest state does not need stays within its limits. */
@@ -27,6 +29,45 @@ class DeadFilesTest {
         }
         assertThat(pinned.isRevoked()).isTrue();
       }
+    }
+  }
+
+  @Test
+  void whatWaitsForACheckpointCountsAsPinnedAndTowardsTheLimit(@TempDir Path home) {
+    long limitBytes = 1 << 20;
+    Duration hour = Duration.ofHours(1);
+    try (Rig rig = new Rig(home)) {
+      rig.tuning = new Tuning(Duration.ofMillis(25), 32 << 10, 16 << 10, 4, 64 << 20);
+      rig.restart();
+      rig.lead(new Limits(hour, hour, hour, limitBytes, 1), false);
+      for (int i = 0; i < 300; i++) {
+        rig.save(puts(i % 8 * 100, 100, i));
+        rig.writer.reclaim(Position.START);
+        rig.loop.settle();
+        assertThat(rig.store.stats().pinnedBytes()).isLessThanOrEqualTo(limitBytes);
+      }
+
+      rig.loop.holdUp(Lane.UPKEEP);
+      rig.writer.reclaim(rig.store.committed().position());
+      rig.loop.settle();
+      assertThat(rig.store.stats().pinnedBytes()).isGreaterThan(limitBytes / 2);
+      rig.loop.letGo(Lane.UPKEEP);
+      rig.rest();
+      assertThat(rig.store.stats().pinnedBytes()).isZero();
+    }
+  }
+
+  @Test
+  void theImagesOfBackupsThatHaveEndedDoNotStayWithTheirSnapshots(@TempDir Path home) {
+    try (Rig rig = new Rig(home)) {
+      rig.lead();
+      for (int stock = 0; stock < 10; stock++) {
+        rig.save(puts(0, 10, stock));
+        rig.store.backUp(made -> made.orElseThrow().release());
+        rig.loop.settle();
+      }
+      rig.loop.pass(Duration.ofSeconds(2));
+      assertThat(rig.files("image")).hasSizeLessThan(2);
     }
   }
 

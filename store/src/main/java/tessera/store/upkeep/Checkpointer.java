@@ -61,14 +61,14 @@ final class Checkpointer {
   }
 
   /** Writes a checkpoint of the oldest kept state, if that is worth it or room is short. */
-  void consider(Manifest oldest, boolean urgent) {
+  void consider(Manifest oldest, long snapshotBytes, boolean urgent) {
     long garbageBytes = garbageBytes(oldest);
     if (writing || garbageBytes == 0) {
       return;
     }
     long intervalNanos = MIN_INTERVAL.toNanos() + durable.sizeBytes() * NANOS_PER_BYTE;
     if (urgent
-        || garbageBytes >= enoughBytes(oldest.config().limits())
+        || garbageBytes >= enoughBytes(oldest.config().limits(), snapshotBytes)
         || host.jobs().nanos() - lastNanos >= intervalNanos) {
       force(oldest);
     }
@@ -101,16 +101,18 @@ final class Checkpointer {
   }
 
   /**
-   * What only the checkpoint keeps comes on top of what is pinned, so it is held to a quarter of
-   * that limit. But a checkpoint that frees less than its own size gains no room.
+   * What only the checkpoint keeps may take half of what snapshots leave of the limit, and a
+   * quarter of it at most. But a checkpoint that frees less than its own size gains no room.
    */
-  private long enoughBytes(Limits limits) {
+  private long enoughBytes(Limits limits, long snapshotBytes) {
     long pinnedLimit =
         limits.maxPinnedBytes() > 0
             ? limits.maxPinnedBytes()
             : host.room().freeBytes() / Math.max(1, limits.nodesPerDisk()) / 2;
     long thrifty = Math.max(host.tuning().checkpointBytes(), MIN_YIELD * durable.sizeBytes());
-    return Math.min(thrifty, Math.max(pinnedLimit / 4, durable.sizeBytes()));
+    long roomBytes =
+        Math.clamp((pinnedLimit - snapshotBytes) / 2, pinnedLimit / 16, pinnedLimit / 4);
+    return Math.min(thrifty, Math.max(roomBytes, durable.sizeBytes()));
   }
 
   private void write(Manifest manifest, boolean firstTry) {

@@ -5,8 +5,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import tessera.store.Blob;
 import tessera.store.Image;
@@ -24,12 +26,16 @@ import tessera.store.manifest.Manifest;
 import tessera.store.part.Part;
 import tessera.store.part.PartId;
 
-/** The images that this node has made for others. Each lasts as long as its state is kept. */
+/**
+ * The images that this node has made for others. A peer's lasts as long as its state is kept. A
+ * backup holds its own files, so its image lasts only while its state is the newest.
+ */
 final class Images {
   private final Host host;
   private final BlobStore blobs;
   private final NavigableMap<Position, Made> made = new TreeMap<>();
   private final Map<Position, List<Consumer<Optional<Image>>>> making = new HashMap<>();
+  private final NavigableSet<Position> forPeers = new TreeSet<>();
   private volatile boolean stopped;
 
   private record Made(Manifest manifest, Image image) {}
@@ -44,7 +50,10 @@ final class Images {
     return new PartId(PartId.Kind.IMAGE, at.epoch(), at.position().value());
   }
 
-  void make(Manifest manifest, Consumer<Optional<Image>> done) {
+  void make(Manifest manifest, boolean isForPeer, Consumer<Optional<Image>> done) {
+    if (isForPeer) {
+      forPeers.add(manifest.position());
+    }
     Optional<Image> ready = Optional.ofNullable(made.get(manifest.position())).map(Made::image);
     if (ready.isPresent() || !manifest.isReadable()) {
       host.jobs().later(() -> done.accept(ready));
@@ -62,11 +71,17 @@ final class Images {
     }
   }
 
-  /** Drops the images of states before this one, and gives the names of the others' own blobs. */
-  List<String> retainFrom(Position oldest) {
-    Map<Position, Made> reclaimed = made.headMap(oldest);
-    if (!reclaimed.isEmpty()) {
-      reclaimed.clear();
+  /** The size of the images of states before the newest. */
+  long bytesBefore(Position newest) {
+    return made.headMap(newest).values().stream()
+        .mapToLong(each -> each.image.checkpoint().lengthBytes())
+        .sum();
+  }
+
+  /** Drops the images that are of no more use, and gives the names of the others' own blobs. */
+  List<String> retainFrom(Position oldest, Position newest) {
+    forPeers.headSet(oldest).clear();
+    if (made.headMap(newest).keySet().retainAll(forPeers)) {
       lend();
     }
     return made.values().stream().map(each -> idOf(each.image.at()).name()).toList();

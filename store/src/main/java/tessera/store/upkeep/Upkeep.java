@@ -95,11 +95,18 @@ public final class Upkeep implements Holdings {
 
   /** The ledger has committed further records. */
   public void onCommit() {
-    kept.oldest().ifPresent(oldest -> checkpointer.consider(oldest, false));
+    kept.oldest().ifPresent(oldest -> checkpointer.consider(oldest, kept.pinnedBytes(), false));
   }
 
-  public void image(Consumer<Optional<Image>> done) {
-    images.make(ledger.committed(), done);
+  /** The files that neither the newest state nor a backup needs, whatever else keeps them. */
+  public long pinnedBytes() {
+    return kept.pinnedBytes()
+        + kept.oldest().map(checkpointer::garbageBytes).orElse(0L)
+        + images.bytesBefore(ledger.committed().position());
+  }
+
+  public void image(boolean isForPeer, Consumer<Optional<Image>> done) {
+    images.make(ledger.committed(), isForPeer, done);
   }
 
   /**
@@ -195,7 +202,7 @@ public final class Upkeep implements Holdings {
         wanted
             || (settled && (host.room().isCramped() || crowding > CROWDED))
             || kept.oldest().filter(checkpointer::holdsMemory).isPresent();
-    kept.oldest().ifPresent(oldest -> checkpointer.consider(oldest, urgent));
+    kept.oldest().ifPresent(oldest -> checkpointer.consider(oldest, kept.pinnedBytes(), urgent));
   }
 
   private void dropOlderHalf() {
@@ -217,7 +224,7 @@ public final class Upkeep implements Holdings {
   private void sweep() {
     Position oldest = kept.oldest().map(Manifest::position).orElse(Position.START);
     Set<DataFile> needed = new HashSet<>(ledger.log().files());
-    Set<String> named = new HashSet<>(images.retainFrom(oldest));
+    Set<String> named = new HashSet<>(images.retainFrom(oldest, ledger.committed().position()));
     for (DataFile file : checkpointer.durable().files()) {
       needed.add(file);
       named.add(file.name());

@@ -224,7 +224,7 @@ public final class EpochWriter implements Writer {
   private void explainIfForced(Manifest point, Position unused, ReclaimPolicy policy) {
     boolean forced = point.position().isAfter(unused);
     if (forced && !forcingReclaims) {
-      boolean tooLarge = kept.pinnedBytes() > policy.maxPinnedBytes();
+      boolean tooLarge = kept.pinnedBytes() > policy.maxSnapshotBytes();
       LOG.warn(
           "Expiring pins: snapshots before {} are still leased, but {}",
           point.seq(),

@@ -34,6 +34,11 @@ public record ReclaimPolicy(Duration maxAge, long maxPinnedBytes) {
         .ifPresent(point -> kept.revokeBefore(point.position()));
   }
 
+  /** The rest of the limit is for what has been reclaimed, and waits for a checkpoint. */
+  long maxSnapshotBytes() {
+    return maxPinnedBytes - maxPinnedBytes / 8;
+  }
+
   private Optional<Manifest> due(KeptStates kept, Manifest newest, long nowNanos) {
     return choose(kept.states(), newest, Position.START, nowNanos, newest.servedMillis());
   }
@@ -56,7 +61,7 @@ public record ReclaimPolicy(Duration maxAge, long maxPinnedBytes) {
           nowNanos - state.publishedNanos() >= maxAge.toNanos()
               || !manifest.position().isAfter(aged);
       boolean olderAreTooLarge = overLimit;
-      overLimit = newest.turnoverBytes() - manifest.turnoverBytes() > maxPinnedBytes;
+      overLimit = newest.turnoverBytes() - manifest.turnoverBytes() > maxSnapshotBytes();
       if (!olderAreUnused && !olderAreTooOld && !olderAreTooLarge && !overLimit) {
         break;
       }
