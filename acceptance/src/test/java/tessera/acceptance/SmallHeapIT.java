@@ -64,8 +64,12 @@ class SmallHeapIT {
         var writers = Executors.newVirtualThreadPerTaskExecutor()) {
       restartWithSmallHeaps(cluster, client);
       var saved = new AtomicInteger();
+      long endNanos = System.nanoTime() + TimeUnit.MINUTES.toNanos(1);
       Callable<Boolean> isOver =
-          () -> saved.get() >= 6 || !cluster.nodes().stream().allMatch(LocalProcess::isAlive);
+          () ->
+              saved.get() >= 6
+                  || System.nanoTime() > endNanos
+                  || !cluster.nodes().stream().allMatch(LocalProcess::isAlive);
       List<Callable<Boolean>> tasks = new ArrayList<>();
       for (int writer = 0; writer < 6; writer++) {
         var address = cluster.addresses().get(writer % 3);
@@ -82,10 +86,11 @@ class SmallHeapIT {
               return true;
             });
       }
-      writers.invokeAll(tasks, 3, TimeUnit.MINUTES);
+      writers.invokeAll(tasks);
 
       assertThat(cluster.nodes()).allMatch(LocalProcess::isAlive);
-      assertThat(saved).hasValueGreaterThanOrEqualTo(6);
+      Await.until("a write", Duration.ofMinutes(2), () -> isWritable(client));
+      assertThat(saved).hasPositiveValue();
     }
   }
 

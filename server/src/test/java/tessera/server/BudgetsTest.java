@@ -66,7 +66,7 @@ class BudgetsTest extends ServerFixture {
   }
 
   @ParameterizedTest
-  @ValueSource(longs = {512, 768, 1023, 1 << 10, 2 << 10, 4 << 10, 32 << 10})
+  @ValueSource(longs = {512, 768, 1023, 1 << 10, 1536, 2 << 10, 4 << 10, 32 << 10, 512 << 10})
   void allThatRequestsIndexingAndCachesMayHoldFitsTheSmallestDefaultHeapAndLargerOnes(
       long heapMib) {
     var heap = new HeapBudget(heapMib << 20);
@@ -79,7 +79,7 @@ class BudgetsTest extends ServerFixture {
     long caches = facets + heap.matchCacheBytes() + heap.keptCountsBytes() + heap.recipeBytes();
     long lasting = caches + heap.snapshotBytes() + Log.MAX_CACHED_BYTES;
     assertThat(heap.ledgerBytes() + http.unledgeredBytes(heap) + searches + lasting)
-        .isLessThan(heap.heapBytes());
+        .isLessThan(heapMib < 32 << 10 ? heap.heapBytes() : heap.heapBytes() / 10 * 9);
   }
 
   @Test

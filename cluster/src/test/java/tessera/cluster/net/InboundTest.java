@@ -11,6 +11,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.LongAdder;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import tessera.cluster.env.Message.Forward;
 import tessera.cluster.env.Network.Envelope;
@@ -28,6 +29,11 @@ class InboundTest {
   private final EmbeddedChannel channel =
       new EmbeddedChannel(
           new Inbound(CODEC, Runnable::run, received::add, new LongAdder(), () -> {}));
+
+  @BeforeEach
+  void stopTheClock() {
+    channel.freezeTime();
+  }
 
   @AfterEach
   void allIsGivenBack() {

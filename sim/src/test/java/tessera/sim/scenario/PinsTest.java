@@ -414,6 +414,19 @@ class PinsTest extends Scenario {
   }
 
   @Test
+  void snapshotsThatAreBeingReadStayEvenIfTheyAloneOutgrowTheirShare() {
+    Layout layout = Layout.of(3).with(new Limits(ofSeconds(5), LEASE, FOR_EVER, 0, 1));
+    start(layout.with(layout.tuning().withSnapshotHeapBytes(64 << 10)));
+    List<Snapshot> scans =
+        IntStream.range(0, 40)
+            .mapToObj(n -> cluster.read(s1, after(cluster.save("scanned" + n).token())))
+            .toList();
+
+    assertThat(scans).as("snapshots that are being read").noneMatch(Snapshot::isRevoked);
+    scans.forEach(Snapshot::close);
+  }
+
+  @Test
   void aSlowCopyPinsItsImageAndSoEndsUnderWrites() {
     start(4, FOR_EVER, 0);
     r.wipe();
