@@ -23,6 +23,7 @@ A backup's image, which is as large as a checkpoint, was written before the limi
 ## Test
 
 `whatWaitsForACheckpointCountsAsPinnedAndTowardsTheLimit` and `theImagesOfBackupsThatHaveEndedDoNotStayWithTheirSnapshots` failed before the second step. The order of the backup's check has no test of its own.
+The tester's script, with a checkpoint of about a third of its limit of 256 MiB, then saw up to 359 MiB of log and dead segments, and `pinned_bytes` up to 307 MiB.
 
 `DeadFilesTest.aLargeCheckpointDoesNotKeepFilesFarPastTheLimitOnPinnedBytes` fails without the fix. The rule about journals has no test of its own.
 
