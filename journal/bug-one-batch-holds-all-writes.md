@@ -39,15 +39,16 @@ That mended deletes, and hardly helped patches: every node's loop applies each o
 
 The longest wait of another seller's write, from sending to searchable, beside a batch on a million short listings. From runs of the tester's script on a shared machine, whose load differed.
 
-| batch | before | draft alone | both |
-| --- | --- | --- | --- |
-| set a number | 1.8 s | 1.9 s | 1.5 to 3.5 s |
-| add to a number | 1.8 s | 1.3 s | 0.5 to 1.4 s |
-| set a number, with a version | 2.2 s | 1.7 s | 1.0 to 1.1 s |
-| set a keyword | 0.4 s | 0.2 s | 0.2 to 0.4 s |
-| delete, with a version | 1.1 s | 0.3 s | 0.7 to 1.1 s |
+| batch | before | draft alone | both | both, on an overloaded machine |
+| --- | --- | --- | --- | --- |
+| set a number | 1.8 s | 1.9 s | 0.7 s | 1.5 to 3.5 s |
+| add to a number | 1.8 s | 1.3 s | 0.1 s | 0.5 to 1.4 s |
+| set a number, with a version | 2.2 s | 1.7 s | 0.5 s | 1.0 to 1.1 s |
+| set a keyword | 0.4 s | 0.2 s | 0.1 s | 0.2 to 0.4 s |
+| delete, with a version | 1.1 s | 0.3 s | 0.6 s | 0.7 to 1.1 s |
 
-The last column had three times as many runnable threads as cores. Its worst wait, in the one run that logged them, was pauses of the collector.
+The last column had about three runnable threads for each core, and failed the script's limit of 1 s. The run with 3.5 s also had a takeover. In one run that logged the collector, the longest wait was its pauses.
+Four million listings were not tried.
 
 | tried or weighed | result |
 | --- | --- |
@@ -56,6 +57,6 @@ The last column had three times as many runnable threads as cores. Its worst wai
 | Trust the ids alone | Wrong. Any flush sweeps expired rows, and a listing that was put again can still have one. The draft would have removed it a second time; `anExpiredRowThatIsSweptMeanwhileIsNotRemovedTwice` showed that before it was mended. |
 | Apply overlays ahead on every node | It needs a new kind of record and journals that can be forked. Not attempted. |
 
-**Test.** `BulkDraftTest` runs six kinds of batch at two sizes, with random writes, small filters and merges passing each. Listings, rows and answers must equal those of a store that ran it last, on a replica too.
+**Test.** `BulkDraftTest` runs six kinds of batch at two sizes, with random writes, small filters and merges passing each. Listings, rows and answers must equal those of a store that ran it last, on a replica too. It failed without drafts, without the noting of ids, and without the holding of merges.
 
-**Cost.** A patch of numbers in over 262,144 listings takes as long as one of text, several times what it did, and needs disk for three times their size meanwhile. Large batches are drafted one at a time. Their deletes are kept up to 5 s longer.
+**Cost.** A patch of numbers in over 262,144 listings takes as long as one of text, 6 to 10 s for a million where it took 2, and needs disk for three times their size meanwhile. Large batches are drafted one at a time. Their deletes are kept up to 5 s longer.
