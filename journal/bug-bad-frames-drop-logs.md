@@ -13,6 +13,10 @@ the gap exactly, and writes the frames. They are then ordinary damaged records. 
 
 The other way was to let such a node testify how far its log had gone, and count it as a witness if another log reached as far. That changes the rules of evidence, and still loses the later records when only the damaged nodes have them.
 
+**A bug in this fix.** A later tester, a model, zeroed a file's first sector, which also holds the synced mark. Writing the frames removed the only sign of the loss, the still empty records passed for a torn tail, and
+10 of 30 acknowledged writes were gone. The scenario for that sector had missed it, since its third node had every write. A lost header is therefore written first, with the file's last sound record as its mark.
+`LostSectorTest.aFirstSectorThatTookTheSyncedMark…` failed before.
+
 **Tests.** `RecoveryTest.aDamagedFrameIsMendedFromItsRecord`, and `LostSectorTest`, of which six cases of seven failed before. An older test expected a node to cut its log at such a record. It does so only
 for the last one, and a second test shows an earlier one being asked for, and given up.
 

@@ -46,6 +46,23 @@ class LostSectorTest extends Scenario {
   }
 
   @Test
+  void aFirstSectorThatTookTheSyncedMarkWithItCostsNoLaterWrite() {
+    writeAndStop();
+    boot(p, s1, s2);
+    cluster.awaitHealthy();
+    cast();
+    for (int i = 0; i < 4; i++) {
+      cluster.save("shared" + i);
+    }
+    drop(logTo(s2));
+    cluster.save("last");
+    cluster.machines().forEach(Machine::kill);
+    List.of(p, s1).forEach(each -> zero(each, newestLogOf(each), 0));
+
+    assertRecoversWith("last");
+  }
+
+  @Test
   void soDoSectorsThatCannotBeRead() {
     List<Long> diskIds = writeAndStop();
     List.of(p, s1).forEach(each -> each.spoilSector(logOf(each), 0));
@@ -86,7 +103,18 @@ class LostSectorTest extends Scenario {
   }
 
   private static void zero(Machine machine, int sector) {
-    try (Disk.File file = machine.disk().open(logOf(machine)).orElseThrow()) {
+    zero(machine, logOf(machine), sector);
+  }
+
+  private static String newestLogOf(Machine machine) {
+    return machine.disk().list().stream()
+        .filter(name -> name.startsWith("log-"))
+        .max(Comparator.naturalOrder())
+        .orElseThrow();
+  }
+
+  private static void zero(Machine machine, String log, int sector) {
+    try (Disk.File file = machine.disk().open(log).orElseThrow()) {
       file.write((long) sector * SECTOR, MemorySegment.ofArray(new byte[SECTOR]));
       file.sync();
     }

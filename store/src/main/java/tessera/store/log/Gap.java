@@ -114,6 +114,7 @@ public final class Gap {
     if (offset != toOffset) {
       return false;
     }
+    file.restoreMark(toOffset);
     file.restoreFraming(List.of(records));
     file.file().sync();
     return true;

@@ -208,24 +208,56 @@ final class LogFile {
         && Layouts.wrap(file.salvage(magicOffset, Integer.BYTES)).getInt() == LogRecord.MAGIC) {
       return Optional.empty();
     }
-    for (long at = endOffset + 1; at + FRAME_BYTES <= file.length(); at += SEARCH_BYTES) {
+    return soundRecordFrom(endOffset + 1)
+        .flatMap(
+            next ->
+                Gap.Span.of(end(), next.record.previous())
+                    .filter(span -> span.last().position().value() < limit)
+                    .map(span -> new Gap(this, span, endOffset, next.frameOffset)));
+  }
+
+  /**
+   * Durably replaces a header that is lost. Every sound record from this offset on may have been
+   * synced, and without a mark any damage before those would pass for a torn tail.
+   */
+  void restoreMark(long soundFrom) {
+    if (HEADER.decode(file.salvage(0, HEADER.sizeBytes())).isPresent()) {
+      return;
+    }
+    long last = 0;
+    for (Optional<Found> found = soundRecordFrom(soundFrom);
+        found.isPresent();
+        found = soundRecordFrom(found.get().endOffset())) {
+      last = found.get().record.id().position().value();
+    }
+    file.overwrite(0, HEADER.encode(last));
+    file.sync();
+  }
+
+  private record Found(long frameOffset, LogRecord record) {
+    long endOffset() {
+      return frameOffset + FRAME_BYTES + record.bytes().length;
+    }
+  }
+
+  private Optional<Found> soundRecordFrom(long from) {
+    Optional<Found> found = soundRecordAt(from);
+    for (long at = from; found.isEmpty() && at + FRAME_BYTES <= file.length(); at += SEARCH_BYTES) {
       byte[] bytes =
           file.salvage(at, (int) Math.min(SEARCH_BYTES + FRAME_BYTES - 1, file.length() - at));
       ByteBuffer words = Layouts.wrap(bytes);
-      for (int i = 0; i + FRAME_BYTES <= bytes.length; i++) {
-        long offset = at + i;
-        Optional<LogRecord> found =
-            words.getInt(i + Integer.BYTES) == check(offset, words.getInt(i))
-                ? recordAt(offset, readableFrameLength(offset))
-                : Optional.empty();
-        if (found.isPresent()) {
-          return Gap.Span.of(end(), found.get().previous())
-              .filter(span -> span.last().position().value() < limit)
-              .map(span -> new Gap(this, span, endOffset, offset));
+      for (int i = 0; found.isEmpty() && i + FRAME_BYTES <= bytes.length; i++) {
+        if (words.getInt(i + Integer.BYTES) == check(at + i, words.getInt(i))) {
+          found = soundRecordAt(at + i);
         }
       }
     }
-    return Optional.empty();
+    return found;
+  }
+
+  private Optional<Found> soundRecordAt(long frameOffset) {
+    return recordAt(frameOffset, readableFrameLength(frameOffset))
+        .map(record -> new Found(frameOffset, record));
   }
 
   /** During recovery: the sound record that follows those accepted so far, if there is one. */
