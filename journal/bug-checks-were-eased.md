@@ -12,7 +12,7 @@
 
 Two further models read the tests that changed with log format 3. Of the six checks that they found eased, five were made as strict again at once: three of the text and of reads, `CellsTest` on a table that only looks like an export,
 and the weakening of a failed recovery's truncation by itself. The sixth is strict too. The simulator's `ForcedRecovery` emptied any node that stood aside and was ever damaged, whatever the refusal said.
-It follows each refusal's advice, fails on one that is untrue or comes twice, and empties only the node that names a lost piece, once it has checked that no running peer has a sound copy.
+It follows each refusal's advice, and checks that a node to which it is sent has the best log, and that one called silent is a machine that is off. It allows one refusal for silence and one for a takeover, whose cause it does not check. It empties only the node that names a lost piece, once it has checked that no running peer has a sound copy.
 
 The long runs that have not been repeated, and the waivers that the first release already had, are as they were.
 

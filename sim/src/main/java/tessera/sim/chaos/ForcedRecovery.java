@@ -21,6 +21,7 @@ import tessera.store.log.LogId;
 record ForcedRecovery(Cluster cluster) {
   private static final long SEQ_JUMP = 1L << 40;
   private static final Pattern ELSEWHERE = Pattern.compile("send the request to (\\w+)");
+  private static final String TAKEOVER = "a takeover has begun";
   private static final Pattern SILENT = Pattern.compile("^(.+) must answer ");
 
   void force(List<Token> acknowledged) {
@@ -51,7 +52,7 @@ record ForcedRecovery(Cluster cluster) {
     }
   }
 
-  /** Each refusal must be true, must have changed nothing, and may come only once from a node. */
+  /** A refusal must have changed nothing, and its advice must fit the world. */
   private void forceAsTheRefusalsAdvise() {
     Epoch before = cluster.coordinator().roster().epoch();
     Machine through = cluster.world().dice().pick(cluster.running());
@@ -62,13 +63,33 @@ record ForcedRecovery(Cluster cluster) {
         return;
       } catch (Refusal refusal) {
         if (cluster.coordinator().roster().epoch().isAfter(before)
-            || !refusals.add(through + ": " + refusal.detail())) {
+            || !refusals.add(kindOf(refusal.detail(), through))) {
           throw cluster.stuck("a forced recovery failed: " + refusal.detail());
         }
-        cluster.runFor(Duration.ofSeconds(1));
         through = follow(refusal.detail(), through);
+        cluster.runFor(Duration.ofSeconds(1));
       }
     }
+  }
+
+  /** Silence and a takeover each excuse one refusal in all, and any other text one from a node. */
+  private static String kindOf(String advice, Machine asked) {
+    return SILENT.matcher(advice).find()
+        ? "silence"
+        : advice.endsWith(TAKEOVER) ? TAKEOVER : asked + ": " + advice;
+  }
+
+  /** That node has the best log, and it is damaged, or the asked one is damaged or behind. */
+  private Machine requireReasonToSend(Machine asked, Machine named, String advice) {
+    LogId end = named.store().soundEnd().last();
+    boolean isBest =
+        cluster.running().stream()
+            .allMatch(each -> each.store().soundEnd().last().compareTo(end) <= 0);
+    boolean isBehind = named.store().retainedAfter().isAfter(asked.store().committed().position());
+    if (!isBest || (named.takesPart() && asked.takesPart() && !isBehind)) {
+      throw cluster.stuck("%s wrongly says: %s".formatted(asked, advice));
+    }
+    return named;
   }
 
   /** Does as a refusal says, and gives the node to ask next. */
@@ -76,14 +97,16 @@ record ForcedRecovery(Cluster cluster) {
     Matcher elsewhere = ELSEWHERE.matcher(advice);
     Matcher silent = SILENT.matcher(advice);
     if (elsewhere.find()) {
-      return cluster.machine(elsewhere.group(1));
+      return requireReasonToSend(asked, cluster.machine(elsewhere.group(1)), advice);
     } else if (advice.startsWith("no node that runs has a sound copy of ")) {
       giveUpDamagedLog(asked, advice);
     } else if (silent.find()) {
-      if (Stream.of(silent.group(1).split(" and ")).map(cluster::machine).anyMatch(Machine::isUp)) {
-        throw cluster.stuck("a node that is up was not heard: " + advice);
+      if (Stream.of(silent.group(1).split(" and "))
+          .map(cluster::machine)
+          .anyMatch(each -> each.isUp() || cluster.network().refuses(each.name()))) {
+        throw cluster.stuck("a node that is up, or plainly stopped, is called silent: " + advice);
       }
-    } else if (!advice.endsWith("a takeover has begun")) {
+    } else if (!advice.endsWith(TAKEOVER)) {
       // That one is for a node that has only now heard of the last claim.
       throw cluster.stuck("a forced recovery was refused: " + advice);
     }

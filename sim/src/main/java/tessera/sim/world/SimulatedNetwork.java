@@ -121,6 +121,10 @@ public final class SimulatedNetwork {
     endpoints.keySet().forEach(peer -> hintDisconnected(peer, address));
   }
 
+  public boolean refuses(String address) {
+    return refusing.contains(address);
+  }
+
   /** The machine is off, and nothing tells its peers. */
   public void unplug(String address) {
     endpoints.remove(address);
