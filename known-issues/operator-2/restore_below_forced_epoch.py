@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """A cluster that was restored yesterday has a forced recovery. The operator then restores the backup again, from the same directory with its
-restore-EPOCH file, on a machine whose clock is five minutes behind (libfaketime; set FAKETIME_LIB if it is not found). Later one node of the
+restore-EPOCH file, on a machine whose clock is 23 hours behind, so just past the first restore (libfaketime; set FAKETIME_LIB if it is not found). Later one node of the
 abandoned cluster starts on its old directory. --control: the clock is right.
 """
 from rig import *
@@ -46,7 +46,7 @@ def test(rig):
     abandoned = write(d.http(2), [{"put": {"id": "abandoned", "title": "kettle"}}])
     d.kill_all()
 
-    e = restored("second", "+0" if CONTROL else "-5m")
+    e = restored("second", "+0" if CONTROL else "-23h")
     saved = write(e.http(1), [{"put": {"id": "saved", "title": "kettle"}}])
     status, reply = call(e.http(1), "GET", "/v1/listings/a?token=" + abandoned["token"])
     say("seq before the restore", abandoned["seq"], "and after", saved["seq"], "; the abandoned token gets", status, reply.get("code"))

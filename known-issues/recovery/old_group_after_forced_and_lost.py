@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
-"""The primary and both standbys go down, and `recover` goes on with a replica and a new node. Ten writes are acknowledged.
-Later everything loses power and the coordinators lose their disks. After `init --cluster-id` the manual says to start the nodes "in any order".
+"""The primary and both standbys go down, and `recover --give-up catalogue` goes on with two new nodes. Ten writes are acknowledged.
+Later everything loses power and the coordinators lose their disks. `init --cluster-id` is run.
 All five are started, the three old ones a few seconds sooner. No second `recover` is run.
 --control: the nodes of the recovered group start first.
 """
@@ -9,16 +9,14 @@ from rig import *
 
 def test(rig):
     c = rig.cluster(coordinators=1).start(3)
-    c.node(4)
-    c.settle([1, 2, 3, 4])
-    old = [int(n["name"][1:]) for n in c.view(1)["nodes"] if n["role"] != "replica"]
-    new = [n for n in (1, 2, 3, 4, 5) if n not in old]
+    old, new = [1, 2, 3], [4, 5]
     write(c.http(1), [{"put": {"id": "sold", "title": "kettle"}}])
     time.sleep(1)
     c.kill(*["h%d" % n for n in old])
+    c.node(4)
     c.node(5)
     until(lambda: len(c.view(5).get("nodes", [])) >= 5, 60, "h5 to start")
-    say(must("recover", "--to", c.to(new[0]), "--accept-data-loss"))
+    say(must("recover", "--to", c.to(new[0]), "--accept-data-loss", "--give-up", "catalogue"))
     c.settle(new)
     for i in range(10):
         write(c.http(5), [{"put": {"id": "a%d" % i, "title": "kettle"}}])
