@@ -27,8 +27,12 @@ import tessera.client.Reply;
 
 /** Batches within the limits on size, which a heap of 512 MiB cannot index, or not at once. */
 class SmallHeapIT {
-  /** One character that folds into six, each of which is indexed alone and in a pair. */
-  private static final String SWELLING = "㌖".repeat(100_000);
+  /** Each character is indexed alone and in a pair, and hardly any of those repeat. */
+  private static final String SWELLING =
+      new Random(1)
+          .ints(330_000, 0x4e00, 0x9f00)
+          .mapToObj(Character::toString)
+          .collect(Collectors.joining());
 
   @Test
   void aBatchThatWouldExhaustTheHeapIsRefused(@TempDir Path directory) throws Exception {
