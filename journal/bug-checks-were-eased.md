@@ -17,3 +17,9 @@ It follows each refusal's advice, and checks that a node to which it is sent has
 The long runs that have not been repeated, and the waivers that the first release already had, are as they were.
 
 **Cost.** `PatchesTest` takes a few seconds more.
+
+## A third reading
+
+Another model read the tests that changed up to `500719b2`, and found seven more that were eased: a refill in `FullDiskTest`, a weakening with a second edit, sampled answers that were dropped if their hits could not be fetched,
+two proxy tests that vouched for every proxy, the refusals that `ForcedRecovery` accepts, a property's tries, and the bound on the heap's budgets. Each was tightened as it asked, except that `ForcedRecovery` does not check why a takeover was under way,
+nor that a silent machine was registered. Nobody has read those tightenings, or the tests that changed after that commit.

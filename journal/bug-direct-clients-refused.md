@@ -12,3 +12,6 @@ That also settles the same tester's `haproxy-close-hides-mark`, which is the ope
 **Test.** `ProxiedTest.clientsOwnHeadsAreNotTakenForAProxys` has three such heads, and failed with each before. The tester's script holds.
 
 **Cost.** The three known issues about proxies are as wide as they were.
+
+**A wrong guess.** The same build failed `GrowthIT` and `BenchmarkIT` with a batch that was refused 1,200 times, and `FaultsIT` with 82 batches in all. That was first blamed on the new ledger of heap. By reading, the benchmark's own client writes such a head.
+All three passed once both this and the ledger's starvation were mended, so which cause failed `FaultsIT` was not shown.

@@ -1,0 +1,19 @@
+# What the fixes for correctness cost in speed
+
+`7a438ea` and `6338a51f` took turns, three times each, on an otherwise idle virtual machine with 32 AMD EPYC cores. Each ran its own benchmark, with 2M `market` listings. The second has analysis 3, and the first analysis 2.
+
+    bin/tessera-bench run --listings 2000000 --updates max --steady --warm-up 10s --duration 10s
+    bin/tessera-bench capacity --listings 2000000 --phases flat --age 10s --warm-up 20s --duration 10s
+
+| | `7a438ea` | `6338a51f` | ratio of the medians |
+| --- | --- | --- | --- |
+| Top rate, thousands of updates a second | 172, 246, 207 | 193, 190, 195 | 0.93 |
+| Searches a second per core, flat out under 60,000 updates a second | 3,410, 4,190, 4,100 | 3,720, 4,220, 3,770 | 0.92 |
+| The primary's cores at those 60,000 | 2.06, 2.09, 2.00 | 2.08, 2.07, 2.12 | 1.01 |
+| First load, thousands of listings a second, in the first command | 65, 125, 118 | 112, 107, 105 | 0.91 |
+| The same in the second | 127, 138, 117 | 111, 102, 104 | 0.82 |
+
+No checked answer was wrong. The first two ratios lie inside the earlier release's own spread, so these runs cannot tell them from no change. The first load is slower in five pairs of six, by 11 to 26%.
+Analysis 3 and the heap's ledger are the likely causes, and were not timed apart. Nothing was tuned.
+
+The gap at a failover was not timed.
