@@ -19,6 +19,7 @@ public final class DataFile {
 
   private final String name;
   private final Disk.File file;
+  private final Syncs syncs;
   private final Supplier<Arena> newArena;
   private final MemoryBudget budget;
   private volatile @Nullable FileMemory memory;
@@ -36,6 +37,7 @@ public final class DataFile {
   DataFile(String name, Disk.File file, Supplier<Arena> newArena, MemoryBudget budget) {
     this.name = name;
     this.file = file;
+    this.syncs = new Syncs(file::sync);
     this.newArena = newArena;
     this.budget = budget;
     this.usedBytes = new AtomicLong(file.length());
@@ -114,7 +116,7 @@ public final class DataFile {
   }
 
   public void sync() {
-    file.sync();
+    syncs.run();
   }
 
   /**

@@ -15,10 +15,12 @@ final class FallbackNote {
   record EarlierLog(long diskId, long losses, long newestFile) {}
 
   private final Disk.File file;
+  private final Syncs syncs;
   private @Nullable EarlierLog noted;
 
-  FallbackNote(Disk.File file) {
+  FallbackNote(Disk.File file, Syncs syncs) {
     this.file = file;
+    this.syncs = syncs;
     this.noted =
         SLOT.decodeAt(file, OFFSET)
             .map(values -> new EarlierLog(values[0], values[1], values[2]))
@@ -41,6 +43,6 @@ final class FallbackNote {
 
   private void write(byte[] bytes) {
     Sectors.overwrite(file, OFFSET, bytes);
-    file.sync();
+    syncs.run();
   }
 }

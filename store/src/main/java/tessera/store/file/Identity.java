@@ -19,6 +19,7 @@ public final class Identity {
   private static final int SECOND_SLOT = 4096;
 
   private final Disk.File file;
+  private final Syncs syncs;
   private final LogNote logNote;
   private final FallbackNote fallback;
   private volatile long clusterId;
@@ -28,6 +29,7 @@ public final class Identity {
   /** Reads the file. If it is absent or beyond repair, all three values are zero. */
   public Identity(Disk disk) {
     file = disk.open(NAME).orElseGet(() -> disk.create(NAME));
+    syncs = new Syncs(file::sync);
     try {
       // Writing it back mends a bad slot, and saves what a kill or a failed sync left cached.
       Optional<long[]> first = SLOT.decodeAt(file, 0);
@@ -36,8 +38,8 @@ public final class Identity {
       } else {
         SLOT.decodeAt(file, SECOND_SLOT).ifPresent(values -> write(0, values));
       }
-      logNote = new LogNote(file, diskId);
-      fallback = new FallbackNote(file);
+      logNote = new LogNote(file, syncs, diskId);
+      fallback = new FallbackNote(file, syncs);
     } catch (RuntimeException failure) {
       file.close();
       throw failure;
@@ -108,7 +110,7 @@ public final class Identity {
   /** Writes and syncs a byte that means nothing. Any thread. */
   public void touch() {
     Sectors.overwrite(file, SPARE_BYTE, new byte[1]);
-    file.sync();
+    syncs.run();
   }
 
   public long sizeBytes() {
@@ -126,7 +128,7 @@ public final class Identity {
 
   private void write(int offset, long[] values) {
     Sectors.overwrite(file, offset, SLOT.encode(values));
-    file.sync();
+    syncs.run();
     clusterId = values[0];
     diskId = values[1];
     promised = new Epoch(values[2]);

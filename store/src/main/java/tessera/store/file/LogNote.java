@@ -15,13 +15,15 @@ public final class LogNote {
   private static final List<Integer> OFFSETS = List.of(64, 128);
 
   private final Disk.File file;
+  private final Syncs syncs;
   private volatile long diskId;
   private volatile long losses;
   private volatile long newestFile;
   private int nextSlot;
 
-  LogNote(Disk.File file, long diskId) {
+  LogNote(Disk.File file, Syncs syncs, long diskId) {
     this.file = file;
+    this.syncs = syncs;
     this.diskId = diskId;
     for (int slot = 0; slot < OFFSETS.size(); slot++) {
       long[] found = SLOT.decodeAt(file, OFFSETS.get(slot)).orElse(null);
@@ -75,7 +77,7 @@ public final class LogNote {
 
   private void write(long newLosses, long newFile) {
     Sectors.overwrite(file, OFFSETS.get(nextSlot), SLOT.encode(diskId, newLosses, newFile));
-    file.sync();
+    syncs.run();
     losses = newLosses;
     newestFile = newFile;
     nextSlot = 1 - nextSlot;

@@ -33,7 +33,9 @@ final class Freshness {
             restart -> {
               var counts =
                   restartCountsByNode.computeIfAbsent(restart.node(), _ -> new TreeMap<>());
-              counts.put(restart.nanos(), counts.size() + 1L);
+              // A node may start twice at one instant.
+              long earlier = counts.isEmpty() ? 0 : counts.lastEntry().getValue();
+              counts.put(restart.nanos(), earlier + 1);
             });
     reads.stream()
         .filter(read -> read.answer().isServed())

@@ -335,7 +335,14 @@ class CheckerTest {
         allowed("another node is behind", s -> goBack(s, () -> s.node = "n2")),
         allowed(
             "a restarted node is behind",
-            s -> goBack(s, () -> s.history.add(new History.Restart("n1", s.nowNanos + 1)))));
+            s -> goBack(s, () -> s.history.add(new History.Restart("n1", s.nowNanos + 1)))),
+        allowed(
+            "so is one that has once started twice at one instant",
+            s -> {
+              s.history.add(new History.Restart("n1", 0));
+              s.history.add(new History.Restart("n1", 0));
+              goBack(s, () -> s.history.add(new History.Restart("n1", s.nowNanos + 1)));
+            }));
   }
 
   private static void goBack(Script s, Runnable between) {
