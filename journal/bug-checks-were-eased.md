@@ -22,4 +22,12 @@ The long runs that have not been repeated, and the waivers that the first releas
 
 Another model read the tests that changed up to `500719b2`, and found seven more that were eased: a refill in `FullDiskTest`, a weakening with a second edit, sampled answers that were dropped if their hits could not be fetched,
 two proxy tests that vouched for every proxy, the refusals that `ForcedRecovery` accepts, a property's tries, and the bound on the heap's budgets. Each was tightened as it asked, except that `ForcedRecovery` does not check why a takeover was under way,
-nor that a silent machine was registered. Nobody has read those tightenings, or the tests that changed after that commit.
+nor that a silent machine was registered.
+
+A fourth model read those tightenings and all later changes. Six of the seven are as strict, and so is the checker's new count of restarts. **These are open:**
+
+| check | what it forgives | as strict |
+| --- | --- | --- |
+| `SmallHeapIT.batchesThatFitOnlyOneByOneEndNoNode` | One saved batch is enough, where it needed six. It was changed so as not to fail on a busy machine, and would pass the starvation that it should catch. Its text was changed too. | Six, with no limit on wall time; and the old text under analysis 2 |
+| `CONFIRMATION_DATED_ON_ARRIVAL`, `REPEAT_UNDER_ONE_ID` | Each also takes out `Lapse`, so its scenario passes with the bug alone. | Single edits, and scenarios that get past `Lapse` |
+| `ForcedRecovery` | One refusal that blames a takeover, unchecked; a silent machine that was never registered | Check both against the simulated world |

@@ -9,7 +9,7 @@ The process then ended, as it should, but had already spoken.
 
 **Fix.** The syncs of one file take turns, and a failure is the answer to every later one (`Syncs`). That covers the data files and `identity`, which three threads sync. A full disk is not kept, since the store goes on after one.
 
-**Tests.** The seed failed before and passes. `SyncsTest` has the rule; it was not run without it, as the class is new.
+**Tests.** The seed failed before and passes. `SyncsTest` has the rule; it was not run without it, as the class is new. Nothing tests the taking of turns. A reviewing model also found that no sync throws the exception for a full disk, so that exemption can go.
 
 **Cost.** A sync on the loop waits for one of the same file that is under way. Not measured.
 
