@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.lucene.util.BytesRefBuilder;
@@ -16,6 +17,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import tessera.index.Refusal;
 import tessera.index.listing.Projection;
 import tessera.index.search.Searcher;
@@ -287,6 +290,25 @@ class VersionsTest {
     rig = copy.lead(LIMITS, false);
 
     assertThat(save(many("put", 1, 0, 19)).stale()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"DRAFT, 1000, true", "FLUSH, 1, true", "FLUSH, 1, false"})
+  void theTimeThatADeleteTakesDoesNotCount(Lane slow, int listings, boolean byFilter) {
+    save(many("put", 1, 0, listings));
+    rig.loop.holdUp(slow);
+    String delete =
+        byFilter ? "{'delete_where':{'id':{'exists':true}},'version':5}" : many("delete", 5, 0, 1);
+    CompletableFuture<WriteOutcome> outcome = rig.submit(json(delete), null);
+    rig.loop.pass(Duration.ofSeconds(30));
+    assertThat(outcome).isNotDone();
+    rig.loop.letGo(slow);
+    assertThat(outcome.getNow(null)).isInstanceOf(Saved.class);
+
+    rig.loop.pass(KEEP.minusSeconds(1));
+    assertThat(save(many("put", 2, 0, listings)).stale()).hasSize(listings);
+    rig.loop.pass(Duration.ofSeconds(7));
+    assertThat(save(many("put", 2, 0, listings)).stale()).isEmpty();
   }
 
   private static String op(String verb, long version, String members) {

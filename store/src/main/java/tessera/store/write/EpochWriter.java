@@ -56,6 +56,7 @@ public final class EpochWriter implements Writer {
   private Edit.@Nullable Group unloggedGroup;
   private long servedMillis;
   private boolean committedSinceTick;
+  private boolean betweenFlushesSinceTick;
   private boolean reachable = true;
   private long lastRequestNanos;
 
@@ -269,6 +270,7 @@ public final class EpochWriter implements Writer {
     if (phase != Phase.SERVING || flusher.isFlushing() || bulk.isFlushing()) {
       return;
     }
+    betweenFlushesSinceTick = true;
     merges.logReady(bulk.heldParts());
     if (tail.isSound()) {
       stalledKeys.expiry(tail.staged()).ifPresent(this::tryToLog);
@@ -304,7 +306,8 @@ public final class EpochWriter implements Writer {
 
   /**
    * Served time is counted in ticks, and only while writes can commit. So neither a pause nor a
-   * lost standby nor a jump of the clock ages a key or a delete, and a full disk ages only keys.
+   * lost standby nor a jump of the clock ages a key or a delete, and a full disk ages only keys. A
+   * delete is dated before it is logged, so a slow flush or draft stops the time too.
    */
   private void tick() {
     if (phase == Phase.CLOSED) {
@@ -313,11 +316,12 @@ public final class EpochWriter implements Writer {
     if (phase == Phase.SERVING && reachable && (committedSinceTick || tail.isCommitted())) {
       if (host.room().takesOnlyDeletes()) {
         stalledKeys.age(tail.staged(), TICK);
-      } else if (!merges.isBehind()) {
-        servedMillis += TICK.toMillis();
+      } else if (!merges.isBehind() && betweenFlushesSinceTick) {
+        servedMillis = Math.min(servedMillis + TICK.toMillis(), bulk.latestMillis());
       }
     }
     committedSinceTick = false;
+    betweenFlushesSinceTick = false;
     logPendingGroup();
     planMerges();
     advance();
