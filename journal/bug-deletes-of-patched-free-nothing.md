@@ -15,3 +15,5 @@ Two other ways were rejected. Dropping the values and keeping the versions lets 
 
 **Cost.** In that one case a delete without a version changes the versions, and a put that is not newer than the last patch is answered `stale`, where it would have brought the listing back.
 A versioned delete that is older than the patches must still hold their values. A newer one frees them.
+
+**Later.** Taking the patch's version [lost later patches](bug-delete-makes-patches-stale.md). Such a delete is now refused on a short disk whose quarter is taken, and asked for a version.

@@ -15,6 +15,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tessera.store.write.WriteOutcome;
+import tessera.store.write.WriteOutcome.Refused;
 import tessera.store.write.WriteOutcome.Saved;
 
 /** Served time stands still on a short disk, and yet what only expires does not keep it so. */
@@ -47,19 +48,50 @@ class ExpiringDataTest {
   }
 
   @Test
-  void deletingListingsThatPatchesMadeLargeFreesTheirRoom() {
+  void aLatePutIsNotRefusedForAPatchInItsBatchWhileItsDeleteAges() {
+    rig.save(json("{'delete':{'id':'a'},'version':5}"));
+    fill(n -> write(patch("k" + n), null));
+
+    WriteOutcome late = write(patch("early") + "\n{'put':{'id':'a'},'version':2}", null);
+
+    assertThat(late).isInstanceOf(Saved.class);
+    assertThat(((Saved) late).stale()).containsExactly("a");
+  }
+
+  @Test
+  void aDeleteWithoutAVersionLeavesVersionsAndValuesWhenAbsentListingsHaveTheirShare() {
+    rig.save(json("{'put':{'id':'a'},'version':1}\n" + patch("a").replace("3}", "100}")));
+    rig.save(json("{'patch':{'id':'a','stock':7},'version':50}"));
+    fill(n -> write(patch("k" + n), null));
+
+    rig.save(Rig.delete("a"));
+
+    assertThat(((Saved) write("{'put':{'id':'a','stock':2},'version':2}", null)).stale()).isEmpty();
+    assertThat(rig.stock()).containsEntry("a", 7L);
+    assertThat(((Saved) write("{'patch':{'id':'a','price':20},'version':3}", null)).stale())
+        .isEmpty();
+  }
+
+  @Test
+  void deletingListingsThatPatchesMadeLargeFreesTheirRoomOrAsksForAVersion() {
     String put = "{'put':{'id':'k%d','stock':1},'version':%d}\n";
+    String delete = "{'delete':{'id':'k%d'}}";
     int listings = fill(n -> write(put.formatted(n, 1) + patch("k" + n), null));
     assertThat(rig.store.stats().shortOfDisk()).isTrue();
 
-    assertThat(write("{'delete_where':{'stock':1}}", null)).isInstanceOf(Saved.class);
+    int deleted = fill(n -> write(delete.formatted(n), null));
+    assertThat(deleted).isBetween(1, listings / 2);
+    assertThat(write("{'delete_where':{'stock':1}}", null))
+        .isInstanceOfSatisfying(
+            Refused.class, it -> assertThat(it.toString()).contains("version above 3"));
+    assertThat(write("{'delete_where':{'stock':1},'version':4}", null)).isInstanceOf(Saved.class);
     rig.rest();
 
-    assertThat(rig.store.stats().diskBytes()).isLessThan(DISK_BYTES / 4);
-    // Without the patch's value, a put that is older than the patch must not bring it back.
-    Saved late = (Saved) write(put.formatted(0, 2) + put.formatted(listings - 1, 4), null);
-    assertThat(late.stale()).containsExactly("k0");
-    assertThat(rig.stock()).containsOnlyKeys("k" + (listings - 1));
+    assertThat(rig.store.stats().diskBytes()).isLessThan(DISK_BYTES / 2);
+    String last = "k" + (listings - 1);
+    Saved late = (Saved) write(put.formatted(0, 2) + put.formatted(listings - 1, 2), null);
+    assertThat(late.stale()).containsExactly(last);
+    assertThat(rig.stock()).containsOnlyKeys("k0");
   }
 
   @Test
@@ -102,6 +134,7 @@ class ExpiringDataTest {
   private int fill(IntFunction<WriteOutcome> batch) {
     int saved = 0;
     for (int refusals = 0; refusals < 2; ) {
+      assertThat(saved).as("batches saved on a small disk").isLessThan(10_000);
       if (batch.apply(saved) instanceof Saved) {
         saved++;
         refusals = 0;

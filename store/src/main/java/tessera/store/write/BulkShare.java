@@ -138,7 +138,7 @@ final class BulkShare {
       int laterMillis = first < targets.namedCount() ? 0 : first / stepSize;
       versioning =
           Versioning.withoutSweep(base, heldRoom, servedMillis, servedMillis + laterMillis);
-      versions = versioning.new Pending();
+      versions = versioning.new Pending(targets.batch());
     }
 
     void run(Indexer indexer) {

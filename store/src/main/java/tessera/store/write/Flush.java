@@ -260,7 +260,7 @@ final class Flush {
     if (batch.refusal != null) {
       return refuse(batch, batch.refusal);
     }
-    Draft draft = new Draft();
+    Draft draft = new Draft(batch);
     try {
       for (int i = 0; i < batch.lines.size(); i++) {
         draft.apply(firstLine + i);
@@ -299,8 +299,12 @@ final class Flush {
     final ListingChanges.Pending changes = listings.new Pending(effort);
     final List<String> missing = new ArrayList<>();
     final List<String> stale = new ArrayList<>();
-    final Versioning.Pending versions = versioning.new Pending();
+    final Versioning.Pending versions;
     boolean hasVersions;
+
+    Draft(Batch batch) {
+      versions = versioning.new Pending(batch);
+    }
 
     void apply(int index) {
       Batch.Line line = lines.get(index);

@@ -131,6 +131,10 @@ final class Targets {
     matches = new int[size()];
   }
 
+  Batch batch() {
+    return batch;
+  }
+
   /** Leaves those that the batch names to its flush. Before any job has them. */
   void dropNamed() {
     named.clear();

@@ -34,8 +34,7 @@ import tessera.store.write.VersionTable.Found;
 /**
  * The versions of one flush: what each line may still change, and the rows that result. A line
  * without a version always applies and leaves the versions as they are, but a put or a delete still
- * stops or starts the time for which they are kept. The exception is a delete whose listing has
- * large patched values, for which there is no {@link HeldRoom}.
+ * stops or starts the time for which they are kept.
  */
 final class Versioning {
   /** So much of a listing's patched values is held at its delete, however full the disk is. */
@@ -159,6 +158,13 @@ final class Versioning {
     private long sizeBytes;
     private long rowBytes;
 
+    /** Time passes while patches are refused, so a put must not be refused with them. */
+    private final boolean hasPuts;
+
+    Pending(Batch batch) {
+      hasPuts = batch.hasPuts;
+    }
+
     /**
      * What the operation comes to, or null if it is newer in no field.
      *
@@ -230,7 +236,7 @@ final class Versioning {
             "line %d: the patches that wait for this listing's put would pass %d bytes"
                 .formatted(patch.line(), Operations.MAX_LISTING_BYTES));
       }
-      if (lacksHeldRoom()) {
+      if (!hasPuts && lacksHeldRoom()) {
         throw Refusal.Code.UNAVAILABLE.because(
             "line %d: the listing is absent, and the disk has no room for more patches that wait for their puts; put it first, or lower --keep-deletes"
                 .formatted(patch.line()));
@@ -244,10 +250,10 @@ final class Versioning {
         write(line, now.with(now.versions().withoutValues(), NOT_DELETED));
       } else if (!isPut && listing != null) {
         FieldVersions next = holding(now.versions(), listing);
-        if (next.heldBytes() > SMALL_HELD_BYTES && lacksHeldRoom()) {
-          // It came after the patches. With their version, it admits no put that needs their
-          // values.
-          next = next.afterDelete(next.newest());
+        if (next.heldBytes() > SMALL_HELD_BYTES && heldRoom.isDiskShort() && lacksHeldRoom()) {
+          throw Refusal.Code.UNAVAILABLE.because(
+              "line %d: the disk is nearly full, and this delete would keep the values that patches set; give it a version above %d, which frees them"
+                  .formatted(line.operation().line(), next.newest()));
         }
         write(line, now.with(next, deletedMillis));
       }
@@ -280,7 +286,7 @@ final class Versioning {
     private void write(Batch.Line line, Entry entry) {
       byte[] bytes = entry.versions().encode(schema);
       rowBytes += bytes.length;
-      // A delete is never refused: all that it adds is values, and a listing's are bounded.
+      // A delete is never too large: all that it adds is values, and a listing's are bounded.
       if (bytes.length > Operations.MAX_VERSIONS_BYTES
           && !(line.operation() instanceof Operation.Delete)
           && bytes.length - entry.versions().heldBytes() > Operations.MAX_VERSIONS_BYTES) {
