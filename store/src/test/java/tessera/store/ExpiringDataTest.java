@@ -75,11 +75,10 @@ class ExpiringDataTest {
   @Test
   void deletingListingsThatPatchesMadeLargeFreesTheirRoomOrAsksForAVersion() {
     String put = "{'put':{'id':'k%d','stock':1},'version':%d}\n";
-    String delete = "{'delete':{'id':'k%d'}}";
     int listings = fill(n -> write(put.formatted(n, 1) + patch("k" + n), null));
     assertThat(rig.store.stats().shortOfDisk()).isTrue();
 
-    int deleted = fill(n -> write(delete.formatted(n), null));
+    int deleted = fill(n -> write(Rig.delete("k" + n), null));
     assertThat(deleted).isBetween(1, listings / 2);
     assertThat(write("{'delete_where':{'stock':1}}", null))
         .isInstanceOfSatisfying(
