@@ -13,7 +13,6 @@ import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -36,18 +35,30 @@ class SmallHeapIT {
 
   @Test
   void aBatchThatWouldExhaustTheHeapIsRefused(@TempDir Path directory) throws Exception {
+    assertSwellingIsRefused(directory, 3, SWELLING);
+  }
+
+  /** One character that folds into six, of which analysis 2 indexes every repeat. */
+  @Test
+  void soIsOneThatSwellsOnlyUnderTheEarlierAnalysis(@TempDir Path directory) throws Exception {
+    assertSwellingIsRefused(directory, 2, "㌖".repeat(100_000));
+  }
+
+  private static void assertSwellingIsRefused(Path directory, int analysis, String text)
+      throws Exception {
     try (var cluster = LocalCluster.create(directory, 1, Testbed.limits(30, 300, 0));
         NodeClient client = cluster.addresses().getFirst().client(Duration.ofMinutes(1))) {
+      Await.until("analysis " + analysis, Duration.ofMinutes(2), () -> movesTo(analysis, client));
       restartWithSmallHeaps(cluster, client);
 
-      assertRefused(client.write(lines("put", 30, "title", SWELLING)));
+      assertRefused(client.write(lines("put", 30, "title", text)));
       for (int id = 0; id < 4; id++) {
-        assertThat(client.write(line("put", id, "title", SWELLING)).status()).isEqualTo(200);
+        assertThat(client.write(line("put", id, "title", text)).status()).isEqualTo(200);
       }
       assertRefused(client.write(lines("patch", 4, "brand", "short")));
 
       assertThat(client.get("3", Map.of("fresh", true, "wait_ms", 20_000)).text())
-          .contains(SWELLING)
+          .contains(text)
           .doesNotContain("short");
       assertThat(cluster.nodes()).allMatch(LocalProcess::isAlive);
     }
@@ -68,12 +79,8 @@ class SmallHeapIT {
         var writers = Executors.newVirtualThreadPerTaskExecutor()) {
       restartWithSmallHeaps(cluster, client);
       var saved = new AtomicInteger();
-      long endNanos = System.nanoTime() + TimeUnit.MINUTES.toNanos(1);
       Callable<Boolean> isOver =
-          () ->
-              saved.get() >= 6
-                  || System.nanoTime() > endNanos
-                  || !cluster.nodes().stream().allMatch(LocalProcess::isAlive);
+          () -> saved.get() >= 6 || !cluster.nodes().stream().allMatch(LocalProcess::isAlive);
       List<Callable<Boolean>> tasks = new ArrayList<>();
       for (int writer = 0; writer < 6; writer++) {
         var address = cluster.addresses().get(writer % 3);
@@ -93,8 +100,8 @@ class SmallHeapIT {
       writers.invokeAll(tasks);
 
       assertThat(cluster.nodes()).allMatch(LocalProcess::isAlive);
+      assertThat(saved).hasValueGreaterThanOrEqualTo(6);
       Await.until("a write", Duration.ofMinutes(2), () -> isWritable(client));
-      assertThat(saved).hasPositiveValue();
     }
   }
 
@@ -105,6 +112,15 @@ class SmallHeapIT {
       node.start(List.of("env", "_JAVA_OPTIONS=-Xmx512m"));
     }
     Await.until("a write", Duration.ofMinutes(2), () -> isWritable(client));
+  }
+
+  private static boolean movesTo(int analysis, NodeClient client) {
+    try {
+      var _ = client.reindex("{\"analysis\": %d}".formatted(analysis));
+      return client.config().json().at("/schema/analysis").asInt(0) == analysis;
+    } catch (IOException starting) {
+      return false;
+    }
   }
 
   private static void assertRefused(Reply reply) {
