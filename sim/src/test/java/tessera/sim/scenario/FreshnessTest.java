@@ -190,7 +190,7 @@ class FreshnessTest extends Scenario {
   @Test
   void aConfirmationThatWaitedInASocketIsAsOldAsItsQuestion() {
     start(3);
-    var socket = deposeWithConfirmationsUnderWay();
+    var socket = deposeWithConfirmationsUnderWay(limits().maxLag());
     saveAndOutwaitTheLimit();
     socket.lift();
 
@@ -200,10 +200,11 @@ class FreshnessTest extends Scenario {
   @Test
   void aQuestionRepeatedThroughALongPartitionGetsNoYounger() {
     start(3);
-    var socket = deposeWithConfirmationsUnderWay();
-    cluster.save(W);
     // Longer than the primary remembers when it asked.
-    cluster.runFor(ofSeconds(13));
+    Duration partition = ofSeconds(13);
+    var socket = deposeWithConfirmationsUnderWay(partition);
+    cluster.save(W);
+    cluster.runFor(partition);
     socket.lift();
 
     assertRefusesUntilItHasCaughtUp(p);
@@ -258,9 +259,16 @@ class FreshnessTest extends Scenario {
   }
 
   /** Some of the confirmations are for a fresh read, whose question the primary goes on asking. */
-  private SimulatedNetwork.Rule deposeWithConfirmationsUnderWay() {
+  private SimulatedNetwork.Rule deposeWithConfirmationsUnderWay(Duration trickle) {
     cutFromCoordinator(p);
-    var socket = hold(carrying(Confirmed.class).and(sentTo(p)));
+    Predicate<Packet> confirmations = carrying(Confirmed.class).and(sentTo(p));
+    // Earlier ones trickle in meanwhile. After a silence the primary would believe none.
+    for (int seconds = 2; seconds <= trickle.toSeconds(); seconds += 2) {
+      var delay = cluster.network().slow(confirmations, ofSeconds(seconds));
+      cluster.await("a confirmation is delayed", () -> delay.caught() > 0);
+      delay.lift();
+    }
+    var socket = hold(confirmations);
     assertThat(refusalOf(p, new ReadTerms(List.of(), OptionalLong.empty(), true, ofMillis(200))))
         .contains(Code.TOO_STALE);
     drop(around(p).and(carrying(Confirmed.class).negate()));
