@@ -24,10 +24,15 @@ Another model read the tests that changed up to `500719b2`, and found seven more
 two proxy tests that vouched for every proxy, the refusals that `ForcedRecovery` accepts, a property's tries, and the bound on the heap's budgets. Each was tightened as it asked, except that `ForcedRecovery` does not check why a takeover was under way,
 nor that a silent machine was registered.
 
-A fourth model read those tightenings and all later changes. Six of the seven are as strict, and so is the checker's new count of restarts. **These are open:**
+A fourth model read those tightenings and all later changes. Six of the seven are as strict, and so is the checker's new count of restarts. These three were left:
 
 | check | what it forgives | as strict |
 | --- | --- | --- |
 | `SmallHeapIT.batchesThatFitOnlyOneByOneEndNoNode` | One saved batch is enough, where it needed six. It was changed so as not to fail on a busy machine, and would pass the starvation that it should catch. Its text was changed too. | Six, with no limit on wall time; and the old text under analysis 2 |
 | `CONFIRMATION_DATED_ON_ARRIVAL`, `REPEAT_UNDER_ONE_ID` | Each also takes out `Lapse`, so its scenario passes with the bug alone. | Single edits, and scenarios that get past `Lapse` |
 | `ForcedRecovery` | One refusal that blames a takeover, unchecked; a silent machine that was never registered | Check both against the simulated world |
+
+## The last three
+
+- `SmallHeapIT` needs six saves again and has no limit on wall time, so starvation shows as a test that does not end. It took 29 s on a busy machine. The old text runs under analysis 2, beside the new one under 3. Neither found a fault in the product.
+- Each of the two weakenings is one edit. Their scenarios let an earlier confirmation trickle in every 2 s, so the deposed primary never has the 3 s of silence after which `Lapse` doubts. Both pass on the product and fail under their edit.
