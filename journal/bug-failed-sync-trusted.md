@@ -15,6 +15,6 @@ Dropping the cache was rejected: it is only advice, it skips mapped pages, and d
 
 **Test.** `AfterFailedSyncTest`, whose four cases all failed before. Random seeds fail syncs in the same way. No real file system was made to fail one.
 
-**Left.** A repair whose sync fails leaves on the disk the damage that was there, until a read from the disk finds it again. The coordinator's files and the directory of backups are not written again.
+Repairs, the coordinators and backups [were mended later](bug-failed-sync-trusted-elsewhere.md).
 
 **Cost.** A start writes those bytes once more. On a plain replica, which syncs its log only for a checkpoint, that is the log since the last one. Not measured.

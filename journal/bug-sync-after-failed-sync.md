@@ -7,7 +7,7 @@
 **Cause.** A background sync of the log failed while the node's loop was paused. On waking, the loop synced the same file itself before it had heard of that. The second sync succeeded, since the failure is reported once.
 The process then ended, as it should, but had already spoken.
 
-**Fix.** The syncs of one file take turns, and a failure is the answer to every later one (`Syncs`). That covers the data files and `identity`, which three threads sync. A full disk is not kept, since the store goes on after one.
+**Fix.** The syncs of one file take turns, and a failure is the answer to every later one (`Syncs`). That covers the data files and `identity`, which three threads sync. An exemption for a full disk [proved needless](bug-failed-sync-trusted-elsewhere.md).
 
 **Tests.** The seed failed before and passes. `SyncsTest` has the rule; it was not run without it, as the class is new. Nothing tests the taking of turns. A reviewing model also found that no sync throws the exception for a full disk, so that exemption can go.
 

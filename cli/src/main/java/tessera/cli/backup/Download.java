@@ -8,9 +8,10 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
-import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import tessera.client.Reply;
@@ -55,7 +56,7 @@ public final class Download implements AutoCloseable {
     }
     ObjectNode started = (ObjectNode) node.post("/v1/backup", "").json();
     Description backup;
-    List<Description.File> fetched = new ArrayList<>();
+    Map<Description.File, Long> resumedBytes = new LinkedHashMap<>();
     try (var held = new Held(node, started, RENEWAL, bytesPerSecond)) {
       backup = describe(started);
       if (last.isPresent()) {
@@ -63,15 +64,14 @@ public final class Download implements AutoCloseable {
       }
       for (Description.File file : backup.files()) {
         if (!sound.contains(file) && !shelf.isSound(file, held::noteProgress)) {
-          fetch(held, file);
-          fetched.add(file);
+          resumedBytes.put(file, fetch(held, file));
         } else {
           requireSame(held, file);
         }
       }
     }
-    for (Description.File file : fetched) {
-      shelve(file);
+    for (var fetched : resumedBytes.entrySet()) {
+      shelve(fetched.getKey(), fetched.getValue());
     }
     publish(backup);
     return backup;
@@ -123,7 +123,8 @@ public final class Download implements AutoCloseable {
     }
   }
 
-  private void fetch(Held held, Description.File file) throws IOException {
+  /** Gives how much of the file an earlier download had left. */
+  private long fetch(Held held, Description.File file) throws IOException {
     String partial = file.nameOnShelf() + PARTIAL;
     Path path = shelf.directory().resolve(partial);
     if (Files.exists(path)
@@ -131,17 +132,20 @@ public final class Download implements AutoCloseable {
       files.delete(partial);
     }
     try (Disk.File to = files.open(partial).orElseGet(() -> files.create(partial))) {
+      long resumedBytes = to.length();
       for (long offset; (offset = to.length()) < file.bytes(); ) {
         byte[] chunk = held.read(file, offset);
         to.write(offset, MemorySegment.ofArray(chunk));
         fetchedBytes += chunk.length;
       }
+      return resumedBytes;
     }
   }
 
-  private void shelve(Description.File file) throws IOException {
+  private void shelve(Description.File file, long resumedBytes) throws IOException {
     String partial = file.nameOnShelf() + PARTIAL;
     try (Disk.File whole = files.open(partial).orElseThrow()) {
+      whole.writeAgain(0, resumedBytes);
       whole.sync();
     }
     if (!Shelf.copy(shelf.directory().resolve(partial), file, OutputStream.nullOutputStream())) {

@@ -9,6 +9,7 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -169,6 +170,21 @@ class DownloadTest {
     take(1, 11, 6, "other", ALL);
 
     assertThat(directory.resolve(name)).hasBinaryContent(endingInItsChecksum("other"));
+  }
+
+  /** Its sync may have failed, after which only writing it again brings it to the disk. */
+  @Test
+  void aPartialFileThatWasLeftWholeIsWrittenAgain() throws IOException {
+    String name = take(1, 10, 5, "kettle", ALL).files().getFirst().nameOnShelf();
+    Files.delete(directory.resolve("backup-5.json"));
+    Path left = Files.move(directory.resolve(name), directory.resolve(name + Download.PARTIAL));
+    FileTime longAgo = FileTime.fromMillis(0);
+    Files.setLastModifiedTime(left, longAgo);
+
+    take(1, 10, 5, "kettle", ALL);
+
+    assertThat(Files.getLastModifiedTime(directory.resolve(name))).isGreaterThan(longAgo);
+    assertAllSound();
   }
 
   @ParameterizedTest

@@ -11,10 +11,14 @@ import org.apache.lucene.util.IOUtils;
 import org.apache.zookeeper.server.DataTree;
 import org.apache.zookeeper.server.ExitCode;
 import org.apache.zookeeper.server.Request;
+import org.apache.zookeeper.server.persistence.FileTxnLog;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
+import org.apache.zookeeper.server.persistence.Util;
 import org.apache.zookeeper.util.ServiceUtils;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tessera.store.env.Disk;
+import tessera.store.env.FileDisk;
 
 /**
  * A coordinator's files, made to survive a power cut. ZooKeeper syncs its log, but neither its
@@ -40,6 +44,24 @@ final class DurableData extends FileTxnSnapLog {
     super(data, data);
     directory = getSnapDir().toPath();
     IOUtils.fsync(data.toPath(), true);
+    writeNewestLogsAgain();
+  }
+
+  /**
+   * The last process may have ended on a failed sync, and this one would then vote with what is
+   * only in the cache. A commit syncs the newest log, and the one from which that has just rolled.
+   * Snapshots and epochs get their names only once they are synced.
+   */
+  private void writeNewestLogsAgain() throws IOException {
+    File[] logs = directory.toFile().listFiles((_, name) -> name.matches("log\\.[0-9a-f]+"));
+    for (File log :
+        Util.sortDataDir(logs, FileTxnLog.LOG_FILE_PREFIX, false).stream().limit(2).toList()) {
+      try (Disk.File file = FileDisk.openAlone(log.toPath())) {
+        file.writeAgain(0, file.length());
+        file.sync();
+      }
+    }
+    syncDirectory();
   }
 
   @Override

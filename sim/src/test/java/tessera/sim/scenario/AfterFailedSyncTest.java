@@ -68,6 +68,24 @@ class AfterFailedSyncTest extends Scenario {
     assertThat(s2.store().promised()).isEqualTo(promised);
   }
 
+  @Test
+  void soIsAFileThatWasMended() {
+    start(3);
+    writeFor(ofSeconds(1));
+    cluster.runFor(A_WHILE);
+    String name = s2.store().largeBlobs().getFirst().name();
+    byte[] sound = s2.disk().bytes(name);
+    s2.flipByte(name, 300);
+    s2.disk().failNextSyncOf(name);
+    cluster.await("s2 ends", () -> !s2.isUp());
+    s2.start();
+    cluster.await("s2 is back", s2::takesPart);
+
+    assertThat(s2.disk().bytes(name)).isEqualTo(sound);
+    assertThat(s2.disk().list()).noneMatch(each -> each.startsWith("mending-"));
+    assertAPowerCutChangesNone(s2, name);
+  }
+
   private void writeUntilASyncFails(Machine machine, String prefix) {
     machine.disk().failNextSyncOf(prefix);
     for (int batch = 0; machine.isUp(); batch++) {

@@ -60,7 +60,22 @@ public interface Disk {
      */
     MemorySegment map(Arena arena);
 
+    /** A failure is never a {@link DiskFullException}, since it may have dropped data. */
     void sync();
+
+    /**
+     * Makes the next sync write these bytes, which an earlier process left. If its sync of them
+     * failed, Linux keeps them in the cache as if they were on the disk, and later syncs succeed
+     * without them.
+     */
+    default void writeAgain(long from, long to) {
+      int stepBytes = 1 << 20;
+      for (long at = from; at < to; at += stepBytes) {
+        MemorySegment step = MemorySegment.ofArray(new byte[(int) Math.min(stepBytes, to - at)]);
+        read(at, step);
+        write(at, step);
+      }
+    }
 
     @Override
     void close();

@@ -48,6 +48,11 @@ public final class FileDisk implements Disk, AutoCloseable {
     }
   }
 
+  /** Opens one file that is there, without holding its directory. */
+  public static File openAlone(Path path) {
+    return openExisting(path, "rw", new LongAdder());
+  }
+
   /** How much has been written to its files since it was opened. */
   public long writtenBytes() {
     return writtenBytes.sum();
@@ -108,7 +113,7 @@ public final class FileDisk implements Disk, AutoCloseable {
       // Truncating instead would pull the pages from under whoever has the old file mapped.
       delete(name);
       FileCalls.runNeedingRoom(path, () -> Files.createFile(path));
-      return openExisting(path, "rw");
+      return openExisting(path, "rw", writtenBytes);
     }
   }
 
@@ -125,11 +130,13 @@ public final class FileDisk implements Disk, AutoCloseable {
   private Optional<File> open(String name, String mode) {
     Path path = resolve(name);
     synchronized (lockFor(name)) {
-      return Files.notExists(path) ? Optional.empty() : Optional.of(openExisting(path, mode));
+      return Files.notExists(path)
+          ? Optional.empty()
+          : Optional.of(openExisting(path, mode, writtenBytes));
     }
   }
 
-  private File openExisting(Path path, String mode) {
+  private static File openExisting(Path path, String mode, LongAdder writtenBytes) {
     return FileCalls.get(
         path, () -> new ChannelFile(path, new RandomAccessFile(path.toFile(), mode), writtenBytes));
   }

@@ -15,8 +15,6 @@ import tessera.store.env.DiskFullException;
  * derived from it. A job may use it only under a {@link Lease}.
  */
 public final class DataFile {
-  private static final int REWRITE_STEP_BYTES = 1 << 20;
-
   private final String name;
   private final Disk.File file;
   private final Syncs syncs;
@@ -119,15 +117,9 @@ public final class DataFile {
     syncs.run();
   }
 
-  /**
-   * Makes the next sync write these bytes, which an earlier process left. If its sync of them
-   * failed, Linux keeps them in the cache as if they were on the disk, and later syncs succeed
-   * without them.
-   */
+  /** See {@link Disk.File#writeAgain}. */
   public void writeAgain(long from, long to) {
-    for (long at = from; at < to; at += REWRITE_STEP_BYTES) {
-      file.write(at, MemorySegment.ofArray(read(at, (int) Math.min(REWRITE_STEP_BYTES, to - at))));
-    }
+    file.writeAgain(from, to);
   }
 
   /** The same, for all that may have come after the last good sync of a file filled in steps. */

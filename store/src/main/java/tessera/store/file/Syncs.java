@@ -1,7 +1,6 @@
 package tessera.store.file;
 
 import org.jspecify.annotations.Nullable;
-import tessera.store.env.DiskFullException;
 
 /**
  * The syncs of one file, from any thread. Linux reports a failure once and then takes the pages to
@@ -22,8 +21,6 @@ final class Syncs {
     }
     try {
       sync.run();
-    } catch (DiskFullException passing) {
-      throw passing;
     } catch (RuntimeException failed) {
       failure = failed;
       throw failed;

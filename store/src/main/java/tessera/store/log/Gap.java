@@ -93,6 +93,11 @@ public final class Gap {
     return new Blob(name, (long) span.count() * ENTRY_BYTES, 0);
   }
 
+  /** All that {@link #frame} may write to. It has no checksum. */
+  public Extent place() {
+    return new Extent(file.file(), 0, toOffset, 0);
+  }
+
   /**
    * Durably writes the frames and trailers, unless a peer's numbers do not fill the gap exactly.
    */

@@ -41,6 +41,7 @@ public final class Repairs implements Blobs {
 
   private final Host host;
   private final Disk disk;
+  private final Mendings mendings;
   private final BlobStore blobs;
   private final Supplier<Holdings> holdings;
   private final Set<Piece> damaged = new LinkedHashSet<>();
@@ -66,6 +67,7 @@ public final class Repairs implements Blobs {
   public Repairs(Host host, Disk disk, BlobStore blobs, Supplier<Holdings> holdings) {
     this.host = host;
     this.disk = disk;
+    this.mendings = new Mendings(disk);
     this.blobs = blobs;
     this.holdings = holdings;
   }
@@ -265,7 +267,7 @@ public final class Repairs implements Blobs {
   /** On the loop, as the recovery is that follows it. */
   private void frame(Gap lost, byte[] described) {
     try {
-      if (lost.frame(described)) {
+      if (mendings.run(lost.place(), () -> lost.frame(described))) {
         LOG.info("Framed {} from a peer's word", lost.blob().name());
         gap = null;
       }
@@ -280,10 +282,10 @@ public final class Repairs implements Blobs {
 
   private void overwrite(Piece piece, DataFile source) {
     Extent place = piece.extent();
-    if (!new Splice(place, new Extent(source, 0, place.lengthBytes(), place.checksum())).apply()) {
+    var splice = new Splice(place, new Extent(source, 0, place.lengthBytes(), place.checksum()));
+    if (!mendings.run(place, splice::apply)) {
       throw new CorruptDataException(source.name(), "wrong checksum");
     }
-    place.file().sync();
     host.directory().sync();
   }
 

@@ -28,7 +28,10 @@ record Splice(Extent piece, Extent copy) {
 
   private record Range(long from, long to) {}
 
-  /** Returns false, having changed nothing, if the two do not make up the right bytes. */
+  /**
+   * Syncs the piece. Returns false, having changed nothing, if the two do not make up the right
+   * bytes.
+   */
   boolean apply() {
     Optional<List<Range>> wanted =
         copy.isSound() ? Optional.of(List.of(new Range(0, piece.lengthBytes()))) : soundChoice();
@@ -93,6 +96,7 @@ record Splice(Extent piece, Extent copy) {
         piece.file().mend(piece.offset() + at, right);
       }
     }
+    piece.file().sync();
   }
 
   private boolean holds(long offset, byte[] bytes) {

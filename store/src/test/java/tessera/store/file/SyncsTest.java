@@ -3,32 +3,65 @@ package tessera.store.file;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.util.ArrayDeque;
-import java.util.List;
-import java.util.Queue;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 import tessera.store.env.DiskFullException;
 
 class SyncsTest {
-  @Test
-  void noSyncSucceedsAfterOneThatFailedButForRoom() {
-    RuntimeException full = new DiskFullException("log");
-    RuntimeException broken = new IllegalStateException("input/output error");
-    Queue<RuntimeException> failures = new ArrayDeque<>(List.of(full));
+  static Stream<RuntimeException> failures() {
+    return Stream.of(new IllegalStateException("input/output error"), new DiskFullException("log"));
+  }
+
+  @ParameterizedTest
+  @MethodSource("failures")
+  void noSyncSucceedsAfterOneThatFailed(RuntimeException failure) {
+    var calls = new AtomicInteger();
     var syncs =
         new Syncs(
             () -> {
-              if (!failures.isEmpty()) {
-                throw failures.remove();
+              if (calls.incrementAndGet() == 2) {
+                throw failure;
               }
             });
 
-    assertThatThrownBy(syncs::run).isSameAs(full);
     syncs.run();
-    failures.add(broken);
-    assertThatThrownBy(syncs::run).isSameAs(broken);
+    assertThatThrownBy(syncs::run).isSameAs(failure);
+    assertThatThrownBy(syncs::run).isSameAs(failure);
+  }
 
-    assertThat(failures).isEmpty();
-    assertThatThrownBy(syncs::run).isSameAs(broken);
+  @Test
+  void norBesideOneThatIsFailing() throws InterruptedException {
+    var broken = new IllegalStateException("input/output error");
+    var begun = new Semaphore(0);
+    var mayFail = new Semaphore(0);
+    var calls = new AtomicInteger();
+    var syncs =
+        new Syncs(
+            () -> {
+              if (calls.incrementAndGet() == 1) {
+                begun.release();
+                mayFail.acquireUninterruptibly();
+                throw broken;
+              }
+            });
+    var first = new FutureTask<>(syncs::run, true);
+    var second = new FutureTask<>(syncs::run, true);
+
+    Thread.ofPlatform().start(first);
+    begun.acquireUninterruptibly();
+    Thread beside = Thread.ofPlatform().start(second);
+    while (beside.getState() != Thread.State.BLOCKED && beside.isAlive()) {
+      Thread.sleep(1);
+    }
+    mayFail.release();
+
+    assertThatThrownBy(first::get).cause().isSameAs(broken);
+    assertThatThrownBy(second::get).cause().isSameAs(broken);
+    assertThat(calls).hasValue(1);
   }
 }
