@@ -106,6 +106,10 @@ run_java() {
     class_path=$ROOT/$module/target/'*':$ROOT/$module/target/lib/'*'
   fi
   read -r -d '' -a user_options <<<"${TESSERA_JAVA_OPTS:-}" || true
+  # The JVM would open its own files as a standard stream that is closed. These fail as that would.
+  { true 3<&0; } 2>/dev/null || exec 0>/dev/null
+  { true 3>&1; } 2>/dev/null || exec 1</dev/null
+  true 3>&2 || exec 2</dev/null
   exec "$JAVA_HOME/bin/java" "@$ROOT/bin/jvm.options" ${VECTOR_API---add-modules=jdk.incubator.vector} \
     -Dtessera.home="$ROOT" -Dtessera.classpath="$class_path" \
     ${JAVA_OPTIONS[@]+"${JAVA_OPTIONS[@]}"} ${user_options[@]+"${user_options[@]}"} \

@@ -146,6 +146,54 @@ class FilesIT {
   }
 
   @Test
+  void heldNumbersAndNamesThatAreNoAttributesImportAsTheyWere(@TempDir Path data) throws Exception {
+    String batch =
+        """
+        {"put":{"id":"a","title":"Mug","specs.":"x"}}
+        {"put":{"id":"b","title":"Cup","specs":{"w":"1"},"specs.%s":2}}
+        {"patch":{"id":"early","popularity":1e3,"n":[0.0000001,-0,12e567]},"version":4}
+        """
+            .formatted("w".repeat(300));
+    List<List<String>> held = new ArrayList<>();
+    for (String file : List.of("", "odd.ndjson", "odd.json", "odd.csv")) {
+      try (LocalCluster own =
+              LocalCluster.create(data.resolve("to-" + file), 1, Testbed.limits(15, 300, 0));
+          NodeClient node = new NodeClient(own.nodes().getFirst().address().http())) {
+        String to = "--to=" + node.address();
+        Launcher.tessera(0, "schema", "add", "specs", "--type", "attributes", to);
+        if (file.isEmpty()) {
+          assertThat(node.write(batch).code()).isEmpty();
+          for (String name : List.of("odd.ndjson", "odd.json", "odd.csv")) {
+            Launcher.tessera(0, "export", directory.resolve(name).toString(), to);
+          }
+        } else {
+          Launcher.tessera(0, "import", directory.resolve(file).toString(), to);
+        }
+        String all = "{\"fresh\":true,\"versions\":true,\"deleted\":true}";
+        held.add(node.send("POST", "/v1/export", all).text().lines().skip(1).toList());
+      }
+    }
+    assertThat(held.getFirst()).anyMatch(line -> line.contains("1e3"));
+    assertThat(held).containsOnly(held.getFirst());
+  }
+
+  /** The JVM opens its own files under the lowest free numbers. */
+  @ParameterizedTest
+  @ValueSource(strings = {"export >&-", "export --format json /dev/fd/3 3<kept", "import - <&-"})
+  void aStreamThatIsNotOpenFailsTheCommandPlainly(String command) throws Exception {
+    tessera.put(Map.of("id", "a"));
+    Path kept = Files.writeString(directory.resolve("kept"), "kept");
+    Process process =
+        new ProcessBuilder("sh", "-c", "\"$0\" " + command + " --to $1", TESSERA, address())
+            .directory(directory.toFile())
+            .start();
+    assertThat(new String(process.getErrorStream().readAllBytes(), UTF_8))
+        .containsPattern("Bad file descriptor|not open for writing");
+    assertThat(process.waitFor()).isEqualTo(1);
+    assertThat(kept).hasContent("kept");
+  }
+
+  @Test
   void aPipeIsSpoiltByAFailureBeforeTheFirstListing() throws Exception {
     assertThat(run("export", "--filter=nothing=1").output).contains("INCOMPLETE");
     assertThat(run("export", "--no-such-option").output).contains("INCOMPLETE");

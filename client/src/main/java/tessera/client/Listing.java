@@ -75,6 +75,11 @@ public final class Listing {
     return parsed;
   }
 
+  /** What is to be written back. An export's numbers keep their digits. */
+  JsonNode asWritten() {
+    return text != null ? Trees.asWritten(text) : json();
+  }
+
   @Override
   public boolean equals(@Nullable Object other) {
     return other instanceof Listing listing && json().equals(listing.json());

@@ -225,7 +225,8 @@ public final class Operation {
   }
 
   private static ObjectNode tree(Object value) {
-    JsonNode tree = value instanceof JsonNode given ? given : Reply.JSON.valueToTree(value);
+    Object own = value instanceof Listing listing ? listing.asWritten() : value;
+    JsonNode tree = own instanceof JsonNode given ? given : Reply.JSON.valueToTree(own);
     if (tree instanceof ObjectNode object) {
       return object;
     }

@@ -23,7 +23,7 @@ public final class Versions {
   public static Versions parse(String text) {
     JsonNode json;
     try {
-      json = Reply.JSON.readTree(text);
+      json = Trees.read(text);
     } catch (JacksonException e) {
       throw new IllegalArgumentException("the versions are not JSON", e);
     }
@@ -34,6 +34,9 @@ public final class Versions {
         || !json.optional("fields").map(JsonNode::isObject).orElse(true)
         || !json.path("fields").valueStream().allMatch(Versions::isVersion)) {
       throw new IllegalArgumentException("the versions are not as an export writes them");
+    }
+    if (json.has("held")) {
+      ((ObjectNode) json).set("held", Trees.asWritten(text).get("held"));
     }
     return new Versions(json);
   }

@@ -9,6 +9,8 @@ import java.util.Map;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tessera.client.FakeCluster.Answer;
 
 class OddValuesTest {
@@ -57,6 +59,18 @@ class OddValuesTest {
     assertThat(Operation.restore(Map.of("id", "a"), versions).toString().lines())
         .hasSize(2)
         .allMatch(step -> step.contains("\"version\":"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"1e3", "0.0000001", "-0", "-0.0", "17.50", "12e56789012345"})
+  void whatAnExportGaveIsWrittenWithItsDigits(String number) {
+    String values = "\"n\":%s,\"in\":[{\"n\":%s}]".formatted(number, number);
+    String text = "{\"deleted\":true,\"fields\":{\"n\":1,\"in\":1},\"held\":{" + values + "}}";
+    assertThat(Versions.parse(text)).hasToString(text);
+    assertThat(Operation.restore(Map.of("id", "a"), Versions.parse(text)).toString())
+        .contains(values);
+    assertThat(Operation.put(new Listing("{\"id\":\"a\"," + values + "}", null)).toString())
+        .contains(values);
   }
 
   private static final class Hidden {

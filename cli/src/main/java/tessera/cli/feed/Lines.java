@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tessera.client.Listing;
-import tessera.index.schema.Attributes;
+import tessera.index.schema.FieldType;
 import tessera.index.schema.Schema;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
@@ -65,7 +65,7 @@ public final class Lines {
       for (String name = parser.nextName(); name != null; name = parser.nextName()) {
         JsonToken value = parser.nextToken();
         if (!names.isIndexed(name) && !Carried.isCarried(name)) {
-          if (!names.fieldOf(name).equals(name) || Attributes.resolve(name, schema).isPresent()) {
+          if (!names.fieldOf(name).equals(name) || isUnderAttributes(name)) {
             return true;
           }
           mayWrap |= value.isStructStart() || parser.getString().startsWith("{");
@@ -74,6 +74,16 @@ public final class Lines {
       }
     }
     return mayWrap && seemsWrapper(JsonValues.read(line));
+  }
+
+  /** An import takes it for an attribute, even if no attribute could have the rest as its name. */
+  private boolean isUnderAttributes(String name) {
+    int dot = name.indexOf('.');
+    return dot >= 0
+        && schema
+            .field(name.substring(0, dot))
+            .filter(field -> field.type() == FieldType.ATTRIBUTES)
+            .isPresent();
   }
 
   private boolean seemsWrapper(JsonNode row) {

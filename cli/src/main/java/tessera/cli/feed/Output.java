@@ -1,7 +1,9 @@
 package tessera.cli.feed;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.nio.file.attribute.PosixFilePermission.OWNER_WRITE;
 
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
@@ -9,6 +11,7 @@ import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Optional;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -38,7 +41,14 @@ public final class Output implements AutoCloseable {
     gzip = Format.isGzip(name) ? new GzipMember() : null;
     boolean isStandard = isStandardOutput(name);
     boolean exists = !isStandard && Files.exists(name);
-    boolean isStream = isStandard || (exists && (!Files.isRegularFile(name) || isDescriptor(name)));
+    Optional<Path> descriptor = exists ? descriptorOf(name) : Optional.empty();
+    // A number that the caller left free is one of the JVM's own files, such as a jar.
+    if (descriptor.isPresent()
+        && !Files.getPosixFilePermissions(descriptor.get(), NOFOLLOW_LINKS).contains(OWNER_WRITE)) {
+      throw new IOException(name + " is not open for writing");
+    }
+    boolean isStream =
+        isStandard || descriptor.isPresent() || (exists && !Files.isRegularFile(name));
     file = exists && !isStream ? name.toRealPath() : name;
     partial = Path.of(file + "." + ProcessHandle.current().pid() + ".partial");
     if (isStandard) {
@@ -57,19 +67,22 @@ public final class Output implements AutoCloseable {
   public static boolean isStandardOutput(Path name) {
     try {
       return Format.isStandardStream(name)
-          || (Files.isSameFile(name, STANDARD_OUTPUT) && isDescriptor(name));
+          || (Files.isSameFile(name, STANDARD_OUTPUT) && descriptorOf(name).isPresent());
     } catch (IOException absent) {
       return false;
     }
   }
 
-  /** Whether a file that exists is named by a descriptor, which somebody has opened for us. */
-  private static boolean isDescriptor(Path name) throws IOException {
+  /** The descriptor by which a file that exists is named, which somebody has opened for us. */
+  private static Optional<Path> descriptorOf(Path name) throws IOException {
     Path link = name.toAbsolutePath();
     Path directory = link.resolveSibling(".").toRealPath();
-    return DESCRIPTORS.matcher(directory.toString()).matches()
-        || (Files.isSymbolicLink(link)
-            && isDescriptor(directory.resolve(Files.readSymbolicLink(link))));
+    if (DESCRIPTORS.matcher(directory.toString()).matches()) {
+      return Optional.of(link);
+    }
+    return Files.isSymbolicLink(link)
+        ? descriptorOf(directory.resolve(Files.readSymbolicLink(link)))
+        : Optional.empty();
   }
 
   void start(Layout layout) throws IOException {
