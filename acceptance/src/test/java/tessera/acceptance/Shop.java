@@ -13,6 +13,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongFunction;
+import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import tessera.bench.cluster.Address;
 import tessera.bench.traffic.Driver;
@@ -61,6 +62,7 @@ final class Shop implements AutoCloseable {
   }
 
   final Driver driver;
+  volatile Predicate<JsonNode> differsByRelease = _ -> false;
   private final Lines lines;
   private final Tessera tessera;
   private final Session shopper;
@@ -183,13 +185,18 @@ final class Shop implements AutoCloseable {
     return page;
   }
 
-  /** The second page comes from any node, so that cursors pass between the releases. */
+  /**
+   * The second page comes from any node, so that cursors pass between the releases, unless they are
+   * to refuse each other's.
+   */
   private Answer browse(String node) {
     ObjectNode request = nextSearch();
+    String next =
+        asksOnlyWhatBothAnswer && differsByRelease.test(request)
+            ? node
+            : Driver.anyOf(driver.nodes());
     Answer first = driver.search(node, request);
-    return first.next() == null
-        ? first
-        : driver.search(Driver.anyOf(driver.nodes()), request.put("after", first.next()));
+    return first.next() == null ? first : driver.search(next, request.put("after", first.next()));
   }
 
   private ObjectNode nextSearch() {

@@ -16,6 +16,8 @@ import tessera.bench.workload.Market;
 import tessera.bench.workload.Workload;
 import tessera.client.Written;
 import tessera.index.schema.Schema;
+import tessera.index.search.request.SearchRequest;
+import tessera.index.text.Synonyms;
 import tessera.store.Formats;
 import tessera.store.Token;
 import tessera.verify.check.Verdict;
@@ -68,6 +70,14 @@ abstract class Upgrade {
     shop.load();
     versioned = shop.write("versioned", VERSIONED);
     shop.driver.setSynonyms(synonyms(workload));
+    if (commit.equals(Release.SECOND)) {
+      Schema schema =
+          Schema.parse(cluster.ask(primary(), "/v1/config").required("schema").toString());
+      Synonyms rules = Synonyms.of(synonyms(workload).toString(), schema.analysis());
+      shop.differsByRelease =
+          search ->
+              SearchRequest.parse(search, schema).query.mayDifferInSecondRelease(schema, rules);
+    }
     addField("colour", "keyword");
     for (int i = 0; i < 300; i++) {
       shop.update();

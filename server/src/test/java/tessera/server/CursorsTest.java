@@ -212,6 +212,51 @@ class CursorsTest extends ServerFixture {
     assertInvalid(send(STAND + after + ",'newest':true"), "after:");
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          'q':'Wi-F','prefix':true | true
+          'q':'linen con shorts' | true
+          'q':'coupe' | true
+          'q':'coupee','typos':true | true
+          'q':'car pet' | true
+          'q':'Wi-Fi' | false
+          'q':'coupe','synonyms':false | false
+          'q':'linen sho','prefix':true,'typos':true | false
+          """)
+  void itPassesToAndFromTheSecondReleaseOnlyIfThatFindsTheSame(String search, boolean differs)
+      throws IOException {
+    for (String id : List.of("x", "y")) {
+      service.commit(
+          "{'put':{'id':'%s','title':'wi fi coupe car pet linen con shorts'}}"
+              .formatted(id)
+              .replace('\'', '"'));
+    }
+    Formats formats = service.config.formats();
+    service.config =
+        service.config.withFormats(
+            new Formats(formats.wire(), Formats.SECOND_LOG, formats.segment(), 2));
+    changeTo(
+        Schema.listings().changedBy("{\"analysis\":2}"),
+        "[{\"words\":[\"sports car\",\"coupe\"]},{\"words\":[\"carpet\",\"rug\"]}]");
+    JsonNode page = ok(send(search + ",'limit':1"));
+    String own = page.get("next").stringValue();
+    ok(send(search + ",'after':'" + own + "'"));
+    byte[] cursor = Base64.getUrlDecoder().decode(own);
+    assertThat(cursor[1]).as("a version that it cannot read").isEqualTo((byte) (differs ? 2 : 1));
+    if (differs) {
+      // What that release gives: no meaning, and no synonyms before the place.
+      int placeBytes = 1 + 8 + 9 + 8 + page.at("/hits/0/id").stringValue().length();
+      ByteBuffer old = ByteBuffer.allocate(26 + placeBytes + 4).put(cursor, 0, 26).put(1, (byte) 1);
+      old.put(cursor, cursor.length - 4 - placeBytes, placeBytes);
+      assertInvalid(
+          send(search + ",'after':'" + sealed(old.array()) + "'"), "of an earlier release");
+    }
+  }
+
   @Test
   void aCursorAmongDeletesSuitsOnlyItsOwnExport() throws IOException {
     String own = "{\"deleted\":true,\"part\":[0,2]";
@@ -220,11 +265,7 @@ class CursorsTest extends ServerFixture {
     byte[] header = Arrays.copyOf(Base64.getUrlDecoder().decode(firstCursor(own + "}")), 34);
     ByteBuffer bytes =
         ByteBuffer.allocate(48).put(header).put((byte) 'D').putLong(1).put((byte) 'a');
-    var checksum = new CRC32C();
-    checksum.update(bytes.array(), 0, bytes.position());
-    byte[] cursor = bytes.putInt((int) checksum.getValue()).array();
-    String after =
-        ",\"after\":\"" + Base64.getUrlEncoder().withoutPadding().encodeToString(cursor) + "\"}";
+    String after = ",\"after\":\"" + sealed(bytes.array()) + "\"}";
     assertThat(statusOfExport(own + after)).isEqualTo(200);
     assertThat(statusOfExport(own.replace("[0,", "[1,") + after)).isEqualTo(400);
   }
@@ -235,6 +276,13 @@ class CursorsTest extends ServerFixture {
     String after = "\"after\":\"" + firstCursor("{}") + "\"}";
     assertThat(statusOfExport("{" + after)).isEqualTo(200);
     assertThat(statusOfExport("{\"misfits\":\"price\"," + after)).isEqualTo(400);
+  }
+
+  private static String sealed(byte[] cursor) {
+    var checksum = new CRC32C();
+    checksum.update(cursor, 0, cursor.length - 4);
+    ByteBuffer.wrap(cursor).putInt(cursor.length - 4, (int) checksum.getValue());
+    return Base64.getUrlEncoder().withoutPadding().encodeToString(cursor);
   }
 
   private String firstCursor(String request) throws IOException {

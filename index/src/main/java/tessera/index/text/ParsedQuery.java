@@ -51,6 +51,16 @@ public record ParsedQuery(
         : this;
   }
 
+  /** The same, as if each word and the next might be one. */
+  ParsedQuery withoutBreaks() {
+    List<TypedWord> bound =
+        typed.stream()
+            .map(word -> new TypedWord(word.word(), word.place(), word.counts(), true))
+            .toList();
+    return new ParsedQuery(
+        words, bound, starts, alternatives, completions, fallbacks, links, wholeWords, ids);
+  }
+
   /** The last word, if it may be just the start of one. */
   public @Nullable QueryWord unfinished() {
     return starts.isEmpty() ? null : words.getLast();

@@ -6,7 +6,9 @@ import static tessera.index.text.SynonymTable.MAX_PHRASE_WORDS;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.StringHelper;
 import org.apache.lucene.util.automaton.CharacterRunAutomaton;
@@ -125,6 +127,20 @@ public final class Synonyms {
       }
     }
     return found;
+  }
+
+  /** Whether any rule meets some of a query's words if they are run together, or have a typo. */
+  public boolean mayApplyTo(ParsedQuery query, boolean typos) {
+    if (query.words().isEmpty() || table().isEmpty()) {
+      return false;
+    }
+    ParsedQuery joined = query.withoutBreaks();
+    var isMet = new AtomicBoolean();
+    forEachOf(joined, _ -> isMet.set(true), _ -> isMet.set(true));
+    return isMet.get()
+        || (typos
+            && IntStream.range(0, query.words().size())
+                .anyMatch(index -> !despiteTypo(joined, index).isEmpty()));
   }
 
   private void addCompletions(List<TypedWord> words, Consumer<Alternative> found) {

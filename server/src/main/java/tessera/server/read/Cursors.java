@@ -3,6 +3,7 @@ package tessera.server.read;
 import static tessera.index.Refusal.Code.INVALID_REQUEST;
 
 import java.util.OptionalLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import tessera.index.search.request.SearchAfter;
 import tessera.index.search.request.SearchRequest;
@@ -18,17 +19,20 @@ import tessera.store.Token;
  * <p>Earlier releases know no such hash, so it is left out while the cluster may have their nodes.
  * So are a page's synonyms. A cursor without them is tied to its query less closely, and outlasts
  * no change of the schema.
+ *
+ * @param differsByRelease whether an earlier release may find other listings. Then every cursor has
+ *     the hash, so that neither release goes on from the other's.
  */
-record Cursors(Token snapshot, Config config, LongSupplier meaning) {
+record Cursors(
+    Token snapshot, Config config, LongSupplier meaning, BooleanSupplier differsByRelease) {
   Cursor at(byte[] place) {
-    return new Cursor(
-        snapshot,
-        allKnowMeanings() ? OptionalLong.of(meaning.getAsLong()) : OptionalLong.empty(),
-        place);
+    return hasMeaning() ? withMeaning(place) : new Cursor(snapshot, OptionalLong.empty(), place);
   }
 
   Cursor ofPage(SearchAfter last) {
-    return at(allKnowMeanings() ? last.encodeWithSynonyms() : last.encode());
+    return hasMeaning()
+        ? withMeaning(last.encodeWithSynonyms())
+        : new Cursor(snapshot, OptionalLong.empty(), last.encode());
   }
 
   /** As {@link #placeOf(Cursor)}, for what {@link #ofPage} gave. */
@@ -55,10 +59,19 @@ record Cursors(Token snapshot, Config config, LongSupplier meaning) {
               + " given this one another meaning; q, how it is matched, filter, exclude, what orders"
               + " the hits, distinct, part and misfits must not change");
     }
+    if (cursor.meaning().isEmpty() && differsByRelease.getAsBoolean()) {
+      throw INVALID_REQUEST.because(
+          "after: is the cursor of an earlier release, which may find other listings for this q;"
+              + " start again from the first page");
+    }
     return cursor.place();
   }
 
-  private boolean allKnowMeanings() {
-    return config.formats().log() > Formats.SECOND_LOG;
+  private Cursor withMeaning(byte[] place) {
+    return new Cursor(snapshot, OptionalLong.of(meaning.getAsLong()), place);
+  }
+
+  private boolean hasMeaning() {
+    return config.formats().log() > Formats.SECOND_LOG || differsByRelease.getAsBoolean();
   }
 }

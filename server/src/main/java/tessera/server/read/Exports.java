@@ -14,6 +14,7 @@ import tessera.index.listing.MisfitFinder;
 import tessera.index.memory.AllocationMeter;
 import tessera.index.schema.Schema;
 import tessera.index.search.request.ExportRequest;
+import tessera.index.text.Synonyms;
 import tessera.server.http.Arguments;
 import tessera.server.http.Exchange;
 import tessera.store.Config;
@@ -88,7 +89,13 @@ public final class Exports implements AutoCloseable {
     parsing.stop();
     Config config = read.config();
     long meaning = request.meaningIn(read.index(), Objects.toString(misfits, ""));
-    var cursors = new Cursors(read.token(), config, () -> meaning);
+    Synonyms rules = read.index().synonyms();
+    var cursors =
+        new Cursors(
+            read.token(),
+            config,
+            () -> meaning,
+            () -> request.query.mayDifferInSecondRelease(schema, rules));
     var lines = new ExportLines(request, extras, finder, cursor, cursors, share);
     return new ExportStream(read, lines, pool, memory.open(), membersBytes + parsing.bytes());
   }

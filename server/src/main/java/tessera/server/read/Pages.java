@@ -36,7 +36,12 @@ final class Pages {
     static Hits of(Search search, IndexView view, Read read) {
       SearchRequest request = SearchRequest.parse(search.members(), view.schema());
       Config config = read.config();
-      var cursors = new Cursors(read.token(), config, () -> request.meaningIn(view));
+      var cursors =
+          new Cursors(
+              read.token(),
+              config,
+              () -> request.meaningIn(view),
+              () -> request.query.mayDifferInSecondRelease(view.schema(), view.synonyms()));
       Cursor cursor = search.cursor();
       return new Hits(
           request, cursors, cursor == null ? null : cursors.placeOf(cursor, request, view));
