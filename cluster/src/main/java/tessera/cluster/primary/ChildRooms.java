@@ -2,9 +2,11 @@ package tessera.cluster.primary;
 
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.LongPredicate;
 import tessera.cluster.env.Self;
 import tessera.cluster.group.Member;
@@ -17,7 +19,7 @@ import tessera.store.file.Capacity;
  * standbys' room, so full ones never fall behind, and nothing else would have them replaced.
  */
 final class ChildRooms {
-  /** A standby is given this long to get back room that was only passing. */
+  /** A standby that has been seen with room is given this long to get it back. */
   private static final Duration PASSING = Duration.ofSeconds(10);
 
   /** A node that has moved on is taken to be as it was for this long. */
@@ -29,6 +31,7 @@ final class ChildRooms {
   private final Children children;
   private final LongPredicate isEnough;
   private final Map<Member, Shortage> shortages = new HashMap<>();
+  private final Set<Member> hadRoom = new HashSet<>();
 
   /** {@code isEnough} takes the bytes that a node's store could have in all. */
   ChildRooms(Self self, Children children, LongPredicate isEnough) {
@@ -40,6 +43,7 @@ final class ChildRooms {
   /** Nothing is held against a child whose release does not say. */
   void review() {
     shortages.values().removeIf(shortage -> self.passed(REMEMBERED, shortage.seenAt));
+    hadRoom.removeIf(node -> children.find(node).isEmpty());
     long now = self.now();
     for (Child child : children.all()) {
       OptionalLong diskBytes = roomOf(child);
@@ -48,6 +52,7 @@ final class ChildRooms {
       }
       if (isEnough.test(diskBytes.getAsLong())) {
         shortages.remove(child.member());
+        hadRoom.add(child.member());
       } else {
         shortages.merge(
             child.member(), new Shortage(now, now), (old, _) -> new Shortage(old.since, now));
@@ -69,8 +74,9 @@ final class ChildRooms {
     return shortages.containsKey(node);
   }
 
+  /** A new primary may have chosen it before its first report, and then owes it no patience. */
   boolean staysShort(Member node) {
     Shortage shortage = shortages.get(node);
-    return shortage != null && self.passed(PASSING, shortage.since);
+    return shortage != null && (!hadRoom.contains(node) || self.passed(PASSING, shortage.since));
   }
 }

@@ -22,9 +22,26 @@ import tessera.sim.world.SimulatedNetwork.Packet;
 import tessera.sim.world.Tunings;
 import tessera.store.env.Loop.Lane;
 import tessera.store.log.Epoch;
+import tessera.store.write.WriteOutcome.Saved;
 
 /** However the group changes, every committed record is on the primary and on a listed standby. */
 class StandbyChangeTest extends Scenario {
+  @Test
+  void fullNodesThatReachANewPrimaryFirstGiveWayToOneWithRoom() {
+    start(5);
+    List<Machine> full = cluster.replicas();
+    full.forEach(machine -> machine.disk().fill(8 << 10));
+    cluster.runFor(ofSeconds(2));
+    var late = drop(sentBy(s1, s2).and(carrying(Follow.class)));
+    p.kill();
+    cluster.await("the full nodes are the standbys", () -> cluster.standbys().containsAll(full));
+    late.lift();
+
+    cluster.runFor(ofSeconds(3));
+
+    assertThat(cluster.await(cluster.put(cluster.primary(), W))).isInstanceOf(Saved.class);
+  }
+
   @Test
   void aNewStandbyDoesNotCountBeforeItIsListed() {
     start(4);
