@@ -71,7 +71,8 @@ public sealed interface ServerCertificate {
                 .orElseThrow(CertificateException::new));
       } catch (IllegalArgumentException | SSLException | CertificateException e) {
         throw new IOException(
-            chain + " and " + key + " are not a PEM certificate and its unencrypted key");
+            "%s and %s are not a PEM certificate and its unencrypted key of type RSA, P-256 or P-384"
+                .formatted(chain, key));
       }
     }
 

@@ -154,7 +154,8 @@ class SecretsTest extends ServerFixture {
     Authority second = Certificates.newAuthority();
     Certificates.Issued renewed = Certificates.issue(second, HOSTS);
     Files.writeString(given.chain(), SecretsFormat.pem(renewed.certificate()));
-    assertThatThrownBy(given::load).hasMessageContaining("and its unencrypted key");
+    assertThatThrownBy(given::load)
+        .hasMessageContainingAll("and its unencrypted key", "RSA, P-256 or P-384");
     pause(Duration.ofMillis(1500));
     assertThat(trusts(first)).isTrue();
     writeKey(given.key(), renewed);
