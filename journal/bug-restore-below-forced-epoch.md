@@ -20,3 +20,20 @@ ahead of that too, since the newest follows all that this history has issued.
 **Left.** A clock that shows a time just after the last restore may be right, or slow by any amount, and nothing beside the backups tells which. A recovery after a lost record must take the whole time, since it knows of no
 earlier epoch. Seq can then go back, and an `at` of the abandoned cluster gets `too_stale`. Starting every restore a block of epochs above the last was
 reasoned through: it puts each later cluster ahead of the clock, so a restore from a copy of the directory without the notes would land below them all, even with a right clock.
+
+## No rule can do better
+
+A restore sees its clock and the directory, and picks a first seq from them. Take a time t, and a short step d. Restore 1 is at t, and leaves its note.
+
+| run | what happens |
+| --- | --- |
+| A | Cluster 1 runs for long, has a forced recovery, and reaches seq t + J. Restore 2 is made beside the note, under a slow clock that shows t + d. |
+| B | Restore 2 is made beside the note at the true t + d. Restore 3 is made at t + 2d, from a copy of the directory that has no notes. All clocks are right. |
+| C | Restore 3 is the only one. |
+
+Restore 2 sees the same in A and B, so in both it must start J above restore 1. Restore 3 sees the same in B and C, so a restore that finds no note must start J higher for every 2d on the clock. J is all that a cluster
+may ever issue, 10^13 with one forced recovery, and seqs end at 2^53. That leaves 900 steps, so d would be months, and two restores within those would have no order. The choice is between A, which needs a clock that is wrong by most of the cluster's life, and B, which needs no fault at all.
+We keep B.
+
+Refusing does not help: restore 2 would have to refuse in B as well, which is every second restore. Taking the time from the coordinators too was considered. It would pass the script, where only the command has the slow clock, but
+`cluster up` has one machine, and one fast clock among four would then push a restore ahead.

@@ -51,8 +51,8 @@ final class InitCommand implements Callable<Integer> {
     String news =
         clusterId == null
             ? "is ready for its nodes. It serves once two have started."
-            : "waits for its last primary and one of its standbys. If they have lost their data,"
-                + " start every node that has some, and run 'tessera recover'.";
+            : "goes on if its primary is still at work. If not,"
+                + " start every node that has data, and then run 'tessera recover'.";
     spec.commandLine()
         .getOut()
         .println(

@@ -1,5 +1,6 @@
 package tessera.cluster;
 
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -45,19 +46,43 @@ final class Absentees {
   /** Gives the names of the nodes that have not answered, and may be running all the same. */
   void findThoseThatMayRun(Set<Member> answered, Consumer<Set<String>> done) {
     Set<String> mayRun = new TreeSet<>();
+    List<Member> outOfReach = new ArrayList<>();
     CompletableFuture<?>[] knocks =
         whomToAsk().stream()
             .filter(node -> !givenUp.contains(node.name()))
             .filter(node -> answered.stream().noneMatch(node::sharesAddressWith))
-            .map(node -> knock(node, mayRun))
+            .map(node -> knock(node, mayRun, outOfReach))
             .toArray(CompletableFuture[]::new);
     // Not in the future's own stage, which would swallow a failure.
     var _ =
         CompletableFuture.allOf(knocks)
-            .thenRun(() -> self.loop().execute(() -> done.accept(mayRun)));
+            .thenRun(
+                () ->
+                    self.loop()
+                        .execute(
+                            () -> {
+                              mayRun.addAll(thoseThatMayCommit(outOfReach));
+                              done.accept(mayRun);
+                            }));
   }
 
-  private CompletableFuture<Door> knock(Member node, Set<String> mayRun) {
+  /**
+   * The primary and a standby need no coordinator to acknowledge writes, and nothing can fence them
+   * behind a cut. So however long both have been out of reach, only the operator can tell.
+   */
+  private List<String> thoseThatMayCommit(List<Member> outOfReach) {
+    List<Member> group = self.roster().members();
+    List<Member> unseen =
+        group.stream()
+            .filter(listed -> outOfReach.stream().anyMatch(listed::sharesAddressWith))
+            .distinct()
+            .toList();
+    return unseen.size() > 1 && unseen.contains(group.getFirst())
+        ? unseen.stream().map(Member::name).toList()
+        : List.of();
+  }
+
+  private CompletableFuture<Door> knock(Member node, Set<String> mayRun, List<Member> outOfReach) {
     var found = new CompletableFuture<Door>();
     self.knock(
         node,
@@ -66,6 +91,9 @@ final class Absentees {
               || self.registry().contains(node)
               || (door == Door.UNKNOWN && registered.contains(node))) {
             mayRun.add(node.name());
+          }
+          if (door == Door.UNKNOWN) {
+            outOfReach.add(node);
           }
           found.complete(door);
         });

@@ -146,7 +146,7 @@ final class Forcing {
     } else if (!silent.isEmpty()) {
       fail(
           Code.UNAVAILABLE,
-          "%s must answer %s, or be stopped: a node that runs may have the best log. Then try again; or, if it will never take a write again, go on without its writes by adding %s"
+          "%s must answer %s, or be stopped: a node that runs may have the best log, and a group that is cut off still takes writes. Then try again; or, if its machine is off or it will never take a write again, go on without its writes by adding %s"
               .formatted(
                   String.join(" and ", silent),
                   self.name(),

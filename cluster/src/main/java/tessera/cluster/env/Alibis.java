@@ -16,11 +16,15 @@ import tessera.store.log.LogId;
 
 /**
  * Whether a forced recovery can have passed a group by, when the record that would say so is lost.
- * It fences nobody in that group, but it goes on from the log of a node that the group's primary
- * knew. So each of those must answer, and with its data, since an emptied disk has forgotten.
+ * Only a primary that has never stopped work can show that none has. A restore, or a recovery on
+ * new nodes alone, leaves no trace on the others, so otherwise an operator must choose. The nodes
+ * that the primary knew are named first, since a recovery most likely went on from one of them.
  */
 final class Alibis {
   private static final Duration AT_WORK = Duration.ofSeconds(1);
+
+  /** Stands where the names of nodes would, once none is known to be missing. */
+  private static final String OPERATOR = "tessera recover";
 
   private final Self self;
   private final Set<String> answered = new HashSet<>();
@@ -53,7 +57,7 @@ final class Alibis {
     }
   }
 
-  /** The nodes that may know of a later history than this primary's. */
+  /** Who may know of a later history than this primary's. */
   List<String> missingFor(Member primary) {
     if (primary.equals(atWork)) {
       return List.of();
@@ -62,11 +66,13 @@ final class Alibis {
     if (known == null) {
       return List.of(primary.name());
     }
-    return Stream.concat(
-            Stream.concat(self.roster().members().stream().map(Member::name), known.stream())
-                .filter(name -> !withData.contains(name)),
-            self.registry().stream().map(Member::name).filter(name -> !answered.contains(name)))
-        .toList();
+    List<String> missing =
+        Stream.concat(
+                Stream.concat(self.roster().members().stream().map(Member::name), known.stream())
+                    .filter(name -> !withData.contains(name)),
+                self.registry().stream().map(Member::name).filter(name -> !answered.contains(name)))
+            .toList();
+    return missing.isEmpty() ? List.of(OPERATOR) : missing;
   }
 
   void forget() {

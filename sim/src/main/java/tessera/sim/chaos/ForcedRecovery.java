@@ -7,8 +7,8 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import tessera.cluster.ReadTerms;
+import tessera.cluster.group.Member;
 import tessera.index.Refusal;
 import tessera.sim.cluster.Cluster;
 import tessera.sim.cluster.Machine;
@@ -21,7 +21,10 @@ import tessera.store.log.LogId;
 record ForcedRecovery(Cluster cluster) {
   private static final long SEQ_JUMP = 1L << 40;
   private static final Pattern ELSEWHERE = Pattern.compile("send the request to (\\w+)");
-  private static final String TAKEOVER = "a takeover has begun";
+
+  /** A node reads the registry every two seconds, and the answer takes a moment. */
+  private static final Duration REGISTRY_AGE = Duration.ofMillis(2_100);
+
   private static final Pattern SILENT = Pattern.compile("^(.+) must answer ");
 
   void force(List<Token> acknowledged) {
@@ -57,26 +60,56 @@ record ForcedRecovery(Cluster cluster) {
     Epoch before = cluster.coordinator().roster().epoch();
     Machine through = cluster.world().dice().pick(cluster.running());
     Set<String> refusals = new HashSet<>();
+    Set<String> off = new HashSet<>();
     while (true) {
+      long askedNanos = cluster.world().nanos();
       try {
-        forceThrough(through);
+        forceThrough(through, off);
         return;
       } catch (Refusal refusal) {
         if (cluster.coordinator().roster().epoch().isAfter(before)
             || !refusals.add(kindOf(refusal.detail(), through))) {
           throw cluster.stuck("a forced recovery failed: " + refusal.detail());
         }
-        through = follow(refusal.detail(), through);
+        Matcher silent = SILENT.matcher(refusal.detail());
+        if (silent.find()) {
+          off.addAll(requireReasonToWait(List.of(silent.group(1).split(" and ")), askedNanos));
+        } else {
+          through = follow(refusal.detail(), through);
+        }
         cluster.runFor(Duration.ofSeconds(1));
       }
     }
   }
 
-  /** Silence and a takeover each excuse one refusal in all, and any other text one from a node. */
+  /** Silence excuses one refusal in all, and any other text one from a node. */
   private static String kindOf(String advice, Machine asked) {
-    return SILENT.matcher(advice).find()
-        ? "silence"
-        : advice.endsWith(TAKEOVER) ? TAKEOVER : asked + ": " + advice;
+    return SILENT.matcher(advice).find() ? "silence" : asked + ": " + advice;
+  }
+
+  /**
+   * Each is a machine that is off. It was registered when the request came, or it is the primary or
+   * a standby while both are off. Gives those of the second kind, which the operator must name.
+   */
+  private List<String> requireReasonToWait(List<String> silent, long askedNanos) {
+    List<String> group =
+        cluster.coordinator().roster().members().stream().map(Member::name).toList();
+    List<String> offInGroup = group.stream().filter(this::isOff).toList();
+    List<String> mayCommit =
+        offInGroup.size() > 1 && isOff(group.getFirst()) ? offInGroup : List.of();
+    for (String name : silent) {
+      boolean registered =
+          cluster.coordinator().wasRegistered(name, askedNanos - REGISTRY_AGE.toNanos());
+      if (!isOff(name) || !(registered || mayCommit.contains(name))) {
+        throw cluster.stuck(name + " is up, plainly stopped or long gone, but is called silent");
+      }
+      cluster.world().coverage().count("recoveries refused for a silent machine");
+    }
+    return mayCommit;
+  }
+
+  private boolean isOff(String name) {
+    return !cluster.machine(name).isUp() && !cluster.network().refuses(name);
   }
 
   /** That node has the best log, and it is damaged, or the asked one is damaged or behind. */
@@ -95,19 +128,12 @@ record ForcedRecovery(Cluster cluster) {
   /** Does as a refusal says, and gives the node to ask next. */
   private Machine follow(String advice, Machine asked) {
     Matcher elsewhere = ELSEWHERE.matcher(advice);
-    Matcher silent = SILENT.matcher(advice);
     if (elsewhere.find()) {
       return requireReasonToSend(asked, cluster.machine(elsewhere.group(1)), advice);
     } else if (advice.startsWith("no node that runs has a sound copy of ")) {
       giveUpDamagedLog(asked, advice);
-    } else if (silent.find()) {
-      if (Stream.of(silent.group(1).split(" and "))
-          .map(cluster::machine)
-          .anyMatch(each -> each.isUp() || cluster.network().refuses(each.name()))) {
-        throw cluster.stuck("a node that is up, or plainly stopped, is called silent: " + advice);
-      }
-    } else if (!advice.endsWith(TAKEOVER)) {
-      // That one is for a node that has only now heard of the last claim.
+    } else {
+      // That includes one which blames a takeover: none has begun, since the epoch is as it was.
       throw cluster.stuck("a forced recovery was refused: " + advice);
     }
     return asked;
@@ -127,12 +153,15 @@ record ForcedRecovery(Cluster cluster) {
     cluster.runFor(Duration.ofSeconds(1));
   }
 
-  private void forceThrough(Machine machine) {
+  private void forceThrough(Machine machine, Set<String> off) {
     cluster.world().note(() -> "*** an operator forces a recovery through " + machine);
     boolean allAreEmpty =
         cluster.running().stream()
             .allMatch(each -> each.store().soundEnd().last().equals(LogId.START));
-    Set<String> consent = allAreEmpty ? Set.of("catalogue") : Set.of();
+    Set<String> consent = new HashSet<>(off);
+    if (allAreEmpty) {
+      consent.add("catalogue");
+    }
     cluster.await(machine.call(service -> service.forceRecovery(consent)));
   }
 

@@ -202,6 +202,48 @@ class ForcedRecoveryTest extends Scenario {
   }
 
   @Test
+  void aPrimaryAndAStandbyThatAreCutOffTogetherAreNotPassedBy() {
+    start(5);
+    drop(around(p, s1));
+    cutFromCoordinator(p, s1);
+    cluster.runFor(ofSeconds(40));
+
+    for (int i = 0; i < 2; i++) {
+      assertThatExceptionOfType(Refusal.class)
+          .isThrownBy(() -> cluster.await(s2.call(Service::forceRecovery)))
+          .withMessageContainingAll("must answer", p.name(), s1.name());
+    }
+
+    assertThat(cluster.await(cluster.put(p, W))).isInstanceOf(Saved.class);
+    assertRecoversWith(W);
+  }
+
+  @Test
+  void ifTheirMachinesAreOffTheOperatorSaysSo() {
+    start(5);
+    cluster.save(W);
+    cluster.awaitHealthy();
+    List.of(p, s1).forEach(Machine::cutPower);
+    cluster.runFor(ofSeconds(40));
+
+    cluster.await(s2.call(service -> service.forceRecovery(Set.of(p.name(), s1.name()))));
+
+    assertRecoversWith(W);
+  }
+
+  @Test
+  void aPrimaryWhoseStandbysHaveStoppedNeedNotBeNamed() {
+    start(5);
+    p.cutPower();
+    List.of(s1, s2).forEach(Machine::kill);
+    cluster.runFor(ofSeconds(40));
+
+    cluster.await(r.call(Service::forceRecovery));
+
+    assertRecoversWith("first");
+  }
+
+  @Test
   void aGroupThatWakesWhileTheCoordinatorsAreDownGoesOn() {
     start(3);
     cutFromCoordinator(p, s1, s2);

@@ -16,6 +16,8 @@ import tessera.store.Token;
 
 /** The coordinators have lost their data, and {@code init --cluster-id} has been run. */
 class LostRecordTest extends Scenario {
+  private static final String RECOVER = "tessera recover";
+
   @Test
   void emptyNodesBeginNoHistoryAndTheSurvivorsIsKept() {
     start(3);
@@ -103,17 +105,21 @@ class LostRecordTest extends Scenario {
   }
 
   @Test
-  void nodesThatAllHaveTheirDataGoOnByThemselvesThoughTheirGroupIsNew() {
+  void nodesThatAllHaveTheirDataLoseNothingThoughTheirGroupIsNew() {
     start(3);
-    cluster.save(W);
+    Token w = cluster.save(W).token();
     takeOver(s1);
     cluster.awaitHealthy();
     cluster.runFor(ofSeconds(1));
     cluster.machines().forEach(Machine::kill);
     cluster.coordinator().loseAll();
 
+    boot(p, s1, s2);
+
+    recoverThrough(p);
+
     assertRecoversWith(W);
-    assertThat(roster().forcedIn().value()).isZero();
+    assertThat(refusalOf(s2, after(w))).isEmpty();
   }
 
   @Test
@@ -125,7 +131,35 @@ class LostRecordTest extends Scenario {
     assertThat(waitingFor(s1)).containsExactly(r.name());
 
     boot(r, newcomer);
+    recoverThrough(r);
     assertRecoversWith(W);
+  }
+
+  @Test
+  void aGroupThatCannotKnowOfALaterHistoryLeavesTheChoiceToTheOperator() {
+    cluster = new Cluster(world, Layout.of(5));
+    cluster.machines().subList(0, 3).forEach(Machine::start);
+    cluster.awaitHealthy();
+    cast();
+    cluster.save("first");
+    cluster.runFor(ofSeconds(3));
+    List.of(p, s1, s2).forEach(Machine::kill);
+    List<Machine> newcomers = cluster.machines().subList(3, 5);
+    newcomers.forEach(Machine::start);
+    cluster.runFor(A_WHILE.multipliedBy(2));
+    cluster.await(newcomers.getFirst().call(service -> service.forceRecovery(Set.of("catalogue"))));
+    Token w = cluster.save(W).token();
+    newcomers.forEach(Machine::kill);
+    cluster.coordinator().loseAll();
+
+    boot(p, s1, s2);
+    assertNobodyLeads();
+    assertThat(waitingFor(s1)).containsExactly(RECOVER);
+
+    newcomers.forEach(Machine::start);
+    recoverThrough(newcomers.getFirst());
+    assertRecoversWith(W);
+    assertThat(refusalOf(p, after(w))).isEmpty();
   }
 
   @Test
@@ -144,6 +178,8 @@ class LostRecordTest extends Scenario {
 
     assertNobodyLeads();
     assertThat(waitingFor(p)).contains(r.name());
+    others.forEach(Machine::start);
+    recoverThrough(r);
     assertRecoversWith(W);
   }
 
@@ -190,6 +226,7 @@ class LostRecordTest extends Scenario {
 
     boot(p, s1, s2);
 
+    recoverThrough(p);
     cluster.awaitHealthy();
   }
 
@@ -211,6 +248,12 @@ class LostRecordTest extends Scenario {
     cluster.machines().forEach(Machine::kill);
     cluster.coordinator().loseAll();
     return newcomer;
+  }
+
+  private void recoverThrough(Machine asked) {
+    assertNobodyLeads();
+    assertThat(waitingFor(asked)).containsExactly(RECOVER);
+    cluster.await(asked.call(Service::forceRecovery));
   }
 
   private void assertNobodyLeads() {
