@@ -309,6 +309,15 @@ class DependentWritesTest {
     assertThat(rig.files("s")).isEqualTo(before);
   }
 
+  @ParameterizedTest
+  @CsvSource({"1.2345678E7", "1e0", "[1.0e1]", "17.50", "12"})
+  void aStoredValueEqualsItsOwnText(String value) {
+    save("{'put':{'id':'a','views':%s}}".formatted(value));
+    String patch = "{'patch':{'id':'a','views':7},'if':{'$stored':{'views':%s}}}".formatted(value);
+    assertThat(write(patch)).isInstanceOf(Saved.class);
+    assertRefused(write(patch), Refusal.Code.PRECONDITION_FAILED, "line 1");
+  }
+
   private void load() {
     save(Rig.puts(0, MANY, 1));
   }

@@ -24,7 +24,10 @@ final class Precondition {
 
   private final ListingFilter filter;
 
-  /** Kept as text, which is far smaller than its tree. */
+  /**
+   * The whole {@code if}, when it has {@code $stored}. Text is far smaller than its tree, and the
+   * client's own is kept, since {@code 1e0} would be written again as an integer.
+   */
   private final byte @Nullable [] stored;
 
   Precondition(byte[] json, boolean isForOneListing, Schema schema) {
@@ -34,7 +37,7 @@ final class Precondition {
       throw INVALID_REQUEST.because(
           STORED + ": must map members to their values, on a line that names one listing");
     }
-    stored = values == null ? null : Json.MAPPER.writeValueAsBytes(values);
+    stored = values == null ? null : json;
     filter =
         ListingFilter.parse(values == null ? json : Json.MAPPER.writeValueAsBytes(given), schema);
   }
@@ -54,7 +57,7 @@ final class Precondition {
     if (stored == null) {
       return true;
     }
-    JsonNode expected = Json.read(stored);
+    JsonNode expected = Json.read(stored).required(STORED);
     JsonNode found = membersOf(listing, List.copyOf(expected.propertyNames()), schema);
     return expected
         .propertyStream()
