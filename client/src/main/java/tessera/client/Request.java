@@ -21,7 +21,7 @@ record Request(String method, String target, Map<String, String> headers, byte[]
   static final Request READY = get("/health/ready");
 
   static Request get(String target) {
-    return new Request("GET", target, Map.of(), new byte[0]);
+    return new Request("GET", target, Map.of(), new byte[0]).safeBehindProxies("bodies");
   }
 
   static Request json(String method, String target, String json) {
@@ -37,8 +37,7 @@ record Request(String method, String target, Map<String, String> headers, byte[]
             .collect(joining("&"));
     // A proxy may tidy slashes and dots out of a path, and so name another listing.
     if (id.contains("/") || id.equals(".") || id.equals("..")) {
-      return get("/v1/listings/?id=" + encode(id) + (query.isEmpty() ? "" : "&" + query))
-          .safeBehindProxies("bodies");
+      return get("/v1/listings/?id=" + encode(id) + (query.isEmpty() ? "" : "&" + query));
     }
     return get("/v1/listings/" + encode(id) + (query.isEmpty() ? "" : "?" + query))
         .safeBehindProxies("paths, bodies");

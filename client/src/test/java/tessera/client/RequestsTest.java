@@ -22,6 +22,12 @@ class RequestsTest {
   }
 
   @Test
+  void aGetSaysThatItHasNoBodyForVarnishToDrop() {
+    assertThat(Request.get("/v1/config?fresh=true").headers())
+        .containsEntry("Tessera-Proxy-Safe", "bodies");
+  }
+
+  @Test
   void aFieldIsRemovedOnlyByName() {
     String removal = "{\"patch\":{\"id\":\"a\",\"title\":null}}";
     assertThat(Operation.patch("a", Collections.singletonMap("title", null))).hasToString(removal);
