@@ -17,3 +17,9 @@ Refusing every cursor with words was given up on paper: every shopper's second p
 The rolling upgrade from `7a438ea` asks the same node for the second page of such a query, since its checker allows no refusal.
 
 **Cost.** 1,687 more of those cursors were refused though their searches agree. The run's few words were chosen to meet the rules. During an upgrade, a search with `typos` tries each word against the rules.
+
+## Refused with no need
+
+The operator tester, a model, found that cursors for `t-shirt`, `Wi-Fi` and `30x40cm` passed in neither direction, which the manual did not say.
+`7a438ea` hashes `tshirt` twice, as a listed compound and as a join, and this release had dropped the repeat. It keeps it now, and `SearcherTest.aListedCompoundWithAHyphenHasTheSecondReleasesFingerprint` failed before.
+`30x40cm` has new spellings and so finds other listings. Its refusal is right, and the manual names it.

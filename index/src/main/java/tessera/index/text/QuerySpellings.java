@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import tessera.index.text.Piece.Kind;
 
 /**
@@ -22,6 +23,7 @@ final class QuerySpellings {
 
   private final QueryText query;
   private final List<Piece> pieces;
+  private final List<Alternative> compounds = new ArrayList<>(0);
   private final List<Alternative> alternatives = new ArrayList<>(0);
   private final List<Alternative> fallbacks = new ArrayList<>(0);
 
@@ -47,8 +49,11 @@ final class QuerySpellings {
     }
   }
 
+  /** A join may repeat a compound, as in "t-shirt". The second release's cursors hash both. */
   List<Alternative> alternatives() {
-    return alternatives.size() < 2 ? alternatives : alternatives.stream().distinct().toList();
+    return compounds.isEmpty() && alternatives.size() < 2
+        ? alternatives
+        : Stream.concat(compounds.stream(), alternatives.stream().distinct()).toList();
   }
 
   List<Alternative> fallbacks() {
@@ -60,10 +65,10 @@ final class QuerySpellings {
     for (int i = 0; i < words.size(); i++) {
       String word = words.get(i).word();
       if (!Compounds.partsOf(word).isEmpty()) {
-        alternatives.add(new Alternative(i, i + 1, Compounds.partsOf(word)));
+        compounds.add(new Alternative(i, i + 1, Compounds.partsOf(word)));
       }
       if (i > 0 && Compounds.areParts(words.get(i - 1).word(), word)) {
-        alternatives.add(new Alternative(i - 1, i + 1, List.of(words.get(i - 1).word() + word)));
+        compounds.add(new Alternative(i - 1, i + 1, List.of(words.get(i - 1).word() + word)));
       }
     }
   }

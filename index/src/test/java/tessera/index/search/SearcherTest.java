@@ -139,6 +139,14 @@ class SearcherTest {
   }
 
   @Test
+  void aListedCompoundWithAHyphenHasTheSecondReleasesFingerprint() {
+    Schema second = Schema.listings().changedBy("{\"analysis\":2}");
+    byte[] search = "{\"q\":\"t-shirt\"}".getBytes(UTF_8);
+    assertThat(SearchRequest.parse(Json.read(search), second).fingerprint())
+        .isEqualTo(1302141286897804304L);
+  }
+
+  @Test
   void whatEarlierReleasesAnswerOtherwiseHasNotTheirFingerprint() {
     Schema first = Schema.parse(SCHEMA.toJson().replace("\"analysis\":3", "\"analysis\":1"), 1);
     assertThat(first.analysis().isExtended()).isFalse();
