@@ -10,6 +10,7 @@ import static tessera.acceptance.Testbed.PATIENCE;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.net.Socket;
 import java.net.URI;
 import java.net.URLEncoder;
 import java.net.http.HttpClient;
@@ -27,8 +28,10 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import javax.net.ssl.SSLSocket;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -183,6 +186,58 @@ class ShippedProxiesIT {
     assertThat(tessera.getAll(ids, Query.all().fresh()))
         .hasSameSizeAs(ids)
         .allMatch(listing -> listing.json().path("stock").asInt() == 1);
+  }
+
+  @Test
+  void writesThatWereAbandonedWhileNginxStoodStillUndoNothing() throws Exception {
+    var _ = standby();
+    List<Socket> sellers = new ArrayList<>();
+    try (Proxy proxy = shipped(Kind.NGINX)) {
+      for (int n = 0; n < 200; n++) {
+        sellers.add(http.sslContext().getSocketFactory().createSocket("127.0.0.1", proxy.port()));
+      }
+      for (Socket seller : sellers) {
+        ((SSLSocket) seller).startHandshake();
+      }
+      // This leaves it as many open connections to the nodes as it will keep.
+      sendPrice(sellers, 1);
+      for (Socket seller : sellers) {
+        assertThat(seller.getInputStream().read()).isEqualTo('H');
+      }
+      proxy.signal("STOP");
+      try {
+        sendPrice(sellers, 2);
+        for (Socket seller : sellers) {
+          seller.shutdownOutput();
+        }
+        try (Writer writer = tessera.writer()) {
+          IntStream.range(0, 200).forEach(n -> writer.put(Map.of("id", "left" + n, "price", 3)));
+        }
+      } finally {
+        proxy.signal("CONT");
+      }
+      succeed(proxy, "PUT", "/v1/listings/afterwards", "{}");
+      Thread.sleep(1000);
+    } finally {
+      for (Socket seller : sellers) {
+        seller.close();
+      }
+    }
+    assertThat(tessera.search(Query.all().fresh().where("price", 2)).hits()).isEmpty();
+  }
+
+  private static void sendPrice(List<Socket> sellers, int price) throws IOException {
+    for (int n = 0; n < sellers.size(); n++) {
+      String put = "{\"put\":{\"id\":\"left%d\",\"price\":%d}}".formatted(n, price);
+      String head =
+          String.join(
+              "\r\n",
+              "POST /v1/writes HTTP/1.1",
+              "Host: localhost",
+              "Authorization: Bearer " + secrets.strongestKey().secret(),
+              "Content-Length: " + put.length());
+      sellers.get(n).getOutputStream().write((head + "\r\n\r\n" + put).getBytes(UTF_8));
+    }
   }
 
   @ParameterizedTest
