@@ -1,7 +1,5 @@
 package tessera.cli;
 
-import static java.util.Objects.requireNonNullElse;
-
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.nio.file.Path;
@@ -40,7 +38,9 @@ final class Coordinators {
 
   CoordinatorTls tls(@Nullable Path secrets) throws IOException {
     if (secrets != null && authorities != null) {
-      return CoordinatorTls.existing(requireNonNullElse(identity, secrets), authorities);
+      return identity == null
+          ? CoordinatorTls.existingWithSecrets(secrets, authorities)
+          : CoordinatorTls.existing(identity, authorities);
     }
     if (authorities != null || identity != null) {
       throw new Failure("TLS to an existing ensemble takes both --secrets and --coordinator-ca");

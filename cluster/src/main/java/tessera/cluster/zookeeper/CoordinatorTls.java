@@ -5,6 +5,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.cert.CertificateException;
+import java.security.cert.X509Certificate;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -65,7 +66,28 @@ public final class CoordinatorTls {
    * @param authorities who signed the servers' certificates
    */
   public static CoordinatorTls existing(Path identity, Path authorities) throws IOException {
-    MemberContext.set(new RenewedContext(() -> contextOf(identity, authorities)));
+    return renewedBy(() -> contextOf(identity, authorities));
+  }
+
+  /**
+   * The same, with the secrets' authority as the identity. The ensemble lets in only the one that
+   * the process started with, so the next one's file is not taken up.
+   */
+  public static CoordinatorTls existingWithSecrets(Path secrets, Path authorities)
+      throws IOException {
+    X509Certificate first = SecretsFile.read(secrets).authority().certificate();
+    return renewedBy(
+        () -> {
+          SSLContext context = contextOf(secrets, authorities);
+          if (!SecretsFile.read(secrets).authority().certificate().equals(first)) {
+            throw new IOException(secrets + " has another authority");
+          }
+          return context;
+        });
+  }
+
+  private static CoordinatorTls renewedBy(RenewedContext.Loader loader) throws IOException {
+    MemberContext.set(new RenewedContext(loader));
     return new CoordinatorTls(Map.of(CONTEXT, MemberContext.class.getName()), Ids.CREATOR_ALL_ACL);
   }
 

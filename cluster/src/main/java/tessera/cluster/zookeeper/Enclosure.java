@@ -20,7 +20,14 @@ final class Enclosure {
       throws KeeperException, InterruptedException {
     if (!acl.equals(Ids.OPEN_ACL_UNSAFE) && isOpen(session, RecordKeeper.ROOT)) {
       LOG.info("Closing {} to the ensemble's other clients", RecordKeeper.ROOT);
-      close(session, RecordKeeper.ROOT, acl);
+      try {
+        close(session, RecordKeeper.ROOT, acl);
+      } catch (KeeperException.NoAuthException refused) {
+        // The ensemble's owner has chosen that ACL, and the cluster can work under it.
+        LOG.warn(
+            "{} stays open to the ensemble's other clients, since this node lacks the admin right there; set its ACL with ZooKeeper's own tools",
+            refused.getPath());
+      }
     }
   }
 

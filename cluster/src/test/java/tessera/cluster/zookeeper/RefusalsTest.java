@@ -1,15 +1,22 @@
 package tessera.cluster.zookeeper;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.apache.zookeeper.CreateMode.PERSISTENT;
+import static org.apache.zookeeper.ZooDefs.Ids.ANYONE_ID_UNSAFE;
+import static org.apache.zookeeper.ZooDefs.Ids.CREATOR_ALL_ACL;
 import static org.apache.zookeeper.ZooDefs.Ids.OPEN_ACL_UNSAFE;
 import static org.apache.zookeeper.ZooDefs.Ids.READ_ACL_UNSAFE;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchException;
 import static tessera.cluster.net.Loopback.eventually;
 
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.concurrent.Callable;
+import org.apache.zookeeper.ZooDefs.Perms;
 import org.apache.zookeeper.ZooKeeper;
+import org.apache.zookeeper.data.ACL;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -82,6 +89,17 @@ class RefusalsTest {
 
       assertRefused(registry::refresh, "/tessera/nodes (NOAUTH)");
     }
+  }
+
+  @Test
+  void aZnodeWhoseAclMayNotBeSetIsUsedAsItIs() throws Exception {
+    var noAdmin = Arrays.asList(new ACL(Perms.ALL & ~Perms.ADMIN, ANYONE_ID_UNSAFE));
+    owner.create("/tessera", new byte[0], noAdmin, PERSISTENT);
+    owner.addAuthInfo("digest", "node:key".getBytes(UTF_8));
+
+    Enclosure.ensure(owner, CREATOR_ALL_ACL);
+
+    assertThat(owner.getACL("/tessera", null)).isEqualTo(noAdmin);
   }
 
   /** It tries again while the servers vote. */
