@@ -64,6 +64,11 @@ public final class Versions {
       steps.addAll(patches);
     } else if (patches.isEmpty()) {
       steps.add(at(whole, Operation.delete(id)));
+    } else if (whole > 0) {
+      // A primary of an earlier release takes patches only of a listing that exists.
+      steps.add(at(whole - 1, Operation.put(Map.of("id", id))));
+      steps.addAll(patches);
+      steps.add(at(whole, Operation.delete(id)));
     } else {
       // With no version of the whole there may have been a delete, or only early patches. That
       // makes no difference where the listing is absent too.

@@ -61,6 +61,17 @@ class OddValuesTest {
         .allMatch(step -> step.contains("\"version\":"));
   }
 
+  @Test
+  void theNewerPatchesOfARestoredDeleteMeetAListing() {
+    var versions =
+        Versions.parse("{\"deleted\":true,\"whole\":5,\"fields\":{\"n\":7},\"held\":{\"n\":0}}");
+    assertThat(Operation.restore(Map.of("id", "a"), versions).toString().lines())
+        .containsExactly(
+            Operation.put(Map.of("id", "a")).version(4).toString(),
+            Operation.patch("a", Map.of("n", 0)).version(7).toString(),
+            Operation.delete("a").version(5).toString());
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"1e3", "0.0000001", "-0", "-0.0", "17.50", "12e56789012345"})
   void whatAnExportGaveIsWrittenWithItsDigits(String number) {
