@@ -99,7 +99,8 @@ final class Forcing {
                 fail(Code.UNAVAILABLE, "the coordinators did not answer");
               } else {
                 List<Member> known = sightings.get().stream().map(Sighting::member).toList();
-                callRoll(new Absentees(self, known, mayGiveUp));
+                // Nodes that stand aside do not read the record, and may all have missed a claim.
+                parts.coordination().read(_ -> callRoll(new Absentees(self, known, mayGiveUp)));
               }
             });
   }

@@ -22,6 +22,7 @@ import tessera.cluster.Service;
 import tessera.index.Refusal;
 import tessera.index.Refusal.Code;
 import tessera.index.io.CorruptDataException;
+import tessera.sim.cluster.Cluster;
 import tessera.sim.cluster.Layout;
 import tessera.sim.cluster.Machine;
 import tessera.sim.world.SimulatedCoordinator.Fate;
@@ -360,6 +361,24 @@ class SalvageTest extends Scenario {
     assertListings(listings);
     assertThat(refusalOf(p, after(last))).isEmpty();
     assertThat(s1.disk().list()).doesNotContain(inBackup);
+  }
+
+  @Test
+  void aClaimOfWhichNoRunningNodeHasHeardIsNoReasonToRefuse() {
+    load();
+    String lost = files.getLast().name();
+    cluster.machines().forEach(Machine::kill);
+    List.of(p, s1).forEach(each -> each.disk().delete(lost));
+    drop(Cluster.around(s2));
+    boot(p, s1, s2);
+    claim(s2);
+    s2.kill();
+    cluster.heal();
+    cluster.runFor(A_WHILE.multipliedBy(2));
+
+    force(s1, Set.of(lost));
+
+    assertThat(roster().primary()).isPresent();
   }
 
   private void load() {
