@@ -87,6 +87,16 @@ class EffortTest {
     assertSaved(write("{'patch':{'id':'a','description':'" + text.substring(0, 30_000) + "'}}"));
   }
 
+  /** Each is small enough to be analysed ahead of its flush, where nothing counts it. */
+  @Test
+  void manyPatchesWithSuchTagsInShortTexts() {
+    String text = "<br>" + "<?".repeat(490) + "soft warm coat ".repeat(2_000);
+    assertSaved(write(repeat(30, n -> "{'put':{'id':'k" + n + "'}}", "\n")));
+
+    assertTooLarge(
+        write(repeat(30, n -> "{'patch':{'id':'k" + n + "','description':'" + text + "'}}", "\n")));
+  }
+
   @Test
   void theNewestAnalysisTakesSuchTags() {
     rig.close();
