@@ -348,6 +348,32 @@ class FilesIT {
   }
 
   @Test
+  void thePrintedRecipeConvertsMisfitsAndWritesNothingElse(@TempDir Path data) throws Exception {
+    try (LocalCluster own = LocalCluster.create(data, 1, Testbed.limits(15, 300, 0));
+        Tessera client = Tessera.connect(own.nodes().getFirst().address().http())) {
+      String node = own.nodes().getFirst().address().http();
+      client.put(Map.of("id", "misfit", "title", "kettle", "grams", "300"));
+      client.put(Map.of("id", "fits", "grams", 1));
+      String printed =
+          Launcher.tessera(0, "schema", "add", "grams", "--type", "integer", "--to", node);
+      String recipe = printed.lines().filter(line -> line.contains(" | ")).findAny().orElseThrow();
+      String[] steps = recipe.replace("NODE", node).replace("tessera ", "\"$0\" ").split("\\|");
+      Path piped = data.resolve("piped");
+
+      var export = new ProcessBuilder("sh", "-c", steps[0], TESSERA).redirectOutput(piped.toFile());
+      assertThat(export.start().waitFor()).isZero();
+      client.patch("fits", Map.of("grams", 2));
+      var load =
+          new ProcessBuilder("sh", "-c", "cat \"$1\" |" + steps[1], TESSERA, piped.toString());
+      assertThat(load.start().waitFor()).isZero();
+
+      assertThat(client.getAll(List.of("misfit", "fits"), Query.all().fresh()))
+          .map(listing -> listing.json().path("title").asString("") + listing.json().get("grams"))
+          .containsExactly("kettle300", "2");
+    }
+  }
+
+  @Test
   void convertingMisfitsAndPatchingAttributesUndoNoOtherWrite(@TempDir Path data) throws Exception {
     try (LocalCluster own = LocalCluster.create(data, 1, Testbed.limits(15, 300, 0));
         Tessera client = Tessera.connect(own.nodes().getFirst().address().http())) {
