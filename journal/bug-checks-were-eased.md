@@ -36,3 +36,13 @@ A fourth model read those tightenings and all later changes. Six of the seven ar
 
 - `SmallHeapIT` needs six saves again and has no limit on wall time, so starvation shows as a test that does not end. It took 29 s on a busy machine. The old text runs under analysis 2, beside the new one under 3. Neither found a fault in the product.
 - Each of the two weakenings is one edit. Their scenarios let an earlier confirmation trickle in every 2 s, so the deposed primary never has the 3 s of silence after which `Lapse` doubts. Both pass on the product and fail under their edit.
+
+## Four fixes whose tests had never been seen to fail
+
+| fix | taken out | what then failed |
+| --- | --- | --- |
+| `Rescans` | Its count in `Effort` | All four cases of `EffortTest.tagsThatAreEachReadToTheEndOfALongText` |
+| | Its guard in `LookUp`, where listings are analysed ahead | The new `manyPatchesWithSuchTagsInShortTexts` |
+| The printed recipe for misfits | `--fields` printed for `--misfits`, as before | The new `FilesIT.thePrintedRecipeConvertsMisfitsAndWritesNothingElse`, which runs what is printed: a patch was undone |
+| Trailing zeros in an exported price | The test of the exact scale | `ExportsTest.trailingZerosAreNoErrorOfAFloat` |
+| "Starting empty" is an error | Logged as a warning, as before | The new `LostLogTest` |
