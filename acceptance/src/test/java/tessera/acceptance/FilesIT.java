@@ -357,7 +357,7 @@ class FilesIT {
       String printed =
           Launcher.tessera(0, "schema", "add", "grams", "--type", "integer", "--to", node);
       String recipe = printed.lines().filter(line -> line.contains(" | ")).findAny().orElseThrow();
-      String[] steps = recipe.replace("NODE", node).replace("tessera ", "\"$0\" ").split("\\|");
+      String[] steps = recipe.replace("NODE", node).replace("tessera ", "\"$0\" ").split("\\|", 2);
       Path piped = data.resolve("piped");
 
       var export = new ProcessBuilder("sh", "-c", steps[0], TESSERA).redirectOutput(piped.toFile());
