@@ -36,6 +36,7 @@ A fourth model read those tightenings and all later changes. Six of the seven ar
 
 - `SmallHeapIT` needs six saves again and has no limit on wall time, so starvation shows as a test that does not end. It took 29 s on a busy machine. The old text runs under analysis 2, beside the new one under 3. Neither found a fault in the product.
 - Each of the two weakenings is one edit. Their scenarios let an earlier confirmation trickle in every 2 s, so the deposed primary never has the 3 s of silence after which `Lapse` doubts. Both pass on the product and fail under their edit.
+- `ForcedRecovery` accepts no refusal that blames a takeover. A machine that is called silent must be off, and either have been registered when the command came or be one of a primary and a standby that are both off. That found [a bug](bug-recover-blames-old-claim.md).
 
 ## Four fixes whose tests had never been seen to fail
 
