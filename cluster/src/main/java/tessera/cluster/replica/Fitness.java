@@ -161,8 +161,9 @@ public final class Fitness {
       patience = Collections.min(List.of(patience.multipliedBy(2), LONGEST_POLL));
       return;
     }
-    long fit = others.stream().filter(Fitness::isFit).count();
     Strain.Sign sign = strain.worst();
+    boolean loaded = sign.ofLoad() && sign.level() >= EASY;
+    long fit = others.stream().filter(other -> isFit(other, loaded)).count();
     if (2 * fit < others.size()) {
       catchingUp = false;
       comeBack("most other nodes are no better off");
@@ -182,11 +183,12 @@ public final class Fitness {
     }
   }
 
-  private static boolean isFit(Opinion opinion) {
+  /** A node of the first release tells only its lag, and may be as loaded as this one. */
+  private static boolean isFit(Opinion opinion, boolean loaded) {
     Health health = opinion.health();
     return health != null
         ? health.condition() == Condition.FIT
-        : opinion.serving() && !ParentSearch.isStale(opinion.lagNanos(), List.of());
+        : !loaded && opinion.serving() && !ParentSearch.isStale(opinion.lagNanos(), List.of());
   }
 
   private void comeBack(String why) {

@@ -32,8 +32,12 @@ final class Strain {
   /** A few refusals among a few reads say nothing. */
   private static final double FEWEST_READS_PER_SAMPLE = 10;
 
-  /** The worst sign, in words that follow the node's name. */
-  record Sign(double level, String words) {}
+  /**
+   * The worst sign, in words that follow the node's name.
+   *
+   * @param ofLoad whether a load that all nodes share would cause it, without any of them lagging
+   */
+  record Sign(double level, String words, boolean ofLoad) {}
 
   private final Self self;
   private final Freshness freshness;
@@ -83,13 +87,14 @@ final class Strain {
   Sign worst() {
     return Collections.max(
         List.of(
-            new Sign(ofLag(), "is falling behind"),
-            new Sign(congestion.level(), "has a full link"),
-            new Sign(late / TOO_OFTEN_LATE, "is short of CPU"),
+            new Sign(ofLag(), "is falling behind", /* ofLoad= */ false),
+            new Sign(congestion.level(), "has a full link", /* ofLoad= */ false),
+            new Sign(late / TOO_OFTEN_LATE, "is short of CPU", /* ofLoad= */ true),
             new Sign(
                 (double) stuckNanos / TOO_LONG_STUCK_NANOS,
-                "has reads that hang, as on a failed disk"),
-            new Sign(shed / TOO_MUCH_SHED, "is shedding reads")),
+                "has reads that hang, as on a failed disk",
+                /* ofLoad= */ false),
+            new Sign(shed / TOO_MUCH_SHED, "is shedding reads", /* ofLoad= */ true)),
         Comparator.comparingDouble(Sign::level));
   }
 }
