@@ -279,7 +279,9 @@ public final class Primary implements Post {
 
   private void announcePins() {
     PinNews news = parts.children().pinNews();
-    if (news.hear(new Message.Pins(pins.closingBefore(), news.takeRead()))) {
+    // A node may not have replayed the last reclaim yet, and no report can take that back.
+    Position closingBefore = pins.closingBefore().max(writer.reclaimPoint());
+    if (news.hear(new Message.Pins(closingBefore, news.takeRead()))) {
       parts.host().committed();
     }
   }

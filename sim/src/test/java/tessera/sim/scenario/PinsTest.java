@@ -97,6 +97,29 @@ class PinsTest extends Scenario {
   }
 
   @Test
+  void aSnapshotWhoseReclaimIsLoggedIsNotOpenedAgain() {
+    start(Layout.of(5).with(new Limits(ofSeconds(20), LEASE, FOR_EVER, 0, 1)));
+    Machine late = cluster.machines().getLast();
+    Token cursor = cluster.save("paged").token();
+    cluster.save("later");
+    cluster.runFor(ofMillis(200));
+    late.pause();
+    cluster.runFor(LEASE.minusMillis(500));
+    var lag = hold(logTo(r));
+    cluster.await(
+        "the reclaim", () -> p.store().stats().oldestSnapshot() > cursor.seq());
+    // Its report of a use, which comes too late, must not let the others serve the snapshot.
+    late.resume();
+    late.store().snapshots().at(cursor.seq()).close();
+    cluster.runFor(ofMillis(600));
+
+    assertThat(refusalOf(r, at(cursor))).as("a read that could renew nothing").isPresent();
+    lag.lift();
+    cluster.runFor(ofSeconds(1));
+    assertThat(refusalOf(r, at(cursor))).contains(Code.SNAPSHOT_EXPIRED);
+  }
+
+  @Test
   void nodesThatAreShortOfHeapKeepWhatAnotherNodeHasReadWithinTheLease() {
     Layout layout = Layout.of(6).with(new Limits(ofSeconds(5), ofSeconds(15), FOR_EVER, 0, 1));
     start(layout.with(layout.tuning().withSnapshotHeapBytes(1 << 20)));

@@ -216,6 +216,11 @@ public final class EpochWriter implements Writer {
             });
   }
 
+  @Override
+  public Position reclaimPoint() {
+    return tail.staged().reclaimed().position();
+  }
+
   /** The parts that are being merged. */
   public Set<PartId> merging() {
     return merges.inputs();

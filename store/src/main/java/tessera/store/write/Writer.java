@@ -80,6 +80,9 @@ public interface Writer {
    */
   void reclaim(Position unused);
 
+  /** The last reclaim point that was logged, whether or not it is committed. */
+  Position reclaimPoint();
+
   /**
    * Ends the epoch: queued batches get {@code unavailable}, logged ones {@code outcome_unknown}.
    */
