@@ -2,6 +2,7 @@ package tessera.acceptance;
 
 import static java.net.http.HttpRequest.BodyPublishers.ofString;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Collections.nCopies;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -10,6 +11,8 @@ import static tessera.acceptance.Testbed.PATIENCE;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.URI;
 import java.net.URLEncoder;
@@ -36,6 +39,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tessera.acceptance.Proxy.Kind;
 import tessera.bench.cluster.Await;
 import tessera.bench.cluster.LocalCluster;
@@ -123,7 +127,7 @@ class ShippedProxiesIT {
           "/v1/writes",
           IntStream.range(0, 8).mapToObj(line::formatted).collect(joining()));
       succeed(proxy, "GET", "/v1/search?fields=id&q=" + "%20".repeat(4000), "");
-      for (String id : List.of("/1", "a/../1", "./1", "a//1")) {
+      for (String id : List.of("/1", "a/../1", "./1", "a//1", "../search", "a?b%2F")) {
         String path = "/v1/listings/" + URLEncoder.encode(id, UTF_8);
         succeed(proxy, "PUT", path, "{}");
         assertThat(tessera.getFresh(id)).isPresent();
@@ -226,6 +230,29 @@ class ShippedProxiesIT {
     assertThat(tessera.search(Query.all().fresh().where("price", 2)).hits()).isEmpty();
   }
 
+  /** nginx chooses a location by the tidied path, and passes on the one that it was sent. */
+  @ParameterizedTest
+  @ValueSource(strings = {"a", "..%2Fa", "..%2Fsearch", "..%2Fwrites"})
+  void nginxTriesAPutAtOneNodeWhateverItsId(String id) throws Exception {
+    var tries = new AtomicInteger();
+    try (var dying = new ServerSocket(0, 9, InetAddress.getLoopbackAddress());
+        Proxy proxy = before(Kind.NGINX, nCopies(3, "127.0.0.1:" + dying.getLocalPort()))) {
+      Thread.startVirtualThread(
+          () -> {
+            while (!dying.isClosed()) {
+              try (Socket _ = dying.accept()) {
+                tries.incrementAndGet();
+              } catch (IOException closed) {
+                return;
+              }
+            }
+          });
+      HttpRequest put = request(proxy, "PUT", "/v1/listings/" + id, "{}");
+      assertThat(http.send(put, BodyHandlers.discarding()).statusCode()).isEqualTo(502);
+    }
+    assertThat(tries).hasValue(1);
+  }
+
   private static void sendPrice(List<Socket> sellers, int price) throws IOException {
     for (int n = 0; n < sellers.size(); n++) {
       String put = "{\"put\":{\"id\":\"left%d\",\"price\":%d}}".formatted(n, price);
@@ -295,15 +322,19 @@ class ShippedProxiesIT {
     return shipped(kind, cluster.nodes());
   }
 
-  /** The nodes' certificates name localhost, which stands in for their {@code --tls-name}. */
   private Proxy shipped(Kind kind, List<LocalProcess> nodes) throws Exception {
+    return before(kind, nodes.stream().map(node -> node.address().http()).toList());
+  }
+
+  /** The nodes' certificates name localhost, which stands in for their {@code --tls-name}. */
+  private Proxy before(Kind kind, List<String> nodes) throws Exception {
     String config =
         Files.readString(Path.of("../deploy", kind == Kind.NGINX ? "nginx.conf" : "haproxy.cfg"))
             .replaceAll(":?7443", "127.0.0.1:PORT")
             .replace("/etc/tessera", home.toString())
             .replaceAll("(ssl_name|verifyhost) tessera", "$1 localhost");
     for (int i = 0; i < nodes.size(); i++) {
-      config = config.replace("h" + (i + 1) + ":7400", nodes.get(i).address().http());
+      config = config.replace("h" + (i + 1) + ":7400", nodes.get(i));
     }
     return new Proxy(
         kind, kind == Kind.NGINX ? NGINX_AROUND.replace("SHIPPED", config) : config, directory, "");
