@@ -9,4 +9,4 @@ for every copy of a reopened tag, which defeats the cache that keeps long styles
 
 **Tests.** Two lines of `spellings-3.txt` failed before. **Cost.** None.
 
-**Left.** The style is read by a pattern and not by a CSS parser. The tester saw, once each, that an unknown value after `display:none` shows the text, and that `;display:none` inside a `url()` hides it.
+**Left.** The style is read by a pattern and not by a CSS parser. The tester saw, once each, that an unknown value after `display:none` shows the text, and that `;display:none` inside a `url()` hides it. [Both are mended](bug-html-style-misread.md).

@@ -21,10 +21,27 @@ enum Display {
   /** As a block, but it names no display, and so does not show an element that is hidden. */
   OUT_OF_LINE("float:left");
 
+  /** A comment, and then an escape, a string or a URL. A semicolon in these ends nothing. */
+  private static final Pattern OPAQUE =
+      Pattern.compile(
+          "(/\\*.*?(?:\\*/|\\z))|\\\\.|\"(?:[^\"\\\\\\n]|\\\\.)*+\"?|'(?:[^'\\\\\\n]|\\\\.)*+'?"
+              + "|url\\((?!\\s*+[\"'])[^)]*+",
+          Pattern.DOTALL);
+
   private static final Pattern DECLARATION =
       Pattern.compile(
-          "(?:^|;)\\s*+(display|float|position)\\s*+:\\s*+([a-z-]{1,24}+)\\s*+(!\\s*+important)?",
-          Pattern.CASE_INSENSITIVE);
+          "(?:^|;)\\s*+(display|float|position)\\s*+:\\s*+([a-z-]{1,24}+)"
+              + "(?:\\([^;!]*+|(?<!none)(?:\\s++[a-z-]++){1,2}+)?\\s*+(!\\s*+important)?\\s*+(?=;|\\z)");
+
+  /** A browser skips a declaration with any other value. */
+  private static final Pattern KNOWN =
+      Pattern.compile(
+          "display:(?:contents|block|flow(?:-root)?|list-item|math|ruby(?:-text)?"
+              + "|inline(?:-block|-flex|-grid|-table)?|flex|grid|-webkit-(?:inline-)?(?:box|flex)"
+              + "|table(?:-caption|-cell|-(?:row|column)(?:-group)?|-(?:header|footer)-group)?|none)"
+              + "|float:(?:left|right|inline-start|inline-end|none)"
+              + "|position:(?:static|relative|absolute|fixed|sticky)"
+              + "|\\w+:(?:inherit|initial|unset|revert(?:-layer)?|var)");
 
   /** The shortest that has this effect. */
   final String style;
@@ -36,10 +53,17 @@ enum Display {
   static Display of(String style) {
     Map<String, String> values = new HashMap<>();
     Set<String> important = new HashSet<>();
-    for (Matcher each = DECLARATION.matcher(style); each.find(); ) {
-      String name = each.group(1).toLowerCase(Locale.ROOT);
+    String plain =
+        OPAQUE
+            .matcher(style.toLowerCase(Locale.ROOT))
+            .replaceAll(part -> part.start(1) < 0 ? "?" : " ");
+    for (Matcher each = DECLARATION.matcher(plain); each.find(); ) {
+      String name = each.group(1);
+      if (!KNOWN.matcher(name + ":" + each.group(2)).matches()) {
+        continue;
+      }
       if (each.group(3) != null || !important.contains(name)) {
-        values.put(name, each.group(2).toLowerCase(Locale.ROOT));
+        values.put(name, each.group(2));
       }
       if (each.group(3) != null) {
         important.add(name);

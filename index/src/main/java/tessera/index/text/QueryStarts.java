@@ -9,7 +9,8 @@ import java.util.regex.Pattern;
 final class QueryStarts {
   /** "10,0" is on the way to 10,000 as well as to 10,05, and "1,250,0" may be a list or not. */
   private static final Pattern HALF_GROUPED =
-      Pattern.compile("(?<![\\w.,])[1-9]\\d{0,2}([.,])(?:\\d{3}\\1){0,5}\\d{1,3}$");
+      Pattern.compile(
+          "(?<![\\w.,])[1-9]\\d{0,2}([.,])(?:\\d{3}\\1){0,5}(?:\\d{1,3}$|\\d{3}(?=[.,]$))");
 
   /** "3/1" is on the way to 3/16. */
   private static final Pattern HALF_FRACTION = Pattern.compile("(?<![\\w.,])\\d\\d?/\\d$");

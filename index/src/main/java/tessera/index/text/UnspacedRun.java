@@ -1,5 +1,7 @@
 package tessera.index.text;
 
+import java.text.Normalizer;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -7,6 +9,8 @@ import java.util.List;
  * its one character.
  */
 final class UnspacedRun {
+  private static final List<String> VOICING_MARKS = List.of("\u3099", "\u309A");
+
   private final List<String> characters;
   private final int firstWord;
 
@@ -35,12 +39,19 @@ final class UnspacedRun {
     }
   }
 
-  /** What its last word may become, if it is Korean and still being typed. */
+  /** What its last word may become, if it is Korean or kana and still being typed. */
   void addContinuations(List<Alternative> alternatives) {
     int last = characters.size() - 1;
     int word = firstWord + Math.max(0, last - 1);
     String before = last == 0 ? "" : characters.get(last - 1);
-    for (String rest : Hangul.continuations(letterAt(last))) {
+    List<String> rests = new ArrayList<>(Hangul.continuations(letterAt(last)));
+    for (String mark : VOICING_MARKS) {
+      String voiced = Normalizer.normalize(characters.get(last) + mark, Normalizer.Form.NFC);
+      if (voiced.length() == 1) {
+        rests.add(voiced);
+      }
+    }
+    for (String rest : rests) {
       List<String> longer = (before + rest).codePoints().mapToObj(Character::toString).toList();
       alternatives.add(new Alternative(word, word + 1, Piece.pairsOf(longer)));
     }
