@@ -106,8 +106,7 @@ class PinsTest extends Scenario {
     late.pause();
     cluster.runFor(LEASE.minusMillis(500));
     var lag = hold(logTo(r));
-    cluster.await(
-        "the reclaim", () -> p.store().stats().oldestSnapshot() > cursor.seq());
+    cluster.await("the reclaim", () -> p.store().stats().oldestSnapshot() > cursor.seq());
     // Its report of a use, which comes too late, must not let the others serve the snapshot.
     late.resume();
     late.store().snapshots().at(cursor.seq()).close();
