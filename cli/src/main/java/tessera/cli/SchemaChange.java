@@ -41,7 +41,8 @@ final class SchemaChange {
       if (isMade.test(config.path("schema"))) {
         return config.path("schema_since").asLong();
       }
-      silence = "the schema is no longer being changed so: someone has cancelled it";
+      silence =
+          "the schema is no longer being changed so: someone has cancelled it, or the primary has given it up and logged why";
       if (isUnderWay(config) && isMade.test(nextSchema(config))) {
         seen = true;
         seenNanos = System.nanoTime();

@@ -1,5 +1,7 @@
 package tessera.index.write;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.Objects;
@@ -7,9 +9,11 @@ import java.util.OptionalLong;
 import org.apache.lucene.util.BitUtil;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
+import tessera.index.Refusal;
 import tessera.index.io.Loads;
 import tessera.index.io.ShortBytes;
 import tessera.index.listing.Listing;
+import tessera.index.memory.HeapBudget;
 import tessera.index.schema.Field;
 import tessera.index.schema.Schema;
 import tessera.index.terms.Term;
@@ -27,6 +31,8 @@ public final class Document {
 
   /** If every term is new: its share of {@link Occurrences}, and of what sorts the terms. */
   private static final int OCCURRENCE_BYTES = 64;
+
+  private static final long MAX_BUILD_BYTES = HeapBudget.OF_THIS_JVM.indexingBytes();
 
   /** A u16: the length of the key that follows times two, plus its headline bit. */
   static final int TERM_HEADER_BYTES = Character.BYTES;
@@ -83,10 +89,15 @@ public final class Document {
     buildBytes =
         (long) BUILD_COPIES * listing.stored().length
             + (long) Long.BYTES * numbers.length
-            + (long) OCCURRENCE_BYTES * termCount
-            + 3L * terms.length();
+            + termsBuildBytes();
+    if (buildBytes > MAX_BUILD_BYTES) {
+      throw Refusal.Code.TOO_LARGE.because(
+          "indexing the listing \"%s\" would take over %d MiB, a third of the primary's heap"
+              .formatted(new String(id, UTF_8), MAX_BUILD_BYTES >> 20));
+    }
   }
 
+  /** Throws {@code too_large} if the heap could not index it even alone. */
   public static Document of(Listing listing, Schema schema) {
     return new Document(listing, schema);
   }
@@ -167,6 +178,10 @@ public final class Document {
     return terms[headerOffset] & 1;
   }
 
+  private long termsBuildBytes() {
+    return (long) OCCURRENCE_BYTES * termCount + 3L * terms.length();
+  }
+
   private void setNumber(Field field, long sortable) {
     numbers[2 * field.ordinal()] = 1;
     numbers[2 * field.ordinal() + 1] = sortable;
@@ -183,6 +198,9 @@ public final class Document {
   }
 
   private void addTerm(int kind, BytesRef text, boolean headline) {
+    if (termsBuildBytes() > MAX_BUILD_BYTES) {
+      return; // It will be refused. Throwing here would count as a fault of the analysis.
+    }
     int keyLength = Objects.checkIndex(Term.KIND_BYTES + text.length, Short.MAX_VALUE);
     int header = (keyLength << 1) | (headline ? 1 : 0);
     int at = terms.length();

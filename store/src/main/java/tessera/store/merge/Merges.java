@@ -13,6 +13,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tessera.index.Refusal;
 import tessera.index.io.CorruptDataException;
 import tessera.index.schema.Schema;
 import tessera.index.write.Rows;
@@ -455,7 +456,12 @@ public final class Merges {
     if (closed) {
       return;
     }
-    if (Host.isBug(failure) && tail.staged().nextSchema() != null) {
+    if (failure instanceof Refusal tooLarge && tooLarge.code() == Refusal.Code.TOO_LARGE) {
+      LOG.error("A rewrite for the next schema failed: {}", tooLarge.detail());
+      if (!isOutdated(merge)) {
+        reindexRoom.metTooLargeListing(tail.staged());
+      }
+    } else if (Host.isBug(failure) && tail.staged().nextSchema() != null) {
       // The next primary would meet it too, and so would each after a restart.
       LOG.error("A rewrite for the next schema failed; `schema cancel` stops the tries", failure);
     } else {

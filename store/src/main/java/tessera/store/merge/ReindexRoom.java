@@ -8,7 +8,7 @@ import tessera.index.schema.Schema;
 import tessera.store.file.Room;
 import tessera.store.manifest.Manifest;
 
-/** Whether the primary's disk can hold a second edition of every segment. */
+/** Whether the primary's disk can hold a second edition of every segment, and its heap make it. */
 public final class ReindexRoom {
   /** A rewrite holds two editions, and the scratch file from which it makes the second. */
   private static final int REWRITE_FACTOR = 3;
@@ -17,6 +17,9 @@ public final class ReindexRoom {
   private @Nullable Schema outgrownBy;
 
   private int learntFactor;
+
+  /** The next schema, if a listing is too large for the heap under it. */
+  private @Nullable Schema tooLargeUnder;
 
   ReindexRoom() {}
 
@@ -54,10 +57,15 @@ public final class ReindexRoom {
     }
   }
 
+  void metTooLargeListing(Manifest state) {
+    tooLargeUnder = state.nextSchema();
+  }
+
   /** Forgets what was learnt of a change that has ended. */
   void review(Manifest state) {
     if (state.nextSchema() == null) {
       outgrownBy = null;
+      tooLargeUnder = null;
     }
   }
 
@@ -78,7 +86,8 @@ public final class ReindexRoom {
             .mapToLong(segment -> segment.part().lengthBytes() - segment.bytes().file().byteSize())
             .sum();
     long rewriteLacksBytes = waitingBytes * factor(state) - room.mergeableLaterBytes();
-    return (room.lackingBytes() > 0 && room.lackingBytes() <= editionsBytes)
+    return next.equals(tooLargeUnder)
+        || (room.lackingBytes() > 0 && room.lackingBytes() <= editionsBytes)
         || (rewriteLacksBytes > 0
             && (next.equals(outgrownBy) || rewriteLacksBytes <= editionsBytes));
   }

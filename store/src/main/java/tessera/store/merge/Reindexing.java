@@ -11,7 +11,6 @@ import tessera.index.memory.HeapLedger;
 import tessera.index.schema.Schema;
 import tessera.index.segment.LiveSegment;
 import tessera.index.segment.Reading;
-import tessera.index.write.Document;
 import tessera.store.file.DataFile;
 import tessera.store.part.StoredSegment;
 
@@ -77,7 +76,7 @@ public final class Reindexing {
         input.stored(position, stored);
         Listing listing =
             Listing.fromStored(Arrays.copyOf(stored.bytes(), stored.length()), from).under(to);
-        runs.add(Document.of(listing, to));
+        runs.add(listing);
       }
     }
     return this;

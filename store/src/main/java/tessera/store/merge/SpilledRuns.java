@@ -4,6 +4,7 @@ import java.lang.foreign.Arena;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import tessera.index.listing.Listing;
 import tessera.index.memory.HeapBudget;
 import tessera.index.memory.HeapLedger;
 import tessera.index.schema.Schema;
@@ -26,6 +27,12 @@ public final class SpilledRuns implements AutoCloseable {
   /** While the heap has no room for more, runs are this small. */
   private static final long LEAST_RUN_BYTES = 1 << 20;
 
+  /** A listing past this size may take more than a run, which no budget allows for. */
+  private static final long LARGE_LISTING_BYTES = RUN_BYTES / Document.WORST_GROWTH;
+
+  /** So all the jobs that share the heap index one such listing at a time. */
+  private static final Object LARGE_LISTING_TURN = new Object();
+
   private final HeapLedger.Account heap;
   private final Schema schema;
   private final int format;
@@ -44,10 +51,21 @@ public final class SpilledRuns implements AutoCloseable {
     this.out = new FileOutput(spill, cancelled);
   }
 
-  public void add(Document document) {
+  /** Throws as {@link Document#of} does. */
+  public void add(Listing listing) {
+    if (listing.stored().length <= LARGE_LISTING_BYTES) {
+      add(Document.of(listing, schema));
+      return;
+    }
+    synchronized (LARGE_LISTING_TURN) {
+      add(Document.of(listing, schema));
+    }
+  }
+
+  private void add(Document document) {
     run.add(document);
     runBytes += document.buildBytes();
-    if (runBytes >= RUN_BYTES || !heap.tryCover(runBytes)) {
+    if (!heap.tryCover(runBytes) || runBytes >= RUN_BYTES) {
       endRun();
     }
   }

@@ -19,7 +19,6 @@ import tessera.index.segment.Derived;
 import tessera.index.segment.LiveSegment;
 import tessera.index.segment.Segment;
 import tessera.index.updates.PatchSet;
-import tessera.index.write.Document;
 import tessera.index.write.SegmentMerger;
 import tessera.store.Blob;
 import tessera.store.blob.SealedFile;
@@ -139,7 +138,7 @@ final class Prebuild {
   private Runs spill(BulkShare share, DataFile spill, @Nullable Reindexing again) {
     try (SpilledRuns runs =
         new SpilledRuns(base.schema(), format(), spill, host.jobs().heap(), cancelled)) {
-      share.run(listing -> runs.add(Document.of(listing, base.schema())));
+      share.run(runs::add);
       List<LiveSegment> first = runs.finish(scratch);
       return new Runs(first, again == null ? List.of() : again.ofRuns(first, scratch));
     }

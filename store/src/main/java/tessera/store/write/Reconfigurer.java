@@ -136,7 +136,7 @@ final class Reconfigurer {
     exhaustedSince = OptionalLong.of(exhaustedSince.orElse(now));
     if (now - exhaustedSince.getAsLong() >= EXHAUSTED.toNanos()) {
       LOG.error(
-          "Giving up the change of the schema, whose index does not fit the disk. Add space, and ask for it again");
+          "Giving up the change of the schema, whose index does not fit the disk or the heap. Add space, or see to the listing that the last error names, and ask for it again");
       exhaustedSince = OptionalLong.empty();
       queued.add(new Queued(new ConfigChange.CancelFields(), _ -> {}));
     }
