@@ -17,6 +17,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import tessera.store.env.DiskFullException;
 import tessera.store.log.Epoch;
 import tessera.store.log.LogRecord;
@@ -150,6 +152,54 @@ class FullDiskTest {
 
     assertThat(primary.write(patches + deletes, null)).isInstanceOf(WriteOutcome.Saved.class);
     assertThat(primary.stock()).containsOnlyKeys("k0");
+  }
+
+  /** Patches that are made in place need their room in the log, and again in each checkpoint. */
+  @ParameterizedTest
+  @CsvSource({"1, 600", "1, 300", "1, 120", "12, 50", "60, 10"})
+  void patchesLeaveRoomForTheirCheckpointAndSoForDeletes(int batches, int lines) {
+    Random random = new Random(1);
+    for (int first = 0; first < 600; first += 100) {
+      primary.save(puts(first, 100, 1));
+    }
+    primary.rest();
+    primary.quota.leaveFree(800 << 10);
+    primary.rest();
+
+    for (int batch = 0; batch < batches; batch++) {
+      String patches =
+          IntStream.range(batch * lines, (batch + 1) * lines)
+              .mapToObj(n -> withNoise("patch", "k" + n, random))
+              .collect(joining());
+      assertSavedOrUnavailable(primary.write(patches, null));
+    }
+    for (int n = 0; n < 10; n++) {
+      String puts =
+          IntStream.range(100 * n, 100 * (n + 1))
+              .mapToObj(id -> withNoise("put", "p" + id, random))
+              .collect(joining());
+      assertSavedOrUnavailable(primary.write(puts, null));
+    }
+    primary.rest();
+
+    assertThat(primary.write("{\"delete_where\":{\"id\":{\"exists\":true}}}", null))
+        .isInstanceOf(WriteOutcome.Saved.class);
+    primary.rest();
+    primary.save(put("a", 1));
+    primary.save(withNoise("patch", "a", random));
+  }
+
+  private static String withNoise(String verb, String id, Random random) {
+    byte[] noise = new byte[500];
+    random.nextBytes(noise);
+    return "{\"%s\":{\"id\":\"%s\",\"details\":\"%s\"}}\n"
+        .formatted(verb, id, HexFormat.of().formatHex(noise));
+  }
+
+  private static void assertSavedOrUnavailable(WriteOutcome outcome) {
+    if (!(outcome instanceof WriteOutcome.Saved)) {
+      assertUnavailable(outcome);
+    }
   }
 
   @Test

@@ -14,7 +14,8 @@ import tessera.store.env.DiskFullException;
  * itself, so new listings may not take the <em>headroom</em>: enough to rewrite the largest part.
  *
  * <p>A ballast file of zeros holds room for the writes that free a full disk: control records and a
- * checkpoint. Once any of it is spent, no data is written until it can be refilled.
+ * checkpoint. Once any of it is spent, no data is written until it can be refilled. It follows the
+ * size of the checkpoint, which patches add to, so what it will lack for them is kept free too.
  *
  * <p>Whatever a primary writes must fit a standby too, so it uses no more of its disk than that
  * has.
@@ -30,6 +31,10 @@ public final class Room {
   private final List<Reservation> reservations = new ArrayList<>();
   private long ballastBytes;
   private long checkpointBytes;
+
+  /** The most by which the patches since then have made the next checkpoint larger. */
+  private long patchBytes;
+
   private long freeBytes;
   private long headroomBytes;
   private long passingBytes;
@@ -88,6 +93,31 @@ public final class Room {
     this.passingBytes = passingBytes;
   }
 
+  /** See {@link #patchBytes}. */
+  public void setPatchBytes(long sizeBytes) {
+    patchBytes = sizeBytes;
+  }
+
+  /** Counts patches that were logged since then. */
+  public void tookPatches(long sizeBytes) {
+    patchBytes += sizeBytes;
+  }
+
+  /**
+   * The most that journals of this size add to a merge. A checkpoint has all that is left of them.
+   */
+  public long mergedBytesOf(long journalBytes) {
+    return Math.min(journalBytes, checkpointBytes + patchBytes);
+  }
+
+  /** Whether the ballast could still be filled after a record of these parts and patches. */
+  public boolean leavesRoomForBallast(long partsBytes, long morePatchBytes) {
+    long owedBytes = owedToBallast(morePatchBytes);
+    return owedBytes == 0
+        || usableBytes() - unwrittenBytes() - partsBytes - morePatchBytes
+            >= owedBytes + marginBytes;
+  }
+
   /** See {@link Capacity#logBytes}. It counts from the next {@link #refresh}. */
   public void setLogBytes(long sizeBytes) {
     logBytes = sizeBytes;
@@ -130,12 +160,15 @@ public final class Room {
 
   /** The free space of which old snapshots may take a share. */
   public long spareBytes() {
-    return Math.max(usableBytes() - headroomBytes, Math.min(usableBytes(), marginBytes));
+    return Math.max(
+        usableBytes() - headroomBytes - owedToBallast(0), Math.min(usableBytes(), marginBytes));
   }
 
   /** The free space that writes other than deletes must leave. */
   public long neededBytes() {
-    return Math.max(unwrittenBytes(), headroomBytes - passingBytes) + marginBytes;
+    return Math.max(unwrittenBytes(), headroomBytes - passingBytes)
+        + owedToBallast(0)
+        + marginBytes;
   }
 
   /** What is left for deletes and merges when the disk is short. */
@@ -179,7 +212,8 @@ public final class Room {
 
   /** Whether the headroom is not all free, so that files which can go should go at once. */
   public boolean isCramped() {
-    return takesOnlyDeletes() || usableBytes() < unwrittenBytes() + headroomBytes + marginBytes;
+    return takesOnlyDeletes()
+        || usableBytes() < unwrittenBytes() + headroomBytes + owedToBallast(0) + marginBytes;
   }
 
   /** Throws unless data may be written. */
@@ -221,6 +255,8 @@ public final class Room {
         takesOnlyDeletes()
             ? Math.clamp(returningBytes, leastBytes(), marginBytes)
             : 2L * marginBytes;
+    // Only a checkpoint frees a merge's inputs.
+    leftBytes += Math.max(0, checkpointBytes + patchBytes + leastBytes() - ballastBytes);
     return spent ? 0 : Math.max(0, usableBytes() - unwrittenBytes() - leftBytes);
   }
 
@@ -274,6 +310,12 @@ public final class Room {
 
   public void close() {
     ballast.close();
+  }
+
+  /** What the ballast will lack once the next checkpoint has been written. */
+  private long owedToBallast(long morePatchBytes) {
+    return Math.max(
+        0, marginBytes + 2 * (checkpointBytes + patchBytes + morePatchBytes) - ballastBytes);
   }
 
   private long leftOf(long totalBytes) {

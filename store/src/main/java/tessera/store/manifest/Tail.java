@@ -88,12 +88,13 @@ public final class Tail {
    * {@link RecordTooLargeException}.
    */
   public void append(Edit edit, List<byte[]> parts) {
-    if (edit instanceof Edit.Commit commit && host.room().isDownToHeadroom() && takesRoom(commit)) {
+    if (edit instanceof Edit.Commit commit && !hasRoomFor(commit, parts)) {
       throw new DiskFullException("the log");
     }
     write(edit, parts);
     if (edit instanceof Edit.Commit commit) {
       flushedBytes += commit.segments().stream().mapToLong(Part::lengthBytes).sum();
+      host.room().tookPatches(patchBytesOf(commit));
     }
     if (!announcing) {
       announcing = true;
@@ -128,6 +129,26 @@ public final class Tail {
     ledger.unstage();
   }
 
+  /** Deletes may use the room that the ballast needs, since they let checkpoints shrink. */
+  private boolean hasRoomFor(Edit.Commit commit, List<byte[]> parts) {
+    if (host.room().isDownToHeadroom() && takesRoom(commit)) {
+      return false;
+    }
+    boolean onlyDeletes =
+        commit.patchings().isEmpty()
+            && commit.segments().stream()
+                .noneMatch(part -> part.id().kind() == PartId.Kind.SEGMENT);
+    return onlyDeletes || host.room().leavesRoomForBallast(bytesOf(parts), patchBytesOf(commit));
+  }
+
+  private static long patchBytesOf(Edit.Commit commit) {
+    return commit.patchings().stream().mapToLong(each -> each.patches().bytes().length).sum();
+  }
+
+  private static long bytesOf(List<byte[]> parts) {
+    return parts.stream().mapToLong(part -> part.length).sum();
+  }
+
   /**
    * Whether it leaves more on the disk, in listings, versions and keys, than merges can then free.
    * Deletes of listings that are not there could otherwise use up the room that any merge needs.
@@ -151,7 +172,7 @@ public final class Tail {
 
   private void write(Edit edit, List<byte[]> parts) {
     // The parts are measured first, so that those which cannot fit are not copied.
-    RecordTooLargeException.check(parts.stream().mapToLong(part -> part.length).sum());
+    RecordTooLargeException.check(bytesOf(parts));
     LogRecord record =
         LogRecord.of(ledger.log().last(), epoch, committed().position(), edit, parts);
     RecordTooLargeException.check(record.bytes().length);

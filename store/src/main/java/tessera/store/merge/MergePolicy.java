@@ -8,6 +8,7 @@ import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import tessera.index.segment.LiveSegment;
+import tessera.store.file.Room;
 import tessera.store.part.PartId;
 import tessera.store.part.Stored;
 import tessera.store.part.StoredSegment;
@@ -66,13 +67,20 @@ record MergePolicy(
   /**
    * A part, and whether a merge already has it.
    *
+   * @param outputBytes what it adds to a merge: its live bytes, and its patches
    * @param excessPatchBytes by how much its journal of patches is larger than its size allows for
    */
-  record Candidate(PartId id, long sizeBytes, long liveBytes, long excessPatchBytes, boolean busy) {
+  record Candidate(
+      PartId id,
+      long sizeBytes,
+      long liveBytes,
+      long outputBytes,
+      long excessPatchBytes,
+      boolean busy) {
     /** A journal of about two patches a listing is worth a rewrite of its segment. */
     private static final long PATCH_BYTES_PER_LISTING = 128;
 
-    static Candidate of(Stored part, DeadWeights weights, boolean busy) {
+    static Candidate of(Stored part, DeadWeights weights, Room room, boolean busy) {
       long sizeBytes = part.part().lengthBytes();
       long liveBytes = sizeBytes;
       long excessPatchBytes = 0;
@@ -81,7 +89,8 @@ record MergePolicy(
         liveBytes = weights.liveBytes(segment);
         excessPatchBytes = live.journalBytes() - PATCH_BYTES_PER_LISTING * live.segment().size();
       }
-      return new Candidate(part.id(), sizeBytes, liveBytes, excessPatchBytes, busy);
+      long outputBytes = liveBytes == 0 ? 0 : liveBytes + room.mergedBytesOf(part.journalBytes());
+      return new Candidate(part.id(), sizeBytes, liveBytes, outputBytes, excessPatchBytes, busy);
     }
 
     double deadShare() {
@@ -164,7 +173,7 @@ record MergePolicy(
    */
   Optional<List<Candidate>> freeRoom(List<Candidate> parts, Predicate<Candidate> isStranded) {
     List<Candidate> free =
-        parts.stream().filter(part -> !part.busy && part.liveBytes <= roomBytes).toList();
+        parts.stream().filter(part -> !part.busy && part.outputBytes <= roomBytes).toList();
     List<Candidate> stranded = free.stream().filter(isStranded).limit(MAX_TIDIED_AT_ONCE).toList();
     if (!stranded.isEmpty()) {
       return Optional.of(stranded.subList(0, Math.max(1, affordable(stranded).size())));
@@ -259,10 +268,10 @@ record MergePolicy(
   /** As many of these as one merge may take, which leaves half of the room to other writes. */
   private List<Candidate> affordable(List<Candidate> wanted) {
     int count = 0;
-    for (long bytes = 0, liveBytes = 0; count < wanted.size(); count++) {
+    for (long bytes = 0, outputBytes = 0; count < wanted.size(); count++) {
       bytes += wanted.get(count).sizeBytes;
-      liveBytes += wanted.get(count).liveBytes;
-      if (bytes > maxInputBytes || liveBytes > roomBytes / 2) {
+      outputBytes += wanted.get(count).outputBytes;
+      if (bytes > maxInputBytes || outputBytes > roomBytes / 2) {
         break;
       }
     }
@@ -273,7 +282,7 @@ record MergePolicy(
     return free.stream()
         .filter(
             part ->
-                part.liveBytes <= roomBytes
+                part.outputBytes <= roomBytes
                     && part.excessPatchBytes > SPARE_PATCH_FLOORS * floorBytes)
         .max(Comparator.comparingLong(Candidate::excessPatchBytes));
   }
@@ -286,7 +295,7 @@ record MergePolicy(
       return Optional.empty();
     }
     return free.stream()
-        .filter(part -> part.liveBytes <= roomBytes && part.deadShare() > maxDeadShare)
+        .filter(part -> part.outputBytes <= roomBytes && part.deadShare() > maxDeadShare)
         .max(Comparator.comparingLong(part -> part.sizeBytes - part.liveBytes));
   }
 }

@@ -283,7 +283,7 @@ public final class Merges {
   private List<Candidate> candidates(List<? extends Stored> parts) {
     Set<PartId> free = freeIds();
     return parts.stream()
-        .map(part -> Candidate.of(part, weights, !free.contains(part.id())))
+        .map(part -> Candidate.of(part, weights, host.room(), !free.contains(part.id())))
         .toList();
   }
 
@@ -333,18 +333,18 @@ public final class Merges {
     for (StoredSegment segment : due) {
       if (free.contains(segment.id())
           && merges.stream().filter(Merge::isRunningAlone).count() < MAX_RUNNING_ALONE) {
-        start(policy, List.of(Candidate.of(segment, weights, false)));
+        start(policy, List.of(Candidate.of(segment, weights, host.room(), false)));
       }
     }
   }
 
   private void start(MergePolicy policy, List<Candidate> inputs) {
     PartId.Kind kind = inputs.getFirst().id().kind();
-    long liveBytes = inputs.stream().mapToLong(Candidate::liveBytes).sum();
+    long outputBytes = inputs.stream().mapToLong(Candidate::outputBytes).sum();
     int tier = policy.tierOf(inputs.stream().mapToLong(Candidate::liveBytes).max().orElseThrow());
     long running = merges.stream().filter(other -> other.isRunningIn(kind, tier)).count();
     if (running < MAX_RUNNING_PER_TIER) {
-      host.room().reserve(liveBytes * roomFactor()).ifPresent(room -> start(inputs, tier, room));
+      host.room().reserve(outputBytes * roomFactor()).ifPresent(room -> start(inputs, tier, room));
     }
   }
 
@@ -388,11 +388,7 @@ public final class Merges {
   private boolean needsFile(PartId.Kind kind, List<? extends Stored> inputs) {
     long sizeBytes = inputs.stream().mapToLong(input -> input.part().lengthBytes()).sum();
     long files = inputs.stream().map(input -> input.extent().file().name()).distinct().count();
-    long patchBytes =
-        inputs.stream()
-            .mapToLong(
-                input -> input instanceof StoredSegment segment ? segment.live().journalBytes() : 0)
-            .sum();
+    long patchBytes = inputs.stream().mapToLong(Stored::journalBytes).sum();
     return sizeBytes > host.tuning().inlineMergeBytes()
         || patchBytes > host.tuning().lateChangesBytes()
         || host.room().takesOnlyDeletes()

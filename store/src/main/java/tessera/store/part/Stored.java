@@ -12,6 +12,11 @@ public interface Stored {
     return part().id();
   }
 
+  /** The size of the patches that lie over it. */
+  default long journalBytes() {
+    return 0;
+  }
+
   /** On a node that copied an image, even an inline part may have. */
   default boolean hasOwnFile() {
     return extent().offset() == 0;

@@ -25,6 +25,11 @@ import tessera.store.file.Extent;
  */
 public record StoredSegment(Part part, Extent extent, LiveSegment live, @Nullable Editions editions)
     implements Stored {
+  @Override
+  public long journalBytes() {
+    return live.journalBytes();
+  }
+
   /** Completes a part whose segment has been written. */
   public static void writeTrailer(
       OutputStream out, int listings, IntStream deleted, PatchSet patches) throws IOException {

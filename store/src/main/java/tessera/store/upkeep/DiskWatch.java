@@ -1,7 +1,10 @@
 package tessera.store.upkeep;
 
+import static java.util.stream.Collectors.toMap;
+
 import java.time.Duration;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -10,6 +13,9 @@ import tessera.store.file.Host;
 import tessera.store.file.Room;
 import tessera.store.manifest.Ledger;
 import tessera.store.manifest.Manifest;
+import tessera.store.part.PartId;
+import tessera.store.part.Stored;
+import tessera.store.part.StoredSegment;
 
 /** Tells the {@link Room} what the newest state needs of the disk, and logs each shortage once. */
 final class DiskWatch {
@@ -35,15 +41,16 @@ final class DiskWatch {
     this.quotaProbe = new QuotaProbe(host);
   }
 
-  void measure(boolean ballastMayGrow) {
+  void measure(Manifest checkpointed, boolean ballastMayGrow) {
     Room room = host.room();
     Manifest newest = ledger.committed();
     Set<DataFile> lasting = new HashSet<>(newest.files());
     lasting.add(ledger.log().files().getLast());
     long filesBytes = host.directory().usedBytes();
     long lastingBytes = lasting.stream().mapToLong(DataFile::usedBytes).sum();
+    room.setPatchBytes(patchBytesSince(checkpointed));
     room.keepFree(
-        newest.parts().stream().mapToLong(each -> each.part().lengthBytes()).max().orElse(0),
+        newest.parts().stream().mapToLong(this::rewriteBytes).max().orElse(0),
         filesBytes,
         Math.max(0, filesBytes - lastingBytes));
     room.setLogBytes(logBytes(newest));
@@ -58,6 +65,19 @@ final class DiskWatch {
     wasShortOnStandbys = room.isShortOnStandbys();
     quotaProbe.consider();
     report(room);
+  }
+
+  private long rewriteBytes(Stored part) {
+    return part.part().lengthBytes() + host.room().mergedBytesOf(part.journalBytes());
+  }
+
+  private long patchBytesSince(Manifest checkpointed) {
+    Map<PartId, Long> before =
+        checkpointed.segments().stream().collect(toMap(StoredSegment::id, Stored::journalBytes));
+    return ledger.staged().segments().stream()
+        .mapToLong(
+            segment -> Math.max(0, segment.journalBytes() - before.getOrDefault(segment.id(), 0L)))
+        .sum();
   }
 
   private long logBytes(Manifest newest) {

@@ -82,7 +82,7 @@ public final class Upkeep implements Holdings {
    */
   public void start(BooleanSupplier leads) {
     sweep();
-    diskWatch.measure(true);
+    diskWatch.measure(checkpointer.durable().manifest(), true);
     scrubber.start();
     residence.review();
     host.jobs().after(TICK, () -> tick(leads));
@@ -184,7 +184,7 @@ public final class Upkeep implements Holdings {
     host.directory().setHurried(host.room().isWanted() || crowding > CROWDED);
     boolean settled = !checkpointer.isWriting() && !host.directory().isSweeping();
     // Or the ballast could take back the room that it gave to the checkpoint.
-    diskWatch.measure(!checkpointer.isWriting());
+    diskWatch.measure(checkpointer.durable().manifest(), !checkpointer.isWriting());
     boolean wanted = settled && host.room().takeWanted();
     if (wanted || ++ticks % TICKS_PER_SWEEP == 0) {
       sweep();

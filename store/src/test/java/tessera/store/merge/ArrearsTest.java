@@ -12,7 +12,7 @@ import tessera.store.part.PartId;
 class ArrearsTest {
   private static final int WIDTH = 8;
   private static final Candidate PART =
-      new Candidate(new PartId(PartId.Kind.SEGMENT, new Epoch(1), 1), 600, 600, 0, false);
+      new Candidate(new PartId(PartId.Kind.SEGMENT, new Epoch(1), 1), 600, 600, 600, 0, false);
 
   private final Arrears arrears = new Arrears(WIDTH);
 

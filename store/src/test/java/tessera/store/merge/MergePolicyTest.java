@@ -188,7 +188,7 @@ class MergePolicyTest {
 
   private Candidate part(long sizeBytes, long liveBytes, boolean busy) {
     PartId id = new PartId(PartId.Kind.SEGMENT, new Epoch(1), ++made);
-    return new Candidate(id, sizeBytes, liveBytes, 0, busy);
+    return new Candidate(id, sizeBytes, liveBytes, liveBytes, 0, busy);
   }
 
   private static long liveBytes(List<Candidate> parts) {
