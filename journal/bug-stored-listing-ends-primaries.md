@@ -12,6 +12,6 @@ and the log names the listing. Those jobs also take turns for any listing that c
 
 **Rejected.** Indexing such a listing without the field would make answers depend on the primary's heap. Trying for ever would leave `schema add` waiting, and its segment unmerged.
 
-**Tests.** `SwollenListingIT` failed before. Both runs above then left every node up. The taking of turns has no test of its own, since its failure needs jobs to coincide.
+**Tests.** `SwollenListingIT` failed before, by never giving the change up: its one listing is not enough to end a node. Both kinds of run above then left every node up. The taking of turns has no test of its own, since its failure needs jobs to coincide.
 
 **Cost.** A catalogue of such large listings is indexed again on one core. A change that a lone job would just have managed is given up, if a listing takes over 170 times its size. Speed was not measured.

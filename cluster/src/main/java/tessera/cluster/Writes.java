@@ -50,7 +50,7 @@ final class Writes {
   /** It does not run while a batch is crossing, which may be this one or one ahead of it. */
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
 
-  /** After this long it runs regardless, or a lost batch would wait for ever on a busy link. */
+  /** After this long it runs regardless. */
   private static final Duration LONGEST_CROSSING = Duration.ofMinutes(20);
 
   /** How long an answer may still come from a primary that has been deposed or has hung up. */
@@ -79,11 +79,13 @@ final class Writes {
   }
 
   private static final class Sent {
+    final long id;
     Write write;
     final Member to;
     long deadline;
 
-    Sent(Write write, Member to, long deadline) {
+    Sent(long id, Write write, Member to, long deadline) {
+      this.id = id;
       this.write = write;
       this.to = to;
       this.deadline = deadline;
@@ -100,6 +102,9 @@ final class Writes {
   private @Nullable Member bouncedBy;
   private long bouncedAt;
   private long crossingNanosAtTick;
+
+  /** The last batch that is known to have crossed. Those before it wait for the link no longer. */
+  private long crossedId = Long.MIN_VALUE;
 
   /** The last that a primary gave. */
   private volatile Stamp stamp = Stamp.NONE;
@@ -150,8 +155,10 @@ final class Writes {
   void onReply(Member from, Message reply) {
     if (reply instanceof Forwarded forwarded) {
       stamp = Objects.requireNonNullElse(forwarded.sentAt(), Stamp.NONE);
+      noteCrossed(forwarded.id());
       takeSent(forwarded.id()).ifPresent(write -> finish(write, forwarded.outcome()));
     } else if (reply instanceof AskWanted question) {
+      noteCrossed(question.id());
       onAskWanted(from, question);
     } else if (reply instanceof Message.Working(long id)) {
       Sent one = sent.get(id);
@@ -168,6 +175,12 @@ final class Writes {
         bouncedAt = self.now();
         hold(one.write);
       }
+    }
+  }
+
+  private void noteCrossed(long id) {
+    if (sent.containsKey(id)) {
+      crossedId = Math.max(crossedId, id);
     }
   }
 
@@ -212,7 +225,7 @@ final class Writes {
         Duration grace =
             wasHandedOver() && !self.isUnreachable(one.to) ? LAST_WORDS_AFTER_HANDOVER : LAST_WORDS;
         one.deadline = Math.min(one.deadline, now + grace.toNanos());
-      } else if (!self.passed(LONGEST_CROSSING, one.write.arrivedAt())) {
+      } else if (one.id >= crossedId && !self.passed(LONGEST_CROSSING, one.write.arrivedAt())) {
         one.deadline = Math.min(one.deadline + crossedNanos, now + TIMEOUT.toNanos());
       }
       if (now >= one.deadline) {
@@ -285,7 +298,7 @@ final class Writes {
     }
     long id = self.nextId();
     Message request = write.request().apply(id);
-    sent.put(id, new Sent(write, primary.get(), self.now() + TIMEOUT.toNanos()));
+    sent.put(id, new Sent(id, write, primary.get(), self.now() + TIMEOUT.toNanos()));
     deliver(primary.get(), request);
   }
 

@@ -10,6 +10,7 @@ import static tessera.sim.cluster.Cluster.onChannel;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import tessera.cluster.env.Message.Channel;
 import tessera.cluster.env.Message.Forwarded;
@@ -49,6 +50,24 @@ class LargeBatchTest extends Scenario {
     cluster.runFor(ofSeconds(2));
 
     assertThat(refusalOf(large.getNow(null))).isEqualTo(Code.OUTCOME_UNKNOWN);
+  }
+
+  @Test
+  void oneThatIsLostIsNotAwaitedWhileLaterOnesKeepTheLinkBusy() {
+    start(4);
+    cluster.network().throttle(onChannel(Channel.WRITES), MIB / 25);
+    var lost = drop(carrying(Forwarded.class));
+    var unanswered = cluster.put(r, "unanswered");
+    cluster.runFor(ofSeconds(1));
+    lost.lift();
+
+    var later = IntStream.range(0, 8).mapToObj(_ -> write(r, PUT, MIB / 5)).toList();
+    cluster.runFor(ofSeconds(20));
+
+    assertThat(unanswered).isDone();
+    assertThat(refusalOf(unanswered.join())).isEqualTo(Code.OUTCOME_UNKNOWN);
+    assertThat(later.getLast()).isNotDone();
+    later.forEach(each -> assertThat(cluster.await(each)).isInstanceOf(Saved.class));
   }
 
   @Test
