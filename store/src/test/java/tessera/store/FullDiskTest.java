@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HexFormat;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -187,6 +188,35 @@ class FullDiskTest {
     primary.rest();
     primary.save(put("a", 1));
     primary.save(withNoise("patch", "a", random));
+  }
+
+  /** A write that met the end of the disk would leave its first part there. */
+  @ParameterizedTest
+  @CsvSource({"true, false", "true, true", "false, false", "false, true"})
+  void aRecordThatIsLargerThanTheRoomIsNotBegun(boolean isPut, boolean onStandbys) {
+    Random random = new Random(1);
+    primary.save(put("a", 1));
+    primary.rest();
+    if (onStandbys) {
+      primary.writer.fitRoomTo(OptionalLong.of(primary.store.stats().diskBytes() + (200 << 10)));
+    } else {
+      primary.quota.leaveFree(200 << 10);
+    }
+    primary.loop.pass(Duration.ofSeconds(1));
+    String delete = "{\"delete\":{\"id\":\"%x%x%x\"},\"version\":1}\n";
+    String large =
+        IntStream.range(0, isPut ? 500 : 8_000)
+            .mapToObj(
+                n ->
+                    isPut
+                        ? withNoise("put", "p" + n, random)
+                        : delete.formatted(random.nextLong(), random.nextLong(), random.nextLong()))
+            .collect(joining());
+
+    assertUnavailable(primary.write(large, null));
+
+    primary.save(put("b", 1));
+    assertThat(primary.stock()).containsOnlyKeys("a", "b");
   }
 
   private static String withNoise(String verb, String id, Random random) {

@@ -110,12 +110,18 @@ public final class Room {
     return Math.min(journalBytes, checkpointBytes + patchBytes);
   }
 
-  /** Whether the ballast could still be filled after a record of these parts and patches. */
-  public boolean leavesRoomForBallast(long partsBytes, long morePatchBytes) {
-    long owedBytes = owedToBallast(morePatchBytes);
-    return owedBytes == 0
-        || usableBytes() - unwrittenBytes() - partsBytes - morePatchBytes
-            >= owedBytes + marginBytes;
+  /**
+   * Whether a record of these parts and patches leaves room for the ballast. It may go into the
+   * margin, or the disk would never come to be short, and so never be tidied.
+   */
+  public boolean fitsListings(long partsBytes, long morePatchBytes) {
+    return usableBytes() - unwrittenBytes() - partsBytes - morePatchBytes
+        >= owedToBallast(morePatchBytes) + leastBytes();
+  }
+
+  /** A record of deletes may take all that there is. A small one is always worth a try. */
+  public boolean fitsDeletes(long partsBytes) {
+    return partsBytes <= Math.max(usableBytes(), leastBytes());
   }
 
   /** See {@link Capacity#logBytes}. It counts from the next {@link #refresh}. */

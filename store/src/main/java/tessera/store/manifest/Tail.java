@@ -129,7 +129,10 @@ public final class Tail {
     ledger.unstage();
   }
 
-  /** Deletes may use the room that the ballast needs, since they let checkpoints shrink. */
+  /**
+   * It is judged before it is written, since a write that fails keeps the blocks that it got, and a
+   * record that no standby can take stops all after it.
+   */
   private boolean hasRoomFor(Edit.Commit commit, List<byte[]> parts) {
     if (host.room().isDownToHeadroom() && takesRoom(commit)) {
       return false;
@@ -138,7 +141,9 @@ public final class Tail {
         commit.patchings().isEmpty()
             && commit.segments().stream()
                 .noneMatch(part -> part.id().kind() == PartId.Kind.SEGMENT);
-    return onlyDeletes || host.room().leavesRoomForBallast(bytesOf(parts), patchBytesOf(commit));
+    return onlyDeletes
+        ? host.room().fitsDeletes(bytesOf(parts))
+        : host.room().fitsListings(bytesOf(parts), patchBytesOf(commit));
   }
 
   private static long patchBytesOf(Edit.Commit commit) {
