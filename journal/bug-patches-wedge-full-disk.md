@@ -16,7 +16,7 @@ and that stops the deletes and merges which would have made it smaller.
 **What failed.** With the first two alone, one case of the test still stuck: a merge that was given 112 KiB wrote 253, since its input was mostly patches.
 
 **Tests.** `FullDiskTest.patchesLeaveRoomForTheirCheckpointAndSoForDeletes` failed in three of its five cases. 120 random mixes of disk, batch size and pace then passed, in one run that is not kept.
-The tester's batch is refused. Sent in ten pieces, four were taken, and deletes then freed the disks.
+Before the [next fix](bug-torn-batch-fills-disk.md) refined the rule, the tester's script was run: its batch is refused. Sent in ten pieces, four were taken, and deletes then freed the disks.
 
 **Cost.** A patch needs three times its size free until a checkpoint has it, so a nearly full disk refuses patches sooner, and keeps fewer old snapshots. Speed was not measured.
 
