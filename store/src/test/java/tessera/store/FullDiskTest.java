@@ -203,14 +203,14 @@ class FullDiskTest {
       primary.quota.leaveFree(200 << 10);
     }
     primary.loop.pass(Duration.ofSeconds(1));
-    String delete = "{\"delete\":{\"id\":\"%x%x%x\"},\"version\":1}\n";
     String large =
         IntStream.range(0, isPut ? 500 : 8_000)
             .mapToObj(
                 n ->
                     isPut
                         ? withNoise("put", "p" + n, random)
-                        : delete.formatted(random.nextLong(), random.nextLong(), random.nextLong()))
+                        : "{\"delete\":{\"id\":\"%x%x%x\"},\"version\":1}\n"
+                            .formatted(random.nextLong(), random.nextLong(), random.nextLong()))
             .collect(joining());
 
     assertUnavailable(primary.write(large, null));
