@@ -259,6 +259,16 @@ public final class Coordination {
       }
       return false;
     }
+    if (record.roster().wasBegunApartFrom(promised)) {
+      if (complaints.isDue()) {
+        LOG.error(
+            "Empty nodes have begun another history under the id of cluster {}, after an earlier"
+                + " release's `init`. To go on with this node's data, stop all nodes, empty those,"
+                + " make a new ensemble, run this release's `init --cluster-id`, and `recover`",
+            record.clusterId());
+      }
+      return false;
+    }
     return true;
   }
 

@@ -51,6 +51,16 @@ public record Roster(
     return new Roster(epoch.next(), revision + 1, node, group, forcedIn, forcedSince);
   }
 
+  /** The first claim of a history that shares no epoch with any before it. */
+  public static Roster begunApartBy(Member node) {
+    return new Roster(Epoch.setApart(node.incarnation()), 1, node, null, Epoch.NONE, null);
+  }
+
+  /** Whether its history was {@linkplain #begunApartBy begun apart} from that of an epoch. */
+  public boolean wasBegunApartFrom(Epoch other) {
+    return !other.equals(Epoch.NONE) && forcedIn.equals(Epoch.NONE) && epoch.isApartFrom(other);
+  }
+
   /** A claim that goes on without evidence, to an epoch that {@link Jump} chose. */
   public Roster forcedBy(Member node, Epoch forced) {
     return new Roster(

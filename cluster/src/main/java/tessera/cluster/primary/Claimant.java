@@ -25,6 +25,7 @@ import tessera.cluster.env.Message.Probe;
 import tessera.cluster.env.Message.Report;
 import tessera.cluster.env.Pace;
 import tessera.cluster.env.Self;
+import tessera.cluster.group.ClusterRecord;
 import tessera.cluster.group.Evidence;
 import tessera.cluster.group.Member;
 import tessera.cluster.group.Roster;
@@ -33,6 +34,7 @@ import tessera.cluster.post.Parts;
 import tessera.cluster.post.Post;
 import tessera.cluster.ship.Subscription;
 import tessera.store.Blob;
+import tessera.store.Formats;
 import tessera.store.Store;
 import tessera.store.log.Epoch;
 import tessera.store.log.Jump;
@@ -95,7 +97,7 @@ public final class Claimant implements Post {
     this.claim =
         forced
             ? roster.forcedBy(self.member(), forcedEpoch(self, roster))
-            : roster.claimedBy(self.member());
+            : claimAfter(record.record(), self);
     this.movedAt = self.now();
     LOG.info("Claiming epoch {}{}", claim.epoch(), forced ? " by force" : "");
     parts
@@ -110,6 +112,17 @@ public final class Claimant implements Post {
                 ifClaimStands(_ -> fence());
               }
             });
+  }
+
+  /**
+   * An earlier release's {@code init} writes a new cluster's record in place of a lost one too. Two
+   * histories that both began with epoch 1 would give their records the same ids.
+   */
+  private static Roster claimAfter(ClusterRecord record, Self self) {
+    return record.roster().equals(Roster.INITIAL)
+            && record.config().formats().log() <= Formats.SECOND_LOG
+        ? Roster.begunApartBy(self.member())
+        : record.roster().claimedBy(self.member());
   }
 
   /** Once the record is lost nobody knows how far the epochs went, just as after a backup. */

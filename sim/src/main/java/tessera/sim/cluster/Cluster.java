@@ -96,6 +96,11 @@ public final class Cluster {
     coordinator.observe(roster -> invariants.forEach(each -> each.afterRoster(roster)));
   }
 
+  /** Stops checking the invariants, which are all of one history. */
+  public void allowASecondHistory() {
+    invariants.clear();
+  }
+
   /** Starts every node, and returns once the cluster {@linkplain #isHealthy is healthy}. */
   public static Cluster running(World world, Layout layout) {
     Cluster cluster = new Cluster(world, layout);

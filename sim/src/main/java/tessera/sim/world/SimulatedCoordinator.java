@@ -124,6 +124,14 @@ public final class SimulatedCoordinator {
     registry.clear();
   }
 
+  /** The same after the second release's, which writes the record of a new cluster. */
+  public void loseAllToAnEarlierInit() {
+    loseAll();
+    ClusterRecord record = current.record();
+    Config config = record.config().withFormats(new Formats(2, Formats.SECOND_LOG, 5, 3));
+    current = new Versioned(new ClusterRecord(record.clusterId(), config, Roster.INITIAL), 0);
+  }
+
   public Rule impose(Fate fate, Predicate<Call> chosen) {
     return new Rule(fate, chosen);
   }

@@ -13,6 +13,7 @@ import tessera.sim.cluster.Cluster;
 import tessera.sim.cluster.Layout;
 import tessera.sim.cluster.Machine;
 import tessera.store.Token;
+import tessera.store.log.LogId;
 
 /** The coordinators have lost their data, and {@code init --cluster-id} has been run. */
 class LostRecordTest extends Scenario {
@@ -37,6 +38,52 @@ class LostRecordTest extends Scenario {
     cluster.await(s2.call(Service::forceRecovery));
     assertRecoversWith(W);
     assertThat(refusalOf(p, after(w))).isEmpty();
+  }
+
+  @Test
+  void aSurvivorTakesNoPartInAHistoryThatAnEarlierInitLetEmptyNodesBegin() {
+    start(3);
+    cluster.save(W);
+    cluster.awaitHealthy();
+    LogId kept = s2.store().last();
+    s2.kill();
+    List.of(p, s1).forEach(Machine::wipe);
+    cluster.allowASecondHistory();
+    cluster.coordinator().loseAllToAnEarlierInit();
+    boot(p, s1);
+    for (int i = 0; i < 10; i++) {
+      cluster.save("other" + i);
+    }
+
+    boot(s2);
+    cluster.runFor(ofSeconds(30));
+    assertThat(p.store().epochAt(p.store().committed().position())).isNotEqualTo(kept.epoch());
+    assertThat(s2.store().last()).isEqualTo(kept);
+    assertThat(s2.isServing()).isFalse();
+
+    s2.kill();
+    List.of(p, s1).forEach(Machine::wipe);
+    cluster.coordinator().loseAll();
+    boot(p, s1, s2);
+    assertNobodyLeads();
+    cluster.await(s2.call(Service::forceRecovery));
+    assertRecoversWith(W);
+  }
+
+  @Test
+  void nodesWithDataGoOnAfterAnEarlierInit() {
+    start(3);
+    cluster.save(W);
+    cluster.awaitHealthy();
+    cluster.machines().forEach(Machine::kill);
+    s2.wipe();
+    cluster.coordinator().loseAllToAnEarlierInit();
+
+    boot(s2);
+    cluster.runFor(A_WHILE);
+    boot(p, s1);
+
+    assertRecoversWith(W);
   }
 
   @Test
