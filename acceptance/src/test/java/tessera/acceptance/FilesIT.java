@@ -170,7 +170,8 @@ class FilesIT {
           Launcher.tessera(0, "import", directory.resolve(file).toString(), to);
         }
         String all = "{\"fresh\":true,\"versions\":true,\"deleted\":true}";
-        held.add(node.send("POST", "/v1/export", all).text().lines().skip(1).toList());
+        String text = node.send("POST", "/v1/export", all).text();
+        held.add(text.replaceAll("\"cursor\":\"[^\"]+\"", "").lines().skip(1).toList());
       }
     }
     assertThat(held.getFirst()).anyMatch(line -> line.contains("1e3"));

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.stream.Stream;
 import java.util.zip.GZIPInputStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -67,6 +68,38 @@ class MovingIT {
       try (var unpacked = new GZIPInputStream(Files.newInputStream(file))) {
         assertThat(new String(unpacked.readAllBytes(), UTF_8)).endsWith("}\n");
       }
+    }
+  }
+
+  @Test
+  void earlyPatchesAreNoDeleteInTheStreamOrInAFile() throws Exception {
+    Path file = directory.resolve("early.ndjson");
+    try (LocalCluster own = cluster("own", 1);
+        Tessera tessera = Tessera.connect(address(own));
+        NodeClient node = new NodeClient(address(own))) {
+      tessera.write(
+          List.of(
+              Operation.patch("early", Map.of("stock", 0)).version(7),
+              Operation.patch("gone", Map.of("stock", 0)).version(7),
+              Operation.delete("gone")));
+      List<JsonNode> lines = lines(node, EVERYTHING);
+      assertThat(listings(lines))
+          .map(line -> line.at("/listing/id").asString())
+          .containsExactly("gone");
+      assertThat(lines.getLast().path("count").asInt()).isOne();
+      assertThat(lines)
+          .filteredOn(line -> line.has("cursor"))
+          .map(line -> line.at("/early/listing/id").asString())
+          .containsExactly("early");
+
+      Launcher.tessera(0, "export", file, "--to", address(own));
+      assertThat(Files.readAllLines(file))
+          .filteredOn(row -> row.contains("\"early\":true"))
+          .hasSize(1);
+      tessera.write(List.of(Operation.put(Map.of("id", "early", "title", "Mug")).version(5)));
+      List<String> before = contents(tessera);
+      Launcher.tessera(0, "import", file, "--to", address(own));
+      assertThat(contents(tessera)).isEqualTo(before);
     }
   }
 

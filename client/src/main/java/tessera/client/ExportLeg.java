@@ -13,6 +13,8 @@ final class ExportLeg implements AutoCloseable {
   private static final String LISTING = "{\"listing\":";
   private static final String VERSIONS = "{\"versions\":";
 
+  private static final String EARLY = ",\"early\":";
+
   sealed interface Line {}
 
   record Item(Listing listing) implements Line {}
@@ -74,6 +76,12 @@ final class ExportLeg implements AutoCloseable {
     if (json.has("error")) {
       JsonNode problem = json.path("error");
       throw new RefusedException(node.address, problem.path("status").asInt(), problem);
+    }
+    if (json.has("early")) {
+      // An absent listing, and before it on the line the cursor that follows it.
+      int cursorEnd = line.indexOf(EARLY);
+      upcoming = line.substring(0, cursorEnd) + "}";
+      return new Item(listing(line.substring(cursorEnd + EARLY.length(), line.length() - 1)));
     }
     if (json.has("cursor")) {
       return new Cursor(json.path("cursor").asString());

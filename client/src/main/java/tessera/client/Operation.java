@@ -102,9 +102,9 @@ public final class Operation {
 
   /**
    * Puts an exported listing, or deletes a deleted one, and gives it the versions that it had. What
-   * the cluster has of a later version stays. It takes several lines of one batch. If a deleted
-   * one's versions do not show that there was a delete, and the cluster has the listing, the batch
-   * is refused with {@code precondition_failed}.
+   * the cluster has of a later version stays. It takes several lines of one batch. That is refused
+   * with {@code precondition_failed} if the delete had no version and the cluster has the listing,
+   * and with {@code invalid_request} if the primary is of a release that would drop its patches.
    */
   public static Operation restore(Object listing, Versions versions) {
     List<Operation> steps = versions.steps(put(listing).id, tree(listing));
@@ -158,6 +158,11 @@ public final class Operation {
     ObjectNode more = copyOfOthers();
     more.withObjectProperty("if").withObjectProperty("$stored").setAll(tree(members));
     return with(more);
+  }
+
+  /** This versioned patch, which a primary refuses if it holds none for absent listings. */
+  Operation held() {
+    return with(copyOfOthers().put("hold", true));
   }
 
   /** Empty if a filter selects its listings. */

@@ -11,7 +11,7 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** What an export says of one listing's versions, for {@link Operation#restore}. Immutable. */
 public final class Versions {
-  private static final Set<String> MEMBERS = Set.of("deleted", "whole", "fields", "held");
+  private static final Set<String> MEMBERS = Set.of("deleted", "early", "whole", "fields", "held");
 
   private final JsonNode json;
 
@@ -30,6 +30,7 @@ public final class Versions {
     if (!json.isObject()
         || !MEMBERS.containsAll(json.propertyNames())
         || !json.optional("deleted").map(JsonNode::isBoolean).orElse(true)
+        || (json.has("early") && !isEarly(json))
         || !json.optional("whole").map(Versions::isVersion).orElse(true)
         || !json.optional("fields").map(JsonNode::isObject).orElse(true)
         || !json.path("fields").valueStream().allMatch(Versions::isVersion)) {
@@ -70,11 +71,14 @@ public final class Versions {
       steps.addAll(patches);
       steps.add(at(whole, Operation.delete(id)));
     } else {
-      // With no version of the whole there may have been a delete, or only early patches. That
-      // makes no difference where the listing is absent too.
-      Operation delete = Operation.delete(id);
-      steps.add(whole >= 0 ? at(whole, delete) : delete.onlyIf(Filter.not(Filter.exists("id"))));
-      steps.addAll(patches);
+      if (whole == 0) {
+        steps.add(Operation.delete(id).version(0));
+      }
+      patches.stream().map(Operation::held).forEach(steps::add);
+      if (whole < 0 && !isEarly(json)) {
+        // Nothing tells whether a listing that is there came before this delete or after it.
+        steps.add(Operation.delete(id).onlyIf(Filter.not(Filter.exists("id"))));
+      }
     }
     return steps;
   }
@@ -94,6 +98,14 @@ public final class Versions {
 
   private static Operation at(long version, Operation operation) {
     return version < 0 ? operation : operation.version(version);
+  }
+
+  /** Those of patches alone, of an absent listing. */
+  private static boolean isEarly(JsonNode json) {
+    return json.path("early").booleanValue(false)
+        && json.path("deleted").booleanValue(false)
+        && !json.has("whole")
+        && !json.path("fields").isEmpty();
   }
 
   private static boolean isVersion(JsonNode value) {

@@ -61,6 +61,16 @@ class OddValuesTest {
         .allMatch(step -> step.contains("\"version\":"));
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"", "\"whole\":0,", "\"early\":true,"})
+  void patchesThatMeetNoListingAreRefusedByAPrimaryThatWouldDropThem(String kind) {
+    var versions = Versions.parse("{\"deleted\":true," + kind + "\"fields\":{\"n\":7}}");
+    assertThat(Operation.restore(Map.of("id", "a"), versions).toString().lines())
+        .filteredOn(step -> step.startsWith("{\"patch\""))
+        .singleElement()
+        .matches(step -> step.contains("\"hold\":true"));
+  }
+
   @Test
   void theNewerPatchesOfARestoredDeleteMeetAListing() {
     var versions =

@@ -762,6 +762,10 @@ components:
         if:
           $ref: "#/components/schemas/Conditions"
           description: Unless it holds for each of the operation's listings, the batch gets `precondition_failed`. Its member `$stored` maps members to the values that they must be stored with.
+        hold:
+          type: boolean
+          const: true
+          description: Beside a `patch` with a `version`, and no `if` or `add`. A primary of an earlier release, which would drop it if the listing is absent, refuses the batch.
         add:
           type: object
           description: Beside `patch` or `patch_where`, amounts to add to decimals, integers and numbers.
@@ -1053,6 +1057,7 @@ components:
       type: object
       properties:
         deleted: {type: boolean, const: true, description: The listing is deleted and has only its id.}
+        early: {type: boolean, const: true, description: "Beside `deleted`: there was no delete, only patches that wait for a put."}
         whole: {type: integer, format: int64, description: The version of the last put or delete.}
         fields:
           type: object
@@ -1074,7 +1079,17 @@ components:
           properties:
             listing: {$ref: "#/components/schemas/Listing"}
             versions: {$ref: "#/components/schemas/Versions"}
-        - {type: object, required: [cursor], properties: {cursor: {type: string}}}
+        - type: object
+          required: [cursor]
+          properties:
+            cursor: {type: string}
+            early:
+              type: object
+              description: With `deleted`, an absent listing whose patches wait for its put. The cursor follows it.
+              required: [listing, versions]
+              properties:
+                listing: {$ref: "#/components/schemas/Listing"}
+                versions: {$ref: "#/components/schemas/Versions"}
         - type: object
           required: [done, count]
           properties:

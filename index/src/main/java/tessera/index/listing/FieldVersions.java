@@ -24,7 +24,7 @@ import tessera.index.schema.Schema;
  * newer patches have set. Immutable.
  *
  * <pre>
- * versions = whole field*               whole is zigzag, and -1 if no put or delete had a version
+ * versions = whole field*               whole is zigzag, -1 if no put or delete had a version, -2 if early
  * field    = tag name? above value     tag and name as in a {@link Member}; its version above whole or 0
  * </pre>
  *
@@ -34,6 +34,9 @@ import tessera.index.schema.Schema;
 public final class FieldVersions {
   public static final FieldVersions NONE =
       new FieldVersions(Operation.UNVERSIONED, new TreeMap<>());
+
+  /** Earlier releases take it for no version, as they do any negative one. */
+  private static final long EARLY = -2;
 
   /** The value is JSON, or empty. */
   private record Newer(long version, BytesRef value) {}
@@ -61,6 +64,16 @@ public final class FieldVersions {
   /** Whether any field has a later version than the last put or delete. */
   public boolean hasNewerFields() {
     return !newer.isEmpty();
+  }
+
+  /** Whether they began with a patch of an absent listing, and no put or delete has come since. */
+  public boolean isEarly() {
+    return whole == EARLY;
+  }
+
+  /** After a put or a delete without a version. */
+  public FieldVersions afterUnversioned() {
+    return isEarly() ? new FieldVersions(Operation.UNVERSIONED, newer) : this;
   }
 
   /** The patch with just the fields in which it is newer, or nothing if there are none. */
@@ -91,7 +104,7 @@ public final class FieldVersions {
     for (Member change : Members.decode(patch.changes())) {
       next.put(change.nameIn(schema), new Newer(patch.version(), change.value()));
     }
-    return new FieldVersions(whole, next);
+    return new FieldVersions(whole < 0 && newer.isEmpty() ? EARLY : whole, next);
   }
 
   /** The size of the values that it holds. */
@@ -163,6 +176,7 @@ public final class FieldVersions {
         });
     Stream.of(
             deleted ? "\"deleted\":true" : "",
+            deleted && isEarly() ? "\"early\":true" : "",
             whole < 0 ? "" : "\"whole\":" + whole,
             fields.toString(),
             held.toString())

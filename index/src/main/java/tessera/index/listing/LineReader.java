@@ -32,7 +32,7 @@ final class LineReader implements AutoCloseable {
       List.of("put", "patch", "delete", "patch_where", "delete_where");
   private static final String SHAPE =
       "must be an object with one member: \"put\", \"patch\", \"delete\", \"patch_where\" or \"delete_where\","
-          + " and perhaps a \"version\", an \"if\", an \"add\" or a \"set\"";
+          + " and perhaps a \"version\", an \"if\", an \"add\", a \"set\" or a \"hold\"";
 
   /** A listing with room for its wrapping. A longer line is refused unread. */
   private static final int MAX_LINE_BYTES = Operations.MAX_LISTING_BYTES + 1024;
@@ -53,6 +53,7 @@ final class LineReader implements AutoCloseable {
   private byte @Nullable [] precondition;
   private byte @Nullable [] add;
   private boolean hasSet;
+  private boolean mustBeHeld;
   private long version = Operation.UNVERSIONED;
 
   /** The end of the last string that the parser was not asked to read. */
@@ -145,6 +146,11 @@ final class LineReader implements AutoCloseable {
       throw INVALID_REQUEST.because(
           "\"patch_where\" needs a \"set\" or an \"add\", and no other operation takes a \"set\"");
     }
+    if (mustBeHeld
+        && (!verb.equals("patch") || version < 0 || precondition != null || add != null)) {
+      throw INVALID_REQUEST.because(
+          "only a \"patch\" with a \"version\", and no \"if\" or \"add\", takes a \"hold\"");
+    }
     Collections.sort(members);
     Operation plain = plain(verb, line, where == null ? key() : new byte[0]);
     return where == null && precondition == null && add == null
@@ -202,6 +208,12 @@ final class LineReader implements AutoCloseable {
       case "set" -> {
         hasSet = true;
         readListing(name);
+      }
+      case "hold" -> {
+        if (parser.nextToken() != JsonToken.VALUE_TRUE) {
+          throw INVALID_REQUEST.because("\"hold\" must be true, or left out");
+        }
+        mustBeHeld = true;
       }
       default -> readVerb(name);
     }

@@ -200,12 +200,25 @@ final class ExportLines {
     }
     tombstone = next;
     FieldVersions own = request.isInPart(next.id()) ? versions.of(next) : null;
-    if (own != null) {
-      openListing(own, /* deleted= */ true);
-      byte[] listing = Json.MAPPER.writeValueAsBytes(Map.of("id", next.id().utf8ToString()));
-      slice.json().append(listing, 0, listing.length);
+    if (own == null) {
+      return;
+    }
+    if (own.isEarly()) {
+      // It is no delete, so it rides on a cursor's line, where a reader that knows only listings
+      // and deletes passes over it.
+      openCursor(next.encode()).append(",\"early\":");
+      openAbsent(own, next.id());
+      slice.append("}}\n");
+    } else {
+      openAbsent(own, next.id());
       closeListing(next::encode);
     }
+  }
+
+  private void openAbsent(FieldVersions versions, BytesRef absent) {
+    openListing(versions, /* deleted= */ true);
+    byte[] listing = Json.MAPPER.writeValueAsBytes(Map.of("id", absent.utf8ToString()));
+    slice.json().append(listing, 0, listing.length);
   }
 
   private void openListing(@Nullable FieldVersions versions, boolean deleted) {
@@ -225,7 +238,11 @@ final class ExportLines {
   }
 
   private void appendCursor(byte[] place) {
-    slice.append("{\"cursor\":\"").append(cursors.at(place).encode()).append("\"}\n");
+    openCursor(place).append("}\n");
+  }
+
+  private Answer openCursor(byte[] place) {
+    return slice.append("{\"cursor\":\"").append(cursors.at(place).encode()).append("\"");
   }
 
   private void appendDone() {

@@ -246,16 +246,19 @@ final class Versioning {
 
     private void noteUnversioned(Batch.Line line, Entry now, @Nullable Supplier<Listing> listing) {
       boolean isPut = line.operation() instanceof Operation.Put;
+      FieldVersions versions = now.versions().afterUnversioned();
       if (isPut && listing == null) {
-        write(line, now.with(now.versions().withoutValues(), NOT_DELETED));
+        write(line, now.with(versions.withoutValues(), NOT_DELETED));
       } else if (!isPut && listing != null) {
-        FieldVersions next = holding(now.versions(), listing);
+        FieldVersions next = holding(versions, listing);
         if (next.heldBytes() > SMALL_HELD_BYTES && heldRoom.isDiskShort() && lacksHeldRoom()) {
           throw Refusal.Code.UNAVAILABLE.because(
               "line %d: the disk is nearly full, and this delete would keep the values that patches set; give it a version above %d, which frees them"
                   .formatted(line.operation().line(), next.newest()));
         }
         write(line, now.with(next, deletedMillis));
+      } else if (!isPut && now.versions().isEarly()) {
+        write(line, now.with(versions, now.deletedMillis()));
       }
     }
 
