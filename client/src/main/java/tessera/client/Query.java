@@ -259,6 +259,11 @@ public final class Query {
         || members.has("at");
   }
 
+  boolean hasCursor() {
+    return members.has("after")
+        || members.path("searches").valueStream().anyMatch(search -> search.has("after"));
+  }
+
   private static boolean isPinnedByCursor(JsonNode search) {
     return search.has("after") && !search.path("newest").asBoolean(false);
   }

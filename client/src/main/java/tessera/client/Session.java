@@ -182,7 +182,12 @@ public sealed class Session permits Tessera {
       // A token that was lost, or is another cluster's, is reported once and does not bar all
       // reads.
       if (refusal.code().equals("write_lost") || refusal.detail().startsWith("token:")) {
-        mark.compareAndSet(held, null);
+        if (query.hasCursor()) {
+          // A cursor holds a token too, and the refusal does not say which it means.
+          checkMark();
+        } else {
+          mark.compareAndSet(held, null);
+        }
       }
       throw refusal;
     }

@@ -188,6 +188,27 @@ class ReadsTest {
   }
 
   @Test
+  void aRefusedCursorCostsTheTokenOnlyIfThatIsRefusedToo() {
+    Query paged = Query.all().after("old").newest();
+    var foreign =
+        new FakeCluster.Answer(
+            400, "{\"code\":\"invalid_request\",\"detail\":\"token: another cluster's\"}");
+    for (FakeCluster.Answer refusal : List.of(problem(410, "write_lost"), foreign)) {
+      Session session = tessera.session("t8");
+      cluster.script = request -> request.body().contains("old") ? refusal : page(8);
+      assertThatThrownBy(() -> session.search(paged)).isInstanceOf(RefusedException.class);
+      assertThat(session.token()).contains("t8");
+      assertThatThrownBy(() -> session.search(List.of(Query.all(), paged)))
+          .isInstanceOf(RefusedException.class);
+      assertThat(session.token()).contains("t8");
+
+      cluster.script = request -> refusal;
+      assertThatThrownBy(() -> session.search(paged)).isInstanceOf(RefusedException.class);
+      assertThat(session.token()).isEmpty();
+    }
+  }
+
+  @Test
   void aReadThatChoosesItsSnapshotDoesNotHideALostWrite() {
     for (Query query : List.of(Query.all().at(9), Query.all().with("token", "t9"))) {
       Session session = tessera.session();
