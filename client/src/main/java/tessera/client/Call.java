@@ -172,7 +172,7 @@ final class Call {
     // A read that some node has refused or failed is being repeated anyway.
     if (open.size() == 1 && failures == 0 && ended.isEmpty() && !isArriving(open.get(0))) {
       open.get(0).node.faltered = true;
-      choose(tried)
+      choose(busy())
           .filter(node -> !node.suspect && cluster.hedges.trySpend())
           .ifPresent(this::send);
     }
@@ -198,11 +198,24 @@ final class Call {
       return false;
     }
     long waitedNanos = System.nanoTime() - pending.startNanos;
-    if (waitedNanos >= patienceNanos && pending.node.isSilentSince(pending.startNanos)) {
+    if (waitedNanos >= patienceNanos && isSilent(pending)) {
       cluster.suspect(pending.node);
       return true;
     }
     return waitedNanos >= patienceNanos * BUSY_PATIENCE_FACTOR;
+  }
+
+  /**
+   * A balancer's other answers may be other nodes'. They still count for a read or a large batch,
+   * whose repeats would add much to the load of a cluster that is only busy.
+   */
+  private boolean isSilent(Try pending) {
+    return pending.node.isSilentSince(pending.startNanos)
+        || (!pending.node.listed && kind == Kind.WRITE && !isLarge());
+  }
+
+  private boolean isLarge() {
+    return request.body().length >= LARGE_BODY_BYTES;
   }
 
   private long pauseNanos() {
@@ -221,17 +234,15 @@ final class Call {
     if (Thread.interrupted()) {
       throw new InterruptedException();
     }
-    Optional<Node> next = choose(tried);
-    if (kind != Kind.ONCE_EACH && next.filter(node -> !node.suspect).isEmpty()) {
-      // A node that has refused is a better bet than one that is thought to be down, and may hang.
-      Set<Node> busy = open.stream().map(Try::node).filter(this::isFull).collect(toSet());
-      Optional<Node> again = choose(busy);
-      if (next.isEmpty() || again.filter(node -> !node.suspect).isPresent()) {
-        tried.retainAll(busy);
-        next = again;
-      }
+    Set<Node> busy = busy();
+    if (kind != Kind.ONCE_EACH && cluster.nodes.isRoundOver(tried, busy)) {
+      tried.retainAll(busy);
     }
-    next.ifPresent(this::send);
+    choose(tried).ifPresent(this::send);
+  }
+
+  private Set<Node> busy() {
+    return open.stream().map(Try::node).filter(this::isFull).collect(toSet());
   }
 
   /** An address that the cluster does not list may be a balancer's. */
@@ -251,7 +262,7 @@ final class Call {
         cluster.transport.start(
             node.address, request, left, () -> lastBytesNanos.set(System.nanoTime()));
     var sent = new Try(node, nowNanos, lastBytesNanos, answer);
-    if (request.body().length >= LARGE_BODY_BYTES) {
+    if (isLarge()) {
       cluster.soundUnlessDone(node, answer);
     }
     tried.add(node);

@@ -84,6 +84,7 @@ final class Cluster implements AutoCloseable {
     } else if (origin == Origin.FOREIGN) {
       suspect(node);
     }
+    node.reached = origin != Origin.FOREIGN;
     return origin != Origin.FOREIGN;
   }
 

@@ -19,6 +19,7 @@ final class ExportRoute {
   private final Backoff backoff = new Backoff();
   private Duration silence = FIRST_SILENCE;
   private boolean stalled = true;
+  private boolean replaced;
   private long stalledNanos = System.nanoTime();
 
   ExportRoute(Cluster cluster) {
@@ -26,18 +27,27 @@ final class ExportRoute {
   }
 
   ExportLeg open(Query query) {
+    Duration patience = silence;
+    boolean timedOut = false;
     while (true) {
       cluster.requireOpen();
-      Optional<Node> chosen = cluster.nodes.takeForExport(tried);
+      Optional<Node> chosen =
+          cluster.nodes.isRoundOver(tried, Set.of())
+              ? Optional.empty()
+              : cluster.nodes.takeForExport(tried);
       if (chosen.isEmpty()) {
+        // A start may be slow on every node, for the link or for its own wait_ms.
+        patience = timedOut ? patience.multipliedBy(2) : patience;
+        timedOut = false;
         awaitNextRound();
         continue;
       }
       Node node = chosen.get();
       try {
-        return ExportLeg.open(cluster.transport, node, query, silence);
+        return ExportLeg.open(cluster.transport, node, query, patience);
       } catch (IOException | RefusedException failure) {
         node.exports.decrementAndGet();
+        timedOut |= failure instanceof HttpTimeoutException;
         survive(node, failure);
       }
     }
@@ -50,7 +60,8 @@ final class ExportRoute {
       // Nodes are also silent while they look for rare matches. The snapshot's age limit ends this.
       silence = silence.multipliedBy(2);
     }
-    if (silent || !stalled) {
+    if (silent || !stalled || !replaced) {
+      replaced = true;
       stalled = true;
       stalledNanos = System.nanoTime();
       tried.clear();

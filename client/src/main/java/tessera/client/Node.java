@@ -19,6 +19,9 @@ final class Node {
   private static final double NEWEST_SAMPLE_WEIGHT = 0.2;
   private static final int PRIMARY_COST_FACTOR = 4;
 
+  /** The lowest {@link #tier} of a suspect node. */
+  static final int SUSPECT_TIER = 2;
+
   final String address;
   final AtomicInteger requests = new AtomicInteger();
   final AtomicInteger exports = new AtomicInteger();
@@ -39,6 +42,9 @@ final class Node {
    */
   volatile boolean faltered;
 
+  /** Whether it has ever answered, which one behind a firewall has not, and not as a stranger. */
+  volatile boolean reached;
+
   private volatile long answeredNanos = System.nanoTime();
   private double latencyNanos;
   private long sampledNanos = answeredNanos;
@@ -49,7 +55,10 @@ final class Node {
 
   /** Nodes of a higher tier are used only when all those of a lower one have failed. */
   int tier() {
-    return suspect ? 2 : listed ? 0 : 1;
+    if (suspect) {
+      return reached ? SUSPECT_TIER : SUSPECT_TIER + 1;
+    }
+    return listed ? 0 : 1;
   }
 
   /** How long a read may be expected to take here, were it to queue behind the others. */

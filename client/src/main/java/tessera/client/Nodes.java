@@ -118,6 +118,22 @@ final class Nodes {
     return chosen;
   }
 
+  /**
+   * Whether a request should go back to the nodes that it has tried. One that has refused is a
+   * better bet than one that is thought to be down, and may hang. A balancer that has failed, for
+   * one node behind it, is a better bet than an address that has never answered.
+   *
+   * @param busy those of the tried nodes that cannot be asked again yet
+   */
+  boolean isRoundOver(Set<Node> tried, Set<Node> busy) {
+    int next = lowestTier(tried);
+    return next >= Node.SUSPECT_TIER && lowestTier(busy) < next;
+  }
+
+  private int lowestTier(Set<Node> except) {
+    return bestTier(except).stream().mapToInt(Node::tier).min().orElse(Integer.MAX_VALUE);
+  }
+
   private List<Node> bestTier(Set<Node> except) {
     List<Node> best = new ArrayList<>();
     int bestTier = Integer.MAX_VALUE;

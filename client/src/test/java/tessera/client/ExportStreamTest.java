@@ -81,10 +81,32 @@ class ExportStreamTest {
   }
 
   @Test
+  void aStartThatIsSlowOnEveryNodeIsGivenLonger() {
+    cluster.script =
+        request -> {
+          Thread.sleep(2200);
+          return new Answer(200, lines(0));
+        };
+    try (Tessera patient = cluster.client().readTimeout(Duration.ofSeconds(40)).connect();
+        ExportStream export = patient.export(Query.all())) {
+      assertThat(export.stream().map(Listing::id)).isEqualTo(IDS);
+    }
+  }
+
+  @Test
   void cursorsAloneAreProgress() {
+    goesOnWhenReadLateAndCutAfter("{\"cursor\":\"0\"}\n");
+  }
+
+  @Test
+  void itGoesOnIfItsFirstNodeDiesLateAndBeforeAnyListing() {
+    goesOnWhenReadLateAndCutAfter("");
+  }
+
+  private void goesOnWhenReadLateAndCutAfter(String lines) {
     var legs = new AtomicInteger();
     String opening = page(5).body() + "\n";
-    serve(whole -> legs.getAndIncrement() == 0 ? opening + "{\"cursor\":\"0\"}\n" : whole);
+    serve(whole -> legs.getAndIncrement() == 0 ? opening + lines : whole);
     Duration timeout = Duration.ofSeconds(3);
     try (Tessera hasty = cluster.client().readTimeout(timeout).connect();
         ExportStream export = hasty.export(Query.all())) {

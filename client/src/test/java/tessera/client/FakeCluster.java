@@ -49,8 +49,14 @@ final class FakeCluster implements AutoCloseable {
   /** Every read and write, in order of arrival. */
   final List<Seen> seen = new CopyOnWriteArrayList<>();
 
+  /** The target of every request, of whatever kind. */
+  final List<String> asked = new CopyOnWriteArrayList<>();
+
   volatile Script script = request -> page(1);
   volatile int unready = -1;
+
+  /** Whether health checks and the like get no answer. */
+  volatile boolean silent;
 
   /** The node that is listed under a name which the JDK refuses before any look-up. */
   volatile int misnamed = -1;
@@ -161,6 +167,10 @@ final class FakeCluster implements AutoCloseable {
   }
 
   private Answer answer(Seen request) throws InterruptedException {
+    asked.add(request.target);
+    if (silent && (request.target.startsWith("/health") || request.target.equals("/v1/cluster"))) {
+      Thread.sleep(Long.MAX_VALUE);
+    }
     if (id != null && request.cluster != null && !request.cluster.equals(id)) {
       return problem(421, "wrong_cluster");
     }

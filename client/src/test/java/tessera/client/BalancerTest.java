@@ -1,0 +1,112 @@
+package tessera.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tessera.client.FakeCluster.page;
+import static tessera.client.FakeCluster.problem;
+import static tessera.client.FakeCluster.written;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import tessera.client.FakeCluster.Answer;
+
+/** Only a balancer can be reached, and one node behind it fails. */
+class BalancerTest {
+  private static final String OPENING = page(5).body() + "\n";
+  private static final String WHOLE = OPENING + "{\"listing\":{\"id\":\"a\"}}\n{\"done\":true}\n";
+
+  @AutoClose FakeCluster balancer;
+
+  /** The listed addresses. It takes requests, and answers not even a health check. */
+  @AutoClose FakeCluster firewall;
+
+  @BeforeEach
+  void start() throws IOException {
+    firewall = new FakeCluster();
+    firewall.silent = true;
+    firewall.script = request -> hang();
+    balancer = new FakeCluster();
+    balancer.listedAt = firewall::address;
+  }
+
+  @Test
+  void anExportGoesOnThroughIt() {
+    var legs = new AtomicInteger();
+    balancer.script =
+        request ->
+            request.target().equals("/v1/export")
+                ? switch (legs.getAndIncrement()) {
+                  case 0 -> problem(429, "overloaded");
+                  case 1 -> new Answer(200, OPENING);
+                  default -> new Answer(200, WHOLE);
+                }
+                : page(5);
+    try (Tessera tessera = connect();
+        ExportStream export = tessera.export(Query.all())) {
+      assertThat(export.stream().map(Listing::id)).containsExactly("a");
+    }
+    assertThat(firewall.seen).noneMatch(request -> request.target().equals("/v1/export"));
+  }
+
+  @Test
+  void oneLaggingNodeSendsNothingToTheListedAddresses() {
+    var first = new AtomicBoolean(true);
+    balancer.script = request -> first.getAndSet(false) ? problem(503, "lagging") : written(1);
+    try (Tessera tessera = connect()) {
+      tessera.delete("a");
+      tessera.delete("b");
+    }
+    assertThat(firewall.asked).doesNotContain("/health/live", "/v1/writes");
+  }
+
+  @Test
+  void aSmallWriteIsSentAgainThoughOtherRequestsAreAnswered() {
+    var first = new AtomicBoolean(true);
+    try (Tessera tessera = connect()) {
+      balancer.script =
+          request -> {
+            if (!request.target().equals("/v1/writes")) {
+              return page(1);
+            }
+            if (first.getAndSet(false)) {
+              tessera.snapshot();
+              return hang();
+            }
+            return written(1);
+          };
+      assertThat(tessera.delete("a").seq()).isEqualTo(1);
+    }
+  }
+
+  @Test
+  void aSuspectThatHasAnsweredIsRepeatedOnlyAheadOfOneThatNeverHas() {
+    var nodes = new Nodes(List.of("a:1", "b:1"));
+    nodes.all().forEach(node -> node.suspect = true);
+    Set<Node> tried = Set.of(nodes.all().get(0));
+    nodes.all().get(0).reached = true;
+    assertThat(nodes.isRoundOver(tried, Set.of())).isTrue();
+    nodes.all().get(1).reached = true;
+    assertThat(nodes.isRoundOver(tried, Set.of())).isFalse();
+  }
+
+  /** A client that has found out that no listed address answers. */
+  private Tessera connect() {
+    Tessera tessera = balancer.client().writeTimeout(Duration.ofSeconds(19)).connect();
+    tessera.cluster.nodes.all().stream()
+        .filter(node -> node.listed)
+        .forEach(tessera.cluster::suspect);
+    return tessera;
+  }
+
+  private static Answer hang() throws InterruptedException {
+    new CountDownLatch(1).await();
+    return FakeCluster.HANG_UP;
+  }
+}
