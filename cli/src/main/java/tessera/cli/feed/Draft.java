@@ -3,6 +3,7 @@ package tessera.cli.feed;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import tessera.index.schema.Field;
 import tessera.index.schema.FieldType;
@@ -43,6 +44,22 @@ record Draft(ObjectNode members, Set<String> partial, ObjectNode was, boolean is
   /** Empty if it has none. */
   String id() {
     return JsonValues.text(members.path(Names.ID));
+  }
+
+  /** Gives a member or an attribute, if the row has it, as its object and its name in that. */
+  void locate(String name, Schema schema, BiConsumer<ObjectNode, String> found) {
+    int dot = name.indexOf('.');
+    if (members.has(name)) {
+      found.accept(members, name);
+    } else if (dot > 0) {
+      String field = name.substring(0, dot);
+      String attribute = name.substring(dot + 1);
+      if (schema.field(field).filter(own -> own.type() == FieldType.ATTRIBUTES).isPresent()
+          && members.path(field) instanceof ObjectNode attributes
+          && attributes.has(attribute)) {
+        found.accept(attributes, attribute);
+      }
+    }
   }
 
   /** In a put, no value is the same as none given. */

@@ -73,15 +73,22 @@ public final class Importer implements AutoCloseable {
               .formatted(fromLine, survey.lastLine()));
     }
     if (mode.isGuarded() && !catalogue.equals(Catalogue.EMPTY)) {
-      try (Text text = open()) {
-        Rows rows = rows(text, _ -> {});
-        new LossCheck(schema, names, mode, catalogue, fromLine)
-            .run(rows, continuations(rows), () -> showRead("Comparing with the listings", text));
+      var check = new LossCheck(schema, names, mode, catalogue, repeats, fromLine);
+      while (!check.isDone()) {
+        try (Text text = open()) {
+          Rows rows = rows(text, _ -> {});
+          check.run(
+              rows,
+              continuations(rows),
+              listings(survey, rows),
+              () -> showRead("Comparing with the listings", text));
+        }
       }
     }
     try (Text text = open()) {
       Rows rows = rows(text, _ -> {});
-      Listings listings = explain(survey, rows);
+      explain(survey, rows);
+      Listings listings = listings(survey, rows);
       Continuations continuations = continuations(rows);
       var attributes = new AttributePatches(schema, catalogue, repeats);
       Pass.over(
@@ -165,20 +172,28 @@ public final class Importer implements AutoCloseable {
     progress.show(() -> activity + ": " + percentRead(text) + "%");
   }
 
-  /** Says how the file will be read, and returns what reads it so. */
-  private Listings explain(Survey survey, Rows rows) {
-    Conventions.Form form = Conventions.Form.OTHER;
+  private Listings listings(Survey survey, Rows rows) {
+    return new Listings(schema, survey.conventions(formOf(rows)), dialect.zone, names, mode);
+  }
+
+  private static Conventions.Form formOf(Rows rows) {
     if (rows instanceof TableRows table) {
-      if (table.header().line() > 1) {
-        progress.say(
-            "note: the lines above the header, line " + table.header().line() + ", are skipped");
-      }
       if (table.isExport()) {
-        form = Conventions.Form.EXPORT;
+        return Conventions.Form.EXPORT;
       } else if (table.header().separator() == ',') {
-        form = Conventions.Form.COMMA_SEPARATED;
+        return Conventions.Form.COMMA_SEPARATED;
       }
     }
+    return Conventions.Form.OTHER;
+  }
+
+  /** Says how the file will be read. */
+  private void explain(Survey survey, Rows rows) {
+    if (rows instanceof TableRows table && table.header().line() > 1) {
+      progress.say(
+          "note: the lines above the header, line " + table.header().line() + ", are skipped");
+    }
+    Conventions.Form form = formOf(rows);
     survey
         .notes(format.isTable(), form == Conventions.Form.EXPORT)
         .forEach(note -> progress.say("note: " + note));
@@ -190,7 +205,6 @@ public final class Importer implements AutoCloseable {
                 "note: " + field + " is in " + written.currency() + ", which is not stored");
           }
         });
-    return new Listings(schema, conventions, dialect.zone, names, mode);
   }
 
   private long percentRead(Text text) {

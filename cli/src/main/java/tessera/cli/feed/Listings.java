@@ -68,7 +68,11 @@ final class Listings {
       Carried.rename(row, names);
     }
     Versions versions = Carried.take(row);
-    names.separators().forEach((field, separator) -> split(row, field, separator));
+    names
+        .separators()
+        .forEach(
+            (field, separator) ->
+                draft.locate(field, schema, (holder, name) -> split(holder, name, separator)));
     for (Field field : schema.fields()) {
       JsonNode value = row.path(field.name());
       try {

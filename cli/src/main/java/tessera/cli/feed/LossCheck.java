@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.groupingBy;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -11,9 +12,9 @@ import tessera.index.schema.Schema;
 
 /**
  * A reading that compares each id's first row with its listing, and writes nothing. The later rows
- * are held to the first by {@link Continuations}.
+ * are held to the first by {@link Continuations}, and a valid one may give what the first lacks.
  */
-record LossCheck(Schema schema, Names names, Mode mode, Catalogue catalogue, long fromLine) {
+final class LossCheck {
   private static final class Compared {
     final long line;
     final Draft draft;
@@ -25,19 +26,67 @@ record LossCheck(Schema schema, Names names, Mode mode, Catalogue catalogue, lon
     }
   }
 
-  /** Throws at the first row that would take something from its listing. */
-  void run(Rows rows, Continuations continuations, Runnable onChunk) throws IOException {
+  private final Schema schema;
+  private final Names names;
+  private final Mode mode;
+  private final Catalogue catalogue;
+  private final Repeats repeats;
+  private final long fromLine;
+
+  /** The ids, by their numbers in {@link Repeats}, whose loss no later row has made up for. */
+  private final BitSet owed = new BitSet();
+
+  private int readings;
+
+  LossCheck(
+      Schema schema, Names names, Mode mode, Catalogue catalogue, Repeats repeats, long fromLine) {
+    this.schema = schema;
+    this.names = names;
+    this.mode = mode;
+    this.catalogue = catalogue;
+    this.repeats = repeats;
+    this.fromLine = fromLine;
+  }
+
+  /** A second reading finds the line and the words for what is owed, which are too many to keep. */
+  boolean isDone() {
+    return readings == (owed.isEmpty() ? 1 : 2);
+  }
+
+  /** Throws at a row that would take something from its listing for good. */
+  void run(Rows rows, Continuations continuations, Listings listings, Runnable onChunk)
+      throws IOException {
     Pass.over(
         rows,
         this::compare,
         chunk -> {
           for (Compared row : chunk) {
-            if (isFirst(row, continuations) && row.loss != null) {
-              throw new IOException("line " + row.line + " " + row.loss);
+            try {
+              see(row, continuations.see(row.line, row.draft) == 0, listings);
+            } catch (BadRow reportedLater) {
+              // It is not written, so it neither takes nor gives.
             }
           }
           onChunk.run();
         });
+    readings++;
+  }
+
+  private void see(Compared row, boolean isFirst, Listings listings) throws IOException {
+    if (isFirst && row.loss != null) {
+      int number = repeats.numberOf(row.draft.id());
+      if (number < 0 || (readings > 0 && owed.get(number))) {
+        throw new IOException("line " + row.line + " " + row.loss);
+      }
+      owed.set(number, readings == 0);
+    } else if (!isFirst && row.loss == null && readings == 0) {
+      int number = repeats.numberOf(row.draft.id());
+      // A row with versions may be too old to apply.
+      if (owed.get(number) && !row.draft.members().has(Carried.VERSIONS)) {
+        listings.operation(row.draft);
+        owed.clear(number);
+      }
+    }
   }
 
   private List<Compared> compare(List<Row> chunk) {
@@ -63,13 +112,5 @@ record LossCheck(Schema schema, Names names, Mode mode, Catalogue catalogue, lon
           }
         });
     return rows;
-  }
-
-  private static boolean isFirst(Compared row, Continuations continuations) {
-    try {
-      return continuations.see(row.line, row.draft) == 0;
-    } catch (BadRow reportedLater) {
-      return false;
-    }
   }
 }

@@ -176,6 +176,11 @@ final class Names {
     return schema.field(field).isPresent();
   }
 
+  /** Whether {@code --null} names it. */
+  boolean isNull(String text) {
+    return !text.isBlank() && nulls.contains(text.strip());
+  }
+
   /** The columns that {@code --map} names, and that have not been met. */
   List<String> unmet() {
     return List.copyOf(unmetByLooseName.values());
@@ -186,9 +191,7 @@ final class Names {
    * {@code {"$oid": ...}}.
    */
   private JsonNode plain(JsonNode value, String field) {
-    if (value.isString()
-        && !value.asString().isBlank()
-        && nulls.contains(value.asString().strip())) {
+    if (value.isString() && isNull(value.asString())) {
       return JsonNodeFactory.instance.nullNode();
     }
     boolean isTyped =

@@ -36,6 +36,9 @@ final class Survey {
   private final Set<String> dropped = new LinkedHashSet<>();
   private final Set<String> members = new LinkedHashSet<>();
 
+  /** The names of {@code --split} that some row has. */
+  private final Set<String> split = new LinkedHashSet<>();
+
   /** For each keyword field, a note of the first value that may be a list. */
   private final Map<String, String> listNotes = new LinkedHashMap<>();
 
@@ -90,6 +93,7 @@ final class Survey {
     if (members.size() < Schema.MAX_FIELDS) {
       members.addAll(later.members);
     }
+    split.addAll(later.split);
     later.listNotes.forEach(listNotes::putIfAbsent);
     firstLineWithNull = firstLineWithNull > 0 ? firstLineWithNull : later.firstLineWithNull;
   }
@@ -148,7 +152,7 @@ final class Survey {
     }
     names.unmet().forEach(name -> notes.add("no row has " + name + ", which --map names"));
     names.separators().keySet().stream()
-        .filter(name -> !members.contains(name))
+        .filter(name -> !split.contains(name))
         .forEach(name -> notes.add("no row has " + name + ", which --split names"));
     return notes;
   }
@@ -159,6 +163,10 @@ final class Survey {
       idHashes.add(Repeats.hashOf(draft.id()));
     }
     members.addAll(row.propertyNames());
+    names
+        .separators()
+        .keySet()
+        .forEach(name -> draft.locate(name, schema, (_, _) -> split.add(name)));
     evidence.forEach((field, found) -> found.see(field, row.path(field.name())));
     if (!draft.isVerbatim()) {
       wrappers.see(line, row);

@@ -128,27 +128,41 @@ final class XmlRows implements Rows {
   /** An element's text, with what its attributes say of a number. The others are dropped. */
   private String qualified(String own, ObjectNode attributes, XMLStreamReader xml, int depth)
       throws IOException {
-    if (attributes.isEmpty()) {
-      return own;
-    }
     String field = depth == 1 ? names.fieldOf(xml.getLocalName()) : "";
     boolean isNumber = schema.field(field).filter(each -> each.type().isNumeric()).isPresent();
     String qualified = own;
+    boolean hasUnit = false;
+    int line = xml.getLocation().getLineNumber();
     for (Map.Entry<String, JsonNode> attribute : attributes.properties()) {
       String name = attribute.getKey().toLowerCase(Locale.ROOT);
       String value = JsonValues.text(attribute.getValue()).strip();
       if (isNumber && (name.contains("currency") || name.equals("cur") || name.equals("ccy"))) {
         if (!own.contains(value)) {
-          qualified = CURRENCY_SIGN.matcher(own).replaceAll("") + " " + value;
+          qualified = withoutSignsOf(value.toUpperCase(Locale.ROOT), own) + " " + value;
         }
         continue;
       }
       if (isNumber && UNITS.contains(name)) {
-        requireOneUnit(field, value, xml.getLocation().getLineNumber());
+        hasUnit = true;
+        requireOneUnit(field, value, line);
       }
       onDropped.accept(xml.getLocalName() + "@" + attribute.getKey());
     }
+    if (isNumber && !hasUnit && !names.isNull(own)) {
+      requireOneUnit(field, "", line);
+    }
     return qualified;
+  }
+
+  /** Another currency's sign stays, so that the row is rejected. */
+  private static String withoutSignsOf(String code, String price) {
+    return CURRENCY_SIGN
+        .matcher(price)
+        .replaceAll(sign -> CurrencySigns.isSignOf(code, sign.group()) ? "" : "$0");
+  }
+
+  private static String described(String unit) {
+    return unit.isEmpty() ? "no unit" : Json.excerpt(unit);
   }
 
   private void requireOneUnit(String field, String unit, int line) throws IOException {
@@ -156,7 +170,7 @@ final class XmlRows implements Rows {
     if (!first.equalsIgnoreCase(unit)) {
       throw new IOException(
           "line %d has %s in %s, and an earlier line in %s: convert them to one unit"
-              .formatted(line, field, Json.excerpt(unit), Json.excerpt(first)));
+              .formatted(line, field, described(unit), described(first)));
     }
   }
 

@@ -133,6 +133,27 @@ class AmbiguitiesTest {
     assertThatThrownBy(() -> run.of("a.xml", feed)).hasMessageContainingAll("line 2", "piece");
   }
 
+  @ParameterizedTest
+  @CsvSource({"' unit=\"cents\"',''", "'',' unit=\"cents\"'"})
+  void aUnitOnOnlySomeRowsRefusesTheFeed(String first, String second) {
+    String feed =
+        "<rss><item><id>a</id><price%s>1999</price></item>\n<item><id>b</id><price%s>20</price></item></rss>"
+            .formatted(first, second);
+    assertThatThrownBy(() -> run.of("a.xml", feed)).hasMessageContainingAll("line 2", "cents");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "USD,$10,1", "usd,US$10,1", "CAD,$10,1", "CAD,C$10,1", "BRL,R$10,1", "CNY,¥10,1", "JPY,￥10,1",
+    "EUR,10 €,1", "GBP,£10,1", "INR,₹10,1", "USD,£10,0", "USD,A$10,0", "EUR,$10,0", "GBP,£10 €,0"
+  })
+  void aSignMustBeThatOfTheCurrencyAttribute(String code, String price, int imported)
+      throws IOException {
+    run.of(
+        "a.xml", "<item><id>a</id><price currency='%s'>%s</price></item>".formatted(code, price));
+    assertThat(run.operations).hasSize(imported);
+  }
+
   @Test
   void xmlIsReadInTheEncodingThatItDeclares() throws IOException {
     String feed =

@@ -91,6 +91,34 @@ class ErasuresTest {
   }
 
   @Test
+  void aFileWhoseLaterRowAddsAFieldImportsAgain() throws IOException {
+    run.existing.put("t", json("{'id':'t','title':'Tee','price':7}"));
+    String between = IntStream.range(0, 2500).mapToObj(n -> n + ",Cap,1\n").collect(joining());
+    run.of("a.csv", "id,title,price\nt,Tee,\n" + between + "t,Tee,7\n");
+    assertThat(run.operations).hasSize(2502);
+    assertThat(run.listings().getLast().path("price").asInt()).isEqualTo(7);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"'t,Tee,'", "'t,Tee,dear'", "'t,,7'"})
+  void aLaterRowThatLacksTheFieldOrIsRejectedDoesNotMakeUpForIt(String later) {
+    run.existing.put("t", json("{'id':'t','title':'Tee','price':7}"));
+    assertThatThrownBy(() -> run.of("a.csv", "id,title,price\nt,Tee,\n" + later + "\n"))
+        .hasMessageContaining("line 2 has no price");
+    assertThat(run.operations).isEmpty();
+  }
+
+  @Test
+  void anAttributeIsSplit() throws IOException {
+    run.of("a.csv", "id,specs.colour\na,red|blue\n", "--patch", "--split", "specs.colour=|");
+    run.of("a.ndjson", json("{'id':'b','specs':{'colour':'x|y'}}"), "--split", "specs.colour=|");
+    assertThat(run.operations.getFirst().toString())
+        .contains(json("'specs':{'colour':['red','blue'],'size':'L'}"));
+    assertThat(run.operations.getLast().toString()).contains(json("{'colour':['x','y']}"));
+    assertThat(run.said()).doesNotContain("no row has");
+  }
+
+  @Test
   void aRepeatedIdKeepsEveryOneOfManyColumns() throws IOException {
     String names = IntStream.range(0, 70).mapToObj(n -> "c" + n).collect(joining(","));
     String cells = "x,".repeat(70);
