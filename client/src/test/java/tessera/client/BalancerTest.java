@@ -86,6 +86,18 @@ class BalancerTest {
   }
 
   @Test
+  void aSlowReadIsHedgedThroughIt() {
+    var first = new AtomicBoolean(true);
+    balancer.script = request -> first.getAndSet(false) ? hang() : page(1);
+    try (Tessera tessera = connect(balancer.client().hedgeAfter(Duration.ofMinutes(1)))) {
+      for (int i = 0; i < 100; i++) {
+        tessera.cluster.hedges.readTook(0);
+      }
+      assertThat(tessera.snapshot()).isEqualTo(1);
+    }
+  }
+
+  @Test
   void aSuspectThatHasAnsweredIsRepeatedOnlyAheadOfOneThatNeverHas() {
     var nodes = new Nodes(List.of("a:1", "b:1"));
     nodes.all().forEach(node -> node.suspect = true);
@@ -96,9 +108,13 @@ class BalancerTest {
     assertThat(nodes.isRoundOver(tried, Set.of())).isFalse();
   }
 
-  /** A client that has found out that no listed address answers. */
   private Tessera connect() {
-    Tessera tessera = balancer.client().writeTimeout(Duration.ofSeconds(19)).connect();
+    return connect(balancer.client().writeTimeout(Duration.ofSeconds(19)));
+  }
+
+  /** A client that has found out that no listed address answers. */
+  private static Tessera connect(Tessera.Builder builder) {
+    Tessera tessera = builder.connect();
     tessera.cluster.nodes.all().stream()
         .filter(node -> node.listed)
         .forEach(tessera.cluster::suspect);
