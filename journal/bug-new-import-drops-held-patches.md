@@ -8,4 +8,11 @@
 
 **Test.** `OddValuesTest.theNewerPatchesOfARestoredDeleteMeetAListing` failed before. **Cost.** One more line for such a row.
 
-**Left.** Under an earlier primary the patches are still dropped if the delete has version 0 or none. The only steps that would keep them end in a delete without a version, which can remove a newer listing. The changelog says that such rows need a primary of this release.
+## Where the delete has version 0 or none
+
+The only steps that an earlier primary would keep end in a delete without a version, which can remove a newer listing. So those rows are refused there: their patches have `"hold": true`, a member that earlier releases do not know.
+`import` lists the row and exits with 1, and `Operation.restore` fails. That was seen under a real `7a438ea` primary, through a node of each release.
+
+**Rejected.** `missing` cannot show the loss, since this release lists a patch that it holds there too. A check of the formats beforehand would not cover `Operation.restore`, or a takeover in between.
+
+**Test.** `OddValuesTest.patchesThatMeetNoListingAreRefusedByAPrimaryThatWouldDropThem` failed before. **Cost.** The reason is in the earlier release's words, `unknown member "hold"`.

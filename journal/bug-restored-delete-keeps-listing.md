@@ -14,3 +14,4 @@ versions is not remembered at all, so a patch that follows it looks early.
 **Test.** `FilesIT.aRowOfAnAbsentListingWithNoVersionOfTheWholeIsNotTakenForApplied` failed before.
 
 **Cost.** A row of early patches is rejected by a cluster that has the listing, though applying it would have been right.
+That cost went when rows of early patches [got a mark after all](bug-old-import-deletes-listing.md). A delete that left no row is not carried, with or without a later patch.
