@@ -9,7 +9,7 @@ SECOND = OLD.replace("3657139", "7a438ea") if OLD else None
 
 def test(rig):
     c = rig.cluster(coordinators=1).start(3)
-    write(c.http(1), listings(0, 100))
+    write(c.http(1), [{"put": {"id": "a%d" % n, "title": "Kettle"}} for n in range(100)])
     c.kill_all()
     c.wipe("c1", "h1", "h2")
     c.coordinators(True)
