@@ -56,6 +56,7 @@ final class Catalogue implements AutoCloseable {
 
   final Oracle oracle;
   private final Schema firstSchema;
+  private final Formats formats;
   private final FileDisk disk;
   private final SteppedLoop loop;
   private final SplittableRandom random = new SplittableRandom(1);
@@ -78,6 +79,21 @@ final class Catalogue implements AutoCloseable {
 
   /** Takes every schema that it will be changed to. */
   Catalogue(Path directory, Schema schema, List<Schema> later, long indexMemoryBytes) {
+    this(directory, schema, later, indexMemoryBytes, Formats.Range.THIS_RELEASE.newest());
+  }
+
+  /** One that the first release made, and whose formats have not risen. */
+  static Catalogue ofFirstRelease(Path directory) {
+    Schema schema = Schema.listings().changedBy("{\"analysis\":1}");
+    var catalogue =
+        new Catalogue(directory, schema, List.of(), Long.MAX_VALUE, new Formats(1, 1, 4, 1));
+    catalogue.oracle.setFromFirstRelease(true);
+    return catalogue;
+  }
+
+  private Catalogue(
+      Path directory, Schema schema, List<Schema> later, long indexMemoryBytes, Formats formats) {
+    this.formats = formats;
     Map<Long, Schema> unreached = new HashMap<>();
     later.forEach(each -> unreached.put(Long.MAX_VALUE - unreached.size(), each));
     oracle = new Oracle(schema, unreached);
@@ -207,7 +223,6 @@ final class Catalogue implements AutoCloseable {
       store.join(1);
     }
     store.promise(store.promised().next());
-    Formats formats = Formats.Range.THIS_RELEASE.newest();
     Config config = new Config(firstSchema.toJson(), LIMITS).withFormats(formats);
     writer = store.lead(config, false, this::commit);
     commit();

@@ -49,11 +49,14 @@ public final class MatchTiers {
   /** There are at least so many exact matches. */
   private long exactCount;
 
-  /** How many words a match may lack. It is known once {@link #near} is, if there is no filter. */
+  /** How many words a match may lack. It is known once {@link #near} is, if these decide. */
   private int givenUp;
 
   /** The matches of the same words with no filter, once they have been needed. */
   private @Nullable MatchTiers unfiltered;
+
+  /** The matches of which these are a {@linkplain #part part}, or else these. */
+  private MatchTiers requested = this;
 
   public static MatchTiers of(IndexView view, Query query, DocBatch batch, Runnable checkpoint) {
     return of(view, query, null, batch, checkpoint);
@@ -99,6 +102,13 @@ public final class MatchTiers {
     MatchTiers under = new MatchTiers(view, other, wording, batch, checkpoint);
     under.unfiltered = unfiltered;
     return under;
+  }
+
+  /** Those of the matches that pass narrower filters, which give up no further word. */
+  public MatchTiers part(Query narrower) {
+    MatchTiers part = under(narrower);
+    part.requested = requested;
+    return part;
   }
 
   /** Whether the matches are just those of {@link Planner#plans}. */
@@ -191,15 +201,17 @@ public final class MatchTiers {
   }
 
   /**
-   * Whether the words alone would be given up this far, given that too few of this query's matches
-   * lack fewer. A search that has enough under its filters has enough without, so it never asks.
+   * Whether the matches that decide would give up words this far, given that too few of this
+   * query's matches lack fewer. A search that has enough under its filters has enough without, so
+   * it never asks.
    */
   private boolean mayLack(int missing) {
-    if (!query.isFiltered() || view.countsWithinFilters()) {
+    if (!query.isFiltered()) {
       return true;
     }
-    MatchTiers all = unfiltered();
-    return !all.hasExact(ENOUGH) && !all.near().isEmpty() && missing <= all.givenUp;
+    MatchTiers all = view.countsWithinFilters() ? requested : unfiltered();
+    return all.equals(this)
+        || (!all.hasExact(ENOUGH) && !all.near().isEmpty() && missing <= all.givenUp);
   }
 
   private boolean hasEnoughWithoutFilters() {

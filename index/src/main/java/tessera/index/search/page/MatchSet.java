@@ -17,8 +17,8 @@ public record MatchSet(Query query, MatchTiers tiers) {
     return under(query.andNot(condition));
   }
 
-  /** The matches of the same words under other filters. */
-  MatchSet under(Query other) {
-    return new MatchSet(other, tiers.under(other));
+  /** Those that pass narrower filters. */
+  MatchSet under(Query narrower) {
+    return new MatchSet(narrower, tiers.part(narrower));
   }
 }
