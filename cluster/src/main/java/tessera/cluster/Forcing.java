@@ -100,9 +100,13 @@ final class Forcing {
               } else {
                 List<Member> known = sightings.get().stream().map(Sighting::member).toList();
                 // Nodes that stand aside do not read the record, and may all have missed a claim.
-                parts.coordination().read(_ -> callRoll(new Absentees(self, known, mayGiveUp)));
+                parts.coordination().read(_ -> callRoll(absentees(known)));
               }
             });
+  }
+
+  private Absentees absentees(List<Member> known) {
+    return new Absentees(self, known, mayGiveUp, parts.coordination().isLost());
   }
 
   private void callRoll(Absentees absentees) {
@@ -113,7 +117,7 @@ final class Forcing {
             POLL,
             opinions ->
                 absentees.findThoseThatMayRun(
-                    opinions.keySet(), silent -> called(absentees, opinions, silent)));
+                    opinions, silent -> called(absentees, opinions, silent)));
   }
 
   private void called(Absentees absentees, Map<Member, Opinion> opinions, Set<String> silent) {
@@ -297,8 +301,9 @@ final class Forcing {
               Optional<Versioned> unchanged =
                   read.filter(
                       found ->
-                          found.record().roster().equals(polled)
-                              || found.record().roster().isLost());
+                          found.record().roster().isLost()
+                              ? absentees.recordIsLost()
+                              : found.record().roster().equals(polled));
               if (unchanged.isEmpty()
                   || !post.get().equals(asked)
                   || isTakingOver()

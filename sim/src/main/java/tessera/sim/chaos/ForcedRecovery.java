@@ -97,6 +97,10 @@ record ForcedRecovery(Cluster cluster) {
     List<String> offInGroup = group.stream().filter(this::isOff).toList();
     List<String> mayCommit =
         offInGroup.size() > 1 && isOff(group.getFirst()) ? offInGroup : List.of();
+    if (!silent.containsAll(mayCommit)) {
+      throw cluster.stuck(
+          "%s may commit, but only %s are called silent".formatted(mayCommit, silent));
+    }
     for (String name : silent) {
       boolean registered =
           cluster.coordinator().wasRegistered(name, askedNanos - REGISTRY_AGE.toNanos());

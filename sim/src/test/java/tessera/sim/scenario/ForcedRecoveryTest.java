@@ -314,7 +314,12 @@ class ForcedRecoveryTest extends Scenario {
     boot(claimant, s1);
     cluster.runFor(A_WHILE);
 
-    cluster.await(claimant.call(Service::forceRecovery));
+    Machine second =
+        cluster.machines().stream()
+            .filter(each -> !each.isUp() && !List.of(p, s2).contains(each))
+            .findAny()
+            .orElseThrow();
+    cluster.await(claimant.call(service -> service.forceRecovery(Set.of(second.name()))));
 
     assertRecoversWith(W);
   }

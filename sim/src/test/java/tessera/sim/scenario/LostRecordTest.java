@@ -2,12 +2,14 @@ package tessera.sim.scenario;
 
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import static tessera.sim.cluster.Cluster.around;
 
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import tessera.cluster.Service;
+import tessera.index.Refusal;
 import tessera.index.Refusal.Code;
 import tessera.sim.cluster.Cluster;
 import tessera.sim.cluster.Layout;
@@ -133,7 +135,8 @@ class LostRecordTest extends Scenario {
     boot(s1, s2);
     assertNobodyLeads();
 
-    cluster.await(s1.call(Service::forceRecovery));
+    Set<String> gone = Set.of(replicas.getFirst().name(), replicas.getLast().name());
+    cluster.await(s1.call(service -> service.forceRecovery(gone)));
 
     assertThat(cluster.save("next").token().seq()).isGreaterThan(lost.seq());
   }
@@ -171,6 +174,15 @@ class LostRecordTest extends Scenario {
 
   @Test
   void aGroupThatARecoveryHasReplacedWaitsForTheNodeThatItWentOnFrom() {
+    meetTheReplacedGroup(/* askOld= */ false);
+  }
+
+  @Test
+  void theReplacedPrimaryMayBeAskedToRecover() {
+    meetTheReplacedGroup(/* askOld= */ true);
+  }
+
+  private void meetTheReplacedGroup(boolean askOld) {
     Machine newcomer = replaceTheGroupAndLoseTheRecord();
 
     boot(p, s1, s2);
@@ -178,12 +190,21 @@ class LostRecordTest extends Scenario {
     assertThat(waitingFor(s1)).containsExactly(r.name());
 
     boot(r, newcomer);
-    recoverThrough(r);
+    recoverThrough(askOld ? p : r);
     assertRecoversWith(W);
   }
 
   @Test
   void aGroupThatCannotKnowOfALaterHistoryLeavesTheChoiceToTheOperator() {
+    meetAnUnknownHistory(/* askOld= */ false);
+  }
+
+  @Test
+  void itsPrimaryNamesTheNodeToAsk() {
+    meetAnUnknownHistory(/* askOld= */ true);
+  }
+
+  private void meetAnUnknownHistory(boolean askOld) {
     cluster = new Cluster(world, Layout.of(5));
     cluster.machines().subList(0, 3).forEach(Machine::start);
     cluster.awaitHealthy();
@@ -204,13 +225,28 @@ class LostRecordTest extends Scenario {
     assertThat(waitingFor(s1)).containsExactly(RECOVER);
 
     newcomers.forEach(Machine::start);
-    recoverThrough(newcomers.getFirst());
+    if (askOld) {
+      Refusal refusal = catchThrowableOfType(Refusal.class, () -> recoverThrough(p));
+      String named = refusal.detail().replaceFirst(".*send the request to (\\w+).*", "$1");
+      cluster.await(cluster.machine(named).call(Service::forceRecovery));
+    } else {
+      recoverThrough(newcomers.getFirst());
+    }
     assertRecoversWith(W);
     assertThat(refusalOf(p, after(w))).isEmpty();
   }
 
   @Test
   void soDoesOneThatHasOnlyStoodStill() {
+    wakeTheReplacedGroup(/* askOld= */ false);
+  }
+
+  @Test
+  void thePrimaryThatStoodStillMayBeAskedToRecover() {
+    wakeTheReplacedGroup(/* askOld= */ true);
+  }
+
+  private void wakeTheReplacedGroup(boolean askOld) {
     start(5);
     List<Machine> group = List.of(p, s1, s2);
     List<Machine> others = cluster.replicas();
@@ -226,7 +262,7 @@ class LostRecordTest extends Scenario {
     assertNobodyLeads();
     assertThat(waitingFor(p)).contains(r.name());
     others.forEach(Machine::start);
-    recoverThrough(r);
+    recoverThrough(askOld ? p : r);
     assertRecoversWith(W);
   }
 
@@ -264,6 +300,7 @@ class LostRecordTest extends Scenario {
   @Test
   void aNodeThatWasRemovedIsNotWaitedFor() {
     start(4);
+    cluster.save(W);
     r.kill();
     cluster.runFor(A_WHILE.multipliedBy(2));
     cluster.await(p.call(service -> service.remove(r.name())));
@@ -275,6 +312,7 @@ class LostRecordTest extends Scenario {
 
     recoverThrough(p);
     cluster.awaitHealthy();
+    assertThat(List.of(p, s1, s2)).allMatch(each -> cluster.holds(each, W));
   }
 
   /** The replica joins after the group is listed, and recovers with a node that is new. */
