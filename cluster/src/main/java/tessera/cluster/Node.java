@@ -333,7 +333,8 @@ public final class Node implements Network.Listener, AutoCloseable {
         self.reads(),
         fitness.health(post.hardship().orElse(null)),
         end.beforeOpening(),
-        trouble == null && parts.coordination().isLost() ? loggedNodes() : null);
+        trouble == null && parts.coordination().isLost() ? loggedNodes() : null,
+        store.isUnderQuota() ? true : null);
   }
 
   private @Nullable List<String> loggedNodes() {

@@ -220,6 +220,17 @@ public final class Store implements AutoCloseable {
   }
 
   /**
+   * Throws {@link DiskFullException} if a quota leaves no room for this record beside that for
+   * deletes and merges. Its primary may have logged it before any node knew of the quota.
+   */
+  public void requireRoomUnderQuota(LogRecord record) {
+    if (isUnderQuota() && record.edit() instanceof Edit.Commit commit && !ledger().fits(commit)) {
+      host.room().refused();
+      throw new DiskFullException("the log");
+    }
+  }
+
+  /**
    * Appends the record that follows the last, without syncing. The blobs that it needs must be
    * held.
    */
@@ -535,6 +546,18 @@ public final class Store implements AutoCloseable {
   /** Whether a primary on this disk would refuse all writes but deletes. */
   public boolean isShortOfDisk() {
     return host.room().isShort();
+  }
+
+  /**
+   * Whether it does so as the primary, for its own disk or for what it takes its standbys' to be.
+   */
+  public boolean takesOnlyDeletes() {
+    return host.room().takesOnlyDeletes();
+  }
+
+  /** Whether a write has met a quota, so that the ballast is lent to deletes and merges. */
+  public boolean isUnderQuota() {
+    return host.room().hasQuota();
   }
 
   public Capacity capacity() {

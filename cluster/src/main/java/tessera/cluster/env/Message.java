@@ -264,6 +264,7 @@ public sealed interface Message {
    * @param beforeOpening where its log ends, less any records that only open a forced epoch.
    *     Earlier releases do not say.
    * @param loggedNodes the nodes that its log knows of, while the coordinators' record is lost
+   * @param underQuota whether it has met a quota. Earlier releases do not say.
    */
   record Opinion(
       long id,
@@ -280,7 +281,8 @@ public sealed interface Message {
       Formats.Range reads,
       @Nullable Health health,
       @Nullable LogId beforeOpening,
-      @Nullable List<String> loggedNodes)
+      @Nullable List<String> loggedNodes,
+      @Nullable Boolean underQuota)
       implements Message {
     /** Those of the nodes that can be counted on to answer a fence. */
     public static List<Member> witnesses(Map<Member, Opinion> opinions) {

@@ -1,6 +1,7 @@
 package tessera.cluster.primary;
 
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -73,7 +74,8 @@ final class Fatigue {
 
   void tick() {
     noteProgress();
-    if (!store.isShortOfDisk()) {
+    // Its log files may hold records that were dropped, and so seem not to fit its standbys.
+    if (!store.takesOnlyDeletes()) {
       noShorterAt = self.now();
     }
     if (!polling.isDue()) {
@@ -83,7 +85,7 @@ final class Fatigue {
       // A flush that hangs in a read logs nothing, so no sync would show it.
       store.probeDisk();
     }
-    if (!standbys.listed().isEmpty() && (ailment().isPresent() || store.isShortOfDisk())) {
+    if (!standbys.listed().isEmpty() && (ailment().isPresent() || store.takesOnlyDeletes())) {
       parts.polls().ask(standbys.listed(), POLL, this::polled);
     }
   }
@@ -126,20 +128,34 @@ final class Fatigue {
       noShorterAt = self.now();
     }
     Optional<String> ailment = ailment();
+    Optional<Member> successor = fit.stream().findFirst().or(() -> stoppedByQuota(opinions));
     if (ailment.isPresent()
-        && !fit.isEmpty()
+        && successor.isPresent()
         && Opinion.witnesses(opinions).containsAll(standbys.listed())) {
-      LOG.warn("Asking {} to replace this primary: {}", fit.getFirst().name(), ailment.get());
-      self.send(fit.getFirst(), new Succeed());
+      LOG.warn("Asking {} to replace this primary: {}", successor.get().name(), ailment.get());
+      self.send(successor.get(), new Succeed());
     } else if (ailment.isPresent()) {
       if (complaints.isDue()) {
         LOG.warn("This primary cannot commit, nor be replaced just now: {}", ailment.get());
       }
     } else if (self.passed(SHORT, noShorterAt)) {
-      LOG.warn("This primary is short of disk, and both its standbys have room");
+      LOG.warn("This primary takes only deletes, and both its standbys have room");
       noShorterAt = self.now();
       handOver.accept(fit.getFirst());
     }
+  }
+
+  /**
+   * Such a standby has kept room for deletes and merges, and its takeover drops the records that
+   * stand in their way. The one with the longer log has none to adopt.
+   */
+  private Optional<Member> stoppedByQuota(Map<Member, Opinion> opinions) {
+    return opinions.entrySet().stream()
+        .filter(entry -> standbys.listed().contains(entry.getKey()))
+        .filter(entry -> entry.getValue().coordinated())
+        .filter(entry -> Boolean.TRUE.equals(entry.getValue().underQuota()))
+        .max(Comparator.comparing(entry -> entry.getValue().log().last()))
+        .map(Map.Entry::getKey);
   }
 
   private static boolean isFit(@Nullable Opinion opinion) {

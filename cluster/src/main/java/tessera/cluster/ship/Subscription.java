@@ -272,8 +272,12 @@ public final class Subscription {
             parent.name());
         store.truncateAfter(matched);
       }
-      store.append(record);
       Position position = record.id().position();
+      if (position.isAfter(committedAbove)) {
+        // A takeover can drop this one. There is no way round one that is committed.
+        store.requireRoomUnderQuota(record);
+      }
+      store.append(record);
       if (store.prepare(record, () -> prepared(position))) {
         preparing.add(position);
       }

@@ -64,6 +64,7 @@ public final class SimulatedDisk implements Disk {
   private final List<Inode> orphans = new ArrayList<>();
 
   private long capacityBytes = ROOMY_BYTES;
+  private boolean isQuota;
   private @Nullable String failingPrefix;
   private boolean hasFailedSync;
   private long operations;
@@ -122,6 +123,10 @@ public final class SimulatedDisk implements Disk {
 
   @Override
   public long freeBytes() {
+    return isQuota ? ROOMY_BYTES : leftBytes();
+  }
+
+  private long leftBytes() {
     return Math.max(0, capacityBytes - usedBytes());
   }
 
@@ -147,7 +152,14 @@ public final class SimulatedDisk implements Disk {
     capacityBytes = usedBytes() + leftBytes;
   }
 
+  /** As {@link #fill}, by a limit that the free space does not show. */
+  public void setQuota(long leftBytes) {
+    fill(leftBytes);
+    isQuota = true;
+  }
+
   public void makeRoom() {
+    isQuota = false;
     capacityBytes = ROOMY_BYTES;
   }
 
@@ -326,7 +338,7 @@ public final class SimulatedDisk implements Disk {
         throw failure("a write to " + name + " needed a sector that cannot be read");
       }
       int fitting =
-          isFilled() ? inode.content().fitting(at, bytes.length, freeBytes()) : bytes.length;
+          isFilled() ? inode.content().fitting(at, bytes.length, leftBytes()) : bytes.length;
       world.witness(Arrays.hashCode(bytes));
       if (fitting > 0) {
         inode.write(at, fitting == bytes.length ? bytes : Arrays.copyOf(bytes, fitting));
@@ -334,7 +346,7 @@ public final class SimulatedDisk implements Disk {
       countOperation();
       if (fitting < bytes.length) {
         world.coverage().count("disk writes that found no room");
-        throw new DiskFullException(name);
+        throw new DiskFullException(name, isQuota);
       }
     }
 

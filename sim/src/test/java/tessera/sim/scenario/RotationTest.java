@@ -142,6 +142,7 @@ class RotationTest extends Scenario {
             told.reads(),
             null,
             null,
+            null,
             null));
   }
 

@@ -329,6 +329,7 @@ public final class BlobStore implements Blobs {
     }
     try {
       host.room().requireBallast(blob.name());
+      host.room().requireRoomForCopy(blob.name(), blob.lengthBytes());
       held.remove(blob.name());
       arriving.remove(blob.name());
       copy = new Incoming(blob, host.directory().create(blob.name()));

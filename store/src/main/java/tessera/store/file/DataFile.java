@@ -68,11 +68,24 @@ public final class DataFile {
     file.setLength(length);
   }
 
+  /** Makes a hole of all from this offset on. It cannot be mapped while it is short. */
+  public synchronized void freeFrom(long offset) {
+    long length = file.length();
+    if (offset < length) {
+      file.setLength(offset);
+      file.setLength(length);
+    }
+  }
+
   public void write(long offset, MemorySegment bytes) {
     try {
       file.write(offset, bytes);
     } catch (DiskFullException full) {
       failedWriteEnd = offset + bytes.byteSize();
+      if (full.isQuota() && file.length() < failedWriteEnd) {
+        // The quota is learnt from this, and unless the file is sparse its length tells.
+        usedBytes.accumulateAndGet(file.length(), Math::max);
+      }
       throw full;
     }
     usedBytes.accumulateAndGet(offset + bytes.byteSize(), Math::max);

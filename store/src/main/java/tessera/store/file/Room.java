@@ -17,6 +17,9 @@ import tessera.store.env.DiskFullException;
  * checkpoint. Once any of it is spent, no data is written until it can be refilled. It follows the
  * size of the checkpoint, which patches add to, so what it will lack for them is kept free too.
  *
+ * <p>No headroom is kept for a quota until a write has met it. So from then on most of the ballast
+ * is <em>lent</em>, as the room in which deletes and merges begin to free more.
+ *
  * <p>Whatever a primary writes must fit a standby too, so it uses no more of its disk than that
  * has.
  */
@@ -58,6 +61,9 @@ public final class Room {
   private boolean spent;
   private boolean ranOut;
 
+  /** With less than this free, a write that the quota has kept out may still be waiting. */
+  private long refusedBelowBytes;
+
   public Room(Disk disk, long logFileBytes) {
     this.disk = disk;
     this.ballast = disk.open(BALLAST).orElseGet(() -> disk.create(BALLAST));
@@ -68,17 +74,20 @@ public final class Room {
   /** Measures the disk, and if allowed and there is room grows the ballast by one step. */
   public void refresh(boolean mayGrow) {
     reservations.forEach(Reservation::refresh);
-    long underQuotaBytes = leftOf(quotaBytes.orElse(Long.MAX_VALUE));
+    if (hasQuota()) {
+      lend();
+    }
+    long underQuotaBytes = quotaBytes.orElse(Long.MAX_VALUE) - filesBytes - ballastBytes;
     freeBytes = Math.clamp(underQuotaBytes, 0, disk.freeBytes());
-    capacity = new Capacity(filesBytes + ballastBytes + freeBytes, logBytes);
+    capacity = new Capacity(filesBytes + ballastBytes + lentBytes() + freeBytes, logBytes);
     long onStandbyBytes = leftOf(standbyBytes.orElse(Long.MAX_VALUE));
     withheldBytes = freeBytes - Math.clamp(onStandbyBytes, 0, freeBytes);
-    long missingBytes = marginBytes + 2 * checkpointBytes - ballastBytes;
+    long missingBytes = leastBallastBytes() + 2 * checkpointBytes - ballastBytes;
     boolean hasRoom = mayGrow && freeBytes >= missingBytes + leastBytes();
     if (hasRoom && missingBytes > 0) {
       grow((int) Math.min(missingBytes, MAX_MARGIN_BYTES));
     }
-    spent = ballastBytes < marginBytes || (spent && !hasRoom);
+    spent = ballastBytes < leastBallastBytes() || (spent && !hasRoom);
   }
 
   /**
@@ -112,11 +121,12 @@ public final class Room {
 
   /**
    * Whether a record of these parts and patches leaves room for the ballast. It may go into the
-   * margin, or the disk would never come to be short, and so never be tidied.
+   * margin, or the disk would never come to be short, and so never be tidied. Under a quota it
+   * leaves room for a merge too.
    */
   public boolean fitsListings(long partsBytes, long morePatchBytes) {
     return usableBytes() - unwrittenBytes() - partsBytes - morePatchBytes
-        >= owedToBallast(morePatchBytes) + leastBytes();
+        >= owedToBallast(morePatchBytes) + (hasQuota() ? 2 : 1) * leastBytes();
   }
 
   /** A record of deletes may take all that there is. A small one is always worth a try. */
@@ -137,6 +147,12 @@ public final class Room {
   /** Whether a store that may take this much in all would not be short. */
   public boolean wouldFitIn(long totalBytes) {
     return leftOf(totalBytes) >= neededBytes();
+  }
+
+  /** Whether new files of this size fit a standby, once all that will go by itself has gone. */
+  public boolean standbyCouldHold(long newFilesBytes) {
+    return leftOf(standbyBytes.orElse(Long.MAX_VALUE))
+        >= newFilesBytes - passingBytes + checkpointBytes + leastBytes() / 2;
   }
 
   /** A disk may have bytes to spare and no inode. */
@@ -298,6 +314,34 @@ public final class Room {
     return quotaBytes.isPresent();
   }
 
+  /** Notes that a write was not even tried, for lack of room. */
+  public void refused() {
+    if (hasQuota()) {
+      ranOut = true;
+      refusedBelowBytes = freeBytes + marginBytes;
+    }
+  }
+
+  public void forgetRefusal() {
+    refusedBelowBytes = 0;
+  }
+
+  /** Whether a raise of the quota would let some write go on. */
+  public boolean waitsForQuota() {
+    return hasQuota() && (freeBytes < refusedBelowBytes || isShort());
+  }
+
+  /**
+   * Throws if a copy of this size would take the last room under a quota. It would fail again and
+   * again, and other writes with it.
+   */
+  public void requireRoomForCopy(String file, long sizeBytes) {
+    if (hasQuota() && sizeBytes > freeBytes - leastBytes() / 2) {
+      refused();
+      throw new DiskFullException(file);
+    }
+  }
+
   public void forgetQuota() {
     quotaBytes = OptionalLong.empty();
   }
@@ -321,11 +365,35 @@ public final class Room {
   /** What the ballast will lack once the next checkpoint has been written. */
   private long owedToBallast(long morePatchBytes) {
     return Math.max(
-        0, marginBytes + 2 * (checkpointBytes + patchBytes + morePatchBytes) - ballastBytes);
+        0,
+        leastBallastBytes() + 2 * (checkpointBytes + patchBytes + morePatchBytes) - ballastBytes);
   }
 
+  /** Of a {@link Capacity}, which counts a whole ballast whether or not the store has lent any. */
   private long leftOf(long totalBytes) {
-    return totalBytes - filesBytes - ballastBytes;
+    return totalBytes - filesBytes - ballastBytes - lentBytes();
+  }
+
+  private long leastBallastBytes() {
+    return marginBytes - lentBytes();
+  }
+
+  private long lentBytes() {
+    return hasQuota() ? marginBytes - leastBytes() : 0;
+  }
+
+  /** It keeps whole blocks, since cutting one may itself need room. */
+  private void lend() {
+    long keptBytes =
+        Math.ceilDiv(leastBallastBytes() + 2 * checkpointBytes, BLOCK_BYTES) * BLOCK_BYTES;
+    if (ballastBytes > keptBytes) {
+      try {
+        ballast.setLength(keptBytes);
+        ballastBytes = keptBytes;
+      } catch (DiskFullException full) {
+        // The next refresh tries again.
+      }
+    }
   }
 
   private long usableBytes() {
@@ -338,6 +406,10 @@ public final class Room {
       ballastBytes += stepBytes;
       freeBytes -= stepBytes;
     } catch (DiskFullException full) {
+      long grownBytes = ballast.length() - ballastBytes;
+      if (full.isQuota()) {
+        metQuota(filesBytes + grownBytes, stepBytes - grownBytes);
+      }
       ballast.setLength(ballastBytes);
     }
   }

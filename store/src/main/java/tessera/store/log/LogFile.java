@@ -40,6 +40,7 @@ final class LogFile {
   private static final Pattern RECORD_NAME = Pattern.compile("record-(\\d{1,18})");
   private static final Stamp HEADER = new Stamp(0x474c5354, 1, 1); // "TSLG"
   static final int FRAME_BYTES = 2 * Integer.BYTES;
+  private static final int BLOCK_BYTES = 4096;
   private static final int SEARCH_BYTES = 64 << 10;
   private static final long UNSIZED = -1;
   private static final long SEALED = 0;
@@ -158,9 +159,32 @@ final class LogFile {
       file.extendSparsely(wanted);
       capacityBytes = wanted;
     }
-    file.overwrite(endOffset, frame(endOffset, length));
-    file.write(endOffset + FRAME_BYTES, record.bytes());
+    try {
+      file.overwrite(endOffset, frame(endOffset, length));
+      file.write(endOffset + FRAME_BYTES, record.bytes());
+    } catch (DiskFullException full) {
+      if (full.isQuota()) {
+        freeTornRecord();
+      }
+      throw full;
+    }
     accept(record);
+  }
+
+  /** A quota cannot be seen beforehand, so the record that meets it may have taken much room. */
+  private void freeTornRecord() {
+    try {
+      file.freeFrom(Math.ceilDiv(endOffset + FRAME_BYTES, BLOCK_BYTES) * BLOCK_BYTES);
+    } catch (DiskFullException full) {
+      seal(); // It may have been left short.
+      return;
+    }
+    try {
+      // Or the next start would count the hole as taken. See lengthOfSoundRecord for the last byte.
+      file.overwrite(endOffset, new byte[FRAME_BYTES + 1]);
+    } catch (DiskFullException neverWritten) {
+      // Then there is no frame either.
+    }
   }
 
   /** Puts right the frames and trailers, which belong to no piece that a peer could supply. */

@@ -79,6 +79,23 @@ public final class Ledger {
         : committed.history().epochAt(position);
   }
 
+  /** Whether its record would leave the room that must stay free. */
+  public boolean fits(Edit.Commit commit) {
+    long partsBytes =
+        commit.parts().stream().filter(Part::inline).mapToLong(Part::lengthBytes).sum();
+    boolean onlyDeletes =
+        commit.patchings().isEmpty()
+            && commit.segments().stream()
+                .noneMatch(part -> part.id().kind() == PartId.Kind.SEGMENT);
+    return onlyDeletes
+        ? host.room().fitsDeletes(partsBytes)
+        : host.room().fitsListings(partsBytes, patchBytesOf(commit));
+  }
+
+  static long patchBytesOf(Edit.Commit commit) {
+    return commit.patchings().stream().mapToLong(each -> each.patches().bytes().length).sum();
+  }
+
   public void append(LogRecord record) {
     if (!record.needs().stream().allMatch(blobs::holds)) {
       throw new IllegalStateException("record " + record.id() + " needs " + record.needs());

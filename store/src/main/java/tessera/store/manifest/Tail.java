@@ -88,13 +88,14 @@ public final class Tail {
    * {@link RecordTooLargeException}.
    */
   public void append(Edit edit, List<byte[]> parts) {
-    if (edit instanceof Edit.Commit commit && !hasRoomFor(commit, parts)) {
+    if (edit instanceof Edit.Commit commit && !hasRoomFor(commit)) {
+      host.room().refused();
       throw new DiskFullException("the log");
     }
     write(edit, parts);
     if (edit instanceof Edit.Commit commit) {
       flushedBytes += commit.segments().stream().mapToLong(Part::lengthBytes).sum();
-      host.room().tookPatches(patchBytesOf(commit));
+      host.room().tookPatches(Ledger.patchBytesOf(commit));
     }
     if (!announcing) {
       announcing = true;
@@ -133,21 +134,8 @@ public final class Tail {
    * It is judged before it is written, since a write that fails keeps the blocks that it got, and a
    * record that no standby can take stops all after it.
    */
-  private boolean hasRoomFor(Edit.Commit commit, List<byte[]> parts) {
-    if (host.room().isDownToHeadroom() && takesRoom(commit)) {
-      return false;
-    }
-    boolean onlyDeletes =
-        commit.patchings().isEmpty()
-            && commit.segments().stream()
-                .noneMatch(part -> part.id().kind() == PartId.Kind.SEGMENT);
-    return onlyDeletes
-        ? host.room().fitsDeletes(bytesOf(parts))
-        : host.room().fitsListings(bytesOf(parts), patchBytesOf(commit));
-  }
-
-  private static long patchBytesOf(Edit.Commit commit) {
-    return commit.patchings().stream().mapToLong(each -> each.patches().bytes().length).sum();
+  private boolean hasRoomFor(Edit.Commit commit) {
+    return !(host.room().isDownToHeadroom() && takesRoom(commit)) && ledger.fits(commit);
   }
 
   private static long bytesOf(List<byte[]> parts) {

@@ -170,6 +170,11 @@ public final class Merges {
     }
   }
 
+  /** Ends the merges whose files wait to be copied ahead. */
+  public void giveUpOffers() {
+    merges.stream().filter(merge -> merge.stage() == Stage.OFFERED).toList().forEach(this::end);
+  }
+
   /**
    * Logs the merges that are ready. No flush may be between its look-ups and its record. Those of
    * the {@code held} parts wait, since something else names positions in them.

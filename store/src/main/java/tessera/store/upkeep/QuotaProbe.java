@@ -22,15 +22,17 @@ final class QuotaProbe {
 
   QuotaProbe(Host host) {
     this.host = host;
+    this.waitingSinceNanos = host.jobs().nanos();
   }
 
   void consider() {
     Room room = host.room();
     long now = host.jobs().nanos();
-    if (running || !room.hasQuota() || !room.isShort()) {
+    if (running || !room.waitsForQuota()) {
       waitingSinceNanos = now;
     } else if (now - waitingSinceNanos >= INTERVAL.toNanos()) {
       waitingSinceNanos = now;
+      room.forgetRefusal();
       try {
         probe(host.directory().createScratch(), room.pastQuotaBytes());
       } catch (DiskFullException full) {

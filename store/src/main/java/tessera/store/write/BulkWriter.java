@@ -221,6 +221,13 @@ final class BulkWriter {
     }
   }
 
+  /** Refuses the batch whose file waits to be copied ahead, if one does. */
+  void giveUpOffer(Refusal refusal) {
+    if (builder != null && offer().isPresent()) {
+      refuse(builder, refusal);
+    }
+  }
+
   /** Starts what is due. Call it between flushes, while the tail is sound. */
   void advance() {
     if (builder != null

@@ -31,6 +31,10 @@ import tessera.store.read.KeptStates;
 public final class EpochWriter implements Writer {
   private static final Logger LOG = LoggerFactory.getLogger(EpochWriter.class);
   private static final Duration TICK = Duration.ofMillis(250);
+
+  /** Longer than a standby takes to delete the log files that the primary has just deleted. */
+  private static final Duration UNFIT_OFFERS_WAIT = Duration.ofSeconds(10);
+
   private static final Duration IDLE_AFTER = Duration.ofSeconds(2);
 
   private enum Phase {
@@ -59,6 +63,7 @@ public final class EpochWriter implements Writer {
   private boolean betweenFlushesSinceTick;
   private boolean reachable = true;
   private long lastRequestNanos;
+  private long offersFittedNanos;
 
   public EpochWriter(Host host, Tail tail, KeptStates kept, BlobStore blobs, long clusterId) {
     this.host = host;
@@ -328,9 +333,26 @@ public final class EpochWriter implements Writer {
     committedSinceTick = false;
     betweenFlushesSinceTick = false;
     logPendingGroup();
+    giveUpOffersThatCannotFit();
     planMerges();
     advance();
     host.jobs().after(TICK, this::tick);
+  }
+
+  /**
+   * A standby's room can turn out less than it was when a file was begun, as under a quota. The
+   * file would wait for ever, and keep the room and the parts that smaller merges need.
+   */
+  private void giveUpOffersThatCannotFit() {
+    long now = host.jobs().nanos();
+    long offeredBytes = offers().stream().mapToLong(Blob::lengthBytes).sum();
+    if (offeredBytes == 0 || host.room().standbyCouldHold(offeredBytes)) {
+      offersFittedNanos = now;
+    } else if (now - offersFittedNanos >= UNFIT_OFFERS_WAIT.toNanos()) {
+      offersFittedNanos = now;
+      merges.giveUpOffers();
+      bulk.giveUpOffer(UNAVAILABLE.because("the standbys' disks have no room for this batch"));
+    }
   }
 
   private void planMerges() {

@@ -1,0 +1,160 @@
+package tessera.sim.scenario;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.SplittableRandom;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+import tessera.index.Refusal.Code;
+import tessera.sim.cluster.Layout;
+import tessera.sim.cluster.Machine;
+import tessera.store.Tuning;
+import tessera.store.write.WriteOutcome.Saved;
+
+/** A node learns of a quota only when some write meets it, and the cluster must get out then. */
+class QuotaTest extends Scenario {
+  /** The margin is 64 KiB, and every quota here is less than a log file or two. */
+  private static final Tuning TUNING = new Tuning(ofMillis(10), 512 << 10, 16 << 10, 4, 1 << 20);
+
+  private static final int DELETED_AT_ONCE = 50;
+
+  private final SplittableRandom random = new SplittableRandom(1);
+
+  enum First {
+    PRIMARY,
+    STANDBYS,
+    ALL
+  }
+
+  @ParameterizedTest
+  @MethodSource("quotas")
+  void aSmallCatalogueIsRewrittenForEver(First first, int kibibytes) {
+    startUnder(first, kibibytes);
+
+    for (int batch = 0; batch < 300; batch++) {
+      saveInTheEnd(10, this::put);
+    }
+  }
+
+  /** The write that meets the quota is a record or a merge's file, of any size. */
+  @ParameterizedTest
+  @MethodSource("quotasAndBatches")
+  void deletesMakeRoom(First first, int kibibytes, int lines, boolean restarted) {
+    startUnder(first, kibibytes);
+    int listings = 0;
+    for (int refusals = 0; refusals < 3; listings += lines) {
+      int from = listings;
+      refusals += saves(lines, i -> put(from + i)) ? 0 : 1;
+    }
+    if (restarted) {
+      cluster.await("all that is logged is committed or dropped", this::isSettled);
+      cluster.machines().forEach(Machine::restart);
+    }
+
+    for (int next = 0; next < listings; next += DELETED_AT_ONCE) {
+      int from = next;
+      saveInTheEnd(DELETED_AT_ONCE, i -> "{\"delete\":{\"id\":\"k%d\"}}".formatted(from + i));
+    }
+
+    saveInTheEnd(10, this::put);
+    assertThat(cluster.primary().store().stats().listings()).as("with the first").isEqualTo(11);
+  }
+
+  @Test
+  void aFileThatIsIndexedAheadAndFitsNoStandbyIsGivenUp() {
+    start(Layout.of(3).with(TUNING.withBulkStepListings(8)));
+    for (int next = 0; next < 1000; next += 100) {
+      int from = next;
+      saveInTheEnd(100, i -> put(from + i));
+    }
+    cluster.runFor(ofSeconds(30));
+    cluster.standbys().forEach(standby -> standby.disk().setQuota(100 << 10));
+
+    String rename = "{\"patch_where\":{\"id\":{\"exists\":true}},\"set\":{\"title\":\"%s\"}}";
+    byte[] body = rename.formatted("renamed").getBytes(UTF_8);
+
+    assertThat(refusalOf(cluster.await(p.call(node -> node.write(body, null)))))
+        .isEqualTo(Code.UNAVAILABLE);
+    saveInTheEnd(1, _ -> "{\"delete_where\":{\"id\":{\"exists\":true}}}");
+    saveInTheEnd(10, this::put);
+  }
+
+  @Test
+  void aBatchThatWasTooLargeForTheQuotaIsTakenOnceThatIsRaised() {
+    startUnder(First.ALL, 250);
+    for (int second = 0; second < 100; second++) {
+      assertThat(saves(1000, this::put)).isFalse();
+      cluster.runFor(ofSeconds(1));
+    }
+    saveInTheEnd(10, this::put);
+
+    cluster.machines().forEach(machine -> machine.disk().setQuota(8 << 20));
+
+    saveInTheEnd(1000, this::put);
+  }
+
+  static Stream<Arguments> quotas() {
+    return Stream.of(First.values())
+        .flatMap(first -> IntStream.of(250, 400, 700).mapToObj(size -> Arguments.of(first, size)));
+  }
+
+  static Stream<Arguments> quotasAndBatches() {
+    return quotas()
+        .map(Arguments::get)
+        .flatMap(
+            quota ->
+                IntStream.of(10, 100, 400, 2000)
+                    .boxed()
+                    .flatMap(
+                        lines ->
+                            Stream.of(false, true)
+                                .map(again -> Arguments.of(quota[0], quota[1], lines, again))));
+  }
+
+  private void startUnder(First first, int kibibytes) {
+    start(Layout.of(3).with(TUNING));
+    for (Machine machine : cluster.machines()) {
+      boolean binds = first == First.ALL || (machine == p) == (first == First.PRIMARY);
+      machine.disk().setQuota((binds ? 1L : 4L) * kibibytes << 10);
+    }
+  }
+
+  private boolean isSettled() {
+    return cluster.machines().stream()
+        .allMatch(node -> node.store().last().equals(node.store().committed()));
+  }
+
+  private void saveInTheEnd(int lines, IntFunction<String> line) {
+    for (int tries = 0; !saves(lines, line); tries++) {
+      assertThat(tries)
+          .as(
+              () ->
+                  "%.30s on %s"
+                      .formatted(
+                          line.apply(0),
+                          cluster.machines().stream().map(node -> node.store().stats()).toList()))
+          .isLessThan(90);
+      cluster.runFor(ofSeconds(1));
+    }
+  }
+
+  private boolean saves(int lines, IntFunction<String> line) {
+    byte[] body = IntStream.range(0, lines).mapToObj(line).collect(joining("\n")).getBytes(UTF_8);
+    cluster.runFor(ofMillis(50));
+    return cluster.await(p.call(node -> node.write(body, null))) instanceof Saved;
+  }
+
+  private String put(int id) {
+    return "{\"put\":{\"id\":\"k%d\",\"title\":\"kettle\",\"details\":\"%s\"}}"
+        .formatted(id, random.longs(20).mapToObj(Long::toHexString).collect(joining()));
+  }
+}
