@@ -79,8 +79,8 @@ class QuotaTest extends Scenario {
     cluster.runFor(ofSeconds(30));
     cluster.standbys().forEach(standby -> standby.disk().setQuota(100 << 10));
 
-    String rename = "{\"patch_where\":{\"id\":{\"exists\":true}},\"set\":{\"title\":\"%s\"}}";
-    byte[] body = rename.formatted("renamed").getBytes(UTF_8);
+    String rename = "{\"patch_where\":{\"id\":{\"exists\":true}},\"set\":{\"title\":\"renamed\"}}";
+    byte[] body = rename.getBytes(UTF_8);
 
     assertThat(refusalOf(cluster.await(p.call(node -> node.write(body, null)))))
         .isEqualTo(Code.UNAVAILABLE);
@@ -124,7 +124,7 @@ class QuotaTest extends Scenario {
     start(Layout.of(3).with(TUNING));
     for (Machine machine : cluster.machines()) {
       boolean binds = first == First.ALL || (machine == p) == (first == First.PRIMARY);
-      machine.disk().setQuota((binds ? 1L : 4L) * kibibytes << 10);
+      machine.disk().setQuota((binds ? 1L : 4L) * (kibibytes << 10));
     }
   }
 
