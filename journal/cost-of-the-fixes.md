@@ -16,4 +16,15 @@
 No checked answer was wrong. The first two ratios lie inside the earlier release's own spread, so these runs cannot tell them from no change. The first load is slower in five pairs of six, by 11 to 26%.
 Analysis 3 and the heap's ledger are the likely causes, and were not timed apart. Nothing was tuned.
 
-The gap at a failover was not timed.
+## The gap at a failover
+
+`7a438ea` and `92e31f92` took turns on such a machine. Each run has three faults of each kind, given as median / worst, in ms.
+
+    bin/tessera-bench faults --dir D --repeats 3 kill:primary pause:primary
+
+| write gap | `7a438ea` | `92e31f92` |
+| --- | --- | --- |
+| Primary killed | 561 / 597, 539 / 604, 352 / 597 | 527 / 666, 608 / 608, 595 / 640 |
+| Primary paused | 2,136 / 2,213, 2,124 / 2,166, 2,164 / 2,180 | 2,198 / 2,199, 2,211 / 2,226, 2,162 / 2,179 |
+
+Both gaps are about 60 ms longer, and within their targets of 1 and 2.5 s. No other node refused a read, and no run had a violation.
