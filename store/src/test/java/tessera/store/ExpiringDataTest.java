@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.HexFormat;
 import java.util.Random;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -45,6 +46,49 @@ class ExpiringDataTest {
     rig.save(json(lines(40, i -> "{'put':{'id':'k%d','stock':1},'version':1}".formatted(i))));
     rig.rest();
     assertThat(write(patch("another"), null)).isInstanceOf(Saved.class);
+  }
+
+  @Test
+  void putsOfOtherListingsMakeNoRoomForPatchesThatWait() {
+    String put = "{'put':{'id':'new%d'},'version':1}\n";
+
+    int batches = fill(n -> write(put.formatted(n) + patch("k" + n), null));
+
+    assertThat(batches * 2000).isBetween(DISK_BYTES / 5, DISK_BYTES / 3);
+    assertThat(write(put.formatted(batches), null)).isInstanceOf(Saved.class);
+  }
+
+  @Test
+  void deletesWithoutAVersionDoNotFillADiskThatIsNeverShortOfListings() {
+    String put = "{'put':{'id':'k%d'},'version':1}\n";
+
+    int deleted =
+        fill(
+            n -> {
+              WriteOutcome listed = write(put.formatted(n) + patch("k" + n), null);
+              return listed instanceof Saved ? write(Rig.delete("k" + n), null) : listed;
+            });
+
+    assertThat(deleted * 2000).isBetween(DISK_BYTES / 3, DISK_BYTES * 6 / 10);
+    assertThat(rig.store.stats().shortOfDisk()).isFalse();
+    assertThat(write("{'delete':{'id':'k%d'},'version':4}".formatted(deleted), null))
+        .isInstanceOf(Saved.class);
+  }
+
+  @Test
+  void whatIsHeldForOneIdFitsAListingWithItsNames() {
+    rig.quota.leaveFree(100 << 20);
+    rig.rest();
+    Supplier<String> longNames =
+        () ->
+            IntStream.range(0, 10)
+                .mapToObj(_ -> "'%s':'%s'".formatted(noise(20_000), noise(20_000)))
+                .collect(joining(",", "{'patch':{'id':'a',", "},'version':3}"));
+
+    assertThat(write(longNames.get(), null)).isInstanceOf(Saved.class);
+    assertThat(write(longNames.get(), null))
+        .isInstanceOfSatisfying(
+            Refused.class, it -> assertThat(it.toString()).contains("TOO_LARGE"));
   }
 
   @Test

@@ -112,6 +112,18 @@ public final class FieldVersions {
     return newer.values().stream().mapToLong(field -> field.value.length).sum();
   }
 
+  /** The size of the JSON of a listing that has just those values and an id of this length. */
+  public long heldAsListingBytes(int idBytes) {
+    long bytes = "{\"id\":\"\"}".length() + (long) idBytes;
+    for (Map.Entry<String, Newer> field : newer.entrySet()) {
+      int valueBytes = field.getValue().value.length;
+      if (valueBytes > 0) {
+        bytes += ",\"\":".length() + new BytesRef(field.getKey()).length + valueBytes;
+      }
+    }
+    return bytes;
+  }
+
   /**
    * After a put that was admitted. A field of just that version still counts as newer, since the
    * put leaves it as it is.

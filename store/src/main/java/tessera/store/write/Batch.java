@@ -20,7 +20,6 @@ public final class Batch {
   /** Whether any line has a {@link Rule}. */
   final boolean hasRules;
 
-  final boolean hasPuts;
   private final boolean isBulk;
 
   /** By line. A flush shares its lines out by them, without a cache miss on each. */
@@ -86,7 +85,6 @@ public final class Batch {
     this.idHashes = new int[read.size()];
     Arrays.setAll(idHashes, line -> lines.get(line).id.hashCode());
     this.hasRules = read.stream().anyMatch(line -> line.rule != null);
-    this.hasPuts = read.stream().anyMatch(line -> line.operation instanceof Operation.Put);
     this.isBulk = hasRules && read.stream().anyMatch(line -> line.where() != null);
     this.refusal = refusal;
     this.ndjson = ndjson;

@@ -6,11 +6,13 @@ import tessera.store.file.Room;
  * How much of the disk may go to what is held for absent listings. Only time frees that, and the
  * time stands still while the disk is short, so it should not be what fills the disk. A lack of it
  * may refuse a batch, but never changes what one does.
+ *
+ * @param forPatchesBytes past this, no more patches wait for their puts
+ * @param forDeletesBytes past this, a delete that would hold much is asked for a version
  */
-record HeldRoom(long sizeBytes, boolean isDiskShort) {
-  private static final int SHARE_DIVISOR = 4;
-
+record HeldRoom(long forPatchesBytes, long forDeletesBytes) {
   static HeldRoom of(Room room) {
-    return new HeldRoom(room.sharedCapacityBytes() / SHARE_DIVISOR, room.takesOnlyDeletes());
+    long quarter = room.sharedCapacityBytes() / 4;
+    return new HeldRoom(quarter, room.takesOnlyDeletes() ? quarter : 2 * quarter);
   }
 }

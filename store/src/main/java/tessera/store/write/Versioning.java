@@ -158,11 +158,11 @@ final class Versioning {
     private long sizeBytes;
     private long rowBytes;
 
-    /** Time passes while patches are refused, so a put must not be refused with them. */
-    private final boolean hasPuts;
+    private final Batch batch;
+    private @Nullable Boolean hasAwaitedPut;
 
     Pending(Batch batch) {
-      hasPuts = batch.hasPuts;
+      this.batch = batch;
     }
 
     /**
@@ -231,12 +231,12 @@ final class Versioning {
     /** Keeps a patch that may have overtaken its put, for as long as a delete is kept. */
     private void hold(Batch.Line line, Entry now, Operation.Patch patch) {
       FieldVersions next = now.versions().holdingAlso(patch, schema);
-      if (next.heldBytes() > Operations.MAX_LISTING_BYTES) {
+      if (next.heldAsListingBytes(line.id().bytes().length) > Operations.MAX_LISTING_BYTES) {
         throw Refusal.Code.TOO_LARGE.because(
             "line %d: the patches that wait for this listing's put would pass %d bytes"
                 .formatted(patch.line(), Operations.MAX_LISTING_BYTES));
       }
-      if (!hasPuts && lacksHeldRoom()) {
+      if (table.holdsForAbsent(heldRoom.forPatchesBytes()) && !hasAwaitedPut()) {
         throw Refusal.Code.UNAVAILABLE.because(
             "line %d: the listing is absent, and the disk has no room for more patches that wait for their puts; put it first, or lower --keep-deletes"
                 .formatted(patch.line()));
@@ -251,9 +251,10 @@ final class Versioning {
         write(line, now.with(versions.withoutValues(), NOT_DELETED));
       } else if (!isPut && listing != null) {
         FieldVersions next = holding(versions, listing);
-        if (next.heldBytes() > SMALL_HELD_BYTES && heldRoom.isDiskShort() && lacksHeldRoom()) {
+        if (next.heldBytes() > SMALL_HELD_BYTES
+            && table.holdsForAbsent(heldRoom.forDeletesBytes())) {
           throw Refusal.Code.UNAVAILABLE.because(
-              "line %d: the disk is nearly full, and this delete would keep the values that patches set; give it a version above %d, which frees them"
+              "line %d: the disk has no room for the values that patches set, which this delete would keep; give it a version above %d, which frees them"
                   .formatted(line.operation().line(), next.newest()));
         }
         write(line, now.with(next, deletedMillis));
@@ -262,8 +263,22 @@ final class Versioning {
       }
     }
 
-    private boolean lacksHeldRoom() {
-      return table.holdsForAbsent(heldRoom.sizeBytes());
+    /**
+     * Whether the batch has a put for which a delete or a patch is being remembered. Those age
+     * while patches are refused, so such a put must not be refused with them.
+     */
+    private boolean hasAwaitedPut() {
+      if (hasAwaitedPut == null) {
+        List<Id> ids =
+            batch.lines.stream()
+                .filter(line -> line.operation() instanceof Operation.Put)
+                .map(Batch.Line::id)
+                .toList();
+        hasAwaitedPut =
+            table.find(ids).values().stream()
+                .anyMatch(found -> found.entry().deletedMillis() != NOT_DELETED);
+      }
+      return hasAwaitedPut;
     }
 
     /** Those of a deleted listing hold their values already. */
