@@ -19,10 +19,12 @@ import tessera.verify.history.Write;
  * some that were refused, so that one that was applied all the same leaves a gap in the seqs.
  */
 final class Seller {
+  private static final int MAX_PATIENCE_MILLIS = 3_000;
+
   private final Market market;
   private final String name;
   private final int maxPauseMillis;
-  private final Duration patience;
+  private Duration patience;
   private final List<SentBatch> saved = new ArrayList<>();
 
   /**
@@ -41,7 +43,7 @@ final class Seller {
     this.market = market;
     this.name = name;
     this.maxPauseMillis = maxPauseMillis;
-    this.patience = market.dice.millis(100, 3_000);
+    this.patience = market.dice.millis(100, MAX_PATIENCE_MILLIS);
     goOn();
   }
 
@@ -93,14 +95,29 @@ final class Seller {
         patience,
         () -> {
           if (visit.equals(awaited)) {
-            answered(sent, visit, Answer.NONE);
+            giveUp(sent, visit);
           }
         });
   }
 
+  /**
+   * A try that is seen to be abandoned must not be applied, so a batch that takes longer than its
+   * seller waits can never be saved. After the storm, such a seller becomes as patient as any.
+   */
+  private void giveUp(SentBatch sent, Visit visit) {
+    if (!market.open && !isBehindProxy()) {
+      patience = Duration.ofMillis(MAX_PATIENCE_MILLIS);
+    }
+    answered(sent, visit, Answer.NONE);
+  }
+
   /** Every second batch goes as through a proxy, which hides it when the seller gives a try up. */
+  private boolean isBehindProxy() {
+    return batchCount % 2 == 0;
+  }
+
   private Caller callerOf(Visit visit) {
-    if (batchCount % 2 == 0) {
+    if (isBehindProxy()) {
       return Caller.PATIENT;
     }
     return (waiting, gone) -> {
