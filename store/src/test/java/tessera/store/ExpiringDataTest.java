@@ -60,12 +60,11 @@ class ExpiringDataTest {
 
   @Test
   void deletesWithoutAVersionDoNotFillADiskThatIsNeverShortOfListings() {
-    String put = "{'put':{'id':'k%d'},'version':1}\n";
-
     int deleted =
         fill(
             n -> {
-              WriteOutcome listed = write(put.formatted(n) + patch("k" + n), null);
+              String put = "{'put':{'id':'k%d'},'version':1}\n".formatted(n);
+              WriteOutcome listed = write(put + patch("k" + n), null);
               return listed instanceof Saved ? write(Rig.delete("k" + n), null) : listed;
             });
 
