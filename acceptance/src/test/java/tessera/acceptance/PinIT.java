@@ -16,7 +16,7 @@ import tessera.verify.history.Answer;
 import tessera.verify.history.ExportTrace;
 import tessera.verify.oracle.Json;
 
-/** These show that pins do expire. That none expires early is the checker's to show. */
+/** These show that pins do expire. That none expires early is mostly the checker's to show. */
 class PinIT {
   /** The step in which a level disk rises and falls. One round of writes adds more. */
   private static final long LOG_FILE_BYTES = 32 << 20;
@@ -39,6 +39,24 @@ class PinIT {
 
       assertExpiresEverywhere(bed, snapshot);
       bed.assertPromisesKept();
+    }
+  }
+
+  /** The kill is over before the next heartbeat in most runs, though not in all. */
+  @Test
+  void aPageWhoseNodeIsKilledAtOnceRenewsItsLease() throws Exception {
+    try (Testbed bed = new Testbed(directory, 3, Testbed.limits(20, 300, 0))) {
+      String killed = bed.driver.nodesWithRole("replica").getFirst();
+      String primary = bed.primary();
+      bed.rewrite(100);
+      long snapshot = bed.newestSnapshot(killed);
+      bed.rewrite(100);
+      Thread.sleep(Duration.ofSeconds(12));
+      assertThat(searchAt(bed, killed, snapshot).code()).isEmpty();
+      bed.kill(killed);
+      Thread.sleep(Duration.ofSeconds(12));
+
+      assertThat(searchAt(bed, primary, snapshot).code()).isEmpty();
     }
   }
 

@@ -172,6 +172,10 @@ final class Reads {
     void enter() {
       try {
         requireServing(terms);
+        if (isClosing(terms)) {
+          // This is reported as a use, which opens the snapshot again if it is still kept.
+          pin(terms).close();
+        }
       } catch (Refusal refusal) {
         refuse(refusal);
         return;

@@ -52,6 +52,7 @@ public sealed interface Message {
    *
    * @param oldestUsed the oldest position that any of them has needed since the last report
    * @param read the snapshots that they have read since then; absent from an earlier release
+   * @param silence true if one of them has fallen silent since then, with reads that may go unheard
    * @param held the offers that the child holds
    * @param settled the offers for which nobody in its subtree need be waited for
    * @param diskBytes from a child of the primary: what its store takes and could still take
@@ -60,11 +61,13 @@ public sealed interface Message {
   record Report(
       @Nullable Position oldestUsed,
       @Nullable List<Long> read,
+      @Nullable Boolean silence,
       List<Blob> held,
       List<Blob> settled,
       @Nullable Long diskBytes,
       @Nullable Long logBytes) {
-    public static final Report EMPTY = new Report(null, null, List.of(), List.of(), null, null);
+    public static final Report EMPTY =
+        new Report(null, null, null, List.of(), List.of(), null, null);
   }
 
   /**

@@ -10,16 +10,22 @@ import tessera.store.log.Position;
  * Ends the leases of old states in two steps. What no node has reported within one lease is
  * <i>closing</i>, and nodes begin no further read of it. It may be reclaimed once the reads that
  * they began before they knew have had time to be reported.
+ *
+ * <p>A node that falls silent may have begun reads that it will never report. So what was open then
+ * is kept for a lease. It closes as usual, or one silence after another would keep it for ever.
  */
 final class PinLeases {
   /** Allows for the news to go down the tree and a report to come up, one heartbeat a level. */
   private static final Duration ROUND_TRIP = Duration.ofSeconds(1);
+
+  private static final Position NOTHING = new Position(Long.MAX_VALUE);
 
   private record Lease(Position position, long heardAt) {}
 
   private final Self self;
   private final Window used = new Window();
   private final Window open = new Window();
+  private final Window inDoubt = new Window();
   private Position closingBefore = Position.START;
 
   /** A new primary has not heard what is in use, so it begins with a lease on everything. */
@@ -32,12 +38,18 @@ final class PinLeases {
     used.add(oldestUsed);
   }
 
-  /** Gives the oldest position that must be kept, and moves {@link #closingBefore}. */
-  Position advance(Duration lease) {
+  /**
+   * Gives the oldest position that must be kept, and moves {@link #closingBefore}.
+   *
+   * @param silence whether a node has fallen silent since the last call
+   */
+  Position advance(Duration lease, boolean silence) {
     // It has been in force until now, even if this node has stood still.
     open.add(closingBefore);
     closingBefore = used.oldestWithin(lease);
-    return open.oldestWithin(ROUND_TRIP).min(closingBefore);
+    Position readable = open.oldestWithin(ROUND_TRIP).min(closingBefore);
+    inDoubt.add(silence ? readable : NOTHING);
+    return readable.min(inDoubt.oldestWithin(lease.plus(ROUND_TRIP)));
   }
 
   Position closingBefore() {

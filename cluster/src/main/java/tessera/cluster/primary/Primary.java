@@ -227,7 +227,8 @@ public final class Primary implements Post {
     if (reclaiming.isDue()) {
       pins.report(store.snapshots().takeOldestUsed());
       parts.children().takeOldestReported().ifPresent(pins::report);
-      writer.reclaim(pins.advance(store.config().orElseThrow().limits().pinLease()));
+      Duration lease = store.config().orElseThrow().limits().pinLease();
+      writer.reclaim(pins.advance(lease, parts.children().silences().take()));
       announcePins();
     }
     if (handover != null) {

@@ -23,6 +23,7 @@ final class PinReports {
   private static final class Use {
     final Position position;
     final List<Long> read;
+    final boolean silence;
     final long notedAt;
 
     /** The latest probes that have carried it are those from this one on. */
@@ -30,7 +31,8 @@ final class PinReports {
 
     boolean isAnswered;
 
-    Use(Position position, List<Long> read, long notedAt) {
+    Use(Position position, List<Long> read, boolean silence, long notedAt) {
+      this.silence = silence;
       this.read = read;
       this.position = position;
       this.notedAt = notedAt;
@@ -52,10 +54,16 @@ final class PinReports {
   /**
    * Call it once a heartbeat.
    *
+   * @param silence whether a node below this one has fallen silent
    * @param parentIsWell whether the parent is in touch with the primary
    */
-  void note(Optional<Position> used, List<Long> read, boolean parentIsWell, Duration lease) {
-    used.ifPresent(position -> uses.addLast(new Use(position, read, self.now())));
+  void note(
+      Optional<Position> used,
+      List<Long> read,
+      boolean silence,
+      boolean parentIsWell,
+      Duration lease) {
+    used.ifPresent(position -> uses.addLast(new Use(position, read, silence, self.now())));
     while (!uses.isEmpty() && mayForget(uses.getFirst(), parentIsWell, lease)) {
       uses.removeFirst();
     }
@@ -83,6 +91,11 @@ final class PinReports {
         .sorted()
         .limit(PinNews.MOST_READ)
         .toList();
+  }
+
+  /** Whether the news of a silence goes with that. */
+  boolean hasUnansweredSilence() {
+    return uses.stream().anyMatch(use -> use.silence && !use.isAnswered);
   }
 
   /** Hears that the parent has answered a probe. */

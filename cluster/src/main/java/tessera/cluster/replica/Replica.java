@@ -196,7 +196,8 @@ public final class Replica implements Post {
             .min(Comparator.naturalOrder());
     Duration lease =
         self.store().config().map(config -> config.limits().pinLease()).orElse(Duration.ZERO);
-    pins.note(pin, parts.children().pinNews().takeRead(), uplink.isWell(), lease);
+    boolean silence = pin.isPresent() && parts.children().silences().take();
+    pins.note(pin, parts.children().pinNews().takeRead(), silence, uplink.isWell(), lease);
     // A node that is heard but hears nothing stays where it is, and must not hold the others there.
     report(uplink, /* withPins= */ uplink.isAnswering());
   }
@@ -230,7 +231,8 @@ public final class Replica implements Post {
     Long diskBytes = mayStandBy ? capacity.totalBytes() : null;
     Long logBytes = mayStandBy ? capacity.logBytes() : null;
     List<Long> read = pin.isPresent() ? pins.unansweredReads() : null;
-    return new Report(pin.orElse(null), read, held, settled, diskBytes, logBytes);
+    Boolean silence = pin.isPresent() && pins.hasUnansweredSilence() ? true : null;
+    return new Report(pin.orElse(null), read, silence, held, settled, diskBytes, logBytes);
   }
 
   private void onPulse(Member from, Pulse pulse) {

@@ -51,6 +51,7 @@ public final class Children {
   private final Map<Member, Child> children = new LinkedHashMap<>();
   private @Nullable Position oldestReported;
   private final PinNews pinNews;
+  private final Silences silences;
   private final Map<Blob, Long> offeredAt = new HashMap<>();
 
   public Children(
@@ -65,10 +66,15 @@ public final class Children {
     this.condition = condition;
     this.onDamage = onDamage;
     this.pinNews = new PinNews(self);
+    this.silences = new Silences(self);
   }
 
   public PinNews pinNews() {
     return pinNews;
+  }
+
+  public Silences silences() {
+    return silences;
   }
 
   public Collection<Child> all() {
@@ -129,6 +135,7 @@ public final class Children {
         oldestReported = oldestReported == null ? used : oldestReported.min(used);
       }
       pinNews.onReport(Objects.requireNonNullElse(report.read(), List.of()));
+      silences.onReport(from, report);
       if (child != null) {
         child.onReport(probe.id(), report);
         feed(child, true);
@@ -186,6 +193,7 @@ public final class Children {
   public void tick() {
     announceOffers();
     offeredAt.forEach(this::noteLateChildren);
+    silences.tick();
     children
         .values()
         .removeIf(child -> !child.isHeardWithin(GONE) || self.isUnreachable(child.member()));

@@ -178,6 +178,59 @@ class PinsTest extends Scenario {
   }
 
   @ParameterizedTest
+  @ValueSource(strings = {"standby", "leaf", "leaf and relay"})
+  void aPageWhoseNodeDiesAtOnceKeepsItsSnapshotForALease(String dying) {
+    start(6, FOR_EVER, 0);
+    for (int lateMillis = -1500; lateMillis <= 0; lateMillis += 250) {
+      Machine reader = dying.equals("standby") ? s1 : leaf();
+      Machine relay = parentOf(reader);
+      Token cursor = cluster.save("paged" + lateMillis).token();
+      cluster.save("later" + lateMillis);
+      cluster.runFor(LEASE.plusMillis(lateMillis));
+      assertKept(cursor, reader);
+      reader.cutPower();
+      if (dying.equals("leaf and relay")) {
+        relay.cutPower();
+      }
+      cluster.runFor(LEASE.minusMillis(10));
+
+      assertKept(cursor, p);
+      recover();
+      cluster.runFor(TWO_LEASES);
+    }
+  }
+
+  @Test
+  void pagesKeepTheirSnapshotThoughEachOnesNodeDies() {
+    start(6, FOR_EVER, 0);
+    Token cursor = saveBatch();
+    for (Machine reader : cluster.machines().reversed().subList(0, 3)) {
+      writeFor(LEASE.minusMillis(300));
+      assertKept(cursor, reader);
+      reader.kill();
+    }
+    writeFor(LEASE.minusMillis(300));
+    assertKept(cursor, p);
+    writeFor(TWO_LEASES);
+
+    assertThat(refusalOf(p, at(cursor))).contains(Code.SNAPSHOT_EXPIRED);
+  }
+
+  @Test
+  void aNodeThatKeepsFallingSilentCostsOneMoreLeaseAtMost() {
+    start(4, FOR_EVER, 0);
+    Token unused = saveBatch();
+    for (int second = 0; second < TWO_LEASES.toSeconds() + 2; second++) {
+      r.pause();
+      writeFor(ofMillis(500));
+      r.resume();
+      writeFor(ofMillis(500));
+    }
+
+    assertThat(refusalOf(p, at(unused))).contains(Code.SNAPSHOT_EXPIRED);
+  }
+
+  @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aPageReadDuringACutKeepsItsSnapshot(boolean isTheRelayCutOffToo) {
     start(Layout.of(6).with(new Limits(ofSeconds(5), ofSeconds(8), FOR_EVER, 0, 1)));
