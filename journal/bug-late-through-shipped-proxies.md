@@ -22,6 +22,7 @@ HAProxy 2.6 sends most such requests all the same, and closes just behind them.
 **What failed.** Against a mock node, HAProxy still sent such requests with `http-reuse never`, `option http-buffer-request`, `retry-on none` and an `inspect-delay`. It drops those that wait in a server's queue, but a `maxconn` low enough for that would limit writers.
 
 **What is left.** A write is still applied if HAProxy's thread loses its core for 2 ms between the request and the close. So may one be that either proxy had read, and not yet sent, when it stopped. A deadline or a version rules out both.
+A script that took HAProxy's core away for 10 ms after each 1 ms could not show either with the shipped file: 0 of 1,200 prices were undone.
 
 **Tests.** `ShippedProxiesIT.writesThatWereAbandonedWhileNginxStoodStillUndoNothing` failed before. It leaves out HAProxy, where a busy machine could fail it. The tester's script holds for both.
 
