@@ -147,6 +147,23 @@ class BulkDraftTest {
     }
   }
 
+  @Test
+  void whatABatchSetsCountsForEachListingBeforeAnythingIsWritten() {
+    String words =
+        IntStream.range(0, 1_000).mapToObj(n -> "word" + n).collect(Collectors.joining(" "));
+    try (Rig rig = new Rig(home)) {
+      rig.lead().save(puts(0, 5_000, 0));
+      rig.rest();
+      rig.quota.leaveFree(8 << 20);
+      rig.loop.pass(Duration.ofSeconds(2));
+
+      WriteOutcome outcome =
+          rig.write(json("{'patch_where':" + MOST + ",'set':{'title':'" + words + "'}}"), null);
+
+      assertThat(outcome.toString()).contains("lacks the disk space for this batch");
+    }
+  }
+
   private static long overlayBytesOf(Rig rig, String batch) {
     var position = rig.store.last().position();
     CompletableFuture<WriteOutcome> outcome = rig.submit(json(batch), null);

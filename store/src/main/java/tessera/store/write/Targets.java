@@ -17,6 +17,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.apache.lucene.util.BytesRefBuilder;
+import tessera.index.listing.Operation;
 import tessera.index.memory.HeapBudget;
 import tessera.index.memory.HeapLedger;
 import tessera.index.search.plan.Demand;
@@ -218,9 +219,14 @@ final class Targets {
     return selecting.size();
   }
 
-  /** About how much of the disk the selected listings take. */
+  /** About how much of the disk the selected listings take, with what the batch sets in them. */
   long sizeBytes() {
     long sizeBytes = 0;
+    for (int i = 0; i < selected.length; i++) {
+      if (selecting.get(i).operation() instanceof Operation.Patch patch) {
+        sizeBytes += (long) selected[i].length * patch.changes().length;
+      }
+    }
     for (long place : unnamed) {
       Segment segment = base.segments().get((int) (place >>> Integer.SIZE)).live().segment();
       sizeBytes += segment.sizeBytes() / segment.size();
