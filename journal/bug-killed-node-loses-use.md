@@ -13,4 +13,7 @@ Those snapshots close as usual, or a node that keeps stalling would keep them fo
 
 **Tests.** Four cases of `PinsTest` fail without the silence, and the weakening `SILENT_NODE_HAS_READ_NOTHING` keeps one so. Another shows that a node which stalls every second costs one more lease at most. `PinIT` has the case on real processes. The finder's script was not kept.
 
+The silence hid two weakenings, `REPORTS_DIE_WITH_RELAY` and `NEW_PRIMARY_RECLAIMS_AT_ONCE`, since it keeps their scenarios' pages too. Each has a further scenario in which no silence helps.
+The second took three tries: even with three nodes, the old primary changes its parent just after a takeover.
+
 **Cost.** After a node dies, stalls for 300 ms or changes its parent, the pinned bytes may double for a lease, within `--max-pinned-bytes`. `Report` has one more member. A relay of an earlier release does not pass it on.

@@ -274,6 +274,39 @@ class PinsTest extends Scenario {
   }
 
   @Test
+  void aNewPrimaryKeepsAPageForItsWholeLease() {
+    // Just two nodes go on: a third would change its parent, and that silence alone keeps the page.
+    start(Layout.of(3).with(new Limits(ofSeconds(5), ofSeconds(8), FOR_EVER, 0, 1)));
+    Machine reader = s2;
+    Token cursor = saveBatch();
+    saveBatch();
+    assertKept(cursor, reader);
+    cluster.runFor(ofSeconds(2));
+    p.cutPower();
+    takeOver(s1);
+    writeFor(ofSeconds(3));
+
+    assertKept(cursor, reader);
+  }
+
+  @Test
+  void aPageReadLongAfterItsRelayDiedIsToldToTheNextParent() {
+    start(Layout.of(6).with(new Limits(ofSeconds(5), ofSeconds(8), FOR_EVER, 0, 1)));
+    Machine leaf = leaf();
+    Token cursor = saveBatch();
+    writeFor(ofSeconds(2));
+    parentOf(leaf).cutPower();
+    var cut = drop(around(leaf));
+    writeFor(ofSeconds(4));
+    assertKept(cursor, leaf);
+    writeFor(ofMillis(200));
+    cut.lift();
+    writeFor(ofSeconds(7));
+
+    assertKept(cursor, p);
+  }
+
+  @Test
   void thePinOfAPausedReplicaEndsWithItsLease() {
     start(4, FOR_EVER, 0);
     try (Snapshot scan = cluster.read(r, after(saveBatch()))) {
