@@ -14,8 +14,22 @@ Over the last 24 minutes the primary had 5.9 to 8.2 GB of anonymous memory with 
 
 ## Many nodes
 
-A first try with 104 nodes on that machine said little, since the load reached 650.
+A failover of 12.8 s, a restart that chose no primary and wrong answers to unknown words did not show with 104 nodes of `92e31f92` on that machine. They were recorded at 286 and 1,000, which one machine cannot hold.
+So that 107 JVMs could share 32 cores, each had `-XX:TieredStopAtLevel=1 -XX:ActiveProcessorCount=2`.
 
-    bin/tessera-bench faults --dir D --replicas 103 --listings 20000 --updates 1000 --reads 200 --heal-within 3m kill:primary all-killed
+    bin/tessera-bench faults --dir D --replicas 103 --listings 20000 --updates 500 --reads 200 --heal-within 3m kill:primary all-killed
 
-A killed primary stopped writes for 2.9 s, and none of 11,904 reads was refused. After all were killed, the cluster had not healed in 180 s, and had gone through five epochs. The history was not checked.
+| fault | epochs | write gap | healed in |
+| --- | --- | --- | --- |
+| The primary was killed | 1 | 528 ms, and none of 2,189 reads was refused | 12 s |
+| All were killed | 1 | 30 s, with the JVMs' starts | 56 s |
+
+The checker found no violation in 5,362 batches and 23,029 reads, and the end state was exact.
+
+    bin/tessera cluster up --dir D --replicas 103 --base-port 7400
+    bin/tessera-bench run --to localhost:7400 --workload reference --listings 50000 --updates 500 --searches 1500 --warm-up 20s --duration 90s
+
+That is the workload which had shown the wrong answers, with the checker strict again. None of 1,763 checked answers was wrong.
+
+An earlier try of the fault run on `700c94b4`, with the full compiler, twice the updates and other work beside it, reached a load of 650. A killed primary stopped writes for 2.9 s.
+After all were killed, the cluster went through five epochs and had not healed in 180 s. The lack of CPU is the likely cause, and was not shown to be.
