@@ -1,0 +1,16 @@
+# A replica that is cut off keeps the old `--max-lag`
+
+**Open.**
+
+**Found by** the model tester of the core. The limit was 30 s, and a replica was cut off. `set --max-lag 1s` was acknowledged, and then a listing was deleted. The replica served it for 28.5 s.
+
+**Cause.** A node takes the limit from its own log.
+
+**Why it is not fixed.** To that replica, the run looks the same as one in which nobody changed the limit, and there it is meant to serve for 30 s. So it cannot stop sooner, and the primary must hold something back for the old limit:
+
+| held back | why not |
+| --- | --- |
+| All writes, until every node has the new limit or the old one has passed | One dead replica would stop all sellers, for as long as an operator had ever allowed a node to lag. |
+| The answer to the change | It is promised once the change is committed, and requests time out long before a high limit has passed. A repeat after a takeover would be answered at once, unless the log kept the old limit and its time. |
+
+Neither was built. A lower limit binds every node once the old one has passed since the change.
