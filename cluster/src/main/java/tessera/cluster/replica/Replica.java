@@ -231,7 +231,7 @@ public final class Replica implements Post {
     Long diskBytes = mayStandBy ? capacity.totalBytes() : null;
     Long logBytes = mayStandBy ? capacity.logBytes() : null;
     List<Long> read = pin.isPresent() ? pins.unansweredReads() : null;
-    Boolean silence = pin.isPresent() && pins.hasUnansweredSilence() ? true : null;
+    Boolean silence = (pin.isPresent() && pins.hasUnansweredSilence()) ? true : null;
     return new Report(pin.orElse(null), read, silence, held, settled, diskBytes, logBytes);
   }
 
