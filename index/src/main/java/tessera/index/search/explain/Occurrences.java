@@ -14,6 +14,7 @@ import java.util.regex.Pattern;
 import tessera.index.schema.Field;
 import tessera.index.text.Analysis;
 import tessera.index.text.Tokens;
+import tessera.index.text.Traces;
 
 /**
  * Finds where one text has a query's words.
@@ -21,7 +22,9 @@ import tessera.index.text.Tokens;
  * <p>Analysis gives words and no offsets, and it joins, splits and stems. So this cuts the text
  * into pieces, and analyses each to see whether it gives a word that is sought. For a word that no
  * piece gives, such as "wifi" in "Wi-Fi", it tries longer and longer runs of pieces, also with the
- * punctuation that they touch. A word that none of those gives is closed in on from both ends.
+ * punctuation that they touch. A word that none of those gives is closed in on from both ends. A
+ * text has up to forty runs for each piece, so only those are analysed whose {@link Traces} allow
+ * it.
  */
 final class Occurrences {
   /** Analysis joins no more parts than this. */
@@ -75,12 +78,16 @@ final class Occurrences {
   BitSet of(Function<Set<String>, List<Set<String>>> sought) {
     List<Set<String>> unfound = new ArrayList<>(sought.apply(wordsIn(0, text.length())));
     unfound.removeIf(Set::isEmpty);
-    List<Piece> pieces = unfound.isEmpty() ? List.of() : cut();
+    if (unfound.isEmpty()) {
+      return marked;
+    }
+    List<Piece> pieces = cut();
+    Traces traces = new Traces(text, analysis);
     for (int run = 1; run <= MAX_RUN; run++) {
       for (int i = 0; i < MARGINS.size() && !unfound.isEmpty(); i++) {
         Set<String> forms = new HashSet<>();
         unfound.forEach(forms::addAll);
-        Set<String> found = markRuns(pieces, run, MARGINS.get(i), forms);
+        Set<String> found = markRuns(pieces, run, MARGINS.get(i), forms, traces);
         unfound.removeIf(word -> !Collections.disjoint(word, found));
       }
     }
@@ -89,12 +96,16 @@ final class Occurrences {
   }
 
   /** Marks each run of so many pieces that gives any of some words, and returns those given. */
-  private Set<String> markRuns(List<Piece> pieces, int run, Margins margins, Set<String> forms) {
+  private Set<String> markRuns(
+      List<Piece> pieces, int run, Margins margins, Set<String> forms, Traces traces) {
+    checkpoint.run();
     Set<String> found = new HashSet<>();
     for (int first = 0; first + run <= pieces.size(); first++) {
       int start = pieces.get(first).start - margins.before;
       int end = pieces.get(first + run - 1).end + margins.after;
-      if (isPunctuation(start, start + margins.before) && isPunctuation(end - margins.after, end)) {
+      if (isPunctuation(start, start + margins.before)
+          && isPunctuation(end - margins.after, end)
+          && forms.stream().anyMatch(word -> traces.mayGive(start, end, word))) {
         Set<String> given = wordsIn(start, end);
         given.removeIf(word -> !forms.contains(word));
         if (!given.isEmpty() && end <= limit) {
