@@ -50,7 +50,7 @@ final class Misfits {
   }
 
   static Optional<String> faultOf(String listing, String field, Schema schema) {
-    return Operations.misfitIn(listing, schema.field(field).orElseThrow(), schema)
+    return Optional.ofNullable(Operations.misfitsIn(listing, schema).get(field))
         .map(Refusal::detail);
   }
 }

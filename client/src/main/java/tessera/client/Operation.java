@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.joining;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -107,7 +108,12 @@ public final class Operation {
    * and with {@code invalid_request} if the primary is of a release that would drop its patches.
    */
   public static Operation restore(Object listing, Versions versions) {
-    List<Operation> steps = versions.steps(put(listing).id, tree(listing));
+    return restore(listing, versions, List.of());
+  }
+
+  /** The same, for a listing that has {@linkplain #withMisfits misfits}. */
+  public static Operation restore(Object listing, Versions versions, Collection<String> misfits) {
+    List<Operation> steps = versions.steps(put(listing).id, tree(listing), misfits);
     String text = steps.stream().map(Operation::toString).collect(joining("\n"));
     return new Operation(steps.get(0).id, text.getBytes(UTF_8), null, steps.size());
   }
@@ -158,6 +164,16 @@ public final class Operation {
     ObjectNode more = copyOfOthers();
     more.withObjectProperty("if").withObjectProperty("$stored").setAll(tree(members));
     return with(more);
+  }
+
+  /**
+   * This put or patch, whose values for these fields are stored even if they do not fit, as an
+   * exported listing's may not. Such a value is not indexed.
+   */
+  public Operation withMisfits(Collection<String> fields) {
+    return fields.isEmpty()
+        ? this
+        : with(copyOfOthers().set("misfits", Reply.JSON.valueToTree(fields)));
   }
 
   /** This versioned patch, which a primary refuses if it holds none for absent listings. */

@@ -1,6 +1,7 @@
 package tessera.client;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -56,12 +57,12 @@ public final class Versions {
   }
 
   /** The writes that give a listing these versions. */
-  List<Operation> steps(String id, ObjectNode listing) {
+  List<Operation> steps(String id, ObjectNode listing, Collection<String> misfits) {
     long whole = json.path("whole").asLong(-1);
-    List<Operation> patches = patches(id, isDeleted() ? json.path("held") : listing);
+    List<Operation> patches = patches(id, isDeleted() ? json.path("held") : listing, misfits);
     List<Operation> steps = new ArrayList<>();
     if (!isDeleted()) {
-      steps.add(at(whole, Operation.put(listing)));
+      steps.add(at(whole, Operation.put(listing).withMisfits(misfits)));
       steps.addAll(patches);
     } else if (patches.isEmpty()) {
       steps.add(at(whole, Operation.delete(id)));
@@ -84,7 +85,7 @@ public final class Versions {
   }
 
   /** One for each version. A field that has a version and no value was removed. */
-  private List<Operation> patches(String id, JsonNode values) {
+  private List<Operation> patches(String id, JsonNode values, Collection<String> misfits) {
     Map<Long, ObjectNode> byVersion = new TreeMap<>();
     for (Map.Entry<String, JsonNode> field : json.path("fields").properties()) {
       byVersion
@@ -93,6 +94,7 @@ public final class Versions {
     }
     return byVersion.entrySet().stream()
         .map(each -> Operation.patch(id, each.getValue()).version(each.getKey()))
+        .map(patch -> patch.withMisfits(misfits))
         .toList();
   }
 

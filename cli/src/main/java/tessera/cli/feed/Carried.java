@@ -24,6 +24,9 @@ public final class Carried {
   /** The stored values that a patch is to replace. It applies only while they are unchanged. */
   public static final String WAS = PREFIX + "was";
 
+  /** Lists the fields whose values do not fit them, and are to be stored as they are. */
+  static final String MISFITS = PREFIX + "misfits";
+
   /** The last columns of a table that has versions. */
   public static final List<String> COLUMNS = List.of(VERSIONS, DELETED);
 
@@ -49,7 +52,10 @@ public final class Carried {
 
   /** Whether it is one of these members, and no listing's own. */
   static boolean isCarried(String name) {
-    return COLUMNS.contains(name) || name.equals(VERBATIM) || name.equals(WAS);
+    return COLUMNS.contains(name)
+        || name.equals(VERBATIM)
+        || name.equals(WAS)
+        || name.equals(MISFITS);
   }
 
   private static String escapeNames(String json) {
@@ -72,6 +78,18 @@ public final class Carried {
       case ObjectNode values -> values;
       default -> throw new BadRow(WAS + ": is not as an export writes it");
     };
+  }
+
+  /** The names in a row's {@link #MISFITS}. Throws {@link BadRow}. */
+  static List<String> misfitsOf(JsonNode row) {
+    JsonNode names = row.get(MISFITS);
+    if (names == null) {
+      return List.of();
+    }
+    if (!names.isArray() || !names.valueStream().allMatch(JsonNode::isString)) {
+      throw new BadRow(MISFITS + ": is not as an export writes it");
+    }
+    return names.valueStream().map(JsonNode::asString).toList();
   }
 
   /** Gives the fields in a row's versions the names that {@code --map} gave its members. */

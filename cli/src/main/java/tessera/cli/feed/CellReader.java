@@ -65,7 +65,10 @@ final class CellReader {
     String text = cell.strip();
     // A database puts the text NULL in quotes, but so does a program that quotes every cell.
     boolean isMarker = Cells.NULLS.contains(text);
-    if (text.startsWith("'") && isGuard(cell, name, isNumeric)) {
+    Optional<JsonNode> misfit = Cells.misfitIn(text);
+    if (misfit.isPresent()) {
+      members.set(name, misfit.get()).withArrayProperty(Carried.MISFITS).add(name);
+    } else if (text.startsWith("'") && isGuard(cell, name, isNumeric)) {
       members.put(name, cell.substring(cell.indexOf('\'') + 1));
     } else if (nulls == null ? isMarker && (!quoted || isNumeric) : nulls.contains(text)) {
       members.putNull(name);

@@ -1,5 +1,6 @@
 package tessera.cli.feed;
 
+import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
 import tools.jackson.core.JacksonException;
@@ -43,6 +44,10 @@ final class Cells {
   private static final Pattern ERROR = Pattern.compile("#(N/?[ADV]|[¡¿]?[\\p{Lu}/0]{3,10}[!?])");
 
   private static final String GUARD = "'";
+
+  /** Comes before the JSON of a value that does not fit its field. */
+  private static final String MISFIT = Carried.PREFIX + "misfit ";
+
   private static final String LIST = "\\[\\s*[\"\\]]";
   private static final String FORMULA = "[=+\\-@＝＋－＠]";
   private static final String NUMBER_OR_DATE = "[(\\p{Sc}.]*\\d[\\d\\p{Sc} .,:/%)eE+-]*$";
@@ -57,7 +62,9 @@ final class Cells {
   private static final Pattern LOOSE_LIST = Pattern.compile("\\[\\s*([\"'\\]]|\\d+\\s*,)");
   private static final Pattern NEEDS_GUARD =
       Pattern.compile(
-          "'*+(" + String.join("|", "$", FORMULA, LIST, NUMBER_OR_DATE, WORDED_DATE, WORD) + ")");
+          "'*+("
+              + String.join("|", "$", FORMULA, LIST, NUMBER_OR_DATE, WORDED_DATE, WORD, MISFIT)
+              + ")");
 
   private Cells() {}
 
@@ -66,6 +73,21 @@ final class Cells {
       return JsonValues.text(value);
     }
     return needsGuard(value.asString()) ? GUARD + value.asString() : value.asString();
+  }
+
+  static String writeMisfit(JsonNode value) {
+    return MISFIT + value;
+  }
+
+  /** The value of a cell that {@link #writeMisfit} gave. */
+  static Optional<JsonNode> misfitIn(String cell) {
+    try {
+      return cell.startsWith(MISFIT)
+          ? JsonValues.read(cell.substring(MISFIT.length())).asOptional()
+          : Optional.empty();
+    } catch (JacksonException prose) {
+      return Optional.empty();
+    }
   }
 
   static boolean isError(String text) {

@@ -9,6 +9,7 @@ import tessera.index.schema.Field;
 import tessera.index.schema.FieldType;
 import tessera.index.schema.Schema;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.MissingNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
@@ -19,13 +20,21 @@ import tools.jackson.databind.node.ObjectNode;
  * @param partial the fields of attributes of which it names only some
  * @param was the stored values on which it depends
  * @param isVerbatim whether an export has vouched for its names
+ * @param misfits the fields whose values an export has vouched for, though they do not fit
  */
-record Draft(ObjectNode members, Set<String> partial, ObjectNode was, boolean isVerbatim) {
+record Draft(
+    ObjectNode members,
+    Set<String> partial,
+    ObjectNode was,
+    boolean isVerbatim,
+    List<String> misfits) {
   /** Throws {@link BadRow}. */
   static Draft of(Row row, Schema schema, Names names) {
     ObjectNode members = row.members().get();
     boolean isVerbatim = members.remove(Carried.VERBATIM) != null;
-    var draft = new Draft(members, new HashSet<>(), Carried.takeWas(members), isVerbatim);
+    List<String> misfits = Carried.misfitsOf(members);
+    members.remove(Carried.MISFITS);
+    var draft = new Draft(members, new HashSet<>(), Carried.takeWas(members), isVerbatim, misfits);
     for (Field field : schema.fields()) {
       if (field.type().isNumeric()
           || field.type() == FieldType.ATTRIBUTES
@@ -41,14 +50,25 @@ record Draft(ObjectNode members, Set<String> partial, ObjectNode was, boolean is
     return draft;
   }
 
+  /** What it gives for a field that is to be read by its type. A misfit is missing here. */
+  JsonNode toRead(Field field) {
+    return misfits.contains(field.name()) ? MissingNode.getInstance() : members.path(field.name());
+  }
+
   /** Empty if it has none. */
   String id() {
     return JsonValues.text(members.path(Names.ID));
   }
 
-  /** Gives a member or an attribute, if the row has it, as its object and its name in that. */
+  /**
+   * Gives a member or an attribute, if the row has it and it is no misfit, as its object and its
+   * name in that.
+   */
   void locate(String name, Schema schema, BiConsumer<ObjectNode, String> found) {
     int dot = name.indexOf('.');
+    if (misfits.contains(dot > 0 ? name.substring(0, dot) : name)) {
+      return;
+    }
     if (members.has(name)) {
       found.accept(members, name);
     } else if (dot > 0) {
@@ -70,12 +90,14 @@ record Draft(ObjectNode members, Set<String> partial, ObjectNode was, boolean is
       }
     }
     members.removeNulls();
-    return new Draft(members, Set.of(), was, isVerbatim);
+    return new Draft(members, Set.of(), was, isVerbatim, misfits);
   }
 
   /** Blank text is an empty cell, unless it is the stored value that the row is there to mend. */
   private void dropIfBlank(String field) {
-    if (members.path(field).isString() && members.path(field).asString().isBlank()) {
+    if (members.path(field).isString()
+        && members.path(field).asString().isBlank()
+        && !misfits.contains(field)) {
       if (was.has(field)) {
         members.putNull(field);
       } else {

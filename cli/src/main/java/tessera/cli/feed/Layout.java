@@ -7,6 +7,7 @@ import de.siegmar.fastcsv.writer.QuoteStrategies;
 import java.io.IOException;
 import java.io.StringWriter;
 import java.util.List;
+import java.util.Map;
 import tessera.client.Listing;
 import tessera.index.Json;
 import tools.jackson.databind.JsonNode;
@@ -103,6 +104,13 @@ public record Layout(
                 + " --fields, or export NDJSON");
       }
     }
-    return columns.stream().map(name -> json.has(name) ? Cells.write(json.get(name)) : "").toList();
+    Map<String, JsonNode> misfits = lines.misfitsIn(listing);
+    return columns.stream()
+        .map(
+            name ->
+                misfits.containsKey(name)
+                    ? Cells.writeMisfit(misfits.get(name))
+                    : json.optional(name).map(Cells::write).orElse(""))
+        .toList();
   }
 }

@@ -1,10 +1,15 @@
 package tessera.cli.feed;
 
 import java.io.IOException;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tessera.client.Listing;
+import tessera.index.Json;
+import tessera.index.listing.Operations;
 import tessera.index.schema.FieldType;
 import tessera.index.schema.Schema;
 import tools.jackson.core.JsonParser;
@@ -53,9 +58,38 @@ public final class Lines {
   /** JSON has no header, so a line that would be taken for something else says that it is not. */
   String marked(Listing listing) {
     String line = unmarked(listing);
-    return wouldBeMisread(line)
-        ? line.substring(0, line.length() - 1) + ",\"" + Carried.VERBATIM + "\":true}"
-        : line;
+    Set<String> misfits = misfitsIn(listing).keySet();
+    if (!misfits.isEmpty()) {
+      line = with(line, Carried.MISFITS, Json.MAPPER.writeValueAsString(misfits));
+    }
+    return !misfits.isEmpty() || wouldBeMisread(line) ? with(line, Carried.VERBATIM, "true") : line;
+  }
+
+  /**
+   * The values, stored or held, that an import is to keep though they do not fit their fields.
+   * There are none in an export whose misfits are to be converted.
+   */
+  Map<String, JsonNode> misfitsIn(Listing listing) {
+    Map<String, JsonNode> misfits = new LinkedHashMap<>();
+    if (misfit == null) {
+      String values = listing.isDeleted() ? heldBy(listing) : listing.toString();
+      for (String field : Operations.misfitsIn(values, schema).keySet()) {
+        misfits.put(field, JsonValues.read(values).get(field));
+      }
+    }
+    return misfits;
+  }
+
+  private static String heldBy(Listing deleted) {
+    return deleted
+        .versions()
+        .flatMap(versions -> JsonValues.read(versions.toString()).optional("held"))
+        .map(JsonNode::toString)
+        .orElse("{}");
+  }
+
+  private static String with(String line, String name, String json) {
+    return line.substring(0, line.length() - 1) + ",\"" + name + "\":" + json + "}";
   }
 
   private boolean wouldBeMisread(String line) {

@@ -74,7 +74,7 @@ final class Listings {
             (field, separator) ->
                 draft.locate(field, schema, (holder, name) -> split(holder, name, separator)));
     for (Field field : schema.fields()) {
-      JsonNode value = row.path(field.name());
+      JsonNode value = draft.toRead(field);
       try {
         if (field.type() == FieldType.ATTRIBUTES && value instanceof ObjectNode attributes) {
           numbersToText(attributes);
@@ -95,7 +95,7 @@ final class Listings {
     if (!id.isString()) {
       throw new BadRow("has no id: a text or an integer, called id or named by --map NAME=id");
     }
-    Operation operation = operation(id.asString(), row, versions);
+    Operation operation = operation(id.asString(), row, versions, draft.misfits());
     try {
       Operations.parse(operation.toString().getBytes(UTF_8), schema);
     } catch (Refusal refusal) {
@@ -104,15 +104,16 @@ final class Listings {
     return draft.was().isEmpty() ? operation : operation.onlyIfStored(draft.was());
   }
 
-  private Operation operation(String id, ObjectNode row, @Nullable Versions versions) {
+  private Operation operation(
+      String id, ObjectNode row, @Nullable Versions versions, List<String> misfits) {
     if (versions != null && !mode.noVersions) {
       if (mode.patch) {
         throw new BadRow(
             "has versions, which are for a whole listing: give --no-versions to patch");
       }
-      return Operation.restore(row, versions);
+      return Operation.restore(row, versions, misfits);
     }
-    return mode.patch ? Operation.patch(id, row) : Operation.put(row);
+    return (mode.patch ? Operation.patch(id, row) : Operation.put(row)).withMisfits(misfits);
   }
 
   private static void split(ObjectNode row, String field, Splitter splitter) {

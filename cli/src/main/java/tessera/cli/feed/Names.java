@@ -88,6 +88,7 @@ final class Names {
   ObjectNode byField(JsonNode object) {
     ObjectNode members = JsonNodeFactory.instance.objectNode();
     boolean isVerbatim = object.has(Carried.VERBATIM);
+    List<String> misfits = Carried.misfitsOf(object);
     for (Map.Entry<String, JsonNode> member : object.properties()) {
       String name = member.getKey();
       String field = fieldOf(name);
@@ -96,9 +97,13 @@ final class Names {
         field = exactFieldOf(name);
       }
       boolean dropped = field.equals(DROPPED) && !name.isEmpty();
-      if (!dropped && members.replace(field, plain(member.getValue(), field)) != null) {
+      JsonNode value = misfits.contains(name) ? member.getValue() : plain(member.getValue(), field);
+      if (!dropped && members.replace(field, value) != null) {
         throw new BadRow("has two members for the field " + field + ": drop one with --map NAME=");
       }
+    }
+    if (!misfits.isEmpty()) {
+      misfits.stream().map(this::exactFieldOf).forEach(members.putArray(Carried.MISFITS)::add);
     }
     return members;
   }

@@ -39,6 +39,8 @@ final class Survey {
   /** The names of {@code --split} that some row has. */
   private final Set<String> split = new LinkedHashSet<>();
 
+  private final Set<String> misfits = new LinkedHashSet<>();
+
   /** For each keyword field, a note of the first value that may be a list. */
   private final Map<String, String> listNotes = new LinkedHashMap<>();
 
@@ -94,6 +96,7 @@ final class Survey {
       members.addAll(later.members);
     }
     split.addAll(later.split);
+    misfits.addAll(later.misfits);
     later.listNotes.forEach(listNotes::putIfAbsent);
     firstLineWithNull = firstLineWithNull > 0 ? firstLineWithNull : later.firstLineWithNull;
   }
@@ -139,6 +142,11 @@ final class Survey {
     if (!unindexed.isEmpty()) {
       notes.add("not in the schema, so stored and not indexed (see --map): " + unindexed);
     }
+    if (!misfits.isEmpty()) {
+      notes.add(
+          "values that are marked as misfits are stored as they are, and indexed only if they fit: "
+              + String.join(", ", misfits));
+    }
     if (!dropped.isEmpty()) {
       notes.add("not imported: " + String.join(", ", dropped));
     }
@@ -163,16 +171,17 @@ final class Survey {
       idHashes.add(Repeats.hashOf(draft.id()));
     }
     members.addAll(row.propertyNames());
+    draft.misfits().stream().filter(names::isIndexed).forEach(misfits::add);
     names
         .separators()
         .keySet()
         .forEach(name -> draft.locate(name, schema, (_, _) -> split.add(name)));
-    evidence.forEach((field, found) -> found.see(field, row.path(field.name())));
+    evidence.forEach((field, found) -> found.see(field, draft.toRead(field)));
     if (!draft.isVerbatim()) {
       wrappers.see(line, row);
     }
     for (Field field : schema.fields()) {
-      if (field.type() == FieldType.KEYWORD && row.path(field.name()).isString()) {
+      if (field.type() == FieldType.KEYWORD && draft.toRead(field).isString()) {
         noteList(line, field.name(), row.path(field.name()).asString());
       }
     }

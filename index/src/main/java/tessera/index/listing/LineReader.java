@@ -7,9 +7,13 @@ import static tessera.index.Refusal.Code.TOO_LARGE;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.UnicodeUtil;
 import org.jspecify.annotations.Nullable;
@@ -32,7 +36,7 @@ final class LineReader implements AutoCloseable {
       List.of("put", "patch", "delete", "patch_where", "delete_where");
   private static final String SHAPE =
       "must be an object with one member: \"put\", \"patch\", \"delete\", \"patch_where\" or \"delete_where\","
-          + " and perhaps a \"version\", an \"if\", an \"add\", a \"set\" or a \"hold\"";
+          + " and perhaps a \"version\", an \"if\", an \"add\", a \"set\", a \"hold\" or \"misfits\"";
 
   /** A listing with room for its wrapping. A longer line is refused unread. */
   private static final int MAX_LINE_BYTES = Operations.MAX_LISTING_BYTES + 1024;
@@ -54,7 +58,11 @@ final class LineReader implements AutoCloseable {
   private byte @Nullable [] add;
   private boolean hasSet;
   private boolean mustBeHeld;
+  private boolean hasMisfits;
   private long version = Operation.UNVERSIONED;
+
+  /** The fields whose values are stored even if they do not fit. */
+  private Set<String> misfits = Set.of();
 
   /** The end of the last string that the parser was not asked to read. */
   private int skippedEnd;
@@ -74,31 +82,66 @@ final class LineReader implements AutoCloseable {
     if (text.length > MAX_LINE_BYTES) {
       throw listingTooLarge();
     }
+    try {
+      return read(line, text, schema, Set.of());
+    } catch (Refusal refusal) {
+      // The names of its misfits may come after their values.
+      Set<String> misfits = misfitsNamedBy(text, schema);
+      if (misfits.isEmpty()) {
+        throw refusal;
+      }
+      return read(line, text, schema, misfits);
+    }
+  }
+
+  private static Operation read(int line, BytesRef text, Schema schema, Set<String> misfits) {
     try (LineReader reader = new LineReader(text, schema)) {
+      reader.misfits = misfits;
       return reader.operation(line);
     } catch (JacksonException e) {
       throw Json.refusal(e);
     }
   }
 
-  /** Why a stored listing's value for this field does not {@linkplain #fits fit}. */
-  static Optional<Refusal> misfitIn(BytesRef listing, Field field, Schema schema) {
+  /** Empty if the line has no sound {@code misfits}. */
+  private static Set<String> misfitsNamedBy(BytesRef line, Schema schema) {
+    try (LineReader reader = new LineReader(line, schema)) {
+      JsonParser parser = reader.parser;
+      parser.nextToken();
+      for (String name = parser.nextName(); name != null; name = parser.nextName()) {
+        if (name.equals("misfits")) {
+          return reader.readMisfits();
+        }
+        parser.nextToken();
+        parser.skipChildren();
+      }
+      return Set.of();
+    } catch (Refusal | JacksonException malformed) {
+      return Set.of();
+    }
+  }
+
+  /** For each of a stored listing's values that does not {@linkplain #fits fit} its field, why. */
+  static Map<String, Refusal> misfitsIn(BytesRef listing, Schema schema) {
+    Map<String, Refusal> misfits = new LinkedHashMap<>();
     try (LineReader reader = new LineReader(listing, schema)) {
       JsonParser parser = reader.parser;
       parser.nextToken();
       for (String name = parser.nextName(); name != null; name = parser.nextName()) {
-        if (parser.nextToken() != JsonToken.VALUE_NULL && name.equals(field.name())) {
-          reader.check(field);
-          break;
+        Optional<Field> field = schema.field(name).filter(own -> own.type() != FieldType.ID);
+        try {
+          if (parser.nextToken() != JsonToken.VALUE_NULL && field.isPresent()) {
+            reader.check(field.get());
+          }
+        } catch (Refusal misfit) {
+          misfits.put(name, misfit);
         }
-        parser.skipChildren();
+        while (parser.streamReadContext().getNestingDepth() > 1) {
+          parser.nextToken();
+        }
       }
-      return Optional.empty();
-    } catch (Refusal misfit) {
-      return Optional.of(misfit);
-    } catch (JacksonException misfit) {
-      return Optional.of(Json.refusal(misfit).at(field(field.name())));
     }
+    return misfits;
   }
 
   /** Whether this stored JSON, which is not null, is indexed as the field's value. */
@@ -150,6 +193,9 @@ final class LineReader implements AutoCloseable {
         && (!verb.equals("patch") || version < 0 || precondition != null || add != null)) {
       throw INVALID_REQUEST.because(
           "only a \"patch\" with a \"version\", and no \"if\" or \"add\", takes a \"hold\"");
+    }
+    if (hasMisfits && !verb.equals("put") && !verb.equals("patch")) {
+      throw INVALID_REQUEST.because("only a \"put\" or a \"patch\" takes \"misfits\"");
     }
     Collections.sort(members);
     Operation plain = plain(verb, line, where == null ? key() : new byte[0]);
@@ -215,8 +261,24 @@ final class LineReader implements AutoCloseable {
         }
         mustBeHeld = true;
       }
+      case "misfits" -> {
+        hasMisfits = true;
+        var _ = readMisfits();
+      }
       default -> readVerb(name);
     }
+  }
+
+  private Set<String> readMisfits() {
+    Set<String> names = new HashSet<>();
+    boolean isList = parser.nextToken() == JsonToken.START_ARRAY;
+    while (isList && parser.nextToken() == JsonToken.VALUE_STRING) {
+      names.add(parser.getString());
+    }
+    if (!parser.hasToken(JsonToken.END_ARRAY)) {
+      throw INVALID_REQUEST.because("\"misfits\" must be a list of fields' names");
+    }
+    return names;
   }
 
   private void readVerb(String name) {
@@ -288,7 +350,9 @@ final class LineReader implements AutoCloseable {
       return;
     }
     int start = tokenStart();
-    if (known.isEmpty()) {
+    boolean mayMisfit =
+        known.isPresent() && first != JsonToken.VALUE_NULL && misfits.contains(name);
+    if (known.isEmpty() || mayMisfit) {
       requireWholeCharacters(name, name);
       checkUnindexed(name);
     } else if (first != JsonToken.VALUE_NULL) {
@@ -305,10 +369,11 @@ final class LineReader implements AutoCloseable {
       value = BytesRef.deepCopyOf(value);
       joinLines(value.bytes);
     }
-    members.add(
+    Member member =
         known.isPresent()
             ? new Member(known.get().ordinal(), Member.NONE, value)
-            : Member.named(name, value));
+            : Member.named(name, value);
+    members.add(mayMisfit ? member.under(schema) : member);
   }
 
   private void readId(Field field) {

@@ -8,7 +8,7 @@ import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Optional;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
@@ -17,7 +17,6 @@ import org.apache.lucene.util.StringHelper;
 import tessera.index.ByteSearch;
 import tessera.index.Json;
 import tessera.index.Refusal;
-import tessera.index.schema.Field;
 import tessera.index.schema.Schema;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.ObjectReadContext;
@@ -37,9 +36,9 @@ public final class Operations {
 
   private Operations() {}
 
-  /** Why the value that an exported listing has for this field is not indexed, if it is not. */
-  public static Optional<Refusal> misfitIn(String listing, Field field, Schema schema) {
-    return LineReader.misfitIn(new BytesRef(listing), field, schema);
+  /** By field, why each value of an exported listing that does not fit is not indexed. */
+  public static Map<String, Refusal> misfitsIn(String listing, Schema schema) {
+    return LineReader.misfitsIn(new BytesRef(listing), schema);
   }
 
   /** Returns at least one operation, or throws a {@link Refusal} naming line and field. */

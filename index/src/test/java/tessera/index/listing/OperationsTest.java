@@ -265,6 +265,35 @@ class OperationsTest {
     assertThat(new StoredText().of(stored, schema.field("note").orElseThrow())).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"\"300\"", "\"\"", "1.5", "[1, {\"é\": null}]", "300"})
+  void aNamedMisfitIsStoredAsIfItWereOlderThanItsField(String value) {
+    Schema next = SCHEMA.with("{\"sold\":{\"type\":\"integer\"}}");
+    String put = "\"put\":{\"id\":\"a\",\"sold\":" + value + ",\"price\":2}";
+    Listing older = ((Operation.Put) parse("{" + put + "}").getFirst()).listing().under(next);
+
+    for (String line : List.of("{%s,\"misfits\":[\"sold\"]}", "{\"misfits\":[\"sold\"],%s}")) {
+      var read = Operations.parse(line.formatted(put).getBytes(UTF_8), next).getFirst();
+      assertThat(((Operation.Put) read).listing()).isEqualTo(older);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{'put':{'id':'a','price':'x','stock':'x'},'misfits':['price']}",
+        "{'put':{'id':[],'price':'x'},'misfits':['id','price']}",
+        "{'put':{'id':'a','price':1e99999999999},'misfits':['price']}",
+        "{'put':{'id':'a'},'misfits':'price'}",
+        "{'put':{'id':'a'},'misfits':[1]}",
+        "{'patch':{'id':'a','price':'x'},'add':{'price':1},'misfits':['price']}",
+        "{'patch_where':{'id':'a'},'set':{'price':'x'},'misfits':['price']}",
+        "{'delete':{'id':'a'},'misfits':[]}"
+      })
+  void namingMisfitsExcusesNothingElse(String line) {
+    assertThatThrownBy(() -> parse(line.replace('\'', '"'))).isInstanceOf(Refusal.class);
+  }
+
   @Test
   void aMisfitComesBackAsItWasWritten() {
     String json = "{\"id\":\"a\",\"sold\":\"300\"}";
