@@ -24,4 +24,4 @@ A page of 20 such tables failed for the long size, and one of 200 for a plain wo
 - Stop after so many words, and mark only the first occurrence. A bound that spares lists of sizes leaves tables a third of their time, so larger pages still fail, and it turns a refusal into missing marks.
 - Try runs only in the blocks that give the word. [The allowance for numbers](bug-number-table-ends-primaries.md) follows a text's length, so a block need not give what the whole text does.
 
-The cure is offsets from the analysis, whose three versions have none. A smaller page passes.
+The cure is offsets from the analysis, whose three versions have none. A smaller page passes. [A later fix](bug-highlights-time-out.md) took most of the time away without them.

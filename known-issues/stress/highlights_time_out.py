@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A page of highlights on titles that are 10 kB tables of numbers takes over 10 s, so every try gets 429.
+"""A page of 1,000 hits with highlights on titles that are 10 kB tables of numbers takes over 10 s, so every try gets 429.
 
 --control leaves the tables out.
 """
@@ -17,9 +17,9 @@ def test(c):
         rows = ("%d %d %d.000' x " % tuple(dice.randrange(100, 999) for _ in range(3)) for _ in range(550))
         return SIZE + ("" if CONTROL else "".join(rows))
 
-    for batch in range(5):
+    for batch in range(50):
         c.must_write(primary, [{"put": {"id": "%d-%d" % (batch, i), "title": title()}} for i in range(20)])
-    search = {"q": "412873190x655321x12cm", "limit": 100, "highlight": ["title"], "fresh": True}
+    search = {"q": "412873190x655321x12cm", "limit": 1000, "highlight": ["title"], "fresh": True}
     answers = [c.search(primary, search) for _ in range(2)]
     return all(status == 429 for status, _ in answers), brief(answers[-1])
 

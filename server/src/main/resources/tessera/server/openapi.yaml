@@ -766,6 +766,10 @@ components:
           type: boolean
           const: true
           description: Beside a `patch` with a `version`, and no `if` or `add`. A primary of an earlier release, which would drop it if the listing is absent, refuses the batch.
+        misfits:
+          type: array
+          items: {type: string}
+          description: Beside `put` or `patch`, fields whose values are stored even if they do not fit, as an exported listing may have them. Such a value is not indexed.
         add:
           type: object
           description: Beside `patch` or `patch_where`, amounts to add to decimals, integers and numbers.
