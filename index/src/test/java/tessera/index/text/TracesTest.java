@@ -22,9 +22,10 @@ class TracesTest {
   @Test
   void noWordThatARangeGivesIsRuledOut() {
     Random random = new Random(1);
+    List<Language> languages = List.of(Language.values());
     for (int i = 0; i < 50_000; i++) {
       Analysis analysis = new Analysis(1 + random.nextInt(Analysis.VERSION), List.of());
-      Language language = Language.values()[random.nextInt(Language.values().length)];
+      Language language = languages.get(random.nextInt(languages.size()));
       String before = text(random);
       String range = text(random);
       Traces traces = new Traces(before + range + " " + text(random), analysis);
