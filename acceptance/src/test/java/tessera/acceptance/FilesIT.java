@@ -174,7 +174,9 @@ class FilesIT {
         held.add(text.replaceAll("\"cursor\":\"[^\"]+\"", "").lines().skip(1).toList());
       }
     }
-    assertThat(held.getFirst()).anyMatch(line -> line.contains("1e3"));
+    assertThat(String.join("\n", held.getFirst()))
+        .contains("\"specs.\":\"x\"", "\"specs.%s\":2".formatted("w".repeat(300)))
+        .contains("\"popularity\":1e3", "\"n\":[0.0000001,-0,12e567]");
     assertThat(held).containsOnly(held.getFirst());
   }
 

@@ -65,6 +65,7 @@ abstract class RollingUpgrade extends Upgrade {
     }
     replace(last, THIS);
     replace(first, THIS);
+    shop.assertMostCursorsWithWordsPassed();
     shop.askEverything();
     Await.until("the newest formats", UNTIL_THE_FORMATS_RISE, () -> formats().equals(newest()));
     assertNothingIsForgotten("late on the newest formats");

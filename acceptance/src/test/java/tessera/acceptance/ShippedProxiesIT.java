@@ -14,6 +14,7 @@ import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.net.SocketException;
 import java.net.URI;
 import java.net.URLEncoder;
 import java.net.http.HttpClient;
@@ -206,7 +207,7 @@ class ShippedProxiesIT {
       // This leaves it as many open connections to the nodes as it will keep.
       sendPrice(sellers, 1);
       for (Socket seller : sellers) {
-        assertThat(seller.getInputStream().read()).isEqualTo('H');
+        assertThat(seller.getInputStream().readNBytes(12)).asString().isEqualTo("HTTP/1.1 200");
       }
       proxy.signal("STOP");
       try {
@@ -220,14 +221,30 @@ class ShippedProxiesIT {
       } finally {
         proxy.signal("CONT");
       }
+      for (Socket seller : sellers) {
+        awaitHangUp(seller);
+      }
       succeed(proxy, "PUT", "/v1/listings/afterwards", "{}");
+      // What nginx passed on before it hung up may still be on its way to the primary.
       Thread.sleep(1000);
     } finally {
       for (Socket seller : sellers) {
         seller.close();
       }
     }
-    assertThat(tessera.search(Query.all().fresh().where("price", 2)).hits()).isEmpty();
+    List<String> ids = IntStream.range(0, 200).mapToObj(n -> "left" + n).toList();
+    assertThat(tessera.getAll(ids, Query.all().fresh()))
+        .map(listing -> listing.json().path("price").asInt())
+        .isEqualTo(nCopies(200, 3));
+  }
+
+  private static void awaitHangUp(Socket seller) throws IOException {
+    seller.setSoTimeout((int) PATIENCE.toMillis());
+    try {
+      seller.getInputStream().transferTo(OutputStream.nullOutputStream());
+    } catch (SocketException reset) {
+      // That is a hang-up too. A timeout is not.
+    }
   }
 
   /** nginx chooses a location by the tidied path, and passes on the one that it was sent. */

@@ -68,6 +68,8 @@ final class Shop implements AutoCloseable {
   private final Session shopper;
   private final AtomicLong batches = new AtomicLong();
   private final AtomicLong searches = new AtomicLong();
+  private final AtomicLong cursorsPassed = new AtomicLong();
+  private final AtomicLong cursorsKept = new AtomicLong();
   private final ExecutorService threads = Executors.newCachedThreadPool();
   private final List<Future<?>> running = new ArrayList<>();
   private volatile boolean open;
@@ -191,12 +193,23 @@ final class Shop implements AutoCloseable {
    */
   private Answer browse(String node) {
     ObjectNode request = nextSearch();
-    String next =
-        asksOnlyWhatBothAnswer && differsByRelease.test(request)
-            ? node
-            : Driver.anyOf(driver.nodes());
     Answer first = driver.search(node, request);
-    return first.next() == null ? first : driver.search(next, request.put("after", first.next()));
+    if (first.next() == null) {
+      return first;
+    }
+    boolean stays = asksOnlyWhatBothAnswer && differsByRelease.test(request);
+    if (asksOnlyWhatBothAnswer && !request.path("q").asString("").isBlank()) {
+      (stays ? cursorsKept : cursorsPassed).incrementAndGet();
+    }
+    return driver.search(
+        stays ? node : Driver.anyOf(driver.nodes()), request.put("after", first.next()));
+  }
+
+  /** The product itself says whose cursors the releases refuse, so it must not say that of many. */
+  void assertMostCursorsWithWordsPassed() {
+    long passed = cursorsPassed.get();
+    assertThat(passed).as("cursors with words that went to any node").isGreaterThanOrEqualTo(20);
+    assertThat(cursorsKept).as("those kept on their node").hasValueLessThanOrEqualTo(passed / 2);
   }
 
   private ObjectNode nextSearch() {

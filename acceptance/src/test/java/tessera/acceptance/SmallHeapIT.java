@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -97,7 +98,7 @@ class SmallHeapIT {
               return true;
             });
       }
-      writers.invokeAll(tasks);
+      writers.invokeAll(tasks, 3, TimeUnit.MINUTES);
 
       assertThat(cluster.nodes()).allMatch(LocalProcess::isAlive);
       assertThat(saved).hasValueGreaterThanOrEqualTo(6);

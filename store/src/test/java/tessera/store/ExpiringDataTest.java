@@ -22,6 +22,7 @@ import tessera.store.write.WriteOutcome.Saved;
 /** Served time stands still on a short disk, and yet what only expires does not keep it so. */
 class ExpiringDataTest {
   private static final int DISK_BYTES = 400 << 10;
+  private static final String PUT = "{'put':{'id':'k%d','stock':1},'version':%d}\n";
 
   private final Random random = new Random(1);
   private Rig rig;
@@ -116,10 +117,21 @@ class ExpiringDataTest {
   }
 
   @Test
-  void deletingListingsThatPatchesMadeLargeFreesTheirRoomOrAsksForAVersion() {
-    String put = "{'put':{'id':'k%d','stock':1},'version':%d}\n";
-    int listings = fill(n -> write(put.formatted(n, 1) + patch("k" + n), null));
-    assertThat(rig.store.stats().shortOfDisk()).isTrue();
+  void deletingListingsThatPatchesMadeLargeFreesTheirRoom() {
+    int listings = fillWithPatchedListings();
+
+    assertThat(write("{'delete_where':{'stock':1},'version':4}", null)).isInstanceOf(Saved.class);
+    rig.rest();
+
+    assertThat(rig.store.stats().diskBytes()).isLessThan(DISK_BYTES / 4);
+    Saved late = (Saved) write(PUT.formatted(0, 2) + PUT.formatted(listings - 1, 5), null);
+    assertThat(late.stale()).containsExactly("k0");
+    assertThat(rig.stock()).containsOnlyKeys("k" + (listings - 1));
+  }
+
+  @Test
+  void deletesWithoutAVersionKeepTheirValuesUntilTheyAreAskedForOne() {
+    int listings = fillWithPatchedListings();
 
     int deleted = fill(n -> write(Rig.delete("k" + n), null));
     assertThat(deleted).isBetween(1, listings / 2);
@@ -129,9 +141,11 @@ class ExpiringDataTest {
     assertThat(write("{'delete_where':{'stock':1},'version':4}", null)).isInstanceOf(Saved.class);
     rig.rest();
 
+    long heldBytes = deleted * 2000L;
+    assertThat(rig.store.stats().diskBytes()).isBetween(heldBytes, heldBytes + DISK_BYTES / 8);
     assertThat(rig.store.stats().diskBytes()).isLessThan(DISK_BYTES / 2);
     String last = "k" + (listings - 1);
-    Saved late = (Saved) write(put.formatted(0, 2) + put.formatted(listings - 1, 2), null);
+    Saved late = (Saved) write(PUT.formatted(0, 2) + PUT.formatted(listings - 1, 2), null);
     assertThat(late.stale()).containsExactly(last);
     assertThat(rig.stock()).containsOnlyKeys("k0");
   }
@@ -170,6 +184,12 @@ class ExpiringDataTest {
     rig.rest();
 
     assertThat(rig.store.stats().diskBytes()).isLessThan(DISK_BYTES / 2);
+  }
+
+  private int fillWithPatchedListings() {
+    int listings = fill(n -> write(PUT.formatted(n, 1) + patch("k" + n), null));
+    assertThat(rig.store.stats().shortOfDisk()).isTrue();
+    return listings;
   }
 
   /** Writes batches until rests do not help, and returns how many were saved. */

@@ -155,10 +155,13 @@ class FullDiskTest {
     assertThat(primary.stock()).containsOnlyKeys("k0");
   }
 
-  /** Patches that are made in place need their room in the log, and again in each checkpoint. */
+  /**
+   * Patches that are made in place need their room in the log, and again in each checkpoint. At
+   * three times their size, 200 of these fit, and must be taken.
+   */
   @ParameterizedTest
-  @CsvSource({"1, 600", "1, 300", "1, 120", "12, 50", "60, 10"})
-  void patchesLeaveRoomForTheirCheckpointAndSoForDeletes(int batches, int lines) {
+  @CsvSource({"1, 600, 0", "1, 300, 0", "1, 120, 120", "12, 50, 200", "60, 10, 200"})
+  void patchesLeaveRoomForTheirCheckpointAndSoForDeletes(int batches, int lines, int fitting) {
     Random random = new Random(1);
     for (int first = 0; first < 600; first += 100) {
       primary.save(puts(first, 100, 1));
@@ -167,27 +170,33 @@ class FullDiskTest {
     primary.quota.leaveFree(800 << 10);
     primary.rest();
 
+    int patched = 0;
     for (int batch = 0; batch < batches; batch++) {
       String patches =
           IntStream.range(batch * lines, (batch + 1) * lines)
               .mapToObj(n -> withNoise("patch", "k" + n, random))
               .collect(joining());
-      assertSavedOrUnavailable(primary.write(patches, null));
+      patched += savesIfThereIsRoom(patches) ? lines : 0;
     }
+    int added = 0;
     for (int n = 0; n < 10; n++) {
       String puts =
           IntStream.range(100 * n, 100 * (n + 1))
               .mapToObj(id -> withNoise("put", "p" + id, random))
               .collect(joining());
-      assertSavedOrUnavailable(primary.write(puts, null));
+      added += savesIfThereIsRoom(puts) ? 100 : 0;
     }
     primary.rest();
+    assertThat(patched).isGreaterThanOrEqualTo(fitting);
+    assertThat(patched + added).as("lines saved, of which some found no room").isBetween(200, 999);
+    assertThat(primary.store.stats().listings()).isEqualTo(600 + added);
 
     assertThat(primary.write("{\"delete_where\":{\"id\":{\"exists\":true}}}", null))
         .isInstanceOf(WriteOutcome.Saved.class);
     primary.rest();
     primary.save(put("a", 1));
     primary.save(withNoise("patch", "a", random));
+    assertThat(primary.stock()).containsOnlyKeys("a");
   }
 
   /** A write that met the end of the disk would leave its first part there. */
@@ -226,10 +235,13 @@ class FullDiskTest {
         .formatted(verb, id, HexFormat.of().formatHex(noise));
   }
 
-  private static void assertSavedOrUnavailable(WriteOutcome outcome) {
-    if (!(outcome instanceof WriteOutcome.Saved)) {
-      assertUnavailable(outcome);
+  private boolean savesIfThereIsRoom(String lines) {
+    WriteOutcome outcome = primary.write(lines, null);
+    if (outcome instanceof WriteOutcome.Saved) {
+      return true;
     }
+    assertUnavailable(outcome);
+    return false;
   }
 
   @Test

@@ -226,7 +226,7 @@ class ForcedRecoveryTest extends Scenario {
     List.of(p, s1).forEach(Machine::cutPower);
     cluster.runFor(ofSeconds(40));
 
-    cluster.await(s2.call(service -> service.forceRecovery(Set.of(p.name(), s1.name()))));
+    recoverOnlyWithout(s2, List.of(p, s1));
 
     assertRecoversWith(W);
   }
@@ -319,7 +319,7 @@ class ForcedRecoveryTest extends Scenario {
             .filter(each -> !each.isUp() && !List.of(p, s2).contains(each))
             .findAny()
             .orElseThrow();
-    cluster.await(claimant.call(service -> service.forceRecovery(Set.of(second.name()))));
+    recoverOnlyWithout(claimant, List.of(second));
 
     assertRecoversWith(W);
   }

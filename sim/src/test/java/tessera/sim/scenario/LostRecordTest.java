@@ -50,22 +50,25 @@ class LostRecordTest extends Scenario {
     LogId kept = s2.store().last();
     s2.kill();
     List.of(p, s1).forEach(Machine::wipe);
-    cluster.allowASecondHistory();
-    cluster.coordinator().loseAllToAnEarlierInit();
-    boot(p, s1);
-    for (int i = 0; i < 10; i++) {
-      cluster.save("other" + i);
-    }
+    cluster.withASecondHistory(
+        () -> {
+          cluster.coordinator().loseAllToAnEarlierInit();
+          boot(p, s1);
+          for (int i = 0; i < 10; i++) {
+            cluster.save("other" + i);
+          }
 
-    boot(s2);
-    cluster.runFor(ofSeconds(30));
-    assertThat(p.store().epochAt(p.store().committed().position())).isNotEqualTo(kept.epoch());
-    assertThat(s2.store().last()).isEqualTo(kept);
-    assertThat(s2.isServing()).isFalse();
+          boot(s2);
+          cluster.runFor(ofSeconds(30));
+          assertThat(p.store().epochAt(p.store().committed().position()))
+              .isNotEqualTo(kept.epoch());
+          assertThat(s2.store().last()).isEqualTo(kept);
+          assertThat(s2.isServing()).isFalse();
 
-    s2.kill();
-    List.of(p, s1).forEach(Machine::wipe);
-    cluster.coordinator().loseAll();
+          s2.kill();
+          List.of(p, s1).forEach(Machine::wipe);
+          cluster.coordinator().loseAll();
+        });
     boot(p, s1, s2);
     assertNobodyLeads();
     cluster.await(s2.call(Service::forceRecovery));
@@ -135,8 +138,7 @@ class LostRecordTest extends Scenario {
     boot(s1, s2);
     assertNobodyLeads();
 
-    Set<String> gone = Set.of(replicas.getFirst().name(), replicas.getLast().name());
-    cluster.await(s1.call(service -> service.forceRecovery(gone)));
+    recoverOnlyWithout(s1, replicas);
 
     assertThat(cluster.save("next").token().seq()).isGreaterThan(lost.seq());
   }

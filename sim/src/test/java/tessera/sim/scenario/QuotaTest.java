@@ -6,6 +6,8 @@ import static java.time.Duration.ofSeconds;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -18,6 +20,7 @@ import tessera.index.Refusal.Code;
 import tessera.sim.cluster.Layout;
 import tessera.sim.cluster.Machine;
 import tessera.store.Tuning;
+import tessera.store.log.Position;
 import tessera.store.write.WriteOutcome.Saved;
 
 /** A node learns of a quota only when some write meets it, and the cluster must get out then. */
@@ -28,6 +31,7 @@ class QuotaTest extends Scenario {
   private static final int DELETED_AT_ONCE = 50;
 
   private final SplittableRandom random = new SplittableRandom(1);
+  private final List<Integer> acknowledged = new ArrayList<>();
 
   enum First {
     PRIMARY,
@@ -50,23 +54,36 @@ class QuotaTest extends Scenario {
   @MethodSource("quotasAndBatches")
   void deletesMakeRoom(First first, int kibibytes, int lines, boolean restarted) {
     startUnder(first, kibibytes);
-    int listings = 0;
-    for (int refusals = 0; refusals < 3; listings += lines) {
-      int from = listings;
-      refusals += saves(lines, i -> put(from + i)) ? 0 : 1;
-    }
+    int listings = fill(lines);
     if (restarted) {
       cluster.await("all that is logged is committed or dropped", this::isSettled);
       cluster.machines().forEach(Machine::restart);
     }
 
-    for (int next = 0; next < listings; next += DELETED_AT_ONCE) {
-      int from = next;
-      saveInTheEnd(DELETED_AT_ONCE, i -> "{\"delete\":{\"id\":\"k%d\"}}".formatted(from + i));
-    }
+    assertDeletesMakeRoom(listings);
+  }
 
-    saveInTheEnd(10, this::put);
-    assertThat(cluster.primary().store().stats().listings()).as("with the first").isEqualTo(11);
+  /**
+   * Records that only the primary has must be kept now, so the cluster may wait for a larger quota:
+   * that is the known issue {@code restart-before-quota-takeover}. Nothing else excuses a wait.
+   */
+  @ParameterizedTest
+  @MethodSource("quotasAndSizes")
+  void aRestartInTheMidstLosesNothing(First first, int kibibytes, int lines) {
+    startUnder(first, kibibytes);
+    int listings = fill(lines);
+    Position last = p.store().last().position();
+    boolean fitNoStandby = first == First.STANDBYS && !hasLogged(s1, last) && !hasLogged(s2, last);
+    cluster.machines().forEach(Machine::restart);
+
+    if (fitNoStandby) {
+      cluster.runFor(ofSeconds(90));
+      List.of(s1, s2).forEach(standby -> standby.disk().setQuota(4L * (kibibytes << 10)));
+    }
+    saveInTheEnd(1, _ -> "{\"delete\":{\"id\":\"none\"}}");
+
+    assertThat(acknowledged).allMatch(id -> cluster.holds(cluster.primary(), "k" + id));
+    assertDeletesMakeRoom(listings);
   }
 
   @Test
@@ -107,17 +124,46 @@ class QuotaTest extends Scenario {
         .flatMap(first -> IntStream.of(250, 400, 700).mapToObj(size -> Arguments.of(first, size)));
   }
 
-  static Stream<Arguments> quotasAndBatches() {
+  static Stream<Arguments> quotasAndSizes() {
     return quotas()
         .map(Arguments::get)
         .flatMap(
             quota ->
                 IntStream.of(10, 100, 400, 2000)
-                    .boxed()
-                    .flatMap(
-                        lines ->
-                            Stream.of(false, true)
-                                .map(again -> Arguments.of(quota[0], quota[1], lines, again))));
+                    .mapToObj(lines -> Arguments.of(quota[0], quota[1], lines)));
+  }
+
+  static Stream<Arguments> quotasAndBatches() {
+    return quotasAndSizes()
+        .map(Arguments::get)
+        .flatMap(
+            each ->
+                Stream.of(false, true)
+                    .map(again -> Arguments.of(each[0], each[1], each[2], again)));
+  }
+
+  /** Sends batches until three have been refused, and returns how many listings it has sent. */
+  private int fill(int lines) {
+    int listings = 0;
+    for (int refusals = 0; refusals < 3; listings += lines) {
+      int from = listings;
+      if (saves(lines, i -> put(from + i))) {
+        IntStream.range(from, from + lines).forEach(acknowledged::add);
+      } else {
+        refusals++;
+      }
+    }
+    return listings;
+  }
+
+  private void assertDeletesMakeRoom(int listings) {
+    for (int next = 0; next < listings; next += DELETED_AT_ONCE) {
+      int from = next;
+      saveInTheEnd(DELETED_AT_ONCE, i -> "{\"delete\":{\"id\":\"k%d\"}}".formatted(from + i));
+    }
+
+    saveInTheEnd(10, this::put);
+    assertThat(cluster.primary().store().stats().listings()).as("with the first").isEqualTo(11);
   }
 
   private void startUnder(First first, int kibibytes) {

@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
+import static org.assertj.core.api.InstanceOfAssertFactories.STRING;
 import static tessera.sim.cluster.Cluster.carrying;
 import static tessera.sim.cluster.Cluster.sentBy;
 import static tessera.sim.cluster.Cluster.sentTo;
@@ -16,6 +18,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -272,6 +275,18 @@ abstract class Scenario implements AutoCloseable {
     assertThat(roster().members()).as("the group, without evidence").isEqualTo(group);
     assertThat(cluster.await(claimant.call(Service::cluster)).waitingFor())
         .containsExactlyInAnyOrderElementsOf(Stream.of(missing).map(Machine::name).toList());
+  }
+
+  /** A recovery is refused for just these nodes, and succeeds once they are given up. */
+  void recoverOnlyWithout(Machine asked, List<Machine> silent) {
+    List<String> names = silent.stream().map(Machine::name).sorted().toList();
+    Roster before = roster();
+    assertThatExceptionOfType(Refusal.class)
+        .isThrownBy(() -> cluster.await(asked.call(Service::forceRecovery)))
+        .extracting(Refusal::detail, STRING)
+        .startsWith(String.join(" and ", names) + " must answer");
+    assertThat(roster()).isEqualTo(before);
+    cluster.await(asked.call(service -> service.forceRecovery(Set.copyOf(names))));
   }
 
   /** Starts these nodes, and gives them time to read the record and the registry. */
