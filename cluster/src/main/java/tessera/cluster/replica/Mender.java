@@ -6,9 +6,11 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -38,6 +40,7 @@ public final class Mender implements Aside {
   private static final Duration POLL = Duration.ofMillis(500);
   private static final Duration BETWEEN_ROUNDS = Duration.ofMillis(250);
   private static final Duration LONGEST_REST = Duration.ofSeconds(4);
+  private static final Duration BETWEEN_EXAMINATIONS = Duration.ofSeconds(2);
   private static final Duration STALLED = Duration.ofSeconds(3);
   private static final Duration INVITATION = Duration.ofSeconds(3);
 
@@ -63,6 +66,7 @@ public final class Mender implements Aside {
   private final Repairs repairs;
   private final Fetcher fetcher;
   private final Pace rounds;
+  private final Pace examinations;
   private final Pace complaints;
   private @Nullable Round round;
   private Duration rest = BETWEEN_ROUNDS;
@@ -80,6 +84,7 @@ public final class Mender implements Aside {
     this.repairs = self.store().repairs();
     this.fetcher = new Fetcher(self, repairs, () -> this);
     this.rounds = new Pace(self, BETWEEN_ROUNDS);
+    this.examinations = new Pace(self, BETWEEN_EXAMINATIONS);
     this.complaints = new Pace(self, Duration.ofSeconds(10));
   }
 
@@ -160,22 +165,17 @@ public final class Mender implements Aside {
     next.pieces.forEach(
         piece -> peers.forEach(peer -> next.attempts.add(new Attempt(peer, piece))));
     round = next;
+    examinations.postpone(BETWEEN_EXAMINATIONS);
     tick();
   }
 
   private void advance(Round underWay, List<Blob> wanted) {
-    underWay.attempts.removeIf(attempt -> !wanted.contains(attempt.piece()));
+    Set<Blob> stillWanted = new HashSet<>(wanted);
+    underWay.attempts.removeIf(attempt -> !stillWanted.contains(attempt.piece()));
     Attempt attempt = underWay.attempts.peekFirst();
     if (attempt == null) {
       round = null;
-      boolean fruitless = underWay.conclusive && underWay.pieces.containsAll(wanted);
-      // Each round may fetch whole files that are damaged too.
-      rest =
-          fruitless ? Collections.min(List.of(rest.multipliedBy(2), LONGEST_REST)) : BETWEEN_ROUNDS;
-      rounds.postpone(rest);
-      if (fruitless) {
-        nobodyHasThem(underWay.opinions);
-      }
+      repairs.examineAgain(diskReads -> end(underWay, diskReads));
       return;
     }
     fetcher.want(attempt.peer(), List.of(attempt.piece()));
@@ -185,10 +185,32 @@ public final class Mender implements Aside {
     }
   }
 
+  private void end(Round ended, boolean diskReads) {
+    if (closed || repairs.isExamining()) {
+      return;
+    }
+    List<Blob> wanted = repairs.wanted();
+    boolean fruitless =
+        ended.conclusive && !wanted.isEmpty() && new HashSet<>(ended.pieces).containsAll(wanted);
+    // Each round may fetch whole files that are damaged too.
+    rest =
+        fruitless ? Collections.min(List.of(rest.multipliedBy(2), LONGEST_REST)) : BETWEEN_ROUNDS;
+    rounds.postpone(rest);
+    if (fruitless && diskReads) {
+      nobodyHasThem(ended.opinions);
+    } else if (!diskReads && complaints.isDue()) {
+      LOG.error("This node's disk cannot read what it has just written, so it waits with its log");
+    }
+  }
+
   private void tryNext() {
     fetcher.wantNothing();
     if (round != null) {
       round.attempts.pollFirst();
+    }
+    // A round for thousands of pieces, or of silent peers, is long.
+    if (!repairs.isExamining() && examinations.isDue()) {
+      repairs.examineAgain(_ -> examinations.postpone(BETWEEN_EXAMINATIONS));
     }
     tick();
   }

@@ -16,6 +16,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tessera.index.io.CorruptDataException;
@@ -67,6 +68,7 @@ public final class SimulatedDisk implements Disk {
   private boolean isQuota;
   private @Nullable String failingPrefix;
   private boolean hasFailedSync;
+  private Predicate<String> failsRead = _ -> false;
   private long operations;
   private long failAtOperation = Long.MAX_VALUE;
 
@@ -254,6 +256,11 @@ public final class SimulatedDisk implements Disk {
     Objects.requireNonNull(visible.get(name), name).spoil(offset);
   }
 
+  /** Asks this, with the file's name, whether each read fails. No byte is harmed. */
+  public void failReads(Predicate<String> fails) {
+    failsRead = fails;
+  }
+
   /** The length of a file that is there. */
   public int length(String name) {
     return Objects.requireNonNull(visible.get(name), name).content().length();
@@ -355,7 +362,8 @@ public final class SimulatedDisk implements Disk {
       if (offset + into.byteSize() > length()) {
         throw failure("a read went past the end of " + name);
       }
-      if (!inode.canRead(Math.toIntExact(offset), Math.toIntExact(offset + into.byteSize()))) {
+      if (failsRead.test(name)
+          || !inode.canRead(Math.toIntExact(offset), Math.toIntExact(offset + into.byteSize()))) {
         throw new CorruptDataException(name, "it cannot be read");
       }
       inode.content().read(Math.toIntExact(offset), into);

@@ -6,6 +6,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import tessera.index.io.CorruptDataException;
 import tessera.index.io.Unmapping;
 import tessera.store.env.Disk;
 import tessera.store.env.DiskFullException;
@@ -122,8 +123,13 @@ public final class DataFile {
     return bytes;
   }
 
+  /** Tries twice, since a recovery takes a record that it cannot read for lost. */
   void read(long offset, MemorySegment into) {
-    file.read(offset, into);
+    try {
+      file.read(offset, into);
+    } catch (CorruptDataException perhapsJustOnce) {
+      file.read(offset, into);
+    }
   }
 
   public void sync() {

@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -39,6 +40,9 @@ import tessera.store.part.Piece;
 public final class Repairs implements Blobs {
   private static final Logger LOG = LoggerFactory.getLogger(Repairs.class);
 
+  /** A disk that fails one read in five passes so many less than once in a million tries. */
+  private static final int TRIAL_READS = 64;
+
   private final Host host;
   private final Disk disk;
   private final Mendings mendings;
@@ -50,6 +54,7 @@ public final class Repairs implements Blobs {
   private final Set<String> unreadable = new HashSet<>();
   private @Nullable Copy copy;
   private boolean writing;
+  private boolean examiningAgain;
 
   private static final class Copy {
     final Piece piece;
@@ -102,9 +107,75 @@ public final class Repairs implements Blobs {
     return gap != null || !damaged.isEmpty();
   }
 
-  /** Whether {@link #wanted} may yet grow. */
+  /**
+   * Verifies the damaged pieces again, since a disk may fail reads only for a while. It {@linkplain
+   * #isExamining is examining} meanwhile.
+   *
+   * @param done told whether the disk reads what has just been written. If not, what it says of any
+   *     piece or copy shows nothing, and a new log could not be read either.
+   */
+  public void examineAgain(Consumer<Boolean> done) {
+    List<Piece> suspects = List.copyOf(damaged);
+    List<DataFile> uses = new ArrayList<>(filesOf(suspects));
+    Optional<DataFile> trial = scratchIfRoom();
+    trial.ifPresent(uses::add);
+    examiningAgain = true;
+    Consumer<Boolean> ended =
+        reads -> {
+          examiningAgain = false;
+          trial.ifPresent(host.directory()::discard);
+          done.accept(reads);
+        };
+    host.jobs()
+        .run(
+            Lane.COPY,
+            uses,
+            () ->
+                trial.map(Repairs::readsBack).orElse(true)
+                    ? Optional.of(soundAndSynced(suspects))
+                    : Optional.<List<Piece>>empty(),
+            sound -> {
+              sound.ifPresent(found -> found.forEach(damaged::remove));
+              ended.accept(sound.isPresent());
+            },
+            failure -> {
+              host.absorb(failure);
+              ended.accept(true);
+            });
+  }
+
+  private Optional<DataFile> scratchIfRoom() {
+    try {
+      return Optional.of(host.directory().createScratch());
+    } catch (DiskFullException full) {
+      host.absorb(full);
+      return Optional.empty();
+    }
+  }
+
+  /** A disk with no room for the trial is trusted. */
+  private static boolean readsBack(DataFile trial) {
+    try {
+      trial.write(0, new byte[1]);
+      IntStream.range(0, TRIAL_READS).forEach(_ -> trial.read(0, 1));
+      return true;
+    } catch (DiskFullException full) {
+      return true;
+    } catch (CorruptDataException unreadable) {
+      return false;
+    }
+  }
+
+  /** A mending that ran out of room may have left one sound only in the cache. */
+  private static List<Piece> soundAndSynced(List<Piece> pieces) {
+    List<Piece> sound = pieces.stream().filter(piece -> piece.extent().isSound()).toList();
+    filesOf(sound).forEach(DataFile::sync);
+    return sound;
+  }
+
+  /** Whether {@link #wanted} may yet change without a peer. */
   public boolean isExamining() {
-    return !examining.isEmpty();
+    return examiningAgain || !examining.isEmpty();
   }
 
   /** The damaged pieces that the store still has a use for. */
@@ -242,7 +313,8 @@ public final class Repairs implements Blobs {
               writing = false;
               dropCopy();
               if (failure instanceof CorruptDataException) {
-                LOG.warn("A peer's copy of {} is damaged too", blob.name());
+                LOG.warn(
+                    "A peer's copy of {} is damaged too, or this disk cannot read it", blob.name());
               } else {
                 host.absorb(failure);
               }

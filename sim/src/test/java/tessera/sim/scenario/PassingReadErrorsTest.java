@@ -1,0 +1,73 @@
+package tessera.sim.scenario;
+
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+import static tessera.sim.cluster.Cluster.carrying;
+
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tessera.cluster.env.Message.AskChunk;
+import tessera.sim.cluster.Machine;
+
+/** A disk may fail reads for a while, and then have every byte. */
+class PassingReadErrorsTest extends Scenario {
+  @ParameterizedTest
+  @ValueSource(doubles = {0.3, 0.6, 0.9, 1})
+  void theNodeKeepsItsLogAndGoesOn(double failing) {
+    start(3);
+    writeFor(ofSeconds(2));
+    long diskId = s1.store().diskId();
+    var random = new Random(1);
+
+    s1.disk().failReads(_ -> random.nextDouble() < failing);
+    awaitAside(s1);
+    cluster.runFor(A_WHILE);
+    s1.disk().failReads(_ -> false);
+
+    cluster.await(s1 + " is back", s1::takesPart);
+    assertThat(s1.store().diskId()).isEqualTo(diskId);
+    assertRecoversWith("batch1-0");
+  }
+
+  @Test
+  void whatCanBeReadAgainNeedsNoPeer() {
+    start(3);
+    writeFor(ofSeconds(2));
+    long diskId = s1.store().diskId();
+    drop(carrying(AskChunk.class));
+
+    s1.disk().failReads(_ -> true);
+    awaitAside(s1);
+    cluster.runFor(ofSeconds(1));
+    s1.disk().failReads(_ -> false);
+
+    assertThat(world.runUntil(s1::takesPart, A_WHILE)).isTrue();
+    assertThat(s1.store().diskId()).isEqualTo(diskId);
+  }
+
+  @Test
+  void noSingleReadThatFailsAtAStartCostsTheLog() {
+    start(3);
+    writeFor(ofSeconds(1));
+    long diskId = s1.store().diskId();
+    int[] reads = {0};
+    for (int failing = 0; failing <= reads[0]; failing++) {
+      int chosen = failing;
+      s1.kill();
+      reads[0] = 0;
+      s1.disk().failReads(_ -> reads[0]++ == chosen);
+      s1.start();
+      s1.disk().failReads(_ -> false);
+      cluster.await(s1 + " is back", s1::takesPart);
+      assertThat(s1.store().diskId()).as("after read %d failed", chosen).isEqualTo(diskId);
+    }
+    assertThat(reads[0]).isPositive();
+    assertRecoversWith("batch1-0");
+  }
+
+  private void awaitAside(Machine machine) {
+    cluster.await(machine + " meets an error", () -> !machine.takesPart());
+  }
+}
