@@ -4,6 +4,7 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tessera.sim.cluster.Cluster.carrying;
 
+import java.util.Arrays;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -45,6 +46,30 @@ class PassingReadErrorsTest extends Scenario {
 
     assertThat(world.runUntil(s1::takesPart, A_WHILE)).isTrue();
     assertThat(s1.store().diskId()).isEqualTo(diskId);
+  }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {0.5, 0.7})
+  void aCopyThatCannotBeReadBackSpoilsNoFurtherByte(double failing) {
+    start(3);
+    writeFor(ofSeconds(2));
+    cluster.runFor(A_WHILE);
+    String file = s1.store().largeBlobs().getFirst().name();
+    byte[] sound = s1.disk().bytes(file);
+    var random = new Random(1);
+    s1.disk().failReads(name -> name.startsWith("scratch-") && random.nextDouble() < failing);
+
+    for (int time = 0; time < 10; time++) {
+      s1.flipByte(file, 0);
+      awaitAside(s1);
+      cluster.await(
+          s1 + " is mended",
+          () -> {
+            int end = sound.length;
+            assertThat(Arrays.mismatch(s1.disk().bytes(file), 1, end, sound, 1, end)).isNegative();
+            return s1.takesPart();
+          });
+    }
   }
 
   @Test

@@ -28,18 +28,20 @@ record Splice(Extent piece, Extent copy) {
 
   private record Range(long from, long to) {}
 
+  /** The ranges to take from the copy, and the result's checksum up to the end of each block. */
+  private record Choice(List<Range> taken, List<Integer> checksums) {}
+
   /**
-   * Syncs the piece. Returns false, having changed nothing, if the two do not make up the right
-   * bytes.
+   * Syncs the piece. Returns false, having written no wrong byte, if the two do not make up the
+   * right ones.
    */
   boolean apply() {
-    Optional<List<Range>> wanted =
-        copy.isSound() ? Optional.of(List.of(new Range(0, piece.lengthBytes()))) : soundChoice();
-    wanted.ifPresent(this::take);
-    return wanted.isPresent();
+    Optional<Choice> whole =
+        copy.isPresent() ? ifSound(List.of(new Range(0, piece.lengthBytes()))) : Optional.empty();
+    return whole.or(this::soundChoice).map(this::take).orElse(false);
   }
 
-  private Optional<List<Range>> soundChoice() {
+  private Optional<Choice> soundChoice() {
     List<Range> differences = piece.isPresent() && copy.isPresent() ? differences() : List.of();
     if (differences.size() > MOST_DIFFERENCES) {
       return Optional.empty();
@@ -51,7 +53,9 @@ record Splice(Extent piece, Extent copy) {
                     .filter(i -> (mask >> i & 1) == 1)
                     .mapToObj(differences::get)
                     .toList())
-        .filter(choice -> checksumWith(choice) == piece.checksum())
+        .map(this::ifSound)
+        .filter(Optional::isPresent)
+        .map(Optional::get)
         .findFirst();
   }
 
@@ -80,23 +84,38 @@ record Splice(Extent piece, Extent copy) {
     return found;
   }
 
-  private int checksumWith(List<Range> taken) {
+  private Optional<Choice> ifSound(List<Range> taken) {
     CRC32C crc = new CRC32C();
+    List<Integer> checksums = new ArrayList<>();
     for (long at = 0; at < piece.lengthBytes(); at += BLOCK_BYTES) {
       crc.update(blockWith(taken, at));
+      checksums.add((int) crc.getValue());
     }
-    return (int) crc.getValue();
+    return (int) crc.getValue() == piece.checksum()
+        ? Optional.of(new Choice(taken, checksums))
+        : Optional.empty();
   }
 
-  /** Writes only the blocks that differ, or cannot be read. */
-  private void take(List<Range> taken) {
-    for (long at = 0; at < piece.lengthBytes(); at += BLOCK_BYTES) {
-      byte[] right = blockWith(taken, at);
+  /**
+   * Writes only the blocks that differ, or cannot be read. Stops at one that does not read as it
+   * did when it was verified, since a read that fails now gives zeros.
+   */
+  private boolean take(Choice choice) {
+    CRC32C crc = new CRC32C();
+    long at = 0;
+    for (int verified : choice.checksums) {
+      byte[] right = blockWith(choice.taken, at);
+      crc.update(right);
+      if ((int) crc.getValue() != verified) {
+        break;
+      }
       if (!holds(piece.offset() + at, right)) {
         piece.file().mend(piece.offset() + at, right);
       }
+      at += BLOCK_BYTES;
     }
     piece.file().sync();
+    return at >= piece.lengthBytes();
   }
 
   private boolean holds(long offset, byte[] bytes) {
