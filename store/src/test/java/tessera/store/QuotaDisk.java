@@ -22,6 +22,9 @@ final class QuotaDisk implements Disk {
 
   boolean hasInodes = true;
 
+  /** The least that was free after any write. */
+  long leastLeftBytes = Long.MAX_VALUE;
+
   /** Files of another user's. */
   final Set<String> unwritable = new HashSet<>();
 
@@ -122,6 +125,7 @@ final class QuotaDisk implements Disk {
       if (fits > 0) {
         file.write(offset, bytes.asSlice(0, fits));
         used.merge(name, offset + fits, Math::max);
+        leastLeftBytes = Math.min(leastLeftBytes, leftBytes());
       }
       if (fits < bytes.byteSize()) {
         throw new DiskFullException(name, hidden);

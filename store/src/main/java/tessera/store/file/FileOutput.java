@@ -15,6 +15,7 @@ public final class FileOutput extends OutputStream {
 
   private final DataFile file;
   private final BooleanSupplier cancelled;
+  private final Runnable beforeWrite;
   private final CRC32C crc = new CRC32C();
   private final byte[] buffer = new byte[BUFFER_BYTES];
   private int buffered;
@@ -23,8 +24,17 @@ public final class FileOutput extends OutputStream {
 
   /** A write throws {@link CancellationException} once {@code cancelled} holds. */
   public FileOutput(DataFile file, BooleanSupplier cancelled) {
+    this(file, cancelled, () -> {});
+  }
+
+  FileOutput(DataFile file, BooleanSupplier cancelled, Runnable beforeWrite) {
     this.file = file;
     this.cancelled = cancelled;
+    this.beforeWrite = beforeWrite;
+  }
+
+  public DataFile file() {
+    return file;
   }
 
   @Override
@@ -56,6 +66,7 @@ public final class FileOutput extends OutputStream {
     if (buffered == 0) {
       return;
     }
+    beforeWrite.run();
     file.write(writtenBytes, MemorySegment.ofArray(buffer).asSlice(0, buffered));
     crc.update(buffer, 0, buffered);
     writtenBytes += buffered;

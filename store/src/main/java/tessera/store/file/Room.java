@@ -1,11 +1,11 @@
 package tessera.store.file;
 
 import java.lang.foreign.MemorySegment;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
-import org.jspecify.annotations.Nullable;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.BooleanSupplier;
 import tessera.store.env.Disk;
 import tessera.store.env.DiskFullException;
 
@@ -31,7 +31,11 @@ public final class Room {
   private final Disk disk;
   private final Disk.File ballast;
   private final int marginBytes;
-  private final List<Reservation> reservations = new ArrayList<>();
+  private final List<Reservation> reservations = new CopyOnWriteArrayList<>();
+
+  /** By how much all jobs together may pass their reservations. They read it. */
+  private volatile long mostOverrunBytes;
+
   private long ballastBytes;
   private long checkpointBytes;
 
@@ -88,6 +92,7 @@ public final class Room {
       grow((int) Math.min(missingBytes, MAX_MARGIN_BYTES));
     }
     spent = ballastBytes < leastBallastBytes() || (spent && !hasRoom);
+    limitOverruns();
   }
 
   /**
@@ -288,6 +293,7 @@ public final class Room {
       return Optional.empty();
     }
     reservations.add(new Reservation(sizeBytes));
+    limitOverruns();
     return Optional.of(reservations.getLast());
   }
 
@@ -429,18 +435,33 @@ public final class Room {
     return reservations.stream().mapToLong(Reservation::unwrittenBytes).sum();
   }
 
-  /** Room for one output. What has been written of it is no longer free, and so counts no more. */
+  /** They may take half of what no job was given, so that writes and snapshots keep the rest. */
+  private void limitOverruns() {
+    long takenBytes = reservations.stream().mapToLong(Reservation::measuredOverrunBytes).sum();
+    mostOverrunBytes = (mergeableBytes() + takenBytes) / 2;
+  }
+
+  /** Room for a job's files. What has been written is no longer free, and so counts no more. */
   public final class Reservation {
     private final long sizeBytes;
+    private final List<DataFile> files = new CopyOnWriteArrayList<>();
     private long measuredBytes;
-    private @Nullable DataFile output;
 
     private Reservation(long sizeBytes) {
       this.sizeBytes = sizeBytes;
     }
 
     public void isFor(DataFile file) {
-      output = file;
+      files.add(file);
+    }
+
+    /**
+     * The same, for a file whose size could only be guessed. Its writes throw {@link
+     * DiskFullException} once the job has passed this reservation by more than can be spared.
+     */
+    public FileOutput outputTo(DataFile file, BooleanSupplier cancelled) {
+      isFor(file);
+      return new FileOutput(file, cancelled, () -> requireRoom(file));
     }
 
     /**
@@ -448,17 +469,36 @@ public final class Room {
      * that room again. Safe to repeat.
      */
     public void release() {
-      if (reservations.remove(this) && output != null) {
-        long writtenBytes = Math.max(0, output.usedBytes() - measuredBytes);
+      if (reservations.remove(this)) {
+        long writtenBytes = Math.max(0, usedBytes() - measuredBytes);
         took(writtenBytes);
         passingBytes += writtenBytes; // Either the output or its inputs will go.
+        limitOverruns();
+      }
+    }
+
+    /** A small merge is not blamed for another's overrun, or for the fixed size of a segment. */
+    private void requireRoom(DataFile file) {
+      if (overrunBytes() > leastBytes()
+          && reservations.stream().mapToLong(Reservation::overrunBytes).sum() > mostOverrunBytes) {
+        throw new DiskFullException(file.name());
       }
     }
 
     private void refresh() {
-      if (output != null) {
-        measuredBytes = output.usedBytes();
-      }
+      measuredBytes = usedBytes();
+    }
+
+    private long usedBytes() {
+      return files.stream().mapToLong(DataFile::usedBytes).sum();
+    }
+
+    private long overrunBytes() {
+      return Math.max(0, usedBytes() - sizeBytes);
+    }
+
+    private long measuredOverrunBytes() {
+      return Math.max(0, measuredBytes - sizeBytes);
     }
 
     private long unwrittenBytes() {

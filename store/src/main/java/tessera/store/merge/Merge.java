@@ -154,7 +154,8 @@ final class Merge {
       BooleanSupplier cancelled,
       Runnable done,
       Consumer<Exception> failed) {
-    DataFile file = createFile(id, room);
+    DataFile file = createFile(id);
+    room.isFor(file);
     Round round = new Round(outputId.number(), rounds.size());
     stage = Stage.CATCHING_UP;
     pursuit.beginRound(lateBytes(committed), host.jobs().nanos());
@@ -201,14 +202,21 @@ final class Merge {
       BooleanSupplier cancelled,
       Runnable done,
       Consumer<Exception> failed) {
-    DataFile file = createFile(outputId, room);
+    DataFile file = createFile(outputId);
+    FileOutput out;
+    if (rewrite.spills().isEmpty()) {
+      // Its size is known, and it may be the merge that frees a full disk.
+      room.isFor(file);
+      out = new FileOutput(file, cancelled);
+    } else {
+      out = room.outputTo(file, cancelled);
+    }
     Arena scratch = host.directory().newScratch();
     cleanups.add(() -> host.directory().free(scratch));
     run(
         Lane.MERGE,
         Stream.concat(Stream.of(file), rewrite.spills().stream()).toList(),
         () -> {
-          FileOutput out = new FileOutput(file, cancelled);
           rewrite.write(out, scratch, Long.MAX_VALUE);
           SealedFile sealed = seal(outputId, file, out);
           return new Written(sealed, rewrite.recipesOf(sealed));
@@ -250,9 +258,8 @@ final class Merge {
     cleanups.clear();
   }
 
-  private DataFile createFile(PartId id, Reservation room) {
+  private DataFile createFile(PartId id) {
     DataFile file = host.directory().create(id.name());
-    room.isFor(file);
     written.add(file);
     cleanups.add(new Lease(List.of(file))::release);
     return file;

@@ -357,7 +357,7 @@ public final class Merges {
     PartId.Kind kind = inputs.getFirst().id().kind();
     Rewrite rewrite;
     try {
-      rewrite = rewriteOf(kind, inputs.stream().map(Candidate::id).toList());
+      rewrite = rewriteOf(kind, inputs.stream().map(Candidate::id).toList(), room);
     } catch (DiskFullException full) {
       room.release();
       host.absorb(full);
@@ -370,7 +370,8 @@ public final class Merges {
     Consumer<Exception> learning =
         failure -> {
           if (failure instanceof DiskFullException && kind == PartId.Kind.SEGMENT && !closed) {
-            reindexRoom.ranOut(tail.committed(), liveBytes, merge.writtenBytes());
+            reindexRoom.ranOut(
+                tail.committed(), liveBytes, merge.writtenBytes(), rewrite.expectedSpillBytes());
           }
         };
     Consumer<Exception> failed = learning.andThen(failing(merge, room));
@@ -400,7 +401,7 @@ public final class Merges {
         || (kind == PartId.Kind.KEYS && files > 2);
   }
 
-  private Rewrite rewriteOf(PartId.Kind kind, List<PartId> ids) {
+  private Rewrite rewriteOf(PartId.Kind kind, List<PartId> ids, Reservation room) {
     Manifest committed = tail.committed();
     Predicate<Stored> isInput = part -> ids.contains(part.id());
     if (kind == PartId.Kind.VERSIONS) {
@@ -415,11 +416,11 @@ public final class Merges {
         : new SegmentRewrite(
             committed.segments().stream().filter(isInput).toList(),
             committed.schema(),
-            reindexing(committed),
+            reindexing(committed, room),
             tail::committed);
   }
 
-  private @Nullable Reindexing reindexing(Manifest committed) {
+  private @Nullable Reindexing reindexing(Manifest committed, Reservation room) {
     Schema next = committed.nextSchema();
     return next == null
         ? null
@@ -427,9 +428,8 @@ public final class Merges {
             committed.schema(),
             next,
             committed.config().formats().segment(),
-            host.directory().createScratch(),
-            host.jobs().heap(),
-            this::isCancelled);
+            room.outputTo(host.directory().createScratch(), this::isCancelled),
+            host.jobs().heap());
   }
 
   /** While a merge waits to be copied, its keys can expire and the schema can change. */

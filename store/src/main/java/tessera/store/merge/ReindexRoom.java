@@ -49,10 +49,13 @@ public final class ReindexRoom {
   /**
    * Learns from a merge that ran out of room. If it took more than it was given, so would the next,
    * and each would stop the writes.
+   *
+   * @param spillBytes what its scratch file would have come to, and so its second edition too
    */
-  void ranOut(Manifest state, long inputBytes, long writtenBytes) {
+  void ranOut(Manifest state, long inputBytes, long writtenBytes, long spillBytes) {
     if (state.nextSchema() != null && inputBytes > 0 && writtenBytes > inputBytes * factor(state)) {
-      learntFactor = Math.toIntExact(Math.ceilDiv(writtenBytes, inputBytes) + 1);
+      long neededBytes = Math.max(writtenBytes, inputBytes + 2 * spillBytes);
+      learntFactor = Math.toIntExact(Math.ceilDiv(neededBytes, inputBytes));
       outgrownBy = state.nextSchema();
     }
   }

@@ -4,7 +4,6 @@ import java.lang.foreign.Arena;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.BooleanSupplier;
 import org.apache.lucene.util.BytesRefBuilder;
 import tessera.index.listing.Listing;
 import tessera.index.memory.HeapLedger;
@@ -12,6 +11,7 @@ import tessera.index.schema.Schema;
 import tessera.index.segment.LiveSegment;
 import tessera.index.segment.Reading;
 import tessera.store.file.DataFile;
+import tessera.store.file.FileOutput;
 import tessera.store.part.StoredSegment;
 
 /**
@@ -24,17 +24,11 @@ public final class Reindexing {
   private final DataFile spill;
   private final SpilledRuns runs;
 
-  public Reindexing(
-      Schema from,
-      Schema to,
-      int format,
-      DataFile spill,
-      HeapLedger heap,
-      BooleanSupplier cancelled) {
+  public Reindexing(Schema from, Schema to, int format, FileOutput spill, HeapLedger heap) {
     this.from = from;
     this.to = to;
-    this.spill = spill;
-    this.runs = new SpilledRuns(to, format, spill, heap, cancelled);
+    this.spill = spill.file();
+    this.runs = new SpilledRuns(to, format, spill, heap);
   }
 
   Schema schema() {
@@ -43,6 +37,15 @@ public final class Reindexing {
 
   DataFile spill() {
     return spill;
+  }
+
+  /** What {@link #of} would have spilled in all, once its job has failed part-way. */
+  long expectedSpillBytes(List<StoredSegment> inputs) {
+    return runs.expectedBytes(
+        inputs.stream()
+            .filter(input -> !input.hasEdition(to))
+            .mapToLong(input -> input.live().liveCount())
+            .sum());
   }
 
   /** Segments of the next schema with just the inputs' live listings. Once, in a job. */

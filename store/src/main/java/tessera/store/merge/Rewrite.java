@@ -36,6 +36,11 @@ sealed interface Rewrite permits SegmentRewrite, Rewrite.OfKeys {
     return List.of();
   }
 
+  /** What they would have come to, once {@link #write} has failed. */
+  default long expectedSpillBytes() {
+    return 0;
+  }
+
   /** Whether this state could open the output. */
   default boolean suits(Manifest staged) {
     return true;

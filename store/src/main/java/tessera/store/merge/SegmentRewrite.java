@@ -125,6 +125,11 @@ final class SegmentRewrite implements Rewrite {
   }
 
   @Override
+  public long expectedSpillBytes() {
+    return next == null ? 0 : next.expectedSpillBytes(inputs);
+  }
+
+  @Override
   public boolean suits(Manifest staged) {
     return isOfVersions()
         || staged.schema().equals(schema)

@@ -3,7 +3,6 @@ package tessera.store.merge;
 import java.lang.foreign.Arena;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.BooleanSupplier;
 import tessera.index.listing.Listing;
 import tessera.index.memory.HeapBudget;
 import tessera.index.memory.HeapLedger;
@@ -41,14 +40,15 @@ public final class SpilledRuns implements AutoCloseable {
   private final List<Long> runEnds = new ArrayList<>();
   private final List<Document> run = new ArrayList<>();
   private long runBytes;
+  private long builtListings;
+  private long builtBytes;
 
-  public SpilledRuns(
-      Schema schema, int format, DataFile spill, HeapLedger ledger, BooleanSupplier cancelled) {
+  public SpilledRuns(Schema schema, int format, FileOutput out, HeapLedger ledger) {
     this.heap = ledger.open(LEAST_RUN_BYTES);
     this.schema = schema;
     this.format = format;
-    this.spill = spill;
-    this.out = new FileOutput(spill, cancelled);
+    this.spill = out.file();
+    this.out = out;
   }
 
   /** Throws as {@link Document#of} does. */
@@ -90,9 +90,16 @@ public final class SpilledRuns implements AutoCloseable {
     return segments;
   }
 
+  /** What the runs of so many listings would take, going by those that were built. */
+  long expectedBytes(long listings) {
+    return builtListings == 0 ? 0 : Math.ceilDiv(builtBytes, builtListings) * listings;
+  }
+
   private void endRun() {
     if (!run.isEmpty()) {
       byte[] segment = SegmentBuilder.build(run, schema, format);
+      builtListings += run.size();
+      builtBytes += segment.length;
       out.write(segment, 0, segment.length);
       runEnds.add(out.written().lengthBytes());
       run.clear();

@@ -108,13 +108,13 @@ final class Prebuild {
     }
     cleanups.add(room.get()::release);
     List<Callable<Runs>> jobs = new ArrayList<>();
-    DataFile output;
+    FileOutput output;
     try {
-      output = leased(host.directory().create(outputId.name()));
+      output = outputTo(host.directory().create(outputId.name()), room.get());
       for (BulkShare share :
           BulkShare.of(
               targets, MAX_JOBS, host.tuning(), HeldRoom.of(host.room()), base.servedMillis())) {
-        DataFile spill = leased(host.directory().createScratch());
+        FileOutput spill = outputTo(host.directory().createScratch(), room.get());
         Reindexing again =
             next == null
                 ? null
@@ -122,29 +122,26 @@ final class Prebuild {
                     base.schema(),
                     next,
                     format(),
-                    leased(host.directory().createScratch()),
-                    host.jobs().heap(),
-                    cancelled);
+                    outputTo(host.directory().createScratch(), room.get()),
+                    host.jobs().heap());
         jobs.add(() -> spill(share, spill, again));
       }
     } catch (DiskFullException full) {
       fail(full);
       return;
     }
-    room.get().isFor(output);
     host.jobs().runAll(Lane.MERGE, List.of(), jobs, runs -> join(runs, output), this::fail);
   }
 
-  private Runs spill(BulkShare share, DataFile spill, @Nullable Reindexing again) {
-    try (SpilledRuns runs =
-        new SpilledRuns(base.schema(), format(), spill, host.jobs().heap(), cancelled)) {
+  private Runs spill(BulkShare share, FileOutput spill, @Nullable Reindexing again) {
+    try (SpilledRuns runs = new SpilledRuns(base.schema(), format(), spill, host.jobs().heap())) {
       share.run(runs::add);
       List<LiveSegment> first = runs.finish(scratch);
       return new Runs(first, again == null ? List.of() : again.ofRuns(first, scratch));
     }
   }
 
-  private void join(List<Runs> ofShares, DataFile output) {
+  private void join(List<Runs> ofShares, FileOutput output) {
     Runs runs =
         new Runs(
             ofShares.stream().flatMap(each -> each.first.stream()).toList(),
@@ -156,8 +153,7 @@ final class Prebuild {
     }
   }
 
-  private Prebuilt write(Runs runs, DataFile output) throws IOException {
-    FileOutput out = new FileOutput(output, cancelled);
+  private Prebuilt write(Runs runs, FileOutput out) throws IOException {
     int size = SegmentMerger.merge(runs.first, base.schema(), format(), out, scratch).size();
     Schema next = base.nextSchema();
     if (next != null) {
@@ -167,7 +163,7 @@ final class Prebuild {
     }
     StoredSegment.writeTrailer(out, size, IntStream.empty(), PatchSet.EMPTY);
     Blob written = Part.filling(outputId, out.written()).blob();
-    SealedFile file = SealedFile.seal(output, host.directory()).expect(written);
+    SealedFile file = SealedFile.seal(out.file(), host.directory()).expect(written);
     Journals journals = Objects.requireNonNull(file.journals());
     Segment segment = Segment.open(journals.bytes(), base.schema());
     return new Prebuilt(
@@ -181,9 +177,9 @@ final class Prebuild {
     return base.config().formats().segment();
   }
 
-  private DataFile leased(DataFile file) {
+  private FileOutput outputTo(DataFile file, Room.Reservation room) {
     cleanups.add(new Lease(List.of(file))::release);
-    return file;
+    return room.outputTo(file, cancelled);
   }
 
   private void finish(@Nullable Prebuilt prebuilt) {
