@@ -10,4 +10,4 @@
 
 **Test.** `BulkDraftTest.whatABatchSetsCountsForEachListingBeforeAnythingIsWritten` got `the primary's disk is full` before. In the tester's script the batch is now refused at once, and every other request gets 200.
 
-**Cost.** The estimate does not credit the value that is replaced, nor compression, so a batch that would just have fitted may be refused. The build is still not stopped if it passes its reservation.
+**Cost.** The estimate does not credit the value that is replaced, nor compression, so a batch that would just have fitted may be refused. A build that passes its reservation all the same is [stopped](bug-reindex-fills-disk.md).
