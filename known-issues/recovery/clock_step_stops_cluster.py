@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
-"""While the coordinator is down, the one wall clock of all three nodes steps 4 s forward (libfaketime; set FAKETIME_LIB if it is not found).
-No node has paused, but writes stop for 8 s. --control: only the primary's clock steps.
+"""While the coordinator is down, the primary's wall clock steps 4 s forward (libfaketime; set FAKETIME_LIB if it is not found).
+No node has paused, but writes stop for 8 s. --control: no step.
 """
 from rig import *
 import glob
@@ -8,31 +8,27 @@ import glob
 LIB = os.environ.get("FAKETIME_LIB") or next(iter(glob.glob("/usr/lib*/*/faketime/libfaketimeMT.so.1") + glob.glob("/usr/lib*/faketime/libfaketimeMT.so.1")), None)
 
 
-def clock_of(n):
-    return "clock%d" % n if CONTROL else "clock"
-
-
 def test(rig):
     if not LIB:
         raise CannotRun("needs libfaketime")
     c = rig.cluster(coordinators=1)
 
-    def set_clock(name, seconds):
+    def set_clock(n, seconds):
         with open(c.path("draft"), "w") as f:
             f.write("+%d" % seconds)
-        os.rename(c.path("draft"), c.path(name))
+        os.rename(c.path("draft"), c.path("clock%d" % n))
 
     c.coordinators(new=True)
     c.init()
     for n in (1, 2, 3):
-        set_clock(clock_of(n), 0)
-        c.node(n, env=dict(LD_PRELOAD=LIB, FAKETIME_TIMESTAMP_FILE=c.path(clock_of(n)), FAKETIME_NO_CACHE="1",
+        set_clock(n, 0)
+        c.node(n, env=dict(LD_PRELOAD=LIB, FAKETIME_TIMESTAMP_FILE=c.path("clock%d" % n), FAKETIME_CACHE_DURATION="1",
                            FAKETIME_DONT_FAKE_MONOTONIC="1", FAKETIME_FORCE_MONOTONIC_FIX="0"))
     c.settle([1, 2, 3])
     primary = c.primary(1)
     c.kill("c1")
     time.sleep(8)
-    set_clock(clock_of(primary), 4)
+    set_clock(primary, 0 if CONTROL else 4)
     longest, end = 0, time.time() + 14
     while (start := time.time()) < end:
         write(c.http(primary), [{"put": {"id": "a", "title": "kettle"}}])

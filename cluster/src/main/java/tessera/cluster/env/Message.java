@@ -138,12 +138,7 @@ public sealed interface Message {
   /** The primary asks a standby whether it is still in the primary's epoch. */
   record Confirm(long id) implements Message {}
 
-  /**
-   * The standby's yes.
-   *
-   * @param clockNanos its elapsed clock as it answers. Earlier releases do not say.
-   */
-  record Confirmed(long id, @Nullable Long clockNanos) implements Message {}
+  record Confirmed(long id) implements Message {}
 
   /** Asks a parent for a token that names every write acknowledged before now. */
   record AskLatest(long id) implements Message {}

@@ -247,10 +247,7 @@ public final class Primary implements Post {
     switch (message) {
       case Ack _ when isListed() -> commit();
       case Ack _ -> regroup();
-      case Confirmed confirmed when standbys.counts(from) -> {
-        lapse.compareClocks(from, confirmed);
-        vouch(confirmed.id());
-      }
+      case Confirmed confirmed when standbys.counts(from) -> vouch(confirmed.id());
       case HandOver request when handover == null && standbys.counts(request.successor()) -> {
         LOG.info("Handing over to {}", request.successor().name());
         handover =

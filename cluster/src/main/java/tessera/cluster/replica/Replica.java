@@ -116,8 +116,7 @@ public final class Replica implements Post {
   public void onMessage(Member from, Message message) {
     switch (message) {
       case Pulse pulse -> onPulse(from, pulse);
-      case Confirm confirm ->
-          self.send(from, new Confirmed(confirm.id(), self.loop().elapsedNanos()));
+      case Confirm confirm -> self.send(from, new Confirmed(confirm.id()));
       case Latest latest -> parts.latest().answered(latest.id(), latest.token());
       case Invite invite -> onInvite(from, invite);
       case Succeed _ -> vigil.succeed();
