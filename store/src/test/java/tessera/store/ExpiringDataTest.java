@@ -7,6 +7,7 @@ import static tessera.store.Rig.put;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Random;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
@@ -15,6 +16,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import tessera.index.Refusal;
 import tessera.store.write.WriteOutcome;
 import tessera.store.write.WriteOutcome.Refused;
 import tessera.store.write.WriteOutcome.Saved;
@@ -61,13 +63,7 @@ class ExpiringDataTest {
 
   @Test
   void deletesWithoutAVersionDoNotFillADiskThatIsNeverShortOfListings() {
-    int deleted =
-        fill(
-            n -> {
-              String put = "{'put':{'id':'k%d'},'version':1}\n".formatted(n);
-              WriteOutcome listed = write(put + patch("k" + n), null);
-              return listed instanceof Saved ? write(Rig.delete("k" + n), null) : listed;
-            });
+    int deleted = fillWithPlainDeletes();
 
     assertThat(deleted * 2000).isBetween(DISK_BYTES / 3, DISK_BYTES * 6 / 10);
     assertThat(rig.store.stats().shortOfDisk()).isFalse();
@@ -100,6 +96,45 @@ class ExpiringDataTest {
 
     assertThat(late).isInstanceOf(Saved.class);
     assertThat(((Saved) late).stale()).containsExactly("a");
+  }
+
+  @Test
+  void norForADeleteInItsBatch() {
+    rig.save(json("{'delete':{'id':'a'},'version':5}"));
+    String refused = Rig.delete("k" + fillWithPlainDeletes());
+
+    WriteOutcome late = write(refused + "{'put':{'id':'a'},'version':2}", null);
+
+    assertThat(late).isInstanceOf(Saved.class);
+    assertThat(((Saved) late).stale()).containsExactly("a");
+  }
+
+  @Test
+  void aPatchWhosePutFollowsInItsBatchNeedsNoRoomToWait() {
+    fill(n -> write(patch("k" + n), null));
+
+    rig.save(json("{'patch':{'id':'a','stock':7},'version':2}\n{'put':{'id':'a'},'version':1}"));
+
+    assertThat(rig.stock()).containsEntry("a", 7L);
+  }
+
+  /** A feed that repeated the batch would keep its late puts back until their deletes expired. */
+  @Test
+  void noBatchIsToldToWaitForRoomWhileDeletesAge() {
+    String delete = Rig.delete("k" + fillWithPlainDeletes());
+    assertThat(rig.store.stats().shortOfDisk()).isFalse();
+
+    for (String line : List.of(patch("early"), delete)) {
+      assertThat(write(put("new", 1) + line, noise(8)))
+          .isInstanceOfSatisfying(
+              Refused.class,
+              it -> {
+                assertThat(it.code()).isEqualTo(Refusal.Code.TOO_LARGE);
+                assertThat(it.detail()).startsWith("line 2: ");
+                assertThat(it.remembered()).isTrue();
+              });
+    }
+    rig.save(put("new", 1));
   }
 
   @Test
@@ -184,6 +219,16 @@ class ExpiringDataTest {
     rig.rest();
 
     assertThat(rig.store.stats().diskBytes()).isLessThan(DISK_BYTES / 2);
+  }
+
+  /** Returns the number of the listing whose delete was refused. */
+  private int fillWithPlainDeletes() {
+    return fill(
+        n -> {
+          String put = "{'put':{'id':'k%d'},'version':1}\n".formatted(n);
+          WriteOutcome listed = write(put + patch("k" + n), null);
+          return listed instanceof Saved ? write(Rig.delete("k" + n), null) : listed;
+        });
   }
 
   private int fillWithPatchedListings() {

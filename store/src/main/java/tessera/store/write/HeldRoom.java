@@ -1,5 +1,6 @@
 package tessera.store.write;
 
+import tessera.index.Refusal;
 import tessera.store.file.Room;
 
 /**
@@ -8,11 +9,22 @@ import tessera.store.file.Room;
  * may refuse a batch, but never changes what one does.
  *
  * @param forPatchesBytes past this, no more patches wait for their puts
- * @param forDeletesBytes past this, a delete that would hold much is asked for a version
  */
-record HeldRoom(long forPatchesBytes, long forDeletesBytes) {
+record HeldRoom(long forPatchesBytes, boolean isDiskShort) {
   static HeldRoom of(Room room) {
-    long quarter = room.sharedCapacityBytes() / 4;
-    return new HeldRoom(quarter, room.takesOnlyDeletes() ? quarter : 2 * quarter);
+    return new HeldRoom(room.sharedCapacityBytes() / 4, room.takesOnlyDeletes());
+  }
+
+  /** Past this, a delete that would hold much is asked for a version. */
+  long forDeletesBytes() {
+    return isDiskShort ? forPatchesBytes : 2 * forPatchesBytes;
+  }
+
+  /**
+   * While time passes, the refusal is final. A feed that waited for the room would wait until rows
+   * expire, and its late puts would then find their deletes forgotten.
+   */
+  Refusal refusal(String detail) {
+    return (isDiskShort ? Refusal.Code.UNAVAILABLE : Refusal.Code.TOO_LARGE).because(detail);
   }
 }

@@ -1,5 +1,6 @@
 package tessera.store.write;
 
+import static java.util.stream.Collectors.toCollection;
 import static tessera.index.listing.Operation.UNVERSIONED;
 import static tessera.store.write.VersionTable.NOT_DELETED;
 
@@ -8,6 +9,7 @@ import java.io.IOException;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -159,6 +161,7 @@ final class Versioning {
     private long rowBytes;
 
     private final Batch batch;
+    private @Nullable Set<Id> putIds;
     private @Nullable Boolean hasAwaitedPut;
 
     Pending(Batch batch) {
@@ -236,9 +239,9 @@ final class Versioning {
             "line %d: the patches that wait for this listing's put would pass %d bytes"
                 .formatted(patch.line(), Operations.MAX_LISTING_BYTES));
       }
-      if (table.holdsForAbsent(heldRoom.forPatchesBytes()) && !hasAwaitedPut()) {
-        throw Refusal.Code.UNAVAILABLE.because(
-            "line %d: the listing is absent, and the disk has no room for more patches that wait for their puts; put it first, or lower --keep-deletes"
+      if (lacks(heldRoom.forPatchesBytes()) && !putIds().contains(line.id())) {
+        throw heldRoom.refusal(
+            "line %d: the listing is absent, and the disk has no room for more patches that wait for their puts; send the other lines without this one, and this one after its put"
                 .formatted(patch.line()));
       }
       write(line, now.with(next, deletedMillis));
@@ -251,9 +254,8 @@ final class Versioning {
         write(line, now.with(versions.withoutValues(), NOT_DELETED));
       } else if (!isPut && listing != null) {
         FieldVersions next = holding(versions, listing);
-        if (next.heldBytes() > SMALL_HELD_BYTES
-            && table.holdsForAbsent(heldRoom.forDeletesBytes())) {
-          throw Refusal.Code.UNAVAILABLE.because(
+        if (next.heldBytes() > SMALL_HELD_BYTES && lacks(heldRoom.forDeletesBytes())) {
+          throw heldRoom.refusal(
               "line %d: the disk has no room for the values that patches set, which this delete would keep; give it a version above %d, which frees them"
                   .formatted(line.operation().line(), next.newest()));
         }
@@ -263,19 +265,29 @@ final class Versioning {
       }
     }
 
-    /**
-     * Whether the batch has a put for which a delete or a patch is being remembered. Those age
-     * while patches are refused, so such a put must not be refused with them.
-     */
-    private boolean hasAwaitedPut() {
-      if (hasAwaitedPut == null) {
-        List<Id> ids =
+    private boolean lacks(long roomBytes) {
+      return table.holdsForAbsent(roomBytes) && !hasAwaitedPut();
+    }
+
+    private Set<Id> putIds() {
+      if (putIds == null) {
+        putIds =
             batch.lines.stream()
                 .filter(line -> line.operation() instanceof Operation.Put)
                 .map(Batch.Line::id)
-                .toList();
+                .collect(toCollection(LinkedHashSet::new));
+      }
+      return putIds;
+    }
+
+    /**
+     * Whether the batch has a put for which a delete or a patch is being remembered. Those age
+     * while other lines are refused, so such a put must not be refused with them.
+     */
+    private boolean hasAwaitedPut() {
+      if (hasAwaitedPut == null) {
         hasAwaitedPut =
-            table.find(ids).values().stream()
+            table.find(List.copyOf(putIds())).values().stream()
                 .anyMatch(found -> found.entry().deletedMillis() != NOT_DELETED);
       }
       return hasAwaitedPut;
