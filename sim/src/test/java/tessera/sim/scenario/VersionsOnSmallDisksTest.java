@@ -15,6 +15,7 @@ import tessera.index.Refusal.Code;
 import tessera.sim.probe.Reader;
 import tessera.store.read.Snapshot;
 import tessera.store.write.WriteOutcome;
+import tessera.store.write.WriteOutcome.Refused;
 import tessera.store.write.WriteOutcome.Saved;
 import tessera.verify.oracle.Json;
 import tessera.verify.oracle.Oracle;
@@ -104,6 +105,8 @@ class VersionsOnSmallDisksTest extends Scenario {
       assertThat(new Oracle.Outcome(saved.missing(), saved.stale(), saved.matched()))
           .as(lines)
           .isEqualTo(oracle.apply(body));
+    } else if (outcome instanceof Refused refused && refused.code() == Code.TOO_LARGE) {
+      assertThat(refused.detail()).contains("the disk has no room for");
     } else {
       assertThat(refusalOf(outcome)).isEqualTo(Code.UNAVAILABLE);
     }
