@@ -47,3 +47,26 @@ A fourth model read those tightenings and all later changes. Six of the seven ar
 | The printed recipe for misfits | `--fields` printed for `--misfits`, as before | The new `FilesIT.thePrintedRecipeConvertsMisfitsAndWritesNothingElse`, which runs what is printed: a patch was undone |
 | Trailing zeros in an exported price | The test of the exact scale | `ExportsTest.trailingZerosAreNoErrorOfAFloat` |
 | "Starting empty" is an error | Logged as a warning, as before | The new `LostLogTest` |
+
+## A fifth reading
+
+One model read the changes to tests from `700c94b4` on, and another, which wrote none of them, mended these. None of the stricter checks found a new fault in the product.
+
+| check | what it forgave | now |
+| --- | --- | --- |
+| `SmallHeapIT`, six saves | A starved save hung the test. | The three minutes that it first had |
+| `ExpiringDataTest`, a freed disk | Half of the disk might stay taken, where it had been a quarter. | A quarter, for deletes with a version. Plain deletes may leave just the values that they hold, and an eighth. |
+| The rolling upgrade's cursors | The product said which cursors need not pass between releases, and could have named all. | At least 20 with words go to any node, and at most a third stay. Two runs kept 6 of 87 and 10 of 69. |
+| `ShippedProxiesIT`, abandoned writes | Writes that nginx refused, or passed on after a second | The first ones must get 200, nginx must have hung up, and all 200 listings must have the newest price. It fails with kept connections. |
+| `SyncsTest` | A thread that was blocked on anything; it could also wait for ever. | It must wait for the failing sync, within a minute. It fails without the lock. |
+| `FullDiskTest`, patches | Refusing every patch and put | Those that fit must be taken, and no refused put may appear. Three cases fail if larger patches are refused. |
+| `FilesIT`, held numbers and odd names | An export that lacked all but one of them | Each must be in it. It fails without its fix. |
+| Recoveries with `--give-up` | Names that were not needed | Each is first refused for exactly those nodes. The product had come to need them, so giving them was right. |
+| `allowASecondHistory` | It ended every invariant for the rest of the scenario. | Those of one history rest until the second is wiped, and check the recovery. |
+| `QuotaTest`, the wait before a restart | It hid 7 failures among 36 restarts, all of the known `restart-before-quota-takeover`. | The 36 also run with no wait. The quota is raised only in the 12 in which both standbys lack a record, and no acknowledged listing may be lost. **The issue stays open,** so those 12 are not as strict as they were. |
+
+Three later changes were checked and left. The [simulated seller](bug-impatient-simulated-seller.md) asked for a write that must be refused, and its new patience is one that any seed can draw.
+The three tests of the bounds on held values fail without their fix. The [two weakenings of pins](bug-killed-node-loses-use.md) keep their edits and symptoms, and their old scenarios still run.
+
+**The manual.** It lacked two kinds of `q` whose cursors do not pass between releases. Four sentences excuse a behaviour that has no known issue, and were left: a write that arrives after its thread was interrupted,
+formats that rise without a stopped node of 0.1.0, an earlier release's node that writes a lost record again, and the types of key that a certificate may have.

@@ -12,4 +12,4 @@
 
 **Cost.** A feed that mixes puts with patches of absent listings can fill the disk. The time then stands still, which is safe, and the operator must act.
 
-**Left.** A feed that waits on a refused batch of patches delays its own later puts. The cluster never sees those, and they count as late as any other.
+**Left.** A feed that waits on a refused batch of patches delays its own later puts. That was [mended later](bug-refused-batch-holds-up-feed.md).
