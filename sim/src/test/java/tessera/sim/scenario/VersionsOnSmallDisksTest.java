@@ -40,31 +40,40 @@ class VersionsOnSmallDisksTest extends Scenario {
     cluster.machines().forEach(machine -> machine.disk().fill(DISK_BYTES));
     if (absentListingsTakeTheirShare) {
       fill("{'patch':{'id':'early%d','details':'%s'},'version':1}");
+      assertThat(p.store().takesOnlyDeletes()).as("held patches leave room for puts").isFalse();
     }
-    churn();
+    churn(absentListingsTakeTheirShare);
     IntStream.range(0, IDS).forEach(id -> assertThat(write(large(id))).isTrue());
 
     fill("{'put':{'id':'filler%d','details':'%s'}}");
     assertThat(p.store().stats().shortOfDisk() || s1.store().stats().shortOfDisk()).isTrue();
-    IntStream.range(0, IDS).forEach(id -> write(delete(id, id % 3 == 0 ? version() : "")));
+    for (int id = 0; id < IDS; id++) {
+      boolean hasVersion = id % 3 == 0;
+      assertThat(write(delete(id, hasVersion ? version() : "")))
+          .as("the delete of k%d on a short disk is taken", id)
+          .isEqualTo(hasVersion || !absentListingsTakeTheirShare);
+    }
 
     cluster.machines().forEach(machine -> machine.disk().makeRoom());
     cluster.runFor(ofSeconds(5));
-    churn();
+    churn(/* mayRefusePatches= */ false);
   }
 
-  private void churn() {
+  private void churn(boolean mayRefusePatches) {
     for (int step = 0; step < 150; step++) {
       int id = random.nextInt(IDS);
       String version = random.nextBoolean() ? version() : "";
-      write(
+      boolean isAbsent = oracle.get(oracle.seq(), "k" + id).isEmpty();
+      String lines =
           switch (random.nextInt(5)) {
             case 0 -> large(id);
             case 1 -> delete(id, version);
             case 2 -> "{'delete_where':{'id':'k%d'}%s}".formatted(id, version);
             case 3 -> "{'put':{'id':'k%d','details':'put'}%s}".formatted(id, version);
             default -> "{'patch':{'id':'k%d','stock':%d}%s}".formatted(id, step, version());
-          });
+          };
+      boolean mayBeRefused = mayRefusePatches && isAbsent && lines.startsWith("{'patch'");
+      assertThat(write(lines) || mayBeRefused).as("%s is taken", lines).isTrue();
     }
   }
 
