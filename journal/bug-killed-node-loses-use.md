@@ -17,3 +17,6 @@ The silence hid two weakenings, `REPORTS_DIE_WITH_RELAY` and `NEW_PRIMARY_RECLAI
 The second took three tries: even with three nodes, the old primary changes its parent just after a takeover.
 
 **Cost.** After a node dies, stalls for 300 ms or changes its parent, the pinned bytes may double for a lease, within `--max-pinned-bytes`. `Report` has one more member. A relay of an earlier release does not pass it on.
+
+**Left.** The extra lease counts from the silence, but a node that is cut off serves for `--max-lag` more. In the simulator, with a lease of 8 s, a page served 4 s into a cut by a node that never came back had expired 7 s later.
+Keeping it would let a cut-off node pin for a lease and `--max-lag`, and it is promised to pin for no more than the lease.

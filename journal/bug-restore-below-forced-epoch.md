@@ -21,6 +21,14 @@ ahead of that too, since the newest follows all that this history has issued.
 earlier epoch. Seq can then go back, and an `at` of the abandoned cluster gets `too_stale`. Starting every restore a block of epochs above the last was
 reasoned through: it puts each later cluster ahead of the clock, so a restore from a copy of the directory without the notes would land below them all, even with a right clock.
 
+## A recovery under a slow clock
+
+**Open.** A further model tester of the operator's tools ran `recover` on a node whose clock was two minutes behind the restore. Such a clock says nothing of the cluster's age, so the epoch rose by 10^10, which is 115 days.
+A restore with a right clock then began below it. An `at` of the abandoned cluster got `too_stale`, though its token got `write_lost`.
+
+The tester proposed a step of minutes if the clock is under a day behind. That was not built. A cluster whose epoch began months ahead, after a restore under a slow clock, comes within that day with a right clock and
+months of seqs issued. The small step would then repeat seqs that the recovery gave up, which is worse.
+
 ## No rule can do better
 
 A restore sees its clock and the directory, and picks a first seq from them. Take a time t, and a short step d. Restore 1 is at t, and leaves its note.
