@@ -86,6 +86,25 @@ class QuotaTest extends Scenario {
     assertDeletesMakeRoom(listings);
   }
 
+  /** Patches that are made in place are written once more, by the next checkpoint. */
+  @ParameterizedTest
+  @MethodSource("quotas")
+  void patchesLeaveRoomForTheirCheckpoint(First first, int kibibytes) {
+    startUnder(first, kibibytes);
+    int listings = kibibytes;
+    for (int next = 0; next < listings; next += 50) {
+      int from = next;
+      saveInTheEnd(50, i -> put(from + i));
+    }
+    for (int next = 0, refusals = 0; refusals < 3 && next < 20 * listings; next += 50) {
+      int from = next;
+      refusals += saves(50, i -> put((from + i) % listings)) ? 0 : 1;
+    }
+    cluster.runFor(ofSeconds(60));
+
+    assertDeletesMakeRoom(listings);
+  }
+
   @Test
   void aFileThatIsIndexedAheadAndFitsNoStandbyIsGivenUp() {
     start(Layout.of(3).with(TUNING.withBulkStepListings(8)));

@@ -87,6 +87,10 @@ public final class Room {
     long onStandbyBytes = leftOf(standbyBytes.orElse(Long.MAX_VALUE));
     withheldBytes = freeBytes - Math.clamp(onStandbyBytes, 0, freeBytes);
     long missingBytes = leastBallastBytes() + 2 * checkpointBytes - ballastBytes;
+    if (spent && freeBytes < missingBytes + leastBytes()) {
+      // Only deletes and merges can free the rest, so room for one checkpoint must do.
+      missingBytes = Math.max(leastBallastBytes(), checkpointBytes + patchBytes) - ballastBytes;
+    }
     boolean hasRoom = mayGrow && freeBytes >= missingBytes + leastBytes();
     if (hasRoom && missingBytes > 0) {
       grow((int) Math.min(missingBytes, MAX_MARGIN_BYTES));
