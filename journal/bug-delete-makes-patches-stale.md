@@ -21,3 +21,6 @@ absent listings have their quarter, and it would hold over 1 KiB. The refusal na
 `ExpiringDataTest.aDeleteWithoutAVersionLeavesVersionsAndValuesWhenAbsentListingsHaveTheirShare`. The test of the old rule asserted the bug, and was replaced by `deletingListingsThatPatchesMadeLargeFreesTheirRoomOrAsksForAVersion`. The tester's script holds.
 
 **Cost.** To free a disk that such values fill, the deletes need a version. Plain ones can leave a quarter of it and one batch's values taken until `--keep-deletes` has passed, and more if they came while it was not short.
+
+**Later.** `VersionsOnSmallDisksTest` took any refusal for right, and passed when every plain delete of a listing with versions was refused. It now says which batches may be refused, and fails then. Both forms fail with the old rule put back,
+and with no limit on what is held. The message of commit 97889881 is wrong to say that the earlier form passed with no limit.
