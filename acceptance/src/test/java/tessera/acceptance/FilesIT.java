@@ -146,6 +146,24 @@ class FilesIT {
   }
 
   @Test
+  void heldValuesThatAreLargerThanTheCommandsHeapAreExported(@TempDir Path data) throws Exception {
+    try (LocalCluster own = LocalCluster.create(data, 1, Testbed.limits(15, 300, 0));
+        NodeClient node = new NodeClient(own.nodes().getFirst().address().http())) {
+      for (int id = 0; id < 400; id++) {
+        String held =
+            "{\"patch\":{\"id\":\"k%d\",\"details\":\"%s\"},\"version\":2}"
+                .formatted(id, "x".repeat(500_000));
+        assertThat(node.write(held).code()).isEmpty();
+      }
+      Path file = directory.resolve("held.ndjson");
+
+      Launcher.tessera(0, "export", file.toString(), "--to=" + node.address());
+
+      assertThat(Files.size(file)).isGreaterThan(400 * 500_000L);
+    }
+  }
+
+  @Test
   void heldNumbersAndNamesThatAreNoAttributesImportAsTheyWere(@TempDir Path data) throws Exception {
     String batch =
         """

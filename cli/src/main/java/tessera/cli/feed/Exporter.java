@@ -71,6 +71,7 @@ public final class Exporter {
       for (Listing listing : listings) {
         run.add(listing);
         chars += listing.toString().length();
+        chars += listing.versions().map(versions -> versions.toString().length()).orElse(0);
         if (chars >= RUN_CHARS) {
           write(run, output);
           chars = 0;
