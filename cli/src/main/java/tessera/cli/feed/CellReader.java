@@ -72,18 +72,16 @@ final class CellReader {
       members.put(name, cell.substring(cell.indexOf('\'') + 1));
     } else if (nulls == null ? isMarker && (!quoted || isNumeric) : nulls.contains(text)) {
       members.putNull(name);
-    } else if (nulls == null && field != null && Cells.isError(text)) {
-      throw BadRow.value(
-          name,
-          text,
-          "is a spreadsheet's error: mend it, or to read no value, give --null '" + text + "'");
-    } else if (nulls == null
-        && field != null
-        && (isMarker || Cells.DOUBTFUL_NULLS.contains(text))) {
-      String otherwise = isNumeric ? "" : ", or else --null ''";
-      throw BadRow.value(
-          name, text, "may stand for no value: if so give --null '" + text + "'" + otherwise);
-    } else if (field != null
+    } else {
+      if (nulls == null && field != null) {
+        Cells.requireValue(text, name, field);
+      }
+      readValue(text, name, field, members);
+    }
+  }
+
+  private void readValue(String text, String name, @Nullable Field field, ObjectNode members) {
+    if (field != null
         && field.type() == FieldType.ATTRIBUTES
         && Attributes.nameIn(field).isEmpty()) {
       members.set(name, attributes(text, name));

@@ -3,6 +3,7 @@ package tessera.cli.feed;
 import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
+import tessera.index.schema.Field;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.StringNode;
@@ -87,6 +88,21 @@ final class Cells {
           : Optional.empty();
     } catch (JacksonException prose) {
       return Optional.empty();
+    }
+  }
+
+  /** Throws a {@link BadRow} if a field's text may be a fault, or stand for no value. */
+  static void requireValue(String text, String name, Field field) {
+    if (isError(text)) {
+      throw BadRow.value(
+          name,
+          text,
+          "is a spreadsheet's error: mend it, or to read no value, give --null '" + text + "'");
+    }
+    if (NULLS.contains(text) || DOUBTFUL_NULLS.contains(text)) {
+      String otherwise = field.type().isNumeric() ? "" : ", or else --null ''";
+      throw BadRow.value(
+          name, text, "may stand for no value: if so give --null '" + text + "'" + otherwise);
     }
   }
 

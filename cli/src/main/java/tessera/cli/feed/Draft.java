@@ -82,6 +82,11 @@ record Draft(
     }
   }
 
+  /** One that stays as it is while this is made into an operation, or the reverse. */
+  Draft copy() {
+    return new Draft(members.deepCopy(), partial, was, isVerbatim, misfits);
+  }
+
   /** In a put, no value is the same as none given. */
   Draft withoutNulls() {
     for (String field : partial) {

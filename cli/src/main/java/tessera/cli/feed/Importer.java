@@ -20,9 +20,18 @@ import tessera.index.schema.Schema;
 public final class Importer implements AutoCloseable {
   private static final int HOPELESS_ROWS_LISTED = 5;
 
-  /** A row with its values, if they could be read, and its operation or else its fault. */
+  /**
+   * A row with its values, if they could be read, and its operation or else its fault.
+   *
+   * @param given the values before they got their types. {@link LossCheck} passes over the rows
+   *     that seem to continue others, so both readings must judge that from the same values.
+   */
   private record Verdict(
-      long line, @Nullable Draft draft, @Nullable Operation operation, String fault) {}
+      long line,
+      @Nullable Draft given,
+      @Nullable Draft draft,
+      @Nullable Operation operation,
+      String fault) {}
 
   private final Format format;
   private final Dialect dialect;
@@ -224,15 +233,17 @@ public final class Importer implements AutoCloseable {
 
   /** A row that is skipped still has its values read, since the next may continue it. */
   private Verdict judge(Row row, Listings listings, long fromLine) {
-    Draft draft = null;
+    Draft given = null;
     try {
-      Draft given = Draft.of(row, schema, names);
-      draft = mode.patch ? given : given.withoutNulls();
+      Draft read = Draft.of(row, schema, names);
+      Draft draft = mode.patch ? read : read.withoutNulls();
+      given = mode.isGuarded() ? draft.copy() : draft;
       boolean isSkipped =
           row.line() < fromLine || (mode.noVersions && draft.members().has(Carried.DELETED));
-      return new Verdict(row.line(), draft, isSkipped ? null : listings.operation(draft), "");
+      return new Verdict(
+          row.line(), given, draft, isSkipped ? null : listings.operation(draft), "");
     } catch (BadRow fault) {
-      return new Verdict(row.line(), draft, null, String.valueOf(fault.getMessage()));
+      return new Verdict(row.line(), given, null, null, String.valueOf(fault.getMessage()));
     }
   }
 
@@ -245,7 +256,7 @@ public final class Importer implements AutoCloseable {
       Ledger ledger) {
     Draft draft = row.draft;
     try {
-      long earlierLine = draft == null ? 0 : continuations.see(row.line, draft);
+      long earlierLine = row.given == null ? 0 : continuations.see(row.line, row.given);
       if (draft != null && row.operation != null) {
         if (earlierLine > 0 && !mode.patch) {
           ledger.repeat(row.line, earlierLine, draft.id());

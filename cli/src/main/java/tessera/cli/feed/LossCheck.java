@@ -83,7 +83,7 @@ final class LossCheck {
       int number = repeats.numberOf(row.draft.id());
       // A row with versions may be too old to apply.
       if (owed.get(number) && !row.draft.members().has(Carried.VERSIONS)) {
-        listings.operation(row.draft);
+        listings.operation(row.draft.copy());
         owed.clear(number);
       }
     }

@@ -13,6 +13,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import tessera.index.schema.Attributes;
 import tessera.index.schema.Field;
 import tessera.index.schema.FieldType;
@@ -33,7 +34,7 @@ final class Names {
   private static final int MAX_REMEMBERED = 1000;
 
   private final Schema schema;
-  private final List<String> nulls;
+  private final @Nullable List<String> nulls;
   private final Map<String, String> fieldsByLooseName = new HashMap<>();
   private final Map<String, String> renamesByLooseName = new HashMap<>();
   private final Map<String, String> unmetByLooseName = new ConcurrentHashMap<>();
@@ -42,7 +43,7 @@ final class Names {
 
   Names(Schema schema, Dialect dialect) throws IOException {
     this.schema = schema;
-    this.nulls = dialect.nulls == null ? List.of() : dialect.nulls;
+    this.nulls = dialect.nulls;
     schema.fields().forEach(field -> fieldsByLooseName.put(loose(field.name()), field.name()));
     for (String rename : dialect.renames) {
       String[] pair = pair(rename, "--map", "COLUMN=FIELD");
@@ -181,9 +182,14 @@ final class Names {
     return schema.field(field).isPresent();
   }
 
+  /** Whether {@code --null} was given. */
+  boolean hasNulls() {
+    return nulls != null;
+  }
+
   /** Whether {@code --null} names it. */
   boolean isNull(String text) {
-    return !text.isBlank() && nulls.contains(text.strip());
+    return nulls != null && !text.isBlank() && nulls.contains(text.strip());
   }
 
   /** The columns that {@code --map} names, and that have not been met. */

@@ -32,6 +32,9 @@ record Numeral(String currency, Map<DecimalMark, String> readings) {
   /** The dash of {@code 19,-}. */
   private static final Pattern NO_CENTS = Pattern.compile("(?<=\\d[.,])[-–—]{1,2}");
 
+  /** The stop in {@code Rs.500} or {@code ₹.500} may be the currency's. That in $.99 is not. */
+  private static final Pattern ABBREVIATED = Pattern.compile("[\\p{L}\\p{Sc}&&[^$£€]][.,]");
+
   private static final Pattern PARTS =
       Pattern.compile(
           "(?<sign>[+-]?) *(?<before>[\\p{L}\\p{Sc}]*) *(?<late>-?)"
@@ -61,7 +64,7 @@ record Numeral(String currency, Map<DecimalMark, String> readings) {
       return Optional.empty();
     }
     String currency = (parts.group("before") + parts.group("after")).toUpperCase(Locale.ROOT);
-    if (!currency.isEmpty() && !CODES.contains(currency) && !SIGN.matcher(currency).matches()) {
+    if ((!currency.isEmpty() && !isCurrency(currency)) || ABBREVIATED.matcher(plain).find()) {
       return Optional.empty();
     }
     String sign = (parts.group("sign") + parts.group("late")).equals("-") ? "-" : "";
@@ -75,6 +78,11 @@ record Numeral(String currency, Map<DecimalMark, String> readings) {
           }
         });
     return readings.isEmpty() ? Optional.empty() : Optional.of(new Numeral(currency, readings));
+  }
+
+  /** Takes upper case. */
+  static boolean isCurrency(String text) {
+    return CODES.contains(text) || SIGN.matcher(text).matches();
   }
 
   /** With plain digits and spaces for wide ones. Raised digits, as in {@code 19⁹⁹}, stay. */

@@ -171,6 +171,17 @@ class ExportsTest {
   }
 
   @Test
+  void aDeleteWithoutAVersionRemovesNothingThoughItsFieldsAreDropped() throws IOException {
+    run.of(
+        "a.ndjson",
+        """
+        {"tessera:deleted":"a","tessera:versions":{"deleted":true,"fields":{"x":3},"held":{"x":2}}}
+        """,
+        "--map=x=");
+    assertThat(run.operations).singleElement().asString().contains("\"if\":");
+  }
+
+  @Test
   void theAdviceForAHopelessStartSkipsNoRow() throws IOException {
     String oneLine = "[" + "{\"id\":1,\"price\":\"ask\"},".repeat(1500) + "{\"id\":2}]";
     assertThatThrownBy(() -> run.of("a.json", oneLine)).hasMessageEndingWith("--from-line 1");

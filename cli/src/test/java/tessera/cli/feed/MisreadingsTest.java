@@ -55,6 +55,59 @@ class MisreadingsTest {
   }
 
   @ParameterizedTest
+  @ValueSource(strings = {"Rs.500", "kr.99", "Fr.5", "₹.50", "₨.99", "EUR,99"})
+  void theStopAfterACurrencyIsNoDecimalMark(String price) throws IOException {
+    run.of("a.tsv", "id\ttitle\tprice\na\tMug\t" + price + "\n");
+    assertThat(run.operations).isEmpty();
+    assertThat(run.said()).contains("line 2", "is not a number");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {".99", "$.99", "US$.99", "€.99", "USD .99", ".99 kr"})
+  void aPriceNeedsNoZeroBeforeItsPoint(String price) throws IOException {
+    run.of("a.tsv", "id\ttitle\tprice\na\tMug\t" + price + "\n");
+    assertThat(run.operations).singleElement().asString().contains("0.99");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"978, 250", "2, 25.00", "840, 19.99", "E, 1E2"})
+  void aCurrencyThatIsNotKnownIsNeitherDroppedNorMoreDigits(String currency, String price)
+      throws IOException {
+    run.of(
+        "a.xml",
+        "<rss><item><id>a</id><price currency='%s'>%s</price></item></rss>"
+            .formatted(currency, price));
+    assertThat(run.operations).isEmpty();
+    assertThat(run.said()).contains("line 1", "price");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"N/A", "#REF!", "NULL"})
+  void whatMayBeNoValueIsRejectedInXmlAsInATable(String text) throws IOException {
+    String feed =
+        "<rss><item><id>a</id><brand>%s</brand></item>\n<item><id>b</id><note>%<s</note></item></rss>"
+            .formatted(text);
+    run.of("a.xml", feed);
+    assertThat(run.operations).extracting(Operation::id).containsExactly("b");
+    assertThat(run.said()).contains("line 1", "--null '" + text + "'");
+
+    run.of("a.xml", feed, "--null=");
+    assertThat(run.listings().get(1).path("brand").asString()).isEqualTo(text);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"on request, 0", "3, 3"})
+  void aRowThatTheCheckPassedOverIsNotWritten(String priceAbove, long fromLine) throws IOException {
+    run.existing.put("b", "{\"id\":\"b\",\"title\":\"Toaster\"}");
+    run.fromLine = fromLine;
+    run.of(
+        "a.csv",
+        "id,title,brand,price,stock\na,Kettle,Acme,%s,5\nb,,Bolt,7,5\n".formatted(priceAbove));
+    assertThat(run.operations).isEmpty();
+    assertThat(run.said()).contains("line 3: has no title");
+  }
+
+  @ParameterizedTest
   @ValueSource(strings = {"\n", "\r\n", "\r"})
   void aMisplacedQuoteSpoilsOnlyItsLine(String ending) throws IOException {
     String table =
