@@ -64,8 +64,8 @@ public final class Versions {
     if (!isDeleted()) {
       steps.add(at(whole, Operation.put(listing).withMisfits(misfits)));
       steps.addAll(patches);
-    } else if (patches.isEmpty()) {
-      steps.add(at(whole, Operation.delete(id)));
+    } else if (patches.isEmpty() && whole >= 0) {
+      steps.add(Operation.delete(id).version(whole));
     } else if (whole > 0) {
       // A primary of an earlier release takes patches only of a listing that exists.
       steps.add(at(whole - 1, Operation.put(Map.of("id", id))));
