@@ -47,7 +47,7 @@ final class Call {
   private enum Kind {
     READ,
     WRITE,
-    ONCE_EACH
+    BRIEF
   }
 
   private record Try(
@@ -104,9 +104,9 @@ final class Call {
     return new Call(cluster, request, Kind.WRITE, timeout, left, WRITE_PATIENCE);
   }
 
-  /** A read that gives up when every node has failed once. */
-  static Call once(Cluster cluster, Request request) {
-    return new Call(cluster, request, Kind.ONCE_EACH, cluster.timeouts.read(), WRITE_PATIENCE);
+  /** A read that gives up after a few failures for each address, which may be a balancer's. */
+  static Call brief(Cluster cluster, Request request) {
+    return new Call(cluster, request, Kind.BRIEF, cluster.timeouts.read(), WRITE_PATIENCE);
   }
 
   /**
@@ -221,7 +221,7 @@ final class Call {
   private long pauseNanos() {
     int known = cluster.nodes.all().size();
     failures++;
-    if (kind == Kind.ONCE_EACH && failures == known) {
+    if (kind == Kind.BRIEF && failures >= known * TRIES_PER_BALANCER && open.isEmpty()) {
       throw new UnavailableException("could not reach the cluster", lastFailure);
     }
     boolean pause = shed || failures % Math.min(TRIES_PER_ROUND, known) == 0;
@@ -235,7 +235,7 @@ final class Call {
       throw new InterruptedException();
     }
     Set<Node> busy = busy();
-    if (kind != Kind.ONCE_EACH && cluster.nodes.isRoundOver(tried, busy)) {
+    if (cluster.nodes.isRoundOver(tried, busy)) {
       tried.retainAll(busy);
     }
     choose(tried).ifPresent(this::send);

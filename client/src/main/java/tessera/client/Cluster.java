@@ -61,7 +61,7 @@ final class Cluster implements AutoCloseable {
   /** Learns from the seeds which cluster this is and what nodes it has, and keeps that current. */
   void discover() {
     try {
-      JsonNode described = Call.once(this, Request.CLUSTER).run().json();
+      JsonNode described = Call.brief(this, Request.CLUSTER).run().json();
       described.required("nodes");
       if (transport.identity.id() == null) {
         askForToken();
@@ -91,7 +91,7 @@ final class Cluster implements AutoCloseable {
   /** A node of an earlier release names its cluster only in tokens. */
   private void askForToken() {
     try {
-      Call.once(this, TOKEN).run();
+      Call.brief(this, TOKEN).run();
     } catch (UnavailableException notServing) {
       // Only the seeds are used, until one has answered a read or a write.
     }
@@ -118,6 +118,10 @@ final class Cluster implements AutoCloseable {
 
   /** Keeps requests from the node until it passes a health check. */
   void suspect(Node node) {
+    if (!node.reached && !node.suspect) {
+      // A firewall may hide them all, and no request has time to find that out one by one.
+      nodes.all().stream().filter(other -> !other.reached).forEach(other -> other.faltered = true);
+    }
     node.suspect = true;
     node.proven = false;
     doubt();

@@ -38,7 +38,8 @@ final class Node {
   volatile boolean proven;
 
   /**
-   * Whether it has shed a read or been slow with one, so that it is worth asking if it is ready.
+   * Whether it has shed a read, been slow with one or may be hidden, so that it is worth asking if
+   * it is ready.
    */
   volatile boolean faltered;
 

@@ -107,7 +107,7 @@ final class Nodes {
 
   /** The replica with the fewest of this client's exports, which the caller counts off again. */
   synchronized Optional<Node> takeForExport(Set<Node> except) {
-    List<Node> candidates = bestTier(except);
+    List<Node> candidates = bestTier(withUnreachedIfOneFailed(except));
     Collections.shuffle(candidates);
     Optional<Node> chosen =
         candidates.stream()
@@ -116,6 +116,14 @@ final class Nodes {
                     .thenComparingInt(node -> node.exports.get()));
     chosen.ifPresent(node -> node.exports.incrementAndGet());
     return chosen;
+  }
+
+  /** The same firewall may hide them, so a sound address that has answered comes first. */
+  private Set<Node> withUnreachedIfOneFailed(Set<Node> failed) {
+    Set<Node> avoided = new HashSet<>(failed);
+    all.stream().filter(node -> !node.reached).forEach(avoided::add);
+    boolean hasBetter = lowestTier(avoided) < Node.SUSPECT_TIER;
+    return hasBetter && failed.stream().anyMatch(node -> !node.reached) ? avoided : failed;
   }
 
   /**

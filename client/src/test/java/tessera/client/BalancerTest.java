@@ -15,7 +15,10 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tessera.client.FakeCluster.Answer;
+import tools.jackson.databind.node.ObjectNode;
 
 /** Only a balancer can be reached, and one node behind it fails. */
 class BalancerTest {
@@ -53,6 +56,50 @@ class BalancerTest {
       assertThat(export.stream().map(Listing::id)).containsExactly("a");
     }
     assertThat(firewall.seen).noneMatch(request -> request.target().equals("/v1/export"));
+  }
+
+  @Test
+  void aNewClientsFirstExportDoesNotWaitForEveryListedAddress() {
+    balancer.script =
+        request -> request.target().equals("/v1/export") ? new Answer(200, WHOLE) : page(5);
+    try (Tessera tessera = balancer.client().connect();
+        ExportStream export = tessera.export(Query.all())) {
+      assertThat(export.stream().map(Listing::id)).containsExactly("a");
+    }
+    assertThat(firewall.seen.stream().filter(request -> request.target().equals("/v1/export")))
+        .hasSize(1);
+  }
+
+  @Test
+  void oneListedAddressThatNeverAnswersHasTheOthersChecked() throws InterruptedException {
+    try (Tessera tessera = balancer.client().connect()) {
+      ObjectNode many = Reply.JSON.createObjectNode();
+      for (int i = 2; i < 202; i++) {
+        String unbound = firewall.address(0).replace("127.0.0.1", "127.0.0." + i);
+        many.withArrayProperty("nodes").addObject().put("http", unbound).put("serving", true);
+      }
+      tessera.cluster.nodes.update(many);
+      List<Node> listed = tessera.cluster.nodes.all().stream().filter(node -> node.listed).toList();
+      tessera.cluster.suspect(listed.get(0));
+      for (int i = 0; i < 300 && !listed.stream().allMatch(node -> node.suspect); i++) {
+        Thread.sleep(100);
+      }
+      assertThat(listed).hasSize(200).allMatch(node -> node.suspect);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void connectingOutlastsTwoNodesThatFail(boolean hangs) {
+    var tries = new AtomicInteger();
+    balancer.intercept =
+        request ->
+            request.target().equals("/v1/cluster") && tries.getAndIncrement() < 2
+                ? hangs ? hang() : problem(503, "unavailable")
+                : null;
+    try (Tessera tessera = balancer.client().connect()) {
+      assertThat(tessera.cluster.nodes.all()).hasSize(FakeCluster.NODES + 1);
+    }
   }
 
   @Test

@@ -53,6 +53,10 @@ final class FakeCluster implements AutoCloseable {
   final List<String> asked = new CopyOnWriteArrayList<>();
 
   volatile Script script = request -> page(1);
+
+  /** Comes first for a request of whatever kind, unless it gives null. */
+  volatile Script intercept = request -> null;
+
   volatile int unready = -1;
 
   /** Whether health checks and the like get no answer. */
@@ -168,6 +172,10 @@ final class FakeCluster implements AutoCloseable {
 
   private Answer answer(Seen request) throws InterruptedException {
     asked.add(request.target);
+    Answer intercepted = intercept.answer(request);
+    if (intercepted != null) {
+      return intercepted;
+    }
     if (silent && (request.target.startsWith("/health") || request.target.equals("/v1/cluster"))) {
       Thread.sleep(Long.MAX_VALUE);
     }
