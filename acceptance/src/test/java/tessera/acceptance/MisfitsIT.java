@@ -57,6 +57,7 @@ class MisfitsIT {
                 Operation.patch("versioned" + i, values).version(2),
                 Operation.patch("held" + i, values).version(2)));
       }
+      from.put(Map.of("id", "None", "title", "#REF!", "brand", "N/A"));
       addFields(source);
       for (String format : List.of("ndjson", "json", "csv")) {
         Path file = directory.resolve("all." + format);
@@ -73,7 +74,7 @@ class MisfitsIT {
           Query all = Query.all().withVersions().withDeleted();
           assertThat(lines(to, all))
               .as(format)
-              .hasSize(3 * VALUES.size())
+              .hasSize(3 * VALUES.size() + 1)
               .isEqualTo(lines(from, all));
           for (String field : TYPES.keySet()) {
             for (Query some :

@@ -26,7 +26,7 @@ import tools.jackson.databind.node.StringNode;
 /** The options by which a search or an export chooses its listings, fields and snapshot. */
 final class Selection {
   private static final Pattern CONDITION =
-      Pattern.compile("(?s)\\s*([^<>=\\s]+)\\s*([<>]=?|=)(.*)");
+      Pattern.compile("(?s)\\s*([^<>=\\s][^<>=]*?)\\s*([<>]=?|=)(.*)");
   private static final Pattern FOREIGN_OPERATOR = Pattern.compile("[^<>=]*(!=|==|<>)");
   private static final Map<String, String> BOUNDS =
       Map.of("<", "lt", "<=", "lte", ">", "gt", ">=", "gte");

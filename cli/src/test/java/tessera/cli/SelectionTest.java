@@ -1,7 +1,9 @@
 package tessera.cli;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import picocli.CommandLine;
@@ -19,5 +21,13 @@ class SelectionTest {
     Selection selection = CommandLine.populateCommand(new Selection(), option);
     Schema schema = Schema.listings().with("{\"specs\": {\"type\": \"attributes\"}}");
     assertThatThrownBy(() -> selection.query("", schema)).hasMessageContaining(advice);
+  }
+
+  @Test
+  void anAttributesNameMayHaveSpaces() {
+    var selection = new Selection();
+    selection.filters.add(" specs.screen size = M");
+    Schema schema = Schema.listings().with("{\"specs\": {\"type\": \"attributes\"}}");
+    assertThat(selection.query("", schema).toString()).contains("\"specs.screen size\":[\"M\"]");
   }
 }

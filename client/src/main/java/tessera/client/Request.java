@@ -7,6 +7,7 @@ import java.net.URLEncoder;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** One of the API's requests, for whichever node. */
@@ -15,6 +16,8 @@ record Request(String method, String target, Map<String, String> headers, byte[]
   private static final String NDJSON = "application/x-ndjson";
   private static final List<String> CHANGED =
       List.of("/v1/writes", "/v1/listings", "/v1/config/", "/v1/cluster/");
+
+  private static final Pattern HALF_PAIR = Pattern.compile("\\p{Cs}");
 
   static final Request CLUSTER = get("/v1/cluster");
   static final Request LIVE = get("/health/live");
@@ -25,8 +28,7 @@ record Request(String method, String target, Map<String, String> headers, byte[]
   }
 
   static Request json(String method, String target, String json) {
-    var request =
-        new Request(method, target, Map.of(CONTENT_TYPE, "application/json"), json.getBytes(UTF_8));
+    var request = new Request(method, target, Map.of(CONTENT_TYPE, "application/json"), utf8(json));
     return json.isEmpty() ? request.safeBehindProxies("bodies") : request;
   }
 
@@ -81,6 +83,14 @@ record Request(String method, String target, Map<String, String> headers, byte[]
             ? Map.of(CONTENT_TYPE, NDJSON)
             : Map.of(CONTENT_TYPE, NDJSON, "Idempotency-Key", idempotencyKey);
     return new Request("POST", "/v1/writes", headers, ndjson);
+  }
+
+  /** Half of a surrogate pair has no UTF-8, and would become a "?". So it is escaped. */
+  private static byte[] utf8(String json) {
+    return HALF_PAIR
+        .matcher(json)
+        .replaceAll(half -> "\\\\u" + Integer.toHexString(half.group().charAt(0)))
+        .getBytes(UTF_8);
   }
 
   private static String encode(String text) {

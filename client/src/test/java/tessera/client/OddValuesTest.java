@@ -48,6 +48,12 @@ class OddValuesTest {
   }
 
   @Test
+  void halfACharacterInABodyIsSentAsItIs() {
+    Request request = Request.search(Query.all().where("id", "😀a\uD83D").toString());
+    assertThat(Reply.JSON.readTree(request.body()).toString()).contains("😀a\uD83D");
+  }
+
+  @Test
   void changesThatJacksonCannotSeeAreRefused() {
     assertThatIllegalArgumentException().isThrownBy(() -> Operation.patch("a", new Hidden()));
   }

@@ -95,6 +95,18 @@ class MisreadingsTest {
     assertThat(run.listings().get(1).path("brand").asString()).isEqualTo(text);
   }
 
+  @Test
+  void whatMayBeNoValueIsRejectedInJsonUnlessAnExportVouches() throws IOException {
+    run.of(
+        "a.ndjson",
+        """
+        {"id":"a","brand":"N/A"}
+        {"id":"b","brand":"N/A","tessera:verbatim":true}
+        """);
+    assertThat(run.operations).extracting(Operation::id).containsExactly("b");
+    assertThat(run.said()).contains("line 1", "--null 'N/A'");
+  }
+
   @ParameterizedTest
   @CsvSource({"on request, 0", "3, 3"})
   void aRowThatTheCheckPassedOverIsNotWritten(String priceAbove, long fromLine) throws IOException {

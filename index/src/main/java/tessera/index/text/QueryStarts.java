@@ -10,7 +10,7 @@ final class QueryStarts {
   /** "10,0" is on the way to 10,000 as well as to 10,05, and "1,250,0" may be a list or not. */
   private static final Pattern HALF_GROUPED =
       Pattern.compile(
-          "(?<![\\w.,])[1-9]\\d{0,2}([.,])(?:\\d{3}\\1){0,5}(?:\\d{1,3}$|\\d{3}(?=[.,]$))");
+          "(?:(?<![\\w.,])|(?<=\\dx))[1-9]\\d{0,2}([.,])(?:\\d{3}\\1){0,5}(?:\\d{1,3}$|\\d{3}(?=[.,]$))");
 
   /** "3/1" is on the way to 3/16. */
   private static final Pattern HALF_FRACTION = Pattern.compile("(?<![\\w.,])\\d\\d?/\\d$");
@@ -29,7 +29,10 @@ final class QueryStarts {
     String typed = Folding.keepingAccents(query.written);
     Matcher number = HALF_GROUPED.matcher(typed);
     if (number.find()) {
-      all.add(number.group(), number.group().replace(number.group(1), ""));
+      String sides = sidesBefore(typed, number.start());
+      all.add(
+          sides + number.group(),
+          query.analysis.fold(sides) + number.group().replace(number.group(1), ""));
     }
     Matcher fraction = HALF_FRACTION.matcher(typed);
     if (fraction.find()) {
@@ -38,6 +41,28 @@ final class QueryStarts {
     all.addJoins();
     all.addSize();
     return all.starts;
+  }
+
+  /** The "1,000x" of "1,000x2,0", which is of one word with the number. Else empty. */
+  private static String sidesBefore(String typed, int number) {
+    if (!Ascii.isDigitAt(typed, number - 2) || !isTimes(typed.charAt(number - 1))) {
+      return "";
+    }
+    int start = number;
+    while (start > 0 && (isTimes(typed.charAt(start - 1)) || isInWord(typed, start - 1))) {
+      start--;
+    }
+    return typed.substring(start, number);
+  }
+
+  private static boolean isTimes(char c) {
+    return c == 'x' || c == '×';
+  }
+
+  private static boolean isInWord(String typed, int at) {
+    return Ascii.isDigitAt(typed, at)
+        || Ascii.isLetter(typed.charAt(at))
+        || (".,".indexOf(typed.charAt(at)) >= 0 && Ascii.isDigitAt(typed, at - 1));
   }
 
   /** The last letter of a run of Thai, or the like, may yet get its marks. */
