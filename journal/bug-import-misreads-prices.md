@@ -1,0 +1,13 @@
+# `Rs.500` was stored as 0.50, and `N/A` as a value
+
+**Found by** a tester of the clients, a model.
+
+| how it showed | cause | fix |
+| --- | --- | --- |
+| `Rs.500` and `kr.99` became 0.5 and 0.99. | The abbreviation's stop was taken for a decimal mark. | A mark that touches a currency's letters or sign rejects the row, except after `$`, `£` and `€`. |
+| `<price currency="978">250</price>` became 250978. | Any attribute was added to the number's text, or dropped if the text held it. | An attribute that names no known currency rejects the row. |
+| `N/A` and `#REF!` in XML or JSON replaced real values. | Only tables had the check that the manual promises. | Every format has it. An export marks such a listing as verbatim, so it still imports. |
+
+**Tests.** Four in `MisreadingsTest`, which failed before, and a listing in `MisfitsIT` for the export. The tester's scripts hold.
+
+**Cost.** An earlier release's JSON export with such a text needs `--null ''`. An element of a list is not checked, as it is not in a table.
