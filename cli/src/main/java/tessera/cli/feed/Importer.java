@@ -21,7 +21,7 @@ public final class Importer implements AutoCloseable {
   private static final int HOPELESS_ROWS_LISTED = 5;
 
   /**
-   * A row with its values, if they could be read, and its operation or else its fault.
+   * A row with its values, if they could be read, and its operation's parts or else its fault.
    *
    * @param given the values before they got their types. {@link LossCheck} passes over the rows
    *     that seem to continue others, so both readings must judge that from the same values.
@@ -30,7 +30,7 @@ public final class Importer implements AutoCloseable {
       long line,
       @Nullable Draft given,
       @Nullable Draft draft,
-      @Nullable Operation operation,
+      @Nullable List<Operation> parts,
       String fault) {}
 
   private final Format format;
@@ -108,10 +108,7 @@ public final class Importer implements AutoCloseable {
               requireHope(verdicts, ledger);
             }
             attributes.startChunk(
-                verdicts.stream()
-                    .filter(row -> row.operation != null)
-                    .map(Verdict::draft)
-                    .toList());
+                verdicts.stream().filter(row -> row.parts != null).map(Verdict::draft).toList());
             for (Verdict row : verdicts) {
               String fault = deliver(row, continuations, attributes, writer, ledger);
               if (!fault.isEmpty() && row.line >= fromLine) {
@@ -257,12 +254,14 @@ public final class Importer implements AutoCloseable {
     Draft draft = row.draft;
     try {
       long earlierLine = row.given == null ? 0 : continuations.see(row.line, row.given);
-      if (draft != null && row.operation != null) {
+      if (draft != null && row.parts != null) {
         if (earlierLine > 0 && !mode.patch) {
           ledger.repeat(row.line, earlierLine, draft.id());
         }
         CompletableFuture<Written> outcome =
-            writer.apply(draft.partial().isEmpty() ? row.operation : attributes.complete(draft));
+            draft.partial().isEmpty()
+                ? RestoreParts.write(row.parts, writer)
+                : writer.apply(attributes.complete(draft));
         attributes.sent(draft, outcome);
         ledger.sent(row.line, draft.id(), mode.patch, outcome);
       }
