@@ -157,6 +157,9 @@ public final class Coordination {
             learnAndPass(ours, done);
           } else if (ours.get().record().roster().isLost()) {
             restoreIfNewest(ours.get(), done);
+          } else if (ours.get().record().mayStandInForALostOne()) {
+            // What this node knows may be old, so it does what this release's init would have done.
+            compareAndSet(ours.get(), Roster.LOST, _ -> done.accept(Optional.empty()));
           } else {
             restore(ours.get(), known, done);
           }

@@ -34,7 +34,6 @@ import tessera.cluster.post.Parts;
 import tessera.cluster.post.Post;
 import tessera.cluster.ship.Subscription;
 import tessera.store.Blob;
-import tessera.store.Formats;
 import tessera.store.Store;
 import tessera.store.log.Epoch;
 import tessera.store.log.Jump;
@@ -114,13 +113,9 @@ public final class Claimant implements Post {
             });
   }
 
-  /**
-   * An earlier release's {@code init} writes a new cluster's record in place of a lost one too. Two
-   * histories that both began with epoch 1 would give their records the same ids.
-   */
+  /** Two histories that both began with epoch 1 would give their records the same ids. */
   private static Roster claimAfter(ClusterRecord record, Self self) {
-    return record.roster().equals(Roster.INITIAL)
-            && record.config().formats().log() <= Formats.SECOND_LOG
+    return record.mayStandInForALostOne()
         ? Roster.begunApartBy(self.member())
         : record.roster().claimedBy(self.member());
   }

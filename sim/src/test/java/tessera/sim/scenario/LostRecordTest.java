@@ -76,7 +76,7 @@ class LostRecordTest extends Scenario {
   }
 
   @Test
-  void nodesWithDataGoOnAfterAnEarlierInit() {
+  void nodesWithDataTakeAnEarlierInitForThisReleases() {
     start(3);
     cluster.save(W);
     cluster.awaitHealthy();
@@ -87,7 +87,32 @@ class LostRecordTest extends Scenario {
     boot(s2);
     cluster.runFor(A_WHILE);
     boot(p, s1);
+    assertNobodyLeads();
 
+    cluster.await(p.call(Service::forceRecovery));
+    assertRecoversWith(W);
+  }
+
+  @Test
+  void aStaleNodeDoesNotWriteItsRecordOverThatOfAnEarlierInit() {
+    start(4);
+    Machine stale = p;
+    Machine newest = r;
+    List<Machine> successors = List.of(s1, s2);
+    stale.kill();
+    cluster.awaitPrimaryOtherThan(stale);
+    cluster.save(W);
+    cluster.runFor(ofSeconds(1));
+    newest.kill();
+    successors.forEach(Machine::wipe);
+    cluster.coordinator().loseAllToAnEarlierInit();
+
+    boot(stale);
+    successors.forEach(this::boot);
+    assertNobodyLeads();
+
+    boot(newest);
+    cluster.await(newest.call(Service::forceRecovery));
     assertRecoversWith(W);
   }
 
