@@ -99,18 +99,14 @@ final class Cells {
           text,
           "is a spreadsheet's error: mend it, or to read no value, give --null '" + text + "'");
     }
-    if (isDoubtful(text)) {
+    if (NULLS.contains(text) || DOUBTFUL_NULLS.contains(text)) {
       String otherwise = field.type().isNumeric() ? "" : ", or else --null ''";
       throw BadRow.value(
           name, text, "may stand for no value: if so give --null '" + text + "'" + otherwise);
     }
   }
 
-  static boolean isDoubtful(String text) {
-    return NULLS.contains(text) || DOUBTFUL_NULLS.contains(text) || isError(text);
-  }
-
-  private static boolean isError(String text) {
+  static boolean isError(String text) {
     return text.startsWith("#") && ERROR.matcher(text).matches();
   }
 
@@ -163,6 +159,8 @@ final class Cells {
         || looksLikeList(unguarded)
         || ((unguarded.endsWith("}") || unguarded.endsWith("]"))
             && readTyped(unguarded).isContainer())
-        || isDoubtful(unguarded);
+        || NULLS.contains(unguarded)
+        || DOUBTFUL_NULLS.contains(unguarded)
+        || isError(unguarded);
   }
 }

@@ -98,11 +98,6 @@ public final class Lines {
       parser.nextToken();
       for (String name = parser.nextName(); name != null; name = parser.nextName()) {
         JsonToken value = parser.nextToken();
-        if (names.isIndexed(name)
-            && value == JsonToken.VALUE_STRING
-            && Cells.isDoubtful(parser.getString())) {
-          return true;
-        }
         if (!names.isIndexed(name) && !Carried.isCarried(name)) {
           if (!names.fieldOf(name).equals(name) || isUnderAttributes(name)) {
             return true;

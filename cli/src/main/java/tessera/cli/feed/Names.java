@@ -102,23 +102,11 @@ final class Names {
       if (!dropped && members.replace(field, value) != null) {
         throw new BadRow("has two members for the field " + field + ": drop one with --map NAME=");
       }
-      if (nulls == null && !isVerbatim && value.isString()) {
-        requireValue(value.asString(), field);
-      }
     }
     if (!misfits.isEmpty()) {
       misfits.stream().map(this::exactFieldOf).forEach(members.putArray(Carried.MISFITS)::add);
     }
     return members;
-  }
-
-  private void requireValue(String text, String name) {
-    if (Cells.isDoubtful(text)) {
-      schema
-          .field(name)
-          .or(() -> Attributes.resolve(name, schema))
-          .ifPresent(field -> Cells.requireValue(text, name, field));
-    }
   }
 
   /** Case, spaces, {@code _} and {@code -} do not count. An unknown name stands for itself. */
@@ -192,6 +180,11 @@ final class Names {
 
   boolean isIndexed(String field) {
     return schema.field(field).isPresent();
+  }
+
+  /** Whether {@code --null} was given. */
+  boolean hasNulls() {
+    return nulls != null;
   }
 
   /** Whether {@code --null} names it. */

@@ -17,6 +17,7 @@ import javax.xml.stream.XMLStreamConstants;
 import javax.xml.stream.XMLStreamException;
 import javax.xml.stream.XMLStreamReader;
 import tessera.index.Json;
+import tessera.index.schema.Attributes;
 import tessera.index.schema.Schema;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
@@ -86,7 +87,7 @@ final class XmlRows implements Rows {
           rowChars = 0;
           int line = xml.getLocation().getLineNumber();
           JsonNode item = element(xml, 0);
-          sink.accept(new Row(line, rowChars, () -> names.byField(item)));
+          sink.accept(new Row(line, rowChars, () -> members(item)));
         }
       }
     } catch (XMLStreamException e) {
@@ -98,6 +99,21 @@ final class XmlRows implements Rows {
     if (!hasRows) {
       throw new IOException("the file has no <item> or <entry>: only RSS and Atom feeds are read");
     }
+  }
+
+  /** XML has no null of its own, so its text is as doubtful as a table's. */
+  private ObjectNode members(JsonNode item) {
+    ObjectNode members = names.byField(item);
+    if (!names.hasNulls()) {
+      members.forEachEntry(
+          (name, value) ->
+              schema
+                  .field(name)
+                  .or(() -> Attributes.resolve(name, schema))
+                  .filter(_ -> value.isString())
+                  .ifPresent(field -> Cells.requireValue(value.asString(), name, field)));
+    }
+    return members;
   }
 
   /** Its text, or if it has none, its attributes and the elements in it. */

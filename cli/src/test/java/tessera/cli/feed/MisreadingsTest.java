@@ -96,15 +96,10 @@ class MisreadingsTest {
   }
 
   @Test
-  void whatMayBeNoValueIsRejectedInJsonUnlessAnExportVouches() throws IOException {
-    run.of(
-        "a.ndjson",
-        """
-        {"id":"a","brand":"N/A"}
-        {"id":"b","brand":"N/A","tessera:verbatim":true}
-        """);
-    assertThat(run.operations).extracting(Operation::id).containsExactly("b");
-    assertThat(run.said()).contains("line 1", "--null 'N/A'");
+  void aStringOfJsonIsTextWhateverItSays() throws IOException {
+    run.of("a.ndjson", "{\"id\":\"a\",\"brand\":\"None\"}\n");
+
+    assertThat(run.listings().getFirst().path("brand").asString()).isEqualTo("None");
   }
 
   @ParameterizedTest
