@@ -8,6 +8,6 @@
 | `<price currency="978">250</price>` became 250978. | Any attribute was added to the number's text, or dropped if the text held it. | An attribute that names no known currency rejects the row. |
 | `N/A` and `#REF!` in XML or JSON replaced real values. | Only tables had the check that the manual promises. | XML has it too. It was built for JSON as well and undone: JSON has a null, and an earlier release's export with the brand `None` no longer imported whole. The manual now says that JSON's strings are text. |
 
-**Tests.** Four in `MisreadingsTest`, which failed before, and a listing in `MisfitsIT` for the export. The tester's scripts hold.
+**Tests.** Three in `MisreadingsTest`, which failed before, and a listing in `MisfitsIT` for the export. The tester's scripts hold.
 
-**Cost.** An earlier release's JSON export with such a text needs `--null ''`. An element of a list is not checked, as it is not in a table.
+**Cost.** An XML feed with such a text needs `--null`. An element of a list is not checked, as it is not in a table.
