@@ -13,4 +13,4 @@
 **Cost.** For that time the ballast covers one checkpoint, where it covered two.
 
 **What may be left.** In one of the tester's rounds, under quotas, only 1 MiB was free, the ballast was empty and the next checkpoint needed about 2 MB. By arithmetic this fix does not get out of that state. Until a quota has been met, the room for the patches since the last checkpoint
-is only counted, and not held in the ballast. Eight tries to reach that state on purpose, with large patches and then puts, all ended with deletes taken, so there is no script for it. Growing the ballast before each record of patches should prevent it. That was not tried: it would add writes on every node, with or without a quota.
+is only counted, and not held in the ballast. Eight tries to reach that state on purpose, with large patches and then puts, all ended with deletes taken, so its test, as `spent-ballast-under-quota`, is the tester's script, which has not shown it since. Growing the ballast before each record of patches should prevent it. That was not tried: it would add writes on every node, with or without a quota.
