@@ -12,6 +12,10 @@ A change was searchable in 746 ms at the 99th percentile, and in 2.6 s at worst.
 
 Over the last 24 minutes the primary had 5.9 to 8.2 GB of anonymous memory with no trend, 1,160 to 1,730 descriptors, 254 to 417 files and 6.3 to 12 GB of disk.
 
+## Simulation
+
+Seeds 0 to 19,999 passed on `c2a8421c`. On `92e31f92` one had failed, [through a fault of the test](bug-impatient-simulated-seller.md).
+
 ## Many nodes
 
 A failover of 12.8 s, a restart that chose no primary and wrong answers to unknown words did not show with 104 nodes of `92e31f92` on that machine. They were recorded at 286 and 1,000, which one machine cannot hold.
