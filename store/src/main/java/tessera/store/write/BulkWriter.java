@@ -313,7 +313,8 @@ final class BulkWriter {
         },
         () -> {
           if (queue.remove(voice) || awaitingBuild.remove(voice)) {
-            refuse(voice, UNAVAILABLE.because("the batch's client has stopped waiting for it"));
+            end(voice);
+            answers.turnAway(voice.request, "the batch's client has stopped waiting for it");
           }
           answered(requester);
         });

@@ -54,6 +54,7 @@ public final class EpochWriter implements Writer {
   private final Reconfigurer reconfigurer;
   private final Rereading rereading;
   private final StalledKeys stalledKeys = new StalledKeys();
+  private final AwaitedRepeats repeats = new AwaitedRepeats();
   private boolean forcingReclaims;
   private boolean lastWasBulk;
   private Phase phase = Phase.WAITING;
@@ -71,7 +72,7 @@ public final class EpochWriter implements Writer {
     this.kept = kept;
     this.blobs = blobs;
     this.servedMillis = tail.staged().servedMillis();
-    this.answers = new Answers(host, tail, clusterId);
+    this.answers = new Answers(host, tail, clusterId, repeats);
     this.flusher =
         new Flusher(host, tail, answers, () -> servedMillis, this::logged, this::advance);
     this.merges = new Merges(host, tail, blobs, this::advance);
@@ -106,7 +107,7 @@ public final class EpochWriter implements Writer {
       answers.refuseInvalid(
           request, Formats.needsSecondRelease("delete_where, patch_where, add or if"));
     } else if (phase == Phase.WAITING) {
-      answers.refuse(request, UNAVAILABLE, "the primary is still taking over");
+      answers.turnAway(request, "the primary is still taking over");
     } else if (host.room().takesOnlyDeletes() && !batch.onlyDeletes()) {
       answers.refuse(
           request,
@@ -250,6 +251,7 @@ public final class EpochWriter implements Writer {
   public void close() {
     if (phase != Phase.CLOSED) {
       phase = Phase.CLOSED;
+      repeats.close();
       flusher.refuseAll("the primary has changed");
       bulk.close();
       rereading.close();
@@ -316,16 +318,18 @@ public final class EpochWriter implements Writer {
 
   /**
    * Served time is counted in ticks, and only while writes can commit. So neither a pause nor a
-   * lost standby nor a jump of the clock ages a key or a delete, and a full disk ages only keys. A
-   * delete is dated before it is logged, so a slow flush or draft stops the time too.
+   * lost standby nor a jump of the clock ages a key or a delete, and a full disk ages only keys. So
+   * does a batch that waits for room on any disk. A delete is dated before it is logged, so a slow
+   * flush or draft stops the time too.
    */
   private void tick() {
     if (phase == Phase.CLOSED) {
       return;
     }
     if (phase == Phase.SERVING && reachable && (committedSinceTick || tail.isCommitted())) {
-      if (host.room().takesOnlyDeletes()) {
+      if (host.room().takesOnlyDeletes() || repeats.any()) {
         stalledKeys.age(tail.staged(), TICK);
+        repeats.pass(TICK);
       } else if (!merges.isBehind() && betweenFlushesSinceTick) {
         servedMillis = Math.min(servedMillis + TICK.toMillis(), bulk.latestMillis());
       }

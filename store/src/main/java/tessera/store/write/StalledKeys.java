@@ -14,8 +14,8 @@ import tessera.store.manifest.Manifest;
 import tessera.store.part.PartId;
 
 /**
- * Ages keys while a short disk stops served time. A repeat is answered then too, so they have been
- * of use all along, and they may be what fills the disk.
+ * Ages keys while a lack of room stops served time. A repeat is answered then too, so they have
+ * been of use all along, and they may be what fills the disk.
  */
 final class StalledKeys {
   private Map<PartId, Duration> ages = Map.of();

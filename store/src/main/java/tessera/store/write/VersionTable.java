@@ -36,6 +36,9 @@ final class VersionTable {
   private static final int ENOUGH_SWEPT_ROWS = 4096;
   private static final int ENOUGH_SWEPT_MOMENTS = 256;
 
+  /** A moment lasts while served time stands still, and so may have any number of deletes. */
+  private static final int MOST_SWEPT_OF_A_MOMENT = 65_536;
+
   /** An id's versions, and where the manifest has its row. */
   record Entry(int segment, int position, FieldVersions versions, long deletedMillis) {
     static final Entry NONE = new Entry(IdFinder.NOWHERE, 0, FieldVersions.NONE, NOT_DELETED);
@@ -58,7 +61,7 @@ final class VersionTable {
    */
   record Found(Entry entry, int unreadBytes) {}
 
-  /** The rows of the deletes up to a moment, which have expired. */
+  /** The rows of the deletes up to a moment, and perhaps some of the next. All have expired. */
   record Expired(long deletedMillis, List<Entry> entries) {}
 
   private final List<LiveSegment> segments;
@@ -101,10 +104,7 @@ final class VersionTable {
         });
   }
 
-  /**
-   * The earliest deletes after {@code sweptMillis}, if they have expired. Served time moves in
-   * ticks, and the deletes of one tick are few enough for one commit.
-   */
+  /** The earliest deletes after {@code sweptMillis}, if they have expired. */
   Expired nextExpired(long sweptMillis) {
     return Reading.of(segments, readers -> nextMoments(sweptMillis, readers));
   }
@@ -133,11 +133,11 @@ final class VersionTable {
     long millis = sweptMillis;
     for (int i = 0; i < ENOUGH_SWEPT_MOMENTS && entries.size() < ENOUGH_SWEPT_ROWS; i++) {
       Expired next = nextMoment(millis, readers);
+      entries.addAll(next.entries);
       if (next.deletedMillis == millis) {
         break;
       }
       millis = next.deletedMillis;
-      entries.addAll(next.entries);
     }
     return new Expired(millis, entries);
   }
@@ -182,7 +182,9 @@ final class VersionTable {
       LiveSegment live = readers.get(index);
       int end = firstAtOrBefore(sweptMillis, live.segment());
       for (int at = firstAtOrBefore(next.getAsLong(), live.segment()); at < end; at++) {
-        if (live.isLive(at)) {
+        if (entries.size() == MOST_SWEPT_OF_A_MOMENT) {
+          return new Expired(sweptMillis, entries);
+        } else if (live.isLive(at)) {
           entries.add(forgotten(index, at));
         }
       }
