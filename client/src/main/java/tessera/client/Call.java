@@ -299,7 +299,7 @@ final class Call {
     }
     var refusal = new RefusedException(node.address, reply);
     mayHaveTakenEffect |= refusal.leavesOutcomeOpen();
-    if (refusal.isFinal()) {
+    if (cluster.takesAsFinal(node, refusal)) {
       sample(done);
       throw refusal;
     }

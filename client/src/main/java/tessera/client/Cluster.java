@@ -88,6 +88,30 @@ final class Cluster implements AutoCloseable {
     return origin != Origin.FOREIGN;
   }
 
+  /**
+   * Whether the refusal settles its request. It names no cluster, and a listed address may lead to
+   * any program. So one that has not shown whose it is must do that now, or is kept away from.
+   */
+  boolean takesAsFinal(Node node, RefusedException refusal) {
+    if (!refusal.isFinal()) {
+      return false;
+    }
+    if (nodes.isSeed(node)
+        || (node.proven && !refusal.isUnread())
+        || showsItIsOwn(node, Request.STATUS)
+        || showsItIsOwn(node, TOKEN)) {
+      return true;
+    }
+    suspect(node);
+    node.reached = false;
+    return false;
+  }
+
+  private boolean showsItIsOwn(Node node, Request request) {
+    Reply reply = ask(node, request).exceptionally(silence -> null).join();
+    return reply != null && admits(node, reply) && transport.identity.of(reply) == Origin.OWN;
+  }
+
   /** A node of an earlier release names its cluster only in tokens. */
   private void askForToken() {
     try {

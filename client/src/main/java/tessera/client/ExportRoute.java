@@ -76,7 +76,7 @@ final class ExportRoute {
 
   /** Returns if another try is worth making. */
   private void survive(Node node, Exception failure) {
-    if (failure instanceof RefusedException refusal && refusal.isFinal()) {
+    if (failure instanceof RefusedException refusal && cluster.takesAsFinal(node, refusal)) {
       throw refusal;
     }
     if (failure instanceof InterruptedIOException) {

@@ -84,7 +84,7 @@ public final class NodeClient implements AutoCloseable {
   }
 
   public Reply status() throws IOException {
-    return call(Request.get("/v1/status"));
+    return call(Request.STATUS);
   }
 
   public Reply cluster() throws IOException {

@@ -31,6 +31,10 @@ final class Nodes {
     return all;
   }
 
+  boolean isSeed(Node node) {
+    return seeds.contains(node.address);
+  }
+
   /**
    * Takes in an answer to {@code /v1/cluster}. A node that is cut off may list too few, so one that
    * it leaves out is forgotten only after failing.

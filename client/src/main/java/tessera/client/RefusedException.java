@@ -60,6 +60,11 @@ public final class RefusedException extends TesseraException {
     return status < 500 && status != 429 && !problem.path("retryable").asBoolean(false);
   }
 
+  /** Whether no node has read the request: it met another program, or a node that wants TLS. */
+  boolean isUnread() {
+    return code().isEmpty() || detail().endsWith("speaks only https://");
+  }
+
   /** Of the statuses from 500, only a node's own 503 says that a write was not applied. */
   boolean leavesOutcomeOpen() {
     return status >= 500 && (status != 503 || code().isEmpty());

@@ -20,6 +20,7 @@ record Request(String method, String target, Map<String, String> headers, byte[]
   private static final Pattern HALF_PAIR = Pattern.compile("\\p{Cs}");
 
   static final Request CLUSTER = get("/v1/cluster");
+  static final Request STATUS = get("/v1/status");
   static final Request LIVE = get("/health/live");
   static final Request READY = get("/health/ready");
 

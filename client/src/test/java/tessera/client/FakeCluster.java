@@ -192,6 +192,9 @@ final class FakeCluster implements AutoCloseable {
     if (request.target.equals("/health/ready")) {
       return request.node == unready ? problem(503, "lagging") : new Answer(200, "{}");
     }
+    if (request.target.equals("/v1/status")) {
+      return new Answer(200, id == null ? "{}" : "{\"cluster_id\":\"" + id + "\"}");
+    }
     if (request.target.equals("/v1/cluster")) {
       String nodes =
           IntStream.range(0, NODES)

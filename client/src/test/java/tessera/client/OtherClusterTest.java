@@ -2,20 +2,26 @@ package tessera.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static tessera.client.FakeCluster.problem;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Base64;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tessera.client.FakeCluster.Answer;
 import tessera.client.FakeCluster.Script;
 
 class OtherClusterTest {
+  private static final String USE_TLS =
+      "{\"code\":\"invalid_request\",\"detail\":\"this node speaks only https://\"}";
+
   @AutoClose FakeCluster own;
   @AutoClose FakeCluster other;
 
@@ -47,6 +53,60 @@ class OtherClusterTest {
     try (Tessera tessera = own.client().connect();
         ExportStream export = tessera.export(Query.all())) {
       assertThat(export.snapshot()).isEqualTo(1);
+    }
+  }
+
+  /** As a web server does, a node that wants TLS, or one of an earlier release. */
+  @ParameterizedTest
+  @CsvSource({"404,", "404,not_found", "400,invalid_request", "401,unauthenticated"})
+  void aStrangersRefusalAtAListedAddressSettlesNothing(int status, String code) {
+    other.intercept =
+        request -> code == null ? new Answer(status, "<html>") : problem(status, code);
+    own.listedAt = other::address;
+    try (Tessera tessera = own.client().connect()) {
+      assertThat(tessera.search(Query.all()).snapshot()).isEqualTo(1);
+    }
+    try (Tessera tessera = own.client().connect();
+        ExportStream export = tessera.export(Query.all())) {
+      assertThat(export.snapshot()).isEqualTo(1);
+    }
+    try (Tessera tessera = own.client().connect()) {
+      var refused = new AtomicBoolean();
+      own.intercept =
+          request ->
+              request.target().equals("/v1/writes") && !refused.getAndSet(true)
+                  ? problem(503, "unavailable")
+                  : null;
+      assertThat(tessera.delete("a").seq()).isEqualTo(1);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"<html>", USE_TLS})
+  void norDoesItWhereTheStrangerHasTakenThePrimarysAddressUnnoticed(String body) {
+    try (Tessera tessera = Tessera.connect(own.address(1))) {
+      while (own.seen.isEmpty() || own.last().node() != 0) {
+        assertThat(tessera.delete("a").seq()).isEqualTo(1);
+      }
+      own.intercept = request -> request.node() == 0 ? new Answer(400, body) : null;
+      assertThat(tessera.delete("a").seq()).isEqualTo(1);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1", "''"})
+  void theRefusalOfAListedNodeOfItsOwnIsFinalAtOnce(String id) {
+    own.id = id.isEmpty() ? null : id;
+    own.listedAt = node -> own.address(1 + node % 2);
+    own.script =
+        request ->
+            request.body().contains("kettle")
+                ? problem(400, "invalid_request")
+                : answersOf(1).answer(request);
+    try (Tessera tessera = own.client().connect()) {
+      assertThatThrownBy(() -> tessera.search(Query.of("kettle")))
+          .isInstanceOf(RefusedException.class);
+      assertThat(own.seen).filteredOn(request -> request.body().contains("kettle")).hasSize(1);
     }
   }
 
