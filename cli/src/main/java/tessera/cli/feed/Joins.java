@@ -62,10 +62,15 @@ final class Joins {
       }
     }
     long names = found.size();
+    boolean hasAnId = hasDigitIn(cells, idColumn) && !found.contains(Names.ID);
     // A file that lacks its last line break joins the next one's header to its last row.
     return names >= 2
-        && (2 * names > cells.stream().filter(cell -> !cell.isBlank()).count()
+        && ((!hasAnId && 2 * names > cells.stream().filter(cell -> !cell.isBlank()).count())
             || cells.size() >= header.columns().size() + names);
+  }
+
+  private static boolean hasDigitIn(List<String> cells, int column) {
+    return column < cells.size() && cells.get(column).chars().anyMatch(Character::isDigit);
   }
 
   private boolean hasIdsName(List<String> cells) {

@@ -82,6 +82,18 @@ class AmbiguitiesTest {
   }
 
   @Test
+  void aRowWhoseIdHasADigitIsNoHeaderThoughItsValuesAreSpeltLikeFields() throws IOException {
+    run.of("a.csv", "id,status,shipped_by\np49,paused,warehouse\np50,stock,brand\n");
+    assertThat(run.operations).extracting(Operation::id).containsExactly("p49", "p50");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"line1,brand,id", "b2,Cup,Acmeid,brand,title"})
+  void aDigitInItsFirstCellDoesNotHideAHeader(String header) {
+    aSecondHeaderWithOtherColumnsRefusesTheFile(header);
+  }
+
+  @Test
   void aStrayQuoteIsFoundInRowsThatEndWithASeparator() {
     String table = "id,title,price\nq1,\"Big,100,\nq2,Monitor 24\",200,\nq3,Cable,5,\n";
     assertThatThrownBy(() -> run.of("a.csv", table)).hasMessageContaining("mark on line 2");
