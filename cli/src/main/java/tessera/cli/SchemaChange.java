@@ -34,6 +34,10 @@ final class SchemaChange {
       JsonNode config;
       try {
         config = target.ask(NodeClient::config);
+        if (isMade.test(config.path("schema")) || (seen && !isPending(config, isMade))) {
+          // A node that lags may show an earlier schema, which can be like the one asked for.
+          config = target.ask(NodeClient::freshConfig);
+        }
       } catch (IOException | Failure failure) {
         silence = Failure.describe(failure) + "; the cluster goes on changing its schema";
         continue;
@@ -43,7 +47,7 @@ final class SchemaChange {
       }
       silence =
           "the schema is no longer being changed so: someone has cancelled it, or the primary has given it up and logged why";
-      if (isUnderWay(config) && isMade.test(nextSchema(config))) {
+      if (isPending(config, isMade)) {
         seen = true;
         seenNanos = System.nanoTime();
         if (seenNanos - shownNanos >= REPORT.toNanos()) {
@@ -55,6 +59,10 @@ final class SchemaChange {
       }
     }
     throw new Failure(silence);
+  }
+
+  private static boolean isPending(JsonNode config, Predicate<JsonNode> isMade) {
+    return isUnderWay(config) && isMade.test(nextSchema(config));
   }
 
   static boolean isUnderWay(JsonNode config) {

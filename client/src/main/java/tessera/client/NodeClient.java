@@ -129,6 +129,11 @@ public final class NodeClient implements AutoCloseable {
     return send("GET", "/v1/config", "");
   }
 
+  /** The same, with every change that was acknowledged before now. It waits up to 5 s for them. */
+  public Reply freshConfig() throws IOException {
+    return send("GET", "/v1/config?fresh=true&wait_ms=5000", "");
+  }
+
   /**
    * Changes the cluster's limits. The JSON has those of the members of {@code limits} that change.
    */

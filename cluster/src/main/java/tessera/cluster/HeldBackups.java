@@ -26,7 +26,7 @@ final class HeldBackups {
   private static final Duration IDLE_LIMIT = Duration.ofMinutes(1);
   private static final Duration WATCH_INTERVAL = Duration.ofMillis(250);
   private static final ReadTerms FRESH =
-      new ReadTerms(List.of(), OptionalLong.empty(), true, Duration.ofSeconds(5));
+      new ReadTerms(List.of(), OptionalLong.empty(), true, Duration.ofSeconds(5)).withChanges();
 
   private record Held(Backup backup, long usedAt) {}
 

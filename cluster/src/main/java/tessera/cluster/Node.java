@@ -196,7 +196,10 @@ public final class Node implements Network.Listener, AutoCloseable {
       case Count count -> census.onCount(from, count);
       case Counted counted -> census.onCounted(from, counted);
       case AskLatest ask ->
-          parts.latest().find(token -> self.send(from, new Latest(ask.id(), token)));
+          parts
+              .latest()
+              .find(
+                  found -> self.send(from, new Latest(ask.id(), found.token(), found.committed())));
       case Forward write -> intake.take(from.name(), write, reply -> self.send(from, reply));
       case Reconfigure request -> intake.take(request, reply -> self.send(from, reply));
       case Message.Wanted answer -> intake.onWanted(answer);

@@ -13,10 +13,26 @@ import tessera.store.Token;
  * @param at exactly this snapshot, or else the newest
  * @param fresh the node must first have every write acknowledged before now
  * @param patience how long to wait for those before {@code too_stale}
+ * @param wholeLog with {@code fresh}: also what was committed without a seq, such as new limits
  */
-public record ReadTerms(List<Token> tokens, OptionalLong at, boolean fresh, Duration patience) {
+public record ReadTerms(
+    List<Token> tokens, OptionalLong at, boolean fresh, Duration patience, boolean wholeLog) {
   public static final ReadTerms NEWEST =
       new ReadTerms(List.of(), OptionalLong.empty(), false, Duration.ZERO);
+
+  public ReadTerms(List<Token> tokens, OptionalLong at, boolean fresh, Duration patience) {
+    this(tokens, at, fresh, patience, /* wholeLog= */ false);
+  }
+
+  /**
+   * The terms for a reader of the configuration. A token cannot name a change that takes no seq, so
+   * a read that waits for anything waits for all that has been committed.
+   */
+  public ReadTerms withChanges() {
+    return at.isEmpty() && (fresh || !tokens.isEmpty())
+        ? new ReadTerms(tokens, at, /* fresh= */ true, patience, /* wholeLog= */ true)
+        : this;
+  }
 
   /** The same terms, once a token is known that names every write before the read. */
   ReadTerms freshAsOf(Token latest) {

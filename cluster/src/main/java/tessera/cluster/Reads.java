@@ -14,6 +14,7 @@ import tessera.index.Refusal;
 import tessera.index.Refusal.Code;
 import tessera.store.Token;
 import tessera.store.log.Epoch;
+import tessera.store.log.Position;
 import tessera.store.read.Snapshot;
 import tessera.store.read.Snapshots;
 
@@ -162,6 +163,7 @@ final class Reads {
   private final class Waiter {
     private final CompletableFuture<Snapshot> result = new CompletableFuture<>();
     private ReadTerms terms;
+    private Position awaited = Position.START;
     private long dueNanos;
     private long number;
 
@@ -193,8 +195,11 @@ final class Reads {
       setTimer();
       if (terms.fresh()) {
         latest.find(
-            token -> {
-              terms = terms.freshAsOf(token);
+            found -> {
+              if (terms.wholeLog() && found.committed() != null) {
+                awaited = found.committed();
+              }
+              terms = terms.freshAsOf(found.token());
               attempt();
             });
       } else {
@@ -202,7 +207,7 @@ final class Reads {
       }
       Epoch reached = self.store().committed().epoch();
       if (waiters.contains(this) && hasTokenAfter(reached)) {
-        latest.find(this::refuseIfOfAnotherHistory);
+        latest.find(found -> refuseIfOfAnotherHistory(found.token()));
       }
     }
 
@@ -219,7 +224,7 @@ final class Reads {
 
     void attempt() {
       try {
-        if (!terms.fresh() && waiters.contains(this) && hasReached(terms) && !isClosing(terms)) {
+        if (!terms.fresh() && waiters.contains(this) && hasAllAwaited() && !isClosing(terms)) {
           requireServing(terms);
           Snapshot snapshot = pin(terms);
           waiters.remove(this);
@@ -230,6 +235,10 @@ final class Reads {
       } catch (Refusal refusal) {
         refuse(refusal);
       }
+    }
+
+    private boolean hasAllAwaited() {
+      return hasReached(terms) && !awaited.isAfter(self.store().committed().position());
     }
 
     private void timeOut() {

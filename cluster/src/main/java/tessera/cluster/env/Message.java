@@ -143,7 +143,10 @@ public sealed interface Message {
   /** Asks a parent for a token that names every write acknowledged before now. */
   record AskLatest(long id) implements Message {}
 
-  record Latest(long id, Token token) implements Message {}
+  /**
+   * @param committed the end of the primary's committed log; absent from an earlier release
+   */
+  record Latest(long id, Token token, @Nullable Position committed) implements Message {}
 
   /** Tells a sender that its epoch is over. The envelope says the rest. */
   record Outdated() implements Message {}

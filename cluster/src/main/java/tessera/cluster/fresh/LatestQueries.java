@@ -5,8 +5,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import tessera.cluster.env.Message.Latest;
 import tessera.cluster.env.Self;
-import tessera.store.Token;
 
 /**
  * Finds a token that names every write acknowledged so far, for {@code fresh} reads here and below.
@@ -21,8 +21,8 @@ public final class LatestQueries {
 
   private final Self self;
   private final LongConsumer ask;
-  private List<Consumer<Token>> asked = List.of();
-  private List<Consumer<Token>> next = new ArrayList<>();
+  private List<Consumer<Latest>> asked = List.of();
+  private List<Consumer<Latest>> next = new ArrayList<>();
   private long firstId;
   private long lastId;
   private long askedAt;
@@ -33,18 +33,18 @@ public final class LatestQueries {
   }
 
   /** May never call back, so the caller needs a deadline of its own. */
-  public void find(Consumer<Token> done) {
+  public void find(Consumer<Latest> done) {
     if (next.size() < MOST_WAITING) {
       next.add(done);
     }
     askNext();
   }
 
-  public void answered(long answerId, Token token) {
-    if (firstId <= answerId && answerId <= lastId) {
-      List<Consumer<Token>> served = asked;
+  public void answered(Latest answer) {
+    if (firstId <= answer.id() && answer.id() <= lastId) {
+      List<Consumer<Latest>> served = asked;
       asked = List.of();
-      served.forEach(done -> done.accept(token));
+      served.forEach(done -> done.accept(answer));
       askNext();
     }
   }

@@ -336,7 +336,9 @@ public final class Primary implements Post {
       confirmedAt = self.now();
       try (Snapshot newest = store.snapshots().newest()) {
         parts.freshness().vouched(new Vouch(newest.token(), ageNanos.getAsLong()));
-        parts.latest().answered(id, newest.token());
+        parts
+            .latest()
+            .answered(new Message.Latest(id, newest.token(), store.committed().position()));
       }
     }
   }

@@ -117,7 +117,7 @@ public final class Replica implements Post {
     switch (message) {
       case Pulse pulse -> onPulse(from, pulse);
       case Confirm confirm -> self.send(from, new Confirmed(confirm.id()));
-      case Latest latest -> parts.latest().answered(latest.id(), latest.token());
+      case Latest latest -> parts.latest().answered(latest);
       case Invite invite -> onInvite(from, invite);
       case Succeed _ -> vigil.succeed();
       default -> {

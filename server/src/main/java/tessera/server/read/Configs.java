@@ -1,6 +1,7 @@
 package tessera.server.read;
 
 import java.util.function.BiConsumer;
+import java.util.function.UnaryOperator;
 import tessera.cluster.ReadTerms;
 import tessera.cluster.Service;
 import tessera.index.Json;
@@ -25,21 +26,23 @@ public final class Configs {
   }
 
   public void get(Exchange exchange) {
-    answer(exchange, Configs::describe);
+    answer(exchange, ReadTerms::withChanges, Configs::describe);
   }
 
   public void synonyms(Exchange exchange) {
     answer(
         exchange,
+        UnaryOperator.identity(),
         (read, json) -> {
           SynonymRules rules = read.config().synonyms();
           json.put("since", rules.since()).putRawValue("synonyms", new RawValue(rules.json()));
         });
   }
 
-  private void answer(Exchange exchange, BiConsumer<Read, ObjectNode> members) {
+  private void answer(
+      Exchange exchange, UnaryOperator<ReadTerms> widen, BiConsumer<Read, ObjectNode> members) {
     Arguments arguments = Arguments.of(exchange);
-    ReadTerms terms = Terms.take(arguments, null, /* newest= */ false);
+    ReadTerms terms = widen.apply(Terms.take(arguments, null, /* newest= */ false));
     arguments.refuseRest();
     Read.start(
         service,

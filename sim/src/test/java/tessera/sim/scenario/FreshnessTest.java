@@ -28,8 +28,10 @@ import tessera.index.Refusal.Code;
 import tessera.sim.cluster.Machine;
 import tessera.sim.world.SimulatedNetwork;
 import tessera.sim.world.SimulatedNetwork.Packet;
+import tessera.store.ConfigChange;
 import tessera.store.Token;
 import tessera.store.read.Snapshot;
+import tessera.store.write.WriteOutcome;
 
 /** A node serves only while it can show, by its own clock, that it is within the lag limit. */
 class FreshnessTest extends Scenario {
@@ -256,6 +258,46 @@ class FreshnessTest extends Scenario {
         .as("a fresh read without the last write")
         .isInstanceOfSatisfying(
             Refusal.class, refusal -> assertThat(refusal.code()).isEqualTo(Code.TOO_STALE));
+  }
+
+  @Test
+  void aBackupHasAChangeOfTheLimitsThatNoBatchHasFollowed() {
+    start(6);
+    Machine leaf = leaf();
+    var behind = hold(logTo(leaf));
+    keepDeletesFor(ofSeconds(77));
+    var backup = leaf.call(node -> node.backups().start());
+    cluster.runFor(ofMillis(300));
+    assertThat(backup).as("a backup without the change").isNotDone();
+
+    behind.lift();
+    cluster.await(backup);
+    assertThat(leaf.store().config().orElseThrow().limits().keepDeletes()).isEqualTo(ofSeconds(77));
+  }
+
+  @Test
+  void onlyAReaderOfTheConfigurationWaitsForAChangeThatTakesNoSeq() {
+    start(4);
+    Token w = cluster.save(W).token();
+    cluster.runFor(ofMillis(300));
+    var behind = hold(logTo(r));
+    keepDeletesFor(ofSeconds(77));
+
+    assertThat(refusalOf(r, FRESH)).isEmpty();
+    assertThat(refusalOf(r, ReadTerms.NEWEST.withChanges())).isEmpty();
+    assertThat(refusalOf(r, after(w).withChanges())).contains(Code.TOO_STALE);
+    var waiting = r.call(node -> node.read(FRESH.withChanges()));
+    cluster.runFor(ofMillis(100));
+    behind.lift();
+    try (Snapshot read = cluster.await(waiting)) {
+      assertThat(read.config().limits().keepDeletes()).isEqualTo(ofSeconds(77));
+    }
+  }
+
+  private void keepDeletesFor(Duration time) {
+    var change = new ConfigChange.SetLimits(null, null, null, null, time);
+    WriteOutcome outcome = cluster.await(p.call(node -> node.reconfigure(change)));
+    assertThat(outcome).isInstanceOf(WriteOutcome.Saved.class);
   }
 
   /** Some of the confirmations are for a fresh read, whose question the primary goes on asking. */
