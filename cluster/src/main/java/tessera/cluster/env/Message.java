@@ -144,6 +144,8 @@ public sealed interface Message {
   record AskLatest(long id) implements Message {}
 
   /**
+   * The answer.
+   *
    * @param committed the end of the primary's committed log; absent from an earlier release
    */
   record Latest(long id, Token token, @Nullable Position committed) implements Message {}
