@@ -1,6 +1,7 @@
 package tessera.index.text;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
@@ -56,6 +57,9 @@ final class Spellings {
   private final Consumer<String> words;
   private final List<Part> parts = new ArrayList<>();
 
+  /** The parts with which a piece begins. */
+  private final BitSet firstParts = new BitSet();
+
   private final boolean isRevised;
 
   private Spellings(Consumer<String> words, boolean isRevised) {
@@ -108,6 +112,7 @@ final class Spellings {
     int digits = countDigits(word);
     boolean divisible = digits > 0 && digits < word.length() && DIVISIBLE.matcher(word).matches();
     int start = 0;
+    firstParts.set(parts.size());
     for (int at = 1; at < word.length(); at++) {
       boolean apostrophe = word.charAt(at) == '\'' && at < word.length() - 2;
       if (apostrophe || (divisible && isNumeric(word, at - 1) != isNumeric(word, at))) {
@@ -147,10 +152,21 @@ final class Spellings {
   /** Joins each pair of neighbours, and each chain from its first part on. Then starts afresh. */
   private void join() {
     for (int first = 0; first < parts.size() - 1; first++) {
-      int maxParts = first > 0 && isTight(first - 1) ? 2 : MAX_JOINED_PARTS;
+      boolean isWithinChain = first > 0 && isTight(first - 1) && !startsSize(first);
+      int maxParts = isWithinChain ? 2 : MAX_JOINED_PARTS;
       joinFrom(first, Math.min(first + maxParts, parts.size()));
     }
     parts.clear();
+    firstParts.clear();
+  }
+
+  /** From version 3 on, a size starts a chain of its own after a link: blue/30x40cm, bolt/m8x20. */
+  private boolean startsSize(int index) {
+    return isRevised
+        && firstParts.get(index)
+        && parts.get(index - 1).seam() == Seam.TIGHT
+        && !isTimes(index - 1)
+        && (isTimes(index + 1) || (!parts.get(index).whole() && isTimes(index + 2)));
   }
 
   private void joinFrom(int first, int limit) {
