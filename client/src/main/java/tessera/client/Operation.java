@@ -162,7 +162,14 @@ public final class Operation {
    */
   public Operation onlyIfStored(Object members) {
     ObjectNode more = copyOfOthers();
-    more.withObjectProperty("if").withObjectProperty("$stored").setAll(tree(members));
+    ObjectNode stored = more.withObjectProperty("if").withObjectProperty("$stored");
+    for (Map.Entry<String, JsonNode> member : tree(members).properties()) {
+      JsonNode earlier = stored.replace(member.getKey(), member.getValue());
+      if (earlier != null && !earlier.equals(member.getValue())) {
+        throw new IllegalArgumentException(
+            "the operation already requires another value of " + member.getKey());
+      }
+    }
     return with(more);
   }
 

@@ -64,6 +64,15 @@ class RequestsTest {
   }
 
   @Test
+  void aSecondStoredValueOfOneMemberDoesNotReplaceTheFirst() {
+    Operation guarded = Operation.delete("a").onlyIfStored(Map.of("seller", "s42"));
+    assertThatThrownBy(() -> guarded.onlyIfStored(Map.of("seller", "s7")))
+        .hasMessageContaining("another value of seller");
+    assertThat(guarded.onlyIfStored(Map.of("seller", "s42", "stock", 1)).toString())
+        .contains("{\"seller\":\"s42\",\"stock\":1}");
+  }
+
+  @Test
   void nestedFiltersAddUp() {
     Query query =
         Query.all()
