@@ -830,6 +830,10 @@ components:
         $and: {type: array, items: {$ref: "#/components/schemas/Conditions"}}
         $or: {type: array, items: {$ref: "#/components/schemas/Conditions"}}
         $not: {$ref: "#/components/schemas/Conditions"}
+        $stored:
+          type: object
+          additionalProperties: true
+          description: Only at the top of an `if`. Members and the values that they must be stored with.
       additionalProperties:
         oneOf:
           - $ref: "#/components/schemas/Condition"

@@ -36,6 +36,12 @@ class OpenApiTest extends ServerFixture {
   }
 
   @Test
+  void itHasEveryOperatorOfACondition() throws IOException {
+    assertThat(file().requiredAt("/components/schemas/Conditions/properties").propertyNames())
+        .containsExactlyInAnyOrder("$and", "$or", "$not", "$stored");
+  }
+
+  @Test
   void everyMemberOfASearchIsAParameterToo() throws IOException {
     JsonNode file = file();
     JsonNode search = file.requiredAt("/paths/~1v1~1search");
